@@ -24,8 +24,9 @@ pub struct ShardSet {
 }
 
 impl WorkerAssignment {
-    /// Assigns the shards round-robin to at most `workers` workers. The shards whose primary should be on this node go first,
-    /// and its other replicas next, so that each kind of work is spread evenly, whatever pattern the placement has.
+    /// Assigns the shards round-robin to at most `workers` workers. The shards whose primary should be on this node go
+    /// first, and its other replicas next, so that each kind of work is spread evenly, whatever pattern the placement
+    /// has.
     pub fn balanced(topology: &Topology, me: NodeId, workers: usize) -> WorkerAssignment {
         let is_held = |shard| topology.placement(shard).holders().any(|node| node == me);
         let catalog = topology.catalog_shard();
@@ -62,8 +63,8 @@ impl WorkerAssignment {
         self.worker_of.get(usize::from(shard)).map_or(0, |&worker| worker.into())
     }
 
-    /// Each worker's shards. The workers' stores must be opened in this order, each once the engine has the writes of the
-    /// stores before it.
+    /// Each worker's shards. The workers' stores must be opened in this order, each once the engine has the writes of
+    /// the stores before it.
     pub fn sets(&self) -> impl Iterator<Item = ShardSet> {
         (0..self.workers).map(|worker| ShardSet { assignment: self.clone(), worker })
     }

@@ -18,7 +18,8 @@ pub struct ReplyAddress {
     pub request: u64,
 }
 
-/// Something that has happened to one replica. A shard's events are in order, and the engine already holds their effects.
+/// Something that has happened to one replica. A shard's events are in order, and the engine already holds their
+/// effects.
 #[derive(Debug)]
 pub enum Event {
     /// The replica has applied entries, and its watermark has a later version.

@@ -6,8 +6,8 @@
 //!
 //! # How a store is driven
 //!
-//! The store does no I/O of its own beyond calling its engine. It has no sockets, threads or clock, so the simulator runs
-//! exactly the code that a server runs. Its owner, `liana-leader`, repeats this loop:
+//! The store does no I/O of its own beyond calling its engine. It has no sockets, threads or clock, so the simulator
+//! runs exactly the code that a server runs. Its owner, `liana-leader`, repeats this loop:
 //!
 //! ```text
 //!   messages, proposals, ticks       +-------+   messages to peers, in `Connections`
@@ -19,16 +19,16 @@
 //!
 //! 1. It passes in whatever has arrived: [`Store::receive`], [`Store::propose`], [`Store::tick`], [`Store::synced`].
 //! 2. It calls [`Store::flush`], which writes one batch to the engine and returns the [`Event`]s.
-//! 3. It starts a sync if [`Store::sync_wanted`] has risen, and hands the store's reads to other threads. It does not wait
-//!    for either, and passes their results in on a later iteration.
+//! 3. It starts a sync if [`Store::sync_wanted`] has risen, and hands the store's reads to other threads. It does not
+//!    wait for either, and passes their results in on a later iteration.
 //!
 //! # The life of a write
 //!
 //! The shard's primary puts the command into a log entry. When a majority of the voters has synced the entry, every
 //! replica applies it to its state machine, which gives the write its version, updates the rows, and emits a change for
-//! the caches. The state machine depends on nothing but the log, so all replicas agree. If the write also touches a list
-//! on another shard, the same entry saves an inverse write in the shard's outbox, and the client's reply waits until that
-//! has been committed on the other shard.
+//! the caches. The state machine depends on nothing but the log, so all replicas agree. If the write also touches a
+//! list on another shard, the same entry saves an inverse write in the shard's outbox, and the client's reply waits
+//! until that has been committed on the other shard.
 //!
 //! # Where things are
 //!

@@ -34,7 +34,8 @@ pub struct Settings {
 /// What a store assumes about its disk when it opens.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StartMode {
-    /// The usual mode. A node cannot tell whether its own disk is old, so its votes do not count until it has caught up.
+    /// The usual mode. A node cannot tell whether its own disk is old, so its votes do not count until it has caught
+    /// up.
     Recovering,
     /// The operator says that the disk is not old. If it is old after all, acknowledged writes can be lost.
     Trusted,

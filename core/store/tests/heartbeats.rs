@@ -31,12 +31,12 @@ fn message(kind: RaftMessageKind, term: u64) -> RaftMessage {
     }
 }
 
-/// Runs turns and syncs until the message has had all of its effects. Returns the index that has been applied.
-fn deliver(store: &mut Store, links: &mut Connections, from: NodeId, message: RaftMessage) -> u64 {
-    store.receive(from, 0, GroupMessage::Raft(message), links, NOW).unwrap();
+/// Flushes and syncs until the message has had all of its effects. Returns the index that has been applied.
+fn deliver(store: &mut Store, connections: &mut Connections, from: NodeId, message: RaftMessage) -> u64 {
+    store.receive(from, 0, GroupMessage::Raft(message), connections, NOW).unwrap();
     while store.is_busy() {
-        store.flush(links, NOW).unwrap();
-        store.synced(store.sync_wanted(), links);
+        store.flush(connections, NOW).unwrap();
+        store.synced(store.sync_wanted(), connections);
     }
     store.replica(0).unwrap().applied().index
 }
@@ -46,22 +46,24 @@ fn empty_voter() -> (Store, Connections, [NodeId; 2]) {
     let spec = ClusterSpec::uniform(3, 1, 1, Survive::Region);
     let leaders = (0..).zip(&spec.nodes).filter(|(_, node)| node.role == Role::Leader);
     let [first, second, me] = leaders.map(|(id, _)| id).collect::<Vec<NodeId>>()[..] else { panic!() };
-    let links = Connections::new(spec.nodes.len());
-    let (engine, topology) = (Arc::new(MemoryEngine::default()), Arc::new(Topology::new(spec).unwrap()));
+    let connections = Connections::new(spec.nodes.len());
+    let engine = Arc::new(MemoryEngine::default());
+    let topology = Arc::new(Topology::new(spec).unwrap());
     let store = Store::open(engine, topology, (me, liana_store::ShardSet::all()), 1, Settings::default());
-    (store.unwrap(), links, [first, second])
+    (store.unwrap(), connections, [first, second])
 }
 
-/// Every replica would meet the same entry, so all of them would set their copies aside if it counted as damage.
+/// Every replica would meet the same entry, so all of them would quarantine their copies if it counted as damage.
 #[test]
-fn an_entry_that_does_not_decode_stops_the_store_and_sets_no_copy_aside() {
-    let (mut store, mut links, [primary, _]) = empty_voter();
+fn an_entry_that_does_not_decode_stops_the_store_and_quarantines_no_copy() {
+    let (mut store, mut connections, [primary, _]) = empty_voter();
     let entries = vec![(1, Bytes::new()), (1, Bytes::from_static(&[0, 0xff]))];
     let append = RaftMessage { entries, commit: 2, ..message(RaftMessageKind::Append, 1) };
-    store.receive(primary, 0, GroupMessage::Raft(append), &mut links, NOW).unwrap();
+    store.receive(primary, 0, GroupMessage::Raft(append), &mut connections, NOW).unwrap();
 
-    let turn = |_| store.flush(&mut links, NOW).map(|_| store.synced(store.sync_wanted(), &mut links));
-    let outcome = (0..10).try_for_each(turn);
+    let iteration =
+        |_| store.flush(&mut connections, NOW).map(|_| store.synced(store.sync_wanted(), &mut connections));
+    let outcome = (0..10).try_for_each(iteration);
     assert!(matches!(outcome, Err(DiskError::Invalid(_))), "{outcome:?}");
     assert_eq!((store.damage().found, store.replica(0).unwrap().quarantined_copies()), (0, 0));
 }
@@ -70,17 +72,21 @@ fn an_entry_that_does_not_decode_stops_the_store_and_sets_no_copy_aside() {
 #[test]
 fn a_heartbeat_does_not_commit_what_a_rebuilding_replica_took_from_a_deposed_primary() {
     // The replica had acknowledged entry 1 of term 2. Then it started again empty, and the primary has not heard.
-    let (mut store, mut links, [deposed, primary]) = empty_voter();
+    let (mut store, mut connections, [deposed, primary]) = empty_voter();
     assert!(store.replica(0).unwrap().is_rebuilding());
 
     let abandoned = RaftMessage { entries: vec![(1, Bytes::new())], ..message(RaftMessageKind::Append, 1) };
-    assert_eq!(deliver(&mut store, &mut links, deposed, abandoned), 0);
+    assert_eq!(deliver(&mut store, &mut connections, deposed, abandoned), 0);
 
     let heartbeat = RaftMessage { commit: 1, ..message(RaftMessageKind::Heartbeat, 2) };
-    assert_eq!(deliver(&mut store, &mut links, primary, heartbeat), 0, "it applied the abandoned entry");
+    assert_eq!(
+        deliver(&mut store, &mut connections, primary, heartbeat),
+        0,
+        "it applied the abandoned entry"
+    );
 
     let committed =
         RaftMessage { entries: vec![(2, Bytes::new())], commit: 1, ..message(RaftMessageKind::Append, 2) };
-    assert_eq!(deliver(&mut store, &mut links, primary, committed), 1);
+    assert_eq!(deliver(&mut store, &mut connections, primary, committed), 1);
     assert_eq!(store.replica(0).unwrap().applied().term, 2);
 }

@@ -107,8 +107,9 @@ impl Inventory {
         &self.quarantined
     }
 
-    /// Deletes the spare copy, and takes a fresh number for it, after all that are in use. If the engine's files ever have to
-    /// be salvaged, a snapshot's tables are taken for the oldest, so an earlier deletion of their prefix would hide their rows.
+    /// Deletes the spare copy, and takes a fresh number for it, after all that are in use. If the engine's files ever
+    /// have to be salvaged, a snapshot's tables are taken for the oldest, so an earlier deletion of their prefix would
+    /// hide their rows.
     pub fn renew_spare(&mut self, batch: &mut WriteBatch) {
         self.clear_spare(batch);
         let is_free = |&number: &CopyNumber| {
@@ -133,8 +134,8 @@ impl Inventory {
         batch.clear_copy(self.spare());
     }
 
-    /// Quarantines the live copy, which had reached `position`, and takes another number for the new live copy. A live copy
-    /// that is empty has no position, and is simply used again.
+    /// Quarantines the live copy, which had reached `position`, and takes another number for the new live copy. A live
+    /// copy that is empty has no position, and is simply used again.
     pub fn quarantine_live_copy(&mut self, position: Option<ShardPosition>) -> Result<()> {
         self.rebuilding = true;
         if let Some(position) = position {

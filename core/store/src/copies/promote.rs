@@ -1,8 +1,8 @@
 //! Starts a new history of a shard from one copy, on an operator's command.
 //!
-//! The copy becomes the only voter of its group, as with etcd's `--force-new-cluster`. The other replicas quarantine their
-//! copies when they hear of the higher history id, and an ordinary membership change brings them back. Everything here
-//! goes into one batch, so a crash leaves the copy either untouched or promoted.
+//! The copy becomes the only voter of its group, as with etcd's `--force-new-cluster`. The other replicas quarantine
+//! their copies when they hear of the higher history id, and an ordinary membership change brings them back. Everything
+//! here goes into one batch, so a crash leaves the copy either untouched or promoted.
 
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::recovery::Recovery;
@@ -14,8 +14,8 @@ use crate::engine::{ReadableRows, Result, Space, WriteBatch};
 use crate::raft::log;
 use crate::state::{EntryPayload, NewHistory, StateMachine};
 
-/// The chosen copy must be the inventory's live copy. If it `is_unverified`, it may lack rows anywhere. The new history's
-/// id, term and version are above all that the operator has seen, and all that this copy knows of.
+/// The chosen copy must be the inventory's live copy. If it `is_unverified`, it may lack rows anywhere. The new
+/// history's id, term and version are above all that the operator has seen, and all that this copy knows of.
 pub fn promote(
     rows: &ReadableRows,
     mut inventory: Inventory,

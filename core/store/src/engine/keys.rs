@@ -60,7 +60,8 @@ fn with_prefix(start: RawKey) -> Range<RawKey> {
     start..end
 }
 
-/// The key prefix of one copy of a shard. The copy's state lies under it in the graph space, and its log in the log space.
+/// The key prefix of one copy of a shard. The copy's state lies under it in the graph space, and its log in the log
+/// space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopyPrefix {
     pub(crate) shard: ShardId,
@@ -157,7 +158,8 @@ impl CopyPrefix {
         self.item(key)..with_prefix(self.table_key(Table::Item, &[])).end
     }
 
-    /// A link's data, for a list that is too long for its head. The bits are inverted so that the newest link sorts first.
+    /// A link's data, for a list that is too long for its head. The bits are inverted so that the newest link sorts
+    /// first.
     pub(crate) fn link_row(self, list: Key, at: LinkPosition) -> RawKey {
         let time = (!at.time).to_be_bytes();
         let id2 = (!at.id2).to_be_bytes();
@@ -281,7 +283,8 @@ pub fn store_damage(kind: u8) -> RawKey {
     join(&[&ShardId::MAX.to_be_bytes(), &[kind]])
 }
 
-/// In the log space, after every shard. It is never set: an idle node deletes it, to learn whether its disk takes writes.
+/// In the log space, after every shard. It is never set: an idle node deletes it, to learn whether its disk takes
+/// writes.
 pub fn disk_probe() -> RawKey {
     join(&[&ShardId::MAX.to_be_bytes(), &[0xfe]])
 }

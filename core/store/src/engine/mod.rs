@@ -1,8 +1,8 @@
 //! The ordered key-value engine under all of a node's shards, and how the shards are laid out in it.
 //!
-//! The store needs little of an [`Engine`]: atomic [`Batch`]es, range scans, unchanging views, and an honest report of what
-//! it cannot read. The server implements that with RocksDB, and the simulator uses [`MemoryEngine`]. Syncing is left to the
-//! store's owner, so that no call here has to wait for it.
+//! The store needs little of an [`Engine`]: atomic [`Batch`]es, range scans, unchanging views, and an honest report of
+//! what it cannot read. The server implements that with RocksDB, and the simulator uses [`MemoryEngine`]. Syncing is
+//! left to the store's owner, so that no call here has to wait for it.
 
 mod batch;
 mod error;

@@ -19,7 +19,8 @@ pub struct ReadableRows<'a> {
 }
 
 impl ReadableRows<'_> {
-    /// Runs `work` on the readable rows. If `work` meets damage that was not known, it is run again, and skips that too.
+    /// Runs `work` on the readable rows. If `work` meets damage that was not known, it is run again, and skips that
+    /// too.
     pub fn with<T>(engine: &dyn Engine, mut work: impl FnMut(&ReadableRows) -> Result<T>) -> Result<T> {
         loop {
             let known = engine.unreadable();

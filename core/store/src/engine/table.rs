@@ -1,8 +1,8 @@
 //! Many sorted rows of the graph, prepared away from the store's thread and then given to the engine at once.
 //!
-//! Rows that go through batches are logged, buffered, flushed and compacted, and they hold up the node's other writes. An
-//! engine can instead write them straight to a file of its own format, and later *ingest* that file. Preparing a table
-//! changes nothing in the engine, so a table that is no longer wanted is simply dropped.
+//! Rows that go through batches are logged, buffered, flushed and compacted, and they hold up the node's other writes.
+//! An engine can instead write them straight to a file of its own format, and later *ingest* that file. Preparing a
+//! table changes nothing in the engine, so a table that is no longer wanted is simply dropped.
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -44,8 +44,8 @@ pub trait Read: Send + Sync {
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()>;
 }
 
-/// An ordered key-value store. It has no method to sync, on purpose: the store asks its owner for a sync, and carries on
-/// while that is done.
+/// An ordered key-value store. It has no method to sync, on purpose: the store asks its owner for a sync, and carries
+/// on while that is done.
 pub trait Engine: Read {
     /// Makes the batch visible at once. A crash may lose the batches since the last sync, but only
     /// whole ones, and if it loses one, it loses all the later ones too.
@@ -74,8 +74,8 @@ pub trait Engine: Read {
 
     /// The ranges of keys that are known to be unreadable. The store asks on every tick, so this must be cheap.
     ///
-    /// A read of a damaged row fails with [`Damaged`](super::DiskError::Damaged), and by then its range is listed here. The row
-    /// never reads as absent or as an older value, even after a restart. Rows outside these ranges can be read,
+    /// A read of a damaged row fails with [`Damaged`](super::DiskError::Damaged), and by then its range is listed here.
+    /// The row never reads as absent or as an older value, even after a restart. Rows outside these ranges can be read,
     /// and writes go on working. A batch that clears a range makes that range readable again.
     fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {
         Vec::new()

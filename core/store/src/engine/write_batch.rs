@@ -1,5 +1,5 @@
-//! The writes of one event-loop iteration, which can be read back before they reach the engine. A key that is written many
-//! times in an iteration, such as the head of a hot list, reaches the engine once.
+//! The writes of one event-loop iteration, which can be read back before they reach the engine. A key that is written
+//! many times in an iteration, such as the head of a hot list, reaches the engine once.
 
 use std::cell::Cell;
 use std::ops::Range;

@@ -49,7 +49,8 @@ impl RaftNode {
             election_tick: LEASE_TICKS,
             // This only has to be above every timeout that is set by rank.
             max_election_tick: 10 * LEASE_TICKS,
-            // Entries and heartbeat rounds keep a group alive, so the library's own heartbeats are as rare as it allows.
+            // Entries and heartbeat rounds keep a group alive, so the library's own heartbeats are as rare as it
+            // allows.
             heartbeat_tick: LEASE_TICKS - 1,
             max_size_per_msg: append_bytes as u64,
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
@@ -115,8 +116,8 @@ impl RaftNode {
         Ok(())
     }
 
-    /// Tells Raft that a whole snapshot has arrived, as if `primary` had sent it in one message in `term`. If Raft wants
-    /// the snapshot, the next [`Ready`] says so.
+    /// Tells Raft that a whole snapshot has arrived, as if `primary` had sent it in one message in `term`. If Raft
+    /// wants the snapshot, the next [`Ready`] says so.
     pub fn offer_snapshot(&mut self, primary: NodeId, term: u64, snapshot: &StateMachine) {
         let mut message = Message {
             msg_type: MessageType::MsgSnapshot,

@@ -86,8 +86,8 @@ impl Reader {
 }
 
 impl StoredItem<'_> {
-    /// The item's encoded state, for a cache. A list's state holds at least `depth` links, if the list has that many and a
-    /// cache can hold them.
+    /// The item's encoded state, for a cache. A list's state holds at least `depth` links, if the list has that many
+    /// and a cache can hold them.
     pub fn fill(self, depth: u64) -> Result<Bytes> {
         let list = List::decode(&self.head);
         let depth = depth.min(list.count).min(Capacity::CACHE.links);
@@ -105,8 +105,8 @@ impl StoredItem<'_> {
         Ok(found.encode_as_part_of(&list))
     }
 
-    /// For each query, an encoded list that holds exactly the query's answer. Once the links take more than `max_bytes`, it
-    /// stops, perhaps in the middle of an answer.
+    /// For each query, an encoded list that holds exactly the query's answer. Once the links take more than
+    /// `max_bytes`, it stops, perhaps in the middle of an answer.
     pub fn answer(&self, queries: &[Query], mut max_bytes: usize) -> Result<Vec<Bytes>> {
         let list = List::decode(&self.head);
         let mut states = Vec::new();

@@ -90,8 +90,8 @@ impl ShardView {
         Ok((heads, next))
     }
 
-    /// Returns a list's links after a position, and the position at which it stopped if the page filled up. It reads the
-    /// links that exist, whatever the list's count says, so that a check can compare the two.
+    /// Returns a list's links after a position, and the position at which it stopped if the page filled up. It reads
+    /// the links that exist, whatever the list's count says, so that a check can compare the two.
     fn links(
         &self,
         key: Key,

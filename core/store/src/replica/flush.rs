@@ -1,9 +1,10 @@
 //! The end of an event-loop iteration: new entries go to the log, committed entries to the state machine, and messages
 //! to the peers.
 //!
-//! Nothing here waits for the disk. The store numbers its syncs, and a flush is told the number of the next one. Whatever
-//! must not happen before that sync, such as an acknowledgment or the grant of a vote, is queued with the number, and
-//! [`Replica::synced`] releases it. Meanwhile later flushes go on, and share the sync after that one (group commit).
+//! Nothing here waits for the disk. The store numbers its syncs, and a flush is told the number of the next one.
+//! Whatever must not happen before that sync, such as an acknowledgment or the grant of a vote, is queued with the
+//! number, and [`Replica::synced`] releases it. Meanwhile later flushes go on, and share the sync after that one (group
+//! commit).
 
 use liana_model::{Millis, NodeId};
 use liana_protocol::peer::Connections;
@@ -160,8 +161,8 @@ impl Replica {
             self.prepare_messages(ready.take_messages().into_iter().filter_map(outbound), context);
         let mut after_sync =
             self.prepare_messages(ready.take_persisted_messages().into_iter().filter_map(outbound), context);
-        // A sole voter is the primary before its term is on disk. If it sent entries and then lost power, it would be the
-        // primary of the same term again, and a learner would take different entries for the same ones.
+        // A sole voter is the primary before its term is on disk. If it sent entries and then lost power, it would be
+        // the primary of the same term again, and a learner would take different entries for the same ones.
         if self.raft.term() > self.synced_term {
             after_sync.append(&mut at_once);
         }

@@ -15,7 +15,8 @@ impl Replica {
         if message.history().is_some_and(|history| history != HistoryId::NONE && history < self.history()) {
             return;
         }
-        // A replica that was deleted and created again has forgotten its term, and must not follow a primary from before.
+        // A replica that was deleted and created again has forgotten its term, and must not follow a primary from
+        // before.
         let min_term = self.node.topology.placement(self.shard).arrived.term;
         let now = context.now;
         match message {
@@ -87,8 +88,9 @@ impl Replica {
         self.update_role();
     }
 
-    /// A heartbeat commits entries without comparing logs, because the primary relies on what the peer has acknowledged.
-    /// A rebuilding replica no longer has the log that it acknowledged, and may hold other entries at those indexes.
+    /// A heartbeat commits entries without comparing logs, because the primary relies on what the peer has
+    /// acknowledged. A rebuilding replica no longer has the log that it acknowledged, and may hold other entries at
+    /// those indexes.
     fn ignore_heartbeat_commit_if_rebuilding(&self, message: &mut RaftMessage) {
         fail::fail_point!("heartbeat-commits-rebuilt-log", |_| ());
         if message.kind == RaftMessageKind::Heartbeat && self.is_rebuilding() {

@@ -1,4 +1,5 @@
-//! Exposes a replica's log and rows, from which the simulator reconstructs the committed history. A server uses none of it.
+//! Exposes a replica's log and rows, from which the simulator reconstructs the committed history. A server uses none of
+//! it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,8 +17,8 @@ impl Replica {
         self.raft.first_index()..self.raft.last_index() + 1
     }
 
-    /// The term and the payload of an applied entry, unless the entry has been truncated. The entry with which Raft opens
-    /// a term has no payload.
+    /// The term and the payload of an applied entry, unless the entry has been truncated. The entry with which Raft
+    /// opens a term has no payload.
     pub fn applied_entry(&self, index: u64) -> Option<(u64, Option<EntryPayload>)> {
         let entry = self.raft.log().entry(index)?;
         Some((entry.term, EntryPayload::decode(&entry.data).ok()?))

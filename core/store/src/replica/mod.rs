@@ -4,7 +4,8 @@
 //!
 //! - [`inbound`]: a message arrives, is checked, and is passed to Raft or to the part that it concerns.
 //! - [`tick`]: time passes.
-//! - [`flush`]: the event-loop iteration ends. New entries are written, committed ones are applied, and messages are sent.
+//! - [`flush`]: the event-loop iteration ends. New entries are written, committed ones are applied, and messages are
+//!   sent.
 //!
 //! [`Replica`] is one struct, and each folder adds the methods and the state of one concern:
 //!

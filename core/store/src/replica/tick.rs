@@ -1,8 +1,8 @@
 //! What a replica does as time passes.
 //!
-//! Every tick advances Raft's timers. On a *heartbeat tick*, a primary also shows its group that it is alive and repeats
-//! whatever may have been lost. All of a store's replicas have their heartbeat on the same tick, so that their messages
-//! share packets and their entries share one sync.
+//! Every tick advances Raft's timers. On a *heartbeat tick*, a primary also shows its group that it is alive and
+//! repeats whatever may have been lost. All of a store's replicas have their heartbeat on the same tick, so that their
+//! messages share packets and their entries share one sync.
 
 use liana_model::Now;
 use liana_protocol::peer::{Connections, Health};
@@ -10,7 +10,8 @@ use liana_protocol::peer::{Connections, Health};
 use super::{Context, Replica};
 use crate::timeouts::IDLE_AFTER;
 
-/// A primary with this many uncommitted entries adds no more empty ones, so that its log does not grow without a majority.
+/// A primary with this many uncommitted entries adds no more empty ones, so that its log does not grow without a
+/// majority.
 const MAX_UNCOMMITTED_FOR_EMPTY_ENTRY: u64 = 16;
 
 impl Replica {
@@ -38,9 +39,9 @@ impl Replica {
         }
     }
 
-    /// A primary has three ways to show that it is alive. It prefers a [heartbeat round](super::replication::idle), which
-    /// writes nothing. Otherwise it proposes an empty entry, unless a write has just served the purpose. Raft's own
-    /// heartbeat is for the peers that entries are not reaching.
+    /// A primary has three ways to show that it is alive. It prefers a [heartbeat round](super::replication::idle),
+    /// which writes nothing. Otherwise it proposes an empty entry, unless a write has just served the purpose. Raft's
+    /// own heartbeat is for the peers that entries are not reaching.
     fn choose_heartbeat(&mut self, connections: &Connections, now: Now) {
         let round_suffices = self.heartbeat_round_suffices(connections, now);
         let Some(primary) = &mut self.as_primary else { return };

@@ -9,8 +9,8 @@ use super::applier::Applier;
 use super::entry::CommandResult;
 
 impl Applier<'_> {
-    /// On the catalog's shard, commits the next cluster config. Its epoch must follow the last, so that of two operators
-    /// who change the same config, only one succeeds.
+    /// On the catalog's shard, commits the next cluster config. Its epoch must follow the last, so that of two
+    /// operators who change the same config, only one succeeds.
     pub fn reconfigure(&mut self, config: Bytes) -> Outcome {
         match Topology::decode(&config) {
             Err(error) => Outcome::Invalid(error.to_string()),

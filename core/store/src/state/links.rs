@@ -1,7 +1,8 @@
 //! Writes to links.
 //!
 //! Each write becomes a few *assignments*, each of which sets or removes one link in one list. The assignments for this
-//! shard's lists are made at once. The rest go, in the same batch, into the [outbox](super::outbox) as one inverse write.
+//! shard's lists are made at once. The rest go, in the same batch, into the [outbox](super::outbox) as one inverse
+//! write.
 
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
@@ -20,7 +21,8 @@ type LinkId = (Id, LinkType, Id);
 /// A change of type makes the most assignments: it removes a link and its inverse, and adds another pair.
 type Assignments = SmallVec<[LinkAssignment; 4]>;
 
-/// Assigns `value` to the link and to its inverse, if it has one. A symmetric link from an id to itself is its own inverse.
+/// Assigns `value` to the link and to its inverse, if it has one. A symmetric link from an id to itself is its own
+/// inverse.
 pub fn both_directions((id1, kind, id2): LinkId, value: Option<(u64, Bytes)>) -> Assignments {
     let list = Key::list(id1, kind.id);
     let mut assignments: Assignments = smallvec![LinkAssignment { list, id2, value: value.clone() }];
@@ -67,7 +69,8 @@ impl Applier<'_> {
 
         let Some(inverse_shard) = inverse_shard else { return Ok(receipt.into()) };
         if !is_add && !existed {
-            // The reply still waits for an empty inverse write, since an earlier write to the link may be in the outbox.
+            // The reply still waits for an empty inverse write, since an earlier write to the link may be in the
+            // outbox.
             remote.clear();
         }
         let version_request =
@@ -77,8 +80,8 @@ impl Applier<'_> {
         Ok(self.add_to_outbox(inverse_shard, inverse, receipt))
     }
 
-    /// Answers the retry of a write that has been applied. The first attempt's inverse write may not have arrived yet, so
-    /// the retry queues an empty inverse write behind it, and waits for that.
+    /// Answers the retry of a write that has been applied. The first attempt's inverse write may not have arrived yet,
+    /// so the retry queues an empty inverse write behind it, and waits for that.
     pub fn answer_retry(
         &mut self,
         receipt: Receipt,

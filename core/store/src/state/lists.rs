@@ -1,7 +1,7 @@
 //! How a list is stored.
 //!
-//! A list's *head* is one row that holds its version, its count and its newest links, in the format that the caches use. So
-//! most cache misses are one lookup. Most lists fit in their head, and have no other rows.
+//! A list's *head* is one row that holds its version, its count and its newest links, in the format that the caches
+//! use. So most cache misses are one lookup. Most lists fit in their head, and have no other rows.
 //!
 //! Exactly while a list is too long for its head, each of its links also has two rows of its own:
 //!
@@ -36,7 +36,8 @@ impl Applier<'_> {
         Ok(Some((position.time, data)))
     }
 
-    /// Sets or removes one link, and returns whether the link existed before. Removing a link that is absent changes nothing.
+    /// Sets or removes one link, and returns whether the link existed before. Removing a link that is absent changes
+    /// nothing.
     pub fn assign(
         &mut self,
         LinkAssignment { list: key, id2, value }: LinkAssignment,

@@ -4,7 +4,8 @@ use liana_model::NodeId;
 use liana_model::cluster::Group;
 use serde::{Deserialize, Serialize};
 
-/// The members of a shard's Raft group, as its log has set them. They lag behind the cluster config while the shard moves.
+/// The members of a shard's Raft group, as its log has set them. They lag behind the cluster config while the shard
+/// moves.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Members {
     /// The epoch of the cluster config that the proposer had. A primary with an older config leaves the group alone.

@@ -1,9 +1,10 @@
 //! A shard's state machine, which turns committed log entries into rows, changes and results.
 //!
 //! It depends on nothing but the log: even the time comes from the entries. So every replica gives each write the same
-//! version and the same result. All of its state is rows of the engine, including the index of the last entry applied, and
-//! an entry's rows go into one atomic batch. So applying needs no sync of its own: after a crash, the replica applies the
-//! log again from wherever the rows say that it was. For the same reason, a snapshot is just a copy of the rows.
+//! version and the same result. All of its state is rows of the engine, including the index of the last entry applied,
+//! and an entry's rows go into one atomic batch. So applying needs no sync of its own: after a crash, the replica
+//! applies the log again from wherever the rows say that it was. For the same reason, a snapshot is just a copy of the
+//! rows.
 //!
 //! - [`entry`]: the payload of a log entry, and the result of a command. [`applier`] executes the commands.
 //! - [`objects`], [`ids`], [`links`], [`lists`]: the writes to the graph.
@@ -49,8 +50,8 @@ use self::prefetch::{Lookahead, Rows};
 use crate::engine::{CopyPrefix, RawKey, Read, Result, Space, WriteBatch, decode};
 
 /// A command of a few bytes, such as a merge, can rewrite a megabyte, so the *cost* of an entry is counted in bytes of
-/// stored data. Once an entry has cost this much, its other costly commands are refused, to be sent again. Once a flush has
-/// cost this much, its other entries wait for the next flush.
+/// stored data. Once an entry has cost this much, its other costly commands are refused, to be sent again. Once a flush
+/// has cost this much, its other entries wait for the next flush.
 pub const MAX_COST: usize = 512 << 10;
 
 /// The state machine's counters. They are one row, which every entry rewrites.
@@ -67,7 +68,8 @@ struct AppliedState {
     last_id: Id,
     /// On the catalog's shard, the epoch of the last cluster config that was committed.
     config_epoch: u64,
-    /// In this history, the sequence numbers of inverse writes start after this number. It is 0 in a shard's first history.
+    /// In this history, the sequence numbers of inverse writes start after this number. It is 0 in a shard's first
+    /// history.
     outbox_start: u64,
     /// The highest sequence number that an inverse write has had.
     last_sequence: u64,
@@ -151,8 +153,8 @@ impl StateMachine {
         self.last_entry_cost
     }
 
-    /// Applies the next entry, and returns a result for each of its commands. The entry with which Raft opens a term has
-    /// no payload. After an error the state machine must be dropped, since the entry may be half applied.
+    /// Applies the next entry, and returns a result for each of its commands. The entry with which Raft opens a term
+    /// has no payload. After an error the state machine must be dropped, since the entry may be half applied.
     pub fn apply(
         &mut self,
         position: LogPosition,

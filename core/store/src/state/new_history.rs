@@ -12,8 +12,8 @@ use liana_model::{Id, NodeId, Version};
 use super::{Members, OutboxBacklog, StateMachine};
 use crate::engine::{Result, Space, WriteBatch};
 
-/// An import may have pushed the ids above the clock. They then stay as far ahead of the new version, and this much more.
-/// They are counted from the new version because two recoveries from one copy must not hand out the same ids.
+/// An import may have pushed the ids above the clock. They then stay as far ahead of the new version, and this much
+/// more. They are counted from the new version because two recoveries from one copy must not hand out the same ids.
 const IDS_SKIPPED: Id = 1 << 40;
 
 /// What an operator's recovery has chosen for the new history.
@@ -62,8 +62,8 @@ impl StateMachine {
         Ok(())
     }
 
-    /// A destination would take a reused sequence number for a duplicate, and drop the inverse write. Each waiting write
-    /// also keeps its first number, so that the destination can still recognize a real duplicate.
+    /// A destination would take a reused sequence number for a duplicate, and drop the inverse write. Each waiting
+    /// write also keeps its first number, so that the destination can still recognize a real duplicate.
     fn renumber_outboxes(&mut self, batch: &mut WriteBatch) -> Result<()> {
         let prefix = self.prefix;
         let start = self.applied.outbox_start;
@@ -88,7 +88,8 @@ impl StateMachine {
         Ok(())
     }
 
-    /// The nodes keep the cluster config that they have adopted, so a catalog that has gone back in time must return to it.
+    /// The nodes keep the cluster config that they have adopted, so a catalog that has gone back in time must return to
+    /// it.
     fn keep_latest_config(&mut self, topology: &Topology, batch: &mut WriteBatch) -> Result<()> {
         if self.applied.config_epoch <= topology.epoch() || batch.get(self.prefix.cluster_config())?.is_none()
         {

@@ -1,7 +1,7 @@
 //! Writes to objects, and to the catalog of link types, which is stored as an object.
 //!
-//! A deleted object leaves no tombstone. Versions rise across the whole shard, so the next write to the same id needs no
-//! memory of the last.
+//! A deleted object leaves no tombstone. Versions rise across the whole shard, so the next write to the same id needs
+//! no memory of the last.
 
 use bytes::Bytes;
 use liana_model::catalog::Catalog;
@@ -18,8 +18,8 @@ use crate::engine::Result;
 const READS_PER_REWRITE: usize = 8;
 /// A command that costs no more than this is never refused because of what the entry's other commands have cost.
 const SMALL_COST: usize = 1 << 10;
-/// A command that costs no more than this is refused only when its entry has cost [`MAX_MEDIUM_COST`]. A refusal makes a
-/// write fail if a later write overtakes it, and long pipelines of merges into objects of this size are common.
+/// A command that costs no more than this is refused only when its entry has cost [`MAX_MEDIUM_COST`]. A refusal makes
+/// a write fail if a later write overtakes it, and long pipelines of merges into objects of this size are common.
 const MEDIUM_COST: usize = 16 << 10;
 const MAX_MEDIUM_COST: usize = 16 * MAX_COST;
 
@@ -79,7 +79,8 @@ impl Applier<'_> {
         Ok(Outcome::Done(self.receipt(0, 0)))
     }
 
-    /// Adds a command's cost to its entry's. Returns false, and adds nothing, if the command must be left for a later entry.
+    /// Adds a command's cost to its entry's. Returns false, and adds nothing, if the command must be left for a later
+    /// entry.
     fn charge(&mut self, bytes: usize) -> bool {
         let limit = if bytes <= MEDIUM_COST { MAX_MEDIUM_COST } else { MAX_COST };
         let is_allowed = *self.cost <= limit || bytes <= SMALL_COST;

@@ -1,8 +1,8 @@
 //! Remembers `ONCE` keys, which are idempotency keys, so that a retried write is not applied twice.
 //!
-//! The keys are filed by *period* of the shard's age. The age is a sum of monotonic times, so no jump of a wall clock can
-//! make a key expire early. A key lasts to the end of the period after its own, and then one range deletion drops its
-//! whole period.
+//! The keys are filed by *period* of the shard's age. The age is a sum of monotonic times, so no jump of a wall clock
+//! can make a key expire early. A key lasts to the end of the period after its own, and then one range deletion drops
+//! its whole period.
 
 use liana_model::command::Digest;
 use liana_model::{Millis, Version};

@@ -2,9 +2,10 @@
 //!
 //! # A write with an inverse
 //!
-//! "Alice follows Bob" changes two lists: Alice's `follows` and Bob's `followed_by`. They usually lie on two shards, with
-//! two Raft logs. Liana uses no two-phase commit. Instead, one of the two shards is the *source* for that pair of ids,
-//! whichever direction a client writes, so all writes to the link have one order. The other shard is the *destination*.
+//! "Alice follows Bob" changes two lists: Alice's `follows` and Bob's `followed_by`. They usually lie on two shards,
+//! with two Raft logs. Liana uses no two-phase commit. Instead, one of the two shards is the *source* for that pair of
+//! ids, whichever direction a client writes, so all writes to the link have one order. The other shard is the
+//! *destination*.
 //!
 //! ```text
 //!   source shard                                     destination shard
@@ -16,20 +17,22 @@
 //!   5. a later entry trims the outbox through N
 //! ```
 //!
-//! Step 1 is atomic, so a committed write always has its inverse write on disk, and step 3 cannot refuse it. If the source's
-//! primary fails, the next primary finds the row and delivers it again. The destination keeps a *cursor* for each source,
-//! so it applies the inverse writes in order, and each exactly once. The client is answered only after step 3, so an
-//! acknowledged write is in both lists. This module has steps 1, 3 and 5, and `liana-leader` has the other two.
+//! Step 1 is atomic, so a committed write always has its inverse write on disk, and step 3 cannot refuse it. If the
+//! source's primary fails, the next primary finds the row and delivers it again. The destination keeps a *cursor* for
+//! each source, so it applies the inverse writes in order, and each exactly once. The client is answered only after
+//! step 3, so an acknowledged write is in both lists. This module has steps 1, 3 and 5, and `liana-leader` has the
+//! other two.
 //!
 //! # Sequence numbers
 //!
 //! Thousands of shards make millions of pairs, so a pair with nothing on its way must cost no memory and no work:
 //!
-//! - A source keeps only an [`OutboxBacklog`] for each destination that has rows, and finds those at a start by scanning
-//!   the outbox. It forgets a backlog that is empty, and so it also forgets the last number that it used for that
-//!   destination. A new backlog is therefore numbered from above every number that the shard has used for any destination.
-//! - So numbers rise, and are consecutive within a backlog, but jump between backlogs. Each delivery says which number is
-//!   the last confirmed, and the cursor jumps there.
+//! - A source keeps only an [`OutboxBacklog`] for each destination that has rows, and finds those at a start by
+//!   scanning the outbox. It forgets a backlog that is empty, and so it also forgets the last number that it used for
+//!   that destination. A new backlog is therefore numbered from above every number that the shard has used for any
+//!   destination.
+//! - So numbers rise, and are consecutive within a backlog, but jump between backlogs. Each delivery says which number
+//!   is the last confirmed, and the cursor jumps there.
 //! - A cursor is a row like any other, and is prefetched when a delivery needs it.
 
 use std::collections::BTreeMap;
@@ -148,8 +151,8 @@ impl Applier<'_> {
             let duplicates = (next_expected - first) as usize;
             for write in writes.into_iter().skip(duplicates) {
                 cursor.received = cursor.received.saturating_add(1);
-                // A source that was recovered from an old copy does not know which of its writes have arrived. To apply one
-                // again would undo the later writes to the link, of which this shard may have the last copy.
+                // A source that was recovered from an old copy does not know which of its writes have arrived. To apply
+                // one again would undo the later writes to the link, of which this shard may have the last copy.
                 if write.first_number.is_some_and(|number| number <= cursor.received_before_jump) {
                     continue;
                 }
@@ -166,8 +169,8 @@ impl Applier<'_> {
         })
     }
 
-    /// Returns a version if the write asks for one. It does when the list that the client named is on this shard, because
-    /// the client's reply carries that list's version.
+    /// Returns a version if the write asks for one. It does when the list that the client named is on this shard,
+    /// because the client's reply carries that list's version.
     fn apply_inverse_write(&mut self, write: InverseWrite) -> Result<Option<Version>> {
         let version = self.next_version();
         for assignment in write.assignments {

@@ -46,7 +46,8 @@ impl Store {
         &self.damage
     }
 
-    /// If a replica's work has met damage, quarantines its copy and starts the replica again. Other errors pass through.
+    /// If a replica's work has met damage, quarantines its copy and starts the replica again. Other errors pass
+    /// through.
     pub(super) fn quarantine_if_damaged(&mut self, shard: ShardId, result: Result<()>) -> Result<()> {
         match result {
             Err(DiskError::Damaged(reason)) => self.replace_damaged(shard, &reason),
@@ -143,7 +144,8 @@ impl Store {
         (inventory, position)
     }
 
-    /// Opens the replica with an empty live copy. A node that cannot write to its disk goes without the replica until it can.
+    /// Opens the replica with an empty live copy. A node that cannot write to its disk goes without the replica until
+    /// it can.
     fn start_empty(&mut self, inventory: Inventory) -> Result<()> {
         if !self.is_writable() {
             return Ok(());
@@ -155,7 +157,8 @@ impl Store {
         self.open_replica(inventory)
     }
 
-    /// Opens every replica that is on the disk, and marks those affected by the damage that the engine found while it opened.
+    /// Opens every replica that is on the disk, and marks those affected by the damage that the engine found while it
+    /// opened.
     pub(super) fn open_saved_replicas(&mut self) -> Result<()> {
         let engine = self.batch.engine().clone();
         let is_reported = |damage: StoreDamage| {
@@ -190,8 +193,8 @@ impl Store {
         Ok(())
     }
 
-    /// The copy is consistent, so it can catch up from the log. But the replica may have forgotten what it acknowledged, so it
-    /// is rebuilding.
+    /// The copy is consistent, so it can catch up from the log. But the replica may have forgotten what it
+    /// acknowledged, so it is rebuilding.
     fn open_rolled_back(&mut self, mut inventory: Inventory) -> Result<()> {
         fail::fail_point!("ignored-rollback", |_| self.open_replica(inventory.clone()));
         self.damage.note_found(inventory.shard());

@@ -24,8 +24,8 @@ struct PeerConfirmations {
 }
 
 impl Store {
-    /// Sends a request for each idle shard whose primary is here. Must be called on each heartbeat tick, after the replicas'
-    /// own ticks.
+    /// Sends a request for each idle shard whose primary is here. Must be called on each heartbeat tick, after the
+    /// replicas' own ticks.
     pub(super) fn begin_round(&mut self, connections: &mut Connections, now: Now) {
         let round = HeartbeatRound { began: now.steady, wall_us: now.wall_us };
         let mut requests = BTreeMap::<_, Vec<_>>::new();

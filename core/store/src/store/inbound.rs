@@ -64,8 +64,8 @@ impl Store {
         Ok(())
     }
 
-    /// Takes a follower's reminder that the replica had reported this position before it restarted. A replica that still
-    /// has the position's entry may then answer reads, even if it cannot reach its primary.
+    /// Takes a follower's reminder that the replica had reported this position before it restarted. A replica that
+    /// still has the position's entry may then answer reads, even if it cannot reach its primary.
     pub fn receive_reminder(&mut self, shard: ShardId, reported: ShardPosition) {
         let is_writable = self.is_writable();
         let Some(replica) = self.replicas.get_mut(&shard) else { return };

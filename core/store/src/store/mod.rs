@@ -37,8 +37,8 @@ use crate::replica::{Context, LocalNode, Replica};
 use crate::settings::{Settings, StartMode};
 use crate::state::PrefetchQueue;
 
-/// Once a flush has written this many rows, the other replicas wait for the next flush. Cache misses are answered between
-/// flushes, so catching up with a long log must not make one flush long.
+/// Once a flush has written this many rows, the other replicas wait for the next flush. Cache misses are answered
+/// between flushes, so catching up with a long log must not make one flush long.
 const ROWS_PER_FLUSH: usize = 200;
 
 /// One worker's replicas. The crate's documentation shows how to drive it.
@@ -48,8 +48,8 @@ pub struct Store {
     node: Arc<LocalNode>,
     shards: ShardSet,
     replicas: BTreeMap<ShardId, Replica>,
-    /// The nodes that share a group with this node. Connections to them are kept open even when idle, since an election has
-    /// no time to connect.
+    /// The nodes that share a group with this node. Connections to them are kept open even when idle, since an election
+    /// has no time to connect.
     peers: BTreeSet<NodeId>,
     /// The replicas that have been deleted since the owner last asked.
     deleted: Vec<ShardId>,
@@ -81,8 +81,8 @@ pub struct Store {
 }
 
 impl Store {
-    /// Opens the worker's replicas, from the disk or empty. `nonce` must be random, and new at every start. If the disk holds
-    /// a later cluster config than `topology`, the store uses that.
+    /// Opens the worker's replicas, from the disk or empty. `nonce` must be random, and new at every start. If the disk
+    /// holds a later cluster config than `topology`, the store uses that.
     pub fn open(
         engine: Arc<dyn Engine>,
         topology: Arc<Topology>,
@@ -139,15 +139,17 @@ impl Store {
         Reader::new(self.batch.engine().snapshot())
     }
 
-    /// Reads an inverse write from the replica's outbox. `sequence` must lie in the replica's backlog for the shard `to`.
+    /// Reads an inverse write from the replica's outbox. `sequence` must lie in the replica's backlog for the shard
+    /// `to`.
     pub fn inverse_write(&self, replica: &Replica, to: ShardId, sequence: u64) -> Result<InverseWrite> {
         let write = self.batch.load(replica.prefix().inverse_write(to, sequence))?;
         write
             .ok_or_else(|| DiskError::Invalid(format!("shard {} has lost an inverse write", replica.shard())))
     }
 
-    /// Accepts a command if this node has the shard's primary, and in `term` if that is given. The command's result comes
-    /// later, as an [`Event::Decided`] if it has a reply address. A refusal means that the command has had no effect.
+    /// Accepts a command if this node has the shard's primary, and in `term` if that is given. The command's result
+    /// comes later, as an [`Event::Decided`] if it has a reply address. A refusal means that the command has had no
+    /// effect.
     pub fn propose(
         &mut self,
         shard: ShardId,
@@ -192,8 +194,8 @@ impl Store {
         !self.needs_flush.is_empty()
     }
 
-    /// Whether a flush has left work that followers may be waiting for. A recovering replica does not count: it has just
-    /// started, and followers will not use it until it has caught up.
+    /// Whether a flush has left work that followers may be waiting for. A recovering replica does not count: it has
+    /// just started, and followers will not use it until it has caught up.
     pub fn has_apply_backlog(&self) -> bool {
         self.needs_flush
             .iter()
@@ -207,8 +209,8 @@ impl Store {
         self.engine_is_behind = is_behind;
     }
 
-    /// Ends an event-loop iteration: does the replicas' pending work, and writes one batch. The events describe what the
-    /// engine now holds.
+    /// Ends an event-loop iteration: does the replicas' pending work, and writes one batch. The events describe what
+    /// the engine now holds.
     pub fn flush(&mut self, connections: &mut Connections, now: Now) -> Result<Vec<Event>> {
         self.proposal_budget.end_iteration();
         if std::mem::take(&mut self.checks_for_damage) {

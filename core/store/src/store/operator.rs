@@ -15,7 +15,8 @@ use crate::replica::Replica;
 pub type OperatorResult = Result<std::result::Result<(), Declined>>;
 
 impl Store {
-    /// Checks that the store is new. A replica may already have heard of `history` from a peer that was bootstrapped sooner.
+    /// Checks that the store is new. A replica may already have heard of `history` from a peer that was bootstrapped
+    /// sooner.
     pub fn may_bootstrap(&self, history: HistoryId) -> std::result::Result<(), Declined> {
         let is_new = |replica: &Replica| {
             [HistoryId::NONE, history].contains(&replica.history())
@@ -54,8 +55,8 @@ impl Store {
         })
     }
 
-    /// Starts a new history of a shard from one of this node's copies. Any write that the copy lacks is lost for good, so the
-    /// command is declined while the shard is working.
+    /// Starts a new history of a shard from one of this node's copies. Any write that the copy lacks is lost for good,
+    /// so the command is declined while the shard is working.
     pub fn recover(&mut self, order: Recovery, now: Now) -> OperatorResult {
         if let Err(declined) = self.check_recovery(&order, now) {
             return Ok(Err(declined));

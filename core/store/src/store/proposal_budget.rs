@@ -1,7 +1,7 @@
 //! Bounds the memory of the undecided proposals of all of a worker's replicas together.
 //!
-//! Once the budget is used up, a replica takes a new write only while it holds less than an equal part. So a shard that has
-//! lost its majority, or that is flooded, stops no other shard's writes.
+//! Once the budget is used up, a replica takes a new write only while it holds less than an equal part. So a shard that
+//! has lost its majority, or that is flooded, stops no other shard's writes.
 
 use liana_model::ShardId;
 use liana_model::command::Command;
@@ -13,8 +13,8 @@ const MIN_BYTES: usize = 4 << 20;
 
 pub struct ProposalBudget {
     limit: usize,
-    /// The memory in use at the last count, plus what has been proposed since. Counting visits every replica, so it waits until
-    /// this figure says that the budget is used up, and is done at most once in an event-loop iteration.
+    /// The memory in use at the last count, plus what has been proposed since. Counting visits every replica, so it
+    /// waits until this figure says that the budget is used up, and is done at most once in an event-loop iteration.
     used: usize,
     replicas_with_proposals: usize,
     is_counted: bool,
@@ -36,8 +36,8 @@ impl ProposalBudget {
 }
 
 impl Store {
-    /// Returns whether the command may be proposed. Only new writes are turned away, since the other commands finish work
-    /// that has already begun.
+    /// Returns whether the command may be proposed. Only new writes are turned away, since the other commands finish
+    /// work that has already begun.
     pub(super) fn reserve_for_proposal(&mut self, shard: ShardId, command: &Command) -> bool {
         let budget = &mut self.proposal_budget;
         if budget.used >= budget.limit && !budget.is_counted {

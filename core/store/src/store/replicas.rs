@@ -20,8 +20,8 @@ impl Store {
         &self.node.topology
     }
 
-    /// A cluster config that this store's replica of the catalog has committed, if it is later than the adopted one. Call
-    /// this after a flush.
+    /// A cluster config that this store's replica of the catalog has committed, if it is later than the adopted one.
+    /// Call this after a flush.
     pub fn committed_config(&self) -> Result<Option<Topology>> {
         let catalog = self.replica(self.topology().catalog_shard());
         let Some(catalog) = catalog.filter(|catalog| catalog.config_epoch() > self.topology().epoch()) else {
@@ -41,8 +41,8 @@ impl Store {
         }
     }
 
-    /// Opens the replicas that a cluster config adds, and deletes those that it removes. The config is saved in the same
-    /// write, since it is what keeps a replica that was deleted and is created again from voting for a stale log.
+    /// Opens the replicas that a cluster config adds, and deletes those that it removes. The config is saved in the
+    /// same write, since it is what keeps a replica that was deleted and is created again from voting for a stale log.
     pub fn adopt_config(&mut self, topology: Arc<Topology>) -> Result<()> {
         self.set_node(LocalNode { topology: topology.clone(), ..(*self.node).clone() });
         if topology.epoch() > 0 && self.is_writable() {
@@ -65,14 +65,16 @@ impl Store {
         Ok(())
     }
 
-    /// Whether adopting the same config again would delete a replica that was kept when the config arrived, for example for
-    /// a quarantined copy that has been deleted since. A replica that still votes may be needed to finish a recovery.
+    /// Whether adopting the same config again would delete a replica that was kept when the config arrived, for example
+    /// for a quarantined copy that has been deleted since. A replica that still votes may be needed to finish a
+    /// recovery.
     pub fn has_replica_to_delete(&self) -> bool {
         self.replicas()
             .any(|replica| replica.should_be_deleted() && !replica.members().is_voter(self.node.id))
     }
 
-    /// The shards of the replicas that have been deleted since the last call. The engine frees their space sooner if it is told.
+    /// The shards of the replicas that have been deleted since the last call. The engine frees their space sooner if it
+    /// is told.
     pub fn take_deleted(&mut self) -> Vec<ShardId> {
         std::mem::take(&mut self.deleted)
     }

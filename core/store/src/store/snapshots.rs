@@ -1,5 +1,5 @@
-//! Paces all of a store's snapshots together, and hands their reads and writes to other threads, so that cache misses do
-//! not wait behind them. [`crate::replica::snapshot`] explains the protocol.
+//! Paces all of a store's snapshots together, and hands their reads and writes to other threads, so that cache misses
+//! do not wait behind them. [`crate::replica::snapshot`] explains the protocol.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +20,8 @@ const NODE_WINDOW: u64 = 128;
 const CHUNKS_PER_READ: usize = 8;
 
 impl Store {
-    /// Must be called after each flush. The work may run on any thread, and its results go to [`Store::finish_chunk_write`].
+    /// Must be called after each flush. The work may run on any thread, and its results go to
+    /// [`Store::finish_chunk_write`].
     pub fn start_chunk_writes(&mut self) -> Vec<ChunkWrite> {
         self.receiving_snapshots.retain(|shard| self.replicas[shard].is_receiving_snapshot());
         if self.engine_is_behind {
@@ -48,9 +49,11 @@ impl Store {
         self.quarantine_if_damaged(shard, result)
     }
 
-    /// Must be called after each flush. The read may run on any thread, and its result goes to [`Store::finish_chunk_read`].
+    /// Must be called after each flush. The read may run on any thread, and its result goes to
+    /// [`Store::finish_chunk_read`].
     ///
-    /// Lower shards go first: a replica is of no use until it is whole, so sharing the bandwidth would only delay all of them.
+    /// Lower shards go first: a replica is of no use until it is whole, so sharing the bandwidth would only delay all
+    /// of them.
     pub fn start_chunk_read(&mut self, connections: &Connections) -> Option<ChunkRead> {
         self.sending_snapshots.retain(|shard| self.replicas[shard].is_transferring());
         if self.is_reading_chunks || self.snapshot_allowance <= 0 {

@@ -12,8 +12,8 @@ use crate::timeouts::{HEARTBEATS_PER_IDLE_SYNC, TICK, TICKS_PER_HEARTBEAT};
 const TICKS_PER_SECOND: usize = 1000 / TICK as usize;
 
 impl Store {
-    /// Must be called every [`TICK`], and missed ticks must not be made up. Returns whether this is a *heartbeat tick*, on
-    /// which idle shards show that they are current.
+    /// Must be called every [`TICK`], and missed ticks must not be made up. Returns whether this is a *heartbeat tick*,
+    /// on which idle shards show that they are current.
     pub fn tick(&mut self, connections: &mut Connections, now: Now) -> bool {
         self.checks_for_damage = true;
         if !self.is_writable() {
@@ -52,7 +52,8 @@ impl Store {
     }
 
     fn limit_logs(&mut self, connections: &mut Connections, now: Now) {
-        // A log is truncated only when it is a quarter over its share, so the shares add up to four fifths of the limit.
+        // A log is truncated only when it is a quarter over its share, so the shares add up to four fifths of the
+        // limit.
         let budget = self.node.settings.log_bytes / self.shards.workers() / 5 * 4;
         let share = fair_share(self.replicas.values().map(Replica::log_bytes).collect(), budget);
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
@@ -61,8 +62,9 @@ impl Store {
         }
     }
 
-    /// Idle shards write nothing, but a disk that is full or has failed must be noticed before a client's write meets it.
-    /// Some probes are also synced, which tests the sync and saves the last writes that needed none, such as a truncation.
+    /// Idle shards write nothing, but a disk that is full or has failed must be noticed before a client's write meets
+    /// it. Some probes are also synced, which tests the sync and saves the last writes that needed none, such as a
+    /// truncation.
     fn probe_disk(&mut self) {
         let has_asked_for_sync = self.sync != self.sync_at_last_heartbeat;
         self.sync_at_last_heartbeat = self.sync;

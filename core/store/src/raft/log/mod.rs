@@ -1,8 +1,8 @@
 //! A replica's Raft log, term and vote, on the engine.
 //!
-//! Each entry is one row in the log's key space, and a *header* row holds the term and the vote ([`rows`]). Memory holds
-//! only the entries that have not been applied, and a [`SpanIndex`] that knows the term and size of all the others.
-//! Applied entries are read from the engine only for a peer that is behind.
+//! Each entry is one row in the log's key space, and a *header* row holds the term and the vote ([`rows`]). Memory
+//! holds only the entries that have not been applied, and a [`SpanIndex`] that knows the term and size of all the
+//! others. Applied entries are read from the engine only for a peer that is behind.
 //!
 //! ```text
 //!   truncated   |   applied: on the engine   |   unapplied: on the engine and in memory
@@ -10,7 +10,8 @@
 //!             base                        applied                                     last
 //! ```
 //!
-//! The commit index is not saved. After a restart the applied index stands in for it, and the primary supplies the rest.
+//! The commit index is not saved. After a restart the applied index stands in for it, and the primary supplies the
+//! rest.
 
 mod rows;
 mod spans;
@@ -169,8 +170,8 @@ impl Log {
         }
     }
 
-    /// Drops the oldest entries even if a peer needs them. Each truncation burdens the engine, so it waits until the log
-    /// is a quarter over a limit of size.
+    /// Drops the oldest entries even if a peer needs them. Each truncation burdens the engine, so it waits until the
+    /// log is a quarter over a limit of size.
     pub fn truncate_to_limits(&mut self, limits: LogLimits, batch: &mut WriteBatch) {
         let LogLimits { entries, bytes, min_age } = limits;
         let is_expired = |span: &Span| span.merged_at.is_some_and(|age| age < min_age);

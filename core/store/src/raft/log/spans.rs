@@ -1,9 +1,9 @@
 //! What a replica keeps in memory about its log: the entries' terms, sizes and ages, in bounded space.
 //!
-//! The index is a series of *spans*, each a run of entries of one term. A new entry is a span of its own. From time to time
-//! the applied spans are merged, as far as none exceeds a small fraction of the log. The merged spans are the *summary*.
-//! The summary is saved in the log's header, so that a restart reads only the entries after it, however long the log is.
-//! Terms stay exact. The log is truncated only at the end of a span.
+//! The index is a series of *spans*, each a run of entries of one term. A new entry is a span of its own. From time to
+//! time the applied spans are merged, as far as none exceeds a small fraction of the log. The merged spans are the
+//! *summary*. The summary is saved in the log's header, so that a restart reads only the entries after it, however long
+//! the log is. Terms stay exact. The log is truncated only at the end of a span.
 
 use std::collections::VecDeque;
 
@@ -131,8 +131,8 @@ impl SpanIndex {
 
     /// The offset of the span that holds an entry.
     ///
-    /// Nearly every entry that is asked for lies before the log, or among the newest spans, which have one entry each. With
-    /// thousands of logs, a binary search would miss the processor's cache at each step.
+    /// Nearly every entry that is asked for lies before the log, or among the newest spans, which have one entry each.
+    /// With thousands of logs, a binary search would miss the processor's cache at each step.
     fn span_of(&self, index: u64) -> usize {
         if index <= self.base.last {
             return 0;

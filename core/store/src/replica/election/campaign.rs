@@ -7,10 +7,12 @@
 //! timeouts from interrupting an election that is making progress:
 //!
 //! - A candidate asks for votes at once, and counts them only when its own vote is on its disk, as etcd does. If it
-//!   asked later, other voters would campaign meanwhile, or a primary that is handing over would give up and add to its log.
+//!   asked later, other voters would campaign meanwhile, or a primary that is handing over would give up and add to its
+//!   log.
 //! - While a voter's vote waits for its own disk, its timer stands still. The voter ignores other candidates until the
 //!   vote has had time to take effect.
-//! - A candidate cannot see the others' disks. It asks for new pre-votes when its time is up, but still counts late votes.
+//! - A candidate cannot see the others' disks. It asks for new pre-votes when its time is up, but still counts late
+//!   votes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,7 +26,8 @@ use crate::replica::Replica;
 use crate::replica::recovery::quorum::{Candidate, VoteTally};
 use crate::timeouts::{ELECTION_TIMEOUT_TICKS, TICKS_PER_RANK};
 
-/// Joint consensus between two sets of five voters has ten ranks. The limit keeps the timeout within what raft-rs allows.
+/// Joint consensus between two sets of five voters has ten ranks. The limit keeps the timeout within what raft-rs
+/// allows.
 const MAX_RANK: usize = 9;
 
 /// What a voter knows of the election that is going on.
@@ -68,8 +71,8 @@ impl Election {
         }
     }
 
-    /// Two candidates that need each other's vote would both lose, so the worse one yields. It does not yield to a rival
-    /// that has not responded, because that may be the former primary, which can send but not receive.
+    /// Two candidates that need each other's vote would both lose, so the worse one yields. It does not yield to a
+    /// rival that has not responded, because that may be the former primary, which can send but not receive.
     fn yields_to_rival(&self) -> bool {
         self.better_rivals.keys().any(|rival| self.any_recovering || self.responded.contains(rival))
     }
@@ -112,8 +115,8 @@ impl Replica {
         self.members().all_voters().eq([self.node.id])
     }
 
-    /// A sole voter wins the moment that it campaigns, and raft-rs panics if its log is not synced by then. With several
-    /// voters, the counting of the votes waits for the sync.
+    /// A sole voter wins the moment that it campaigns, and raft-rs panics if its log is not synced by then. With
+    /// several voters, the counting of the votes waits for the sync.
     pub(crate) fn would_win_unsynced(&self) -> bool {
         !self.is_primary() && self.raft.synced_index() < self.raft.last_index() && self.is_sole_voter()
     }
@@ -219,7 +222,8 @@ impl Replica {
         }
     }
 
-    /// Advances the election timer to one tick before the timeout, and one more for each rank, so that ranks still go in order.
+    /// Advances the election timer to one tick before the timeout, and one more for each rank, so that ranks still go
+    /// in order.
     fn campaign_soon(&mut self) {
         if self.primary().is_none() && self.raft.role() != Role::Candidate {
             let nearly_due = self.election_timeout() - 1 - self.rank();

@@ -14,20 +14,22 @@ pub struct LossEvidence {
     /// The peers that have said that they are rebuilding, since this replica last applied an entry.
     pub rebuilding_peers: BTreeSet<NodeId>,
     /// The reported positions that this replica has not reached, and so cannot judge yet: the furthest one for each
-    /// primary's nonce. A single position would not do, since a new branch's positions would displace the lost branch's.
+    /// primary's nonce. A single position would not do, since a new branch's positions would displace the lost
+    /// branch's.
     unreached: BTreeMap<u32, UnreachedPosition>,
 }
 
 struct UnreachedPosition {
     position: ShardPosition,
-    /// The first entry that this replica proposed in its latest term as the primary, after it had heard of the position.
-    /// The position was committed by then, so it must come before that entry. This holds even if the lost writes had
-    /// higher terms and versions.
+    /// The first entry that this replica proposed in its latest term as the primary, after it had heard of the
+    /// position. The position was committed by then, so it must come before that entry. This holds even if the lost
+    /// writes had higher terms and versions.
     must_precede: Option<LogPosition>,
 }
 
 impl LossEvidence {
-    /// `quarantined` is the position of a damaged copy on the same node, which is evidence like any other node's report.
+    /// `quarantined` is the position of a damaged copy on the same node, which is evidence like any other node's
+    /// report.
     pub fn new(quarantined: Option<ShardPosition>) -> LossEvidence {
         fail::fail_point!("quarantined-copy-not-evidence", |_| LossEvidence::default());
         let mut evidence = LossEvidence::default();

@@ -1,7 +1,7 @@
 //! Detects that a shard has lost more data than its voters can restore, so that the shard refuses to serve.
 //!
-//! No protocol can keep a write whose every copy is gone. What Liana promises is that such a loss is not silent, as long
-//! as anything survives that shows it. There are two kinds of evidence.
+//! No protocol can keep a write whose every copy is gone. What Liana promises is that such a loss is not silent, as
+//! long as anything survives that shows it. There are two kinds of evidence.
 //!
 //! # Too few intact voters
 //!
@@ -22,8 +22,8 @@
 //! ```
 //!
 //! Terms and indexes cannot tell the two branches apart, so each primary draws a random nonce for its term, and each
-//! replica keeps a failover log that says at which version each nonce ended. A learner, a follower or a quarantined copy
-//! that has seen the upper branch reports its position. A replica has proof of a loss if any of these happens:
+//! replica keeps a failover log that says at which version each nonce ended. A learner, a follower or a quarantined
+//! copy that has seen the upper branch reports its position. A replica has proof of a loss if any of these happens:
 //!
 //! - It passes a reported position without passing through it.
 //! - As the primary, it commits an entry that it proposed after the report, and has still not reached the position.
@@ -64,8 +64,8 @@ impl Replica {
 
     /// The voters of which a majority must be intact, because they hold every committed entry between them.
     ///
-    /// During joint consensus, the outgoing voters hold everything until an entry ends the change. So the incoming voters
-    /// may lose their disks just as they are promoted, and still be rebuilt.
+    /// During joint consensus, the outgoing voters hold everything until an entry ends the change. So the incoming
+    /// voters may lose their disks just as they are promoted, and still be rebuilt.
     pub(crate) fn voters_that_must_be_intact(&self) -> Members {
         let members = self.members();
         let is_leaving_joint_consensus = self.raft.log().has_unapplied_membership_change()
@@ -144,7 +144,8 @@ impl Replica {
         !self.is_rebuilding() && !self.inventory.diverged
     }
 
-    /// To finish rebuilding is not enough, since the peers that the replica was rebuilt from may all have had old disks.
+    /// To finish rebuilding is not enough, since the peers that the replica was rebuilt from may all have had old
+    /// disks.
     fn is_redundant(&self, copy: &QuarantinedCopy) -> bool {
         match copy.position.history {
             // The copy no longer says which history it has. If the shard has had only one, it must be that one.
@@ -172,7 +173,8 @@ impl Replica {
         }
     }
 
-    /// A peer that cannot be heard may have caught up meanwhile. But a verdict of loss holds until something disproves it.
+    /// A peer that cannot be heard may have caught up meanwhile. But a verdict of loss holds until something disproves
+    /// it.
     pub(crate) fn forget_status(&mut self, peer: NodeId) {
         if !self.lacks_intact_majority() {
             self.evidence.rebuilding_peers.remove(&peer);

@@ -1,15 +1,19 @@
 //! What happens when a replica's disk no longer holds what the replica once promised.
 //!
-//! Raft assumes that a node never forgets what it has synced. Real disks do: they are replaced, damaged, or restored from
-//! an old volume snapshot. Liana distinguishes three cases, from mild to grave.
+//! Raft assumes that a node never forgets what it has synced. Real disks do: they are replaced, damaged, or restored
+//! from an old volume snapshot. Liana distinguishes three cases, from mild to grave.
 //!
-//! | State | Meaning | It ends when |
-//! |---|---|---|
-//! | *recovering* | The replica has restarted, and its disk **may** be old. | It applies an entry that was proposed after it started. |
-//! | *rebuilding* | The replica **knows** that it is empty, damaged or rolled back. It is recovering too. | The same, once that fact is synced. |
-//! | *lost* | The shard's voters may together lack an acknowledged write. | The right disks return, or an operator starts a new history. |
+//! 1. A replica is *recovering* when it has restarted, because its disk **may** be old. That ends when it applies an
+//!    entry that was proposed after it started.
+//! 2. A recovering replica is also *rebuilding* when it **knows** that it is empty, damaged or rolled back. That ends
+//!    in the same way, but it is saved on disk, so a restart does not end it.
+//! 3. A shard is *lost* when its voters may together lack an acknowledged write. That ends when the right disks return,
+//!    or when an operator starts a new history.
 //!
-//! - [`quorum`]: when the votes and acknowledgments of recovering voters count.
+//! The modules are these:
+//!
+//! - [`quorum`]: when the votes and acknowledgments of recovering voters count. [`acknowledgments`] applies that on a
+//!   primary.
 //! - [`restart`]: when a restarted replica stops recovering, and when it may answer reads.
 //! - [`loss`] and [`evidence`]: how replicas find out that their shard is lost.
 //!

@@ -18,17 +18,17 @@
 //! 2. **Unanimity counts anyway.** If *every* voter agrees, then so do the voters that forgot nothing, and they are a
 //!    majority. This is how a cluster comes back from a power cut, after which all of its voters are recovering.
 //! 3. **Unanimity does not count if a majority is known to have lost data.** The second rule assumes that only a
-//!    minority has forgotten anything. A replica that is empty, damaged or rolled back knows that it has, and says that it
-//!    is *rebuilding*. The other voters are *intact*, and they must be a majority.
-//! 4. **A replica has recovered when it applies an entry that carries its boot nonce.** The primary puts the nonces of its
-//!    recovering peers into each entry. Such an entry was proposed after the replica started, and was committed without
-//!    relying on it, so the replica now holds all that it ever promised.
+//!    minority has forgotten anything. A replica that is empty, damaged or rolled back knows that it has, and says that
+//!    it is *rebuilding*. The other voters are *intact*, and they must be a majority.
+//! 4. **A replica has recovered when it applies an entry that carries its boot nonce.** The primary puts the nonces of
+//!    its recovering peers into each entry. Such an entry was proposed after the replica started, and was committed
+//!    without relying on it, so the replica now holds all that it ever promised.
 //!
 //! During joint consensus, "every voter" means those of both sets.
 //!
-//! raft-rs knows nothing of these rules. A [`VoteTally`] stands between a candidate and its votes, and [`RecoveringPeers`]
-//! stands between a primary and its acknowledgments. Each passes on only what counts. `testing/model-check` checks a model
-//! of the same rules exhaustively.
+//! raft-rs knows nothing of these rules. A [`VoteTally`] stands between a candidate and its votes, and
+//! [`RecoveringPeers`] stands between a primary and its acknowledgments. Each passes on only what counts.
+//! `testing/model-check` checks a model of the same rules exhaustively.
 
 use std::collections::BTreeMap;
 

@@ -3,13 +3,15 @@
 //! A replica cannot tell from its own disk that the disk is old. If it answered from an old disk, a client could see an
 //! item go back in time. So after a restart it answers nothing until one of these is true:
 //!
-//! - It has applied an entry that was proposed after it started, which also makes its [vote](super::quorum) count again.
+//! - It has applied an entry that was proposed after it started, which also makes its [vote](super::quorum) count
+//!   again.
 //! - It has reached the position that it had last reported before the restart. A follower of its region remembers that
 //!   position and sends it back as a *reminder*. This lets a region that is cut off survive a restart of its leader.
 //! - It is the shard's only voter, so no other disk can hold more.
 //!
-//! The second proof works only if a replica never reports more than its disk would keep through a power cut. Raft applies
-//! only entries that are synced, but it installs a snapshot first and syncs it afterwards, so the replica waits for that sync.
+//! The second proof works only if a replica never reports more than its disk would keep through a power cut. Raft
+//! applies only entries that are synced, but it installs a snapshot first and syncs it afterwards, so the replica waits
+//! for that sync.
 
 use liana_model::Now;
 use liana_model::cluster::LogPosition;
@@ -20,8 +22,8 @@ use crate::raft::Role;
 use crate::replica::Replica;
 
 impl Replica {
-    /// Whether the replica may answer reads. An empty or rebuilding replica never may, and neither may a replica of a lost
-    /// shard. A restarted replica may once it knows that its disk is not old.
+    /// Whether the replica may answer reads. An empty or rebuilding replica never may, and neither may a replica of a
+    /// lost shard. A restarted replica may once it knows that its disk is not old.
     pub fn may_answer(&self, now: Now) -> bool {
         let is_intact = self.watermark().version > 0 && !self.is_rebuilding() && self.loss(now).is_none();
         is_intact && self.is_applied_state_synced() && self.knows_disk_is_not_old()
@@ -48,8 +50,9 @@ impl Replica {
         }
     }
 
-    /// Must be called when the node starts. After `liana recover`, the shard's sole voter needs nobody's vote, so nothing
-    /// would notice if its disk were a copy from before the other voters rejoined. The operator must run the command again.
+    /// Must be called when the node starts. After `liana recover`, the shard's sole voter needs nobody's vote, so
+    /// nothing would notice if its disk were a copy from before the other voters rejoined. The operator must run the
+    /// command again.
     pub(crate) fn distrust_unfinished_recovery(&mut self) {
         fail::fail_point!("trusted-sole-voter", |_| ());
         let should_have_other_voters = self.node.topology.group(self.shard).voters != [self.node.id];
@@ -79,7 +82,8 @@ impl Replica {
             return;
         }
         let has_advanced = self.raft.commit_if_in_log(entry);
-        // A campaign must end if the commit may change the members. raft-rs does the same when a vote tells it of a commit.
+        // A campaign must end if the commit may change the members. raft-rs does the same when a vote tells it of a
+        // commit.
         if has_advanced
             && self.raft.role() != Role::Secondary
             && self.raft.log().has_unapplied_membership_change()

@@ -1,12 +1,13 @@
 //! Bounds how much of the log is on its way to a peer that is catching up. Each end has a part in that.
 //!
-//! **The primary limits its appends in flight.** raft-rs counts messages and not bytes, and a busy shard needs room for a
-//! thousand small messages. Left to itself, the library would answer one acknowledgment by reading all that the peer
+//! **The primary limits its appends in flight.** raft-rs counts messages and not bytes, and a busy shard needs room for
+//! a thousand small messages. Left to itself, the library would answer one acknowledgment by reading all that the peer
 //! lacks. That makes a long event-loop iteration, and a queue in front of every other shard's entries. So the shards in
 //! which a peer is far behind share a small window.
 //!
-//! **The peer delays its acknowledgments.** It keeps its unapplied entries in memory, and can save a long log faster than
-//! it applies it. So it withholds the acknowledgment of entries that are committed anyway, until it has nearly applied them.
+//! **The peer delays its acknowledgments.** It keeps its unapplied entries in memory, and can save a long log faster
+//! than it applies it. So it withholds the acknowledgment of entries that are committed anyway, until it has nearly
+//! applied them.
 
 use liana_model::NodeId;
 use liana_protocol::peer::Connections;

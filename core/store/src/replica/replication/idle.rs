@@ -1,9 +1,9 @@
 //! Keeps an idle shard current without writing to its log.
 //!
 //! Every replica and follower must keep learning that it has everything that was committed a moment ago. A busy shard
-//! shows that by committing. An idle shard could commit an empty entry on each heartbeat tick, but each entry costs every
-//! replica a log write, a sync and four messages. So the primary takes the same three steps with no entry, as Raft's
-//! ReadIndex does. The three steps are a *heartbeat round*:
+//! shows that by committing. An idle shard could commit an empty entry on each heartbeat tick, but each entry costs
+//! every replica a log write, a sync and four messages. So the primary takes the same three steps with no entry, as
+//! Raft's ReadIndex does. The three steps are a *heartbeat round*:
 //!
 //! ```text
 //!   primary                                      member
@@ -17,11 +17,12 @@
 //! request, because the responses may have been delayed for any time. The members advance the wall time of their
 //! watermarks, which `MAXAGE` compares, and pass it on to their followers. The version stays the same.
 //!
-//! All of a worker's idle shards [share the messages](crate::store::heartbeats) of a round, so each adds only a few bytes.
+//! All of a worker's idle shards [share the messages](crate::store::heartbeats) of a round, so each adds only a few
+//! bytes.
 //!
-//! No replica sleeps, so none has to be woken: every timer runs as it does for a busy shard, and a primary that fails is
-//! replaced just as soon. The primary decides afresh on each heartbeat tick, and commits an empty entry whenever anything
-//! is out of the ordinary. A member asks for that entry by declining the request. A
+//! No replica sleeps, so none has to be woken: every timer runs as it does for a busy shard, and a primary that fails
+//! is replaced just as soon. The primary decides afresh on each heartbeat tick, and commits an empty entry whenever
+//! anything is out of the ordinary. A member asks for that entry by declining the request. A
 //! [recovering](crate::replica::recovery::quorum) voter always declines, since it may have forgotten a later term.
 
 use std::collections::BTreeMap;
@@ -165,7 +166,8 @@ impl Replica {
         agrees
     }
 
-    /// `timestamp` is the latest reading of this node's clock that the primary had. Returns whether the watermark advanced.
+    /// `timestamp` is the latest reading of this node's clock that the primary had. Returns whether the watermark
+    /// advanced.
     pub(crate) fn receive_confirmation(
         &mut self,
         from: NodeId,

@@ -88,7 +88,8 @@ impl Replica {
 
     fn leave_joint_consensus(&self, mut next: Members) -> Option<Members> {
         let members = self.members();
-        // The new voters must have responded since they were promoted, because they may have lost their disks just then.
+        // The new voters must have responded since they were promoted, because they may have lost their disks just
+        // then.
         let has_committed_jointly = self
             .as_primary
             .as_ref()
@@ -120,8 +121,8 @@ impl Replica {
         Ok(())
     }
 
-    /// Whether a log that ends at `log_end` includes the shard's last arrival, as a candidate's log must. An older log may
-    /// name a group whose other members have since deleted their replicas, and so would vote for anyone.
+    /// Whether a log that ends at `log_end` includes the shard's last arrival, as a candidate's log must. An older log
+    /// may name a group whose other members have since deleted their replicas, and so would vote for anyone.
     pub(crate) fn includes_last_move(&self, log_end: LogPosition) -> bool {
         log_end >= self.node.topology.placement(self.shard).arrived
     }
@@ -136,13 +137,15 @@ impl Replica {
             && !self.config_is_older_than_log()
     }
 
-    /// No cluster config may delete a quarantined copy, because the same damage may have taken the node back to an old config.
+    /// No cluster config may delete a quarantined copy, because the same damage may have taken the node back to an old
+    /// config.
     fn keeps_quarantined_copy(&self) -> bool {
         fail::fail_point!("copy-deleted-by-old-config", |_| false);
         !self.inventory.quarantined().is_empty()
     }
 
-    /// If the log has followed a later cluster config than this node has, that config may have made this replica a voter.
+    /// If the log has followed a later cluster config than this node has, that config may have made this replica a
+    /// voter.
     fn config_is_older_than_log(&self) -> bool {
         fail::fail_point!("replica-deleted-by-old-config", |_| false);
         let changes = self.raft.log().unapplied_membership_changes();

@@ -1,12 +1,12 @@
 //! Decides how much of its log a replica keeps.
 //!
 //! Applied entries are kept only for the peers that lack them. Each append says how far *every* member has acknowledged
-//! the log, and every replica drops the entries up to there, apart from a short tail. So in a healthy group most entries
-//! are deleted while they are still in the engine's write buffer, and never reach a table file.
+//! the log, and every replica drops the entries up to there, apart from a short tail. So in a healthy group most
+//! entries are deleted while they are still in the engine's write buffer, and never reach a table file.
 //!
 //! When a member falls behind or goes away, that index stops, and the log grows on all the other members, since any of
-//! them may be the primary when the member returns. The log grows up to a limit of age, and up to the replica's share of
-//! the node's limit of size. A member that needs more than that is sent a [snapshot](crate::replica::snapshot).
+//! them may be the primary when the member returns. The log grows up to a limit of age, and up to the replica's share
+//! of the node's limit of size. A member that needs more than that is sent a [snapshot](crate::replica::snapshot).
 //!
 //! A replica that has diverged leaves its log as it is, for the operator.
 
@@ -42,7 +42,8 @@ impl Replica {
         );
     }
 
-    /// Drops entries that a member still lacks, if they exceed the limits. `bytes` is this replica's share of the node's limit.
+    /// Drops entries that a member still lacks, if they exceed the limits. `bytes` is this replica's share of the
+    /// node's limit.
     pub(crate) fn limit_log(&mut self, bytes: usize, context: &mut Context) {
         if self.inventory.diverged {
             return;
@@ -70,8 +71,8 @@ impl Replica {
         }
     }
 
-    /// On a primary, how many entries a connected peer may still lack. A new primary must not truncate those entries while
-    /// the first responses of its term are on their way.
+    /// On a primary, how many entries a connected peer may still lack. A new primary must not truncate those entries
+    /// while the first responses of its term are on their way.
     fn longest_lag(&self, context: &Context) -> usize {
         if !self.is_primary() {
             return 0;

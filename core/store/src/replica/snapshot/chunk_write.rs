@@ -30,12 +30,13 @@ pub struct ChunkWrite {
     pub(super) table_bytes: usize,
     pub(super) chunks: Vec<PackedRows>,
     pub(super) ends_snapshot: bool,
-    /// If this is set, the work first looks for rows of the spare copy in this view. Reading a view waits for the engine
-    /// to finish the writes that came before the view.
+    /// If this is set, the work first looks for rows of the spare copy in this view. Reading a view waits for the
+    /// engine to finish the writes that came before the view.
     pub(super) view: Option<Arc<dyn Read>>,
 }
 
-/// The tables that a [`ChunkWrite`] has made, for [`Store::finish_chunk_write`](crate::Store::finish_chunk_write) to ingest.
+/// The tables that a [`ChunkWrite`] has made, for [`Store::finish_chunk_write`](crate::Store::finish_chunk_write) to
+/// ingest.
 pub struct ChunkWriteResult {
     pub(crate) shard: ShardId,
     pub(super) snapshot_id: u64,

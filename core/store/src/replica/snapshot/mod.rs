@@ -1,7 +1,7 @@
 //! Copies a whole shard to a replica that the log can no longer bring up to date.
 //!
-//! A shard may hold many gigabytes, so its snapshot is never in memory, and never passes through Raft. It is streamed in
-//! *chunks* of sorted rows. Three replicas take part, although the primary may also be the sender:
+//! A shard may hold many gigabytes, so its snapshot is never in memory, and never passes through Raft. It is streamed
+//! in *chunks* of sorted rows. Three replicas take part, although the primary may also be the sender:
 //!
 //! ```text
 //!   primary                    sender                                receiver
@@ -18,8 +18,8 @@
 //!    [transfer] has a window of unacknowledged chunks, and after a broken connection it resumes at the first of them.
 //! 3. The [receiver] turns the chunks into table files, also on [other threads](chunk_write), and has the engine ingest
 //!    them under the key prefix of its *spare* copy. It goes on answering reads from its live copy meanwhile.
-//! 4. When every chunk is in, the receiver shows Raft the snapshot's position. If Raft accepts it, one small write swaps
-//!    the two copies. A crash at any earlier moment costs nothing but the transfer.
+//! 4. When every chunk is in, the receiver shows Raft the snapshot's position. If Raft accepts it, one small write
+//!    swaps the two copies. A crash at any earlier moment costs nothing but the transfer.
 //!
 //! The snapshot needs no header, because the state machine's rows include its applied index and its members. The store
 //! [paces](crate::store::snapshots) all of a node's snapshots together.
@@ -39,8 +39,8 @@ use super::Replica;
 pub const CHUNK_WINDOW: u64 = 32;
 
 impl Replica {
-    /// An id that differs from that of every other snapshot which this node has sent or received. The boot nonces of one
-    /// store differ in their low bits, so the count goes in the high bits.
+    /// An id that differs from that of every other snapshot which this node has sent or received. The boot nonces of
+    /// one store differ in their low bits, so the count goes in the high bits.
     fn next_snapshot_id(&mut self) -> u64 {
         self.snapshots_begun += 1;
         self.boot_nonce.wrapping_add(self.snapshots_begun << 32)

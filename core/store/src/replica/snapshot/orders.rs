@@ -1,8 +1,8 @@
 //! The primary's part in a snapshot: it chooses the sender, and keeps the log that the receiver will need afterwards.
 //!
-//! The primary repeats its order on each heartbeat tick, and the sender responds with its progress. If the sender declines
-//! or falls silent, the primary sends the snapshot itself. An order ends with the term, or with the connection to the
-//! receiver. But a sender keeps its place for a while, so a later order resumes the transfer.
+//! The primary repeats its order on each heartbeat tick, and the sender responds with its progress. If the sender
+//! declines or falls silent, the primary sends the snapshot itself. An order ends with the term, or with the connection
+//! to the receiver. But a sender keeps its place for a while, so a later order resumes the transfer.
 
 use std::collections::BTreeMap;
 

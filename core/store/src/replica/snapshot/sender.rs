@@ -1,9 +1,9 @@
 //! Sends this replica's state to a peer, on the [primary's order](super::orders).
 //!
-//! The receiver will tell that primary that it has the log up to the snapshot's index, so the snapshot must be the result
-//! of a prefix of *that primary's* log. A sender other than the primary knows this for as long as the last entry that it
-//! applied is one that the primary proposed. Any earlier state of the sender then qualifies too, so a transfer that began
-//! under another primary can go on.
+//! The receiver will tell that primary that it has the log up to the snapshot's index, so the snapshot must be the
+//! result of a prefix of *that primary's* log. A sender other than the primary knows this for as long as the last entry
+//! that it applied is one that the primary proposed. Any earlier state of the sender then qualifies too, so a transfer
+//! that began under another primary can go on.
 
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::raft::{GroupMessage, SnapshotOrder, SnapshotProgress};
@@ -71,8 +71,8 @@ impl Replica {
             && self.members().has(order.to)
     }
 
-    /// Prepares a read for the first receiver that has room. `room_for` says how many chunks a receiver may be sent. The
-    /// engine must have been given every write of the entries that have been applied.
+    /// Prepares a read for the first receiver that has room. `room_for` says how many chunks a receiver may be sent.
+    /// The engine must have been given every write of the entries that have been applied.
     pub(crate) fn start_chunk_read(
         &mut self,
         room_for: impl Fn(NodeId) -> usize,

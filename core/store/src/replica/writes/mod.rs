@@ -7,7 +7,8 @@
 //!    command's result, as an [`Event::Decided`](crate::Event::Decided).
 //!
 //! Every accepted command with a reply address gets exactly one result. It is a refusal only if the command can never
-//! take effect, so that the sender may safely retry. If the replica cannot know, the result says that the outcome is unknown.
+//! take effect, so that the sender may safely retry. If the replica cannot know, the result says that the outcome is
+//! unknown.
 
 mod apply;
 mod prefetch;

@@ -47,7 +47,8 @@ struct PreparedEntry {
     position: LogPosition,
     /// This number is unique in the store and rises, so that a late read is never taken for that of another entry.
     number: u64,
-    /// It is `None` if the entry has no payload, or if the payload does not decode, which the replica then finds for itself.
+    /// It is `None` if the entry has no payload, or if the payload does not decode, which the replica then finds for
+    /// itself.
     payload: Option<EntryPayload>,
     bytes: usize,
     new_objects: usize,

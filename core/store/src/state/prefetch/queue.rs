@@ -15,8 +15,8 @@ use crate::engine::{DiskError, Engine, RawKey, Read, Result, Space};
 const LOOKUPS_PER_READ: usize = 64;
 /// Cache misses use the same reader threads, so no more of a node's lookups than this may be ahead of a miss.
 const MAX_IN_FLIGHT: usize = 2048;
-/// A worker prepares no more entries than this. The entries of a longer backlog would leave the processor's cache before
-/// they were applied.
+/// A worker prepares no more entries than this. The entries of a longer backlog would leave the processor's cache
+/// before they were applied.
 const MAX_LOOKAHEAD_BYTES: usize = 1 << 20;
 
 /// One lookup that an entry waits for.

@@ -21,8 +21,8 @@ pub struct RowHandle(u32);
 
 /// The rows that a replica's prepared entries need.
 ///
-/// Under a bulk load the cache has tens of thousands of rows, and a search by key then waits for main memory. So the rows
-/// lie in about the order in which they are used, and only reserving a row and applying an entry search by key.
+/// Under a bulk load the cache has tens of thousands of rows, and a search by key then waits for main memory. So the
+/// rows lie in about the order in which they are used, and only reserving a row and applying an entry search by key.
 #[derive(Default)]
 pub struct RowCache {
     rows: Slab<Row>,

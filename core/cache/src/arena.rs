@@ -1,6 +1,6 @@
-//! The memory that entries live in: a queue of segments for each size of entry.
+//! The memory that holds the entries: a FIFO queue of segments for each size class.
 //!
-//! An entry is `id, link type, generation, length, state`, and then padding if it is large.
+//! An entry's encoding is `id, link type, generation, length, state`, followed by padding if the state is large.
 
 use std::collections::VecDeque;
 
@@ -10,21 +10,28 @@ use prefetch_index::prefetch_index;
 const HEADER: usize = 16;
 const OFFSET_BITS: u32 = 18;
 const SEGMENT_BITS: u32 = 22;
-/// Of the processor's cache.
-const LINE: usize = 64;
-const WALK_AHEAD: usize = 2048;
+/// A small cache has about this many segments, so that evicting one frees only a little of it.
+const TARGET_SEGMENTS: usize = 256;
+const MIN_SEGMENT_BYTES: usize = 128;
+/// Eviction allocates segments for the entries that it reinserts, so some segment numbers are kept free.
+const SPARE_SEGMENT_NUMBERS: usize = 1024;
+const PAD_FROM_BYTES: usize = 1024;
+const CPU_CACHE_LINE: usize = 64;
+/// How far ahead a walk over a segment prefetches.
+const PREFETCH_BYTES: usize = 2048;
 
-/// For entries under 32 bytes, under 64, and so on. The last takes all of 2 KiB and more: from there on,
-/// the cost of a miss grows with its size too.
-const SIZES: usize = 8;
-/// One more, for brief stays.
-const QUEUES: usize = SIZES + 1;
+/// The classes are for entries under 32 bytes, under 64 bytes, and so on. The last takes every entry of 2 KiB or more,
+/// because from there on the cost of a miss grows with its size too.
+const SIZE_CLASSES: usize = 8;
+/// There is one more queue, for the entries with [`Retention::Brief`].
+const QUEUES: usize = SIZE_CLASSES + 1;
 
-/// How long an entry that nobody reads is kept.
+/// How long the cache keeps an entry that nobody reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Retention {
+    /// As long as the other entries of its size.
     Full,
-    /// An eighth as long as the largest entries.
+    /// An eighth as long as the largest entries. If it is read in that time, it gets full retention.
     Brief,
 }
 
@@ -41,7 +48,7 @@ impl Location {
         u64::from(self.segment) << OFFSET_BITS | u64::from(self.offset)
     }
 
-    /// Ignores any higher bits.
+    /// The inverse of [`Location::bits`]. It ignores any higher bits.
     #[inline]
     pub fn from_bits(bits: u64) -> Location {
         Location {
@@ -59,32 +66,33 @@ pub struct Entry<'a> {
 }
 
 /// A segment that has left its queue. Its number is not used again until it is released.
-pub struct Taken {
+pub struct EvictedSegment {
     number: u32,
     bytes: Vec<u8>,
 }
 
 #[derive(Default)]
 struct Queue {
-    /// Oldest first, each with the time when it was opened.
+    /// Each segment's number and the arena's clock when it was opened, oldest first.
     segments: VecDeque<(u32, u64)>,
-    /// The one that is appended to.
+    /// The segment that entries are being appended to.
     open: Option<u32>,
 }
 
 pub struct Arena {
     segment_size: usize,
     segments: Vec<Vec<u8>>,
+    /// The segment numbers that are free.
     unused: Vec<u32>,
     queues: [Queue; QUEUES],
     bytes: usize,
-    /// Time here is counted in bytes appended.
+    /// How many bytes have been appended. Ages are measured by this, so the cache needs no real clock.
     clock: u64,
 }
 
 impl Arena {
     pub fn new(limit: usize) -> Arena {
-        let segment_size = (limit / 256).clamp(128, 1 << OFFSET_BITS);
+        let segment_size = (limit / TARGET_SEGMENTS).clamp(MIN_SEGMENT_BYTES, 1 << OFFSET_BITS);
         Arena {
             segment_size,
             segments: vec![],
@@ -112,30 +120,30 @@ impl Arena {
     pub fn prefetch_start(&self, at: Location) {
         let segment = &self.segments[at.segment as usize];
         prefetch_index(segment, at.offset as usize);
-        prefetch_index(segment, at.offset as usize + LINE);
+        prefetch_index(segment, at.offset as usize + CPU_CACHE_LINE);
     }
 
-    /// Of the state's first `bytes`.
+    /// Prefetches the state's first `bytes`, apart from the two lines that [`Arena::prefetch_start`] has loaded.
     #[inline]
     pub fn prefetch_rest(&self, at: Location, bytes: usize) {
         let state = self.entry(at).state;
-        let mut ahead = 2 * LINE - HEADER;
-        while ahead < state.len().min(bytes) + LINE {
-            (0..4).for_each(|line| prefetch_index(state, ahead + line * LINE));
-            ahead += 4 * LINE;
+        let mut ahead = 2 * CPU_CACHE_LINE - HEADER;
+        while ahead < state.len().min(bytes) + CPU_CACHE_LINE {
+            (0..4).for_each(|line| prefetch_index(state, ahead + line * CPU_CACHE_LINE));
+            ahead += 4 * CPU_CACHE_LINE;
         }
     }
 
-    /// Whether it is about to run out of numbers for its segments.
+    /// Whether the arena is about to run out of numbers for its segments.
     pub fn is_full(&self) -> bool {
-        self.segments.len() - self.unused.len() + 1024 > 1 << SEGMENT_BITS
+        self.segments.len() - self.unused.len() + SPARE_SEGMENT_NUMBERS > 1 << SEGMENT_BITS
     }
 
-    pub fn append(&mut self, entry: Entry, stay: Retention) -> Location {
+    pub fn append(&mut self, entry: Entry, retention: Retention) -> Location {
         let size = entry.size();
-        let queue = match stay {
-            Retention::Full => ((size / HEADER).ilog2() as usize).min(SIZES - 1),
-            Retention::Brief => SIZES,
+        let queue = match retention {
+            Retention::Full => ((size / HEADER).ilog2() as usize).min(SIZE_CLASSES - 1),
+            Retention::Brief => SIZE_CLASSES,
         };
         self.clock += size as u64;
         let fits = |&open: &u32| self.segments[open as usize].len() + size <= self.segment_size;
@@ -150,14 +158,18 @@ impl Arena {
         };
         let bytes = &mut self.segments[segment as usize];
         let offset = bytes.len();
+        debug_assert!(
+            offset + size <= bytes.capacity(),
+            "a segment never grows, or the byte count would be wrong"
+        );
         bytes.extend_from_slice(&entry.header());
         bytes.extend_from_slice(entry.state);
         bytes.resize(offset + size, 0);
         Location { segment, offset: offset as u32 }
     }
 
-    /// Overwrites the entry if the new one takes the same room. Otherwise the old bytes lie dead until
-    /// their segment is evicted.
+    /// Overwrites the entry if the new one has the same size. Otherwise it appends the new one, and the old bytes are
+    /// dead until their segment is evicted.
     pub fn replace(&mut self, at: Location, entry: Entry) -> Location {
         if self.entry(at).size() != entry.size() {
             return self.append(entry, Retention::Full);
@@ -171,7 +183,8 @@ impl Arena {
     /// The entry that holds a byte chosen by `random`.
     pub fn any_entry(&self, random: u64) -> Option<Entry<'_>> {
         let segment = &self.segments[(random as u32 as usize).checked_rem(self.segments.len())?];
-        let (byte, mut end) = (((random >> 32) as usize).checked_rem(segment.len())?, 0);
+        let byte = ((random >> 32) as usize).checked_rem(segment.len())?;
+        let mut end = 0;
         loop {
             let entry = Entry::decode(&segment[end..]);
             end += entry.size();
@@ -181,25 +194,25 @@ impl Arena {
         }
     }
 
-    /// The oldest segment of the queue where age times size of entry is greatest.
-    pub fn take_victim(&mut self) -> Option<Taken> {
-        let weight = |queue: usize| if queue == SIZES { queue + 2 } else { queue };
-        let burden = |queue: usize| {
+    /// Takes the oldest segment of the queue in which age times entry size is greatest.
+    pub fn take_victim(&mut self) -> Option<EvictedSegment> {
+        let weight = |queue: usize| if queue == SIZE_CLASSES { queue + 2 } else { queue };
+        let weighted_age = |queue: usize| {
             Some(u128::from(self.clock - self.queues[queue].segments.front()?.1) << weight(queue))
         };
-        let heaviest = (0..QUEUES).max_by_key(|&queue| burden(queue))?;
-        let queue = &mut self.queues[heaviest];
+        let victim = (0..QUEUES).max_by_key(|&queue| weighted_age(queue))?;
+        let queue = &mut self.queues[victim];
         let (number, _) = queue.segments.pop_front()?;
         queue.open.take_if(|open| *open == number);
         let bytes = std::mem::take(&mut self.segments[number as usize]);
         self.bytes -= bytes.capacity();
-        Some(Taken { number, bytes })
+        Some(EvictedSegment { number, bytes })
     }
 
-    /// Returns the segment's size.
-    pub fn release(&mut self, taken: Taken) -> usize {
-        self.unused.push(taken.number);
-        taken.bytes.capacity()
+    /// Frees the segment, and returns its size.
+    pub fn release(&mut self, segment: EvictedSegment) -> usize {
+        self.unused.push(segment.number);
+        segment.bytes.capacity()
     }
 
     fn allocate(&mut self, queue: usize, size: usize) -> u32 {
@@ -215,16 +228,19 @@ impl Arena {
     }
 }
 
-impl Taken {
-    /// Dead entries too.
+impl EvictedSegment {
+    /// Every entry in the segment, including the dead ones.
     pub fn entries(&self) -> impl Iterator<Item = (Location, Entry<'_>)> {
         let mut offset = 0;
         std::iter::from_fn(move || {
-            let entry = Entry::decode(self.bytes.get(offset..).filter(|rest| !rest.is_empty())?);
-            // Each header says where the next is, so the walk would wait for memory at every step.
-            let ahead = offset + WALK_AHEAD;
-            (ahead..ahead + entry.size().min(WALK_AHEAD))
-                .step_by(LINE)
+            if offset >= self.bytes.len() {
+                return None;
+            }
+            let entry = Entry::decode(&self.bytes[offset..]);
+            // Each header says where the next is, so without prefetching the walk would wait for memory at every step.
+            let ahead = offset + PREFETCH_BYTES;
+            (ahead..ahead + entry.size().min(PREFETCH_BYTES))
+                .step_by(CPU_CACHE_LINE)
                 .for_each(|at| prefetch_index(&self.bytes, at));
             let at = Location { segment: self.number, offset: offset as u32 };
             offset += entry.size();
@@ -251,7 +267,7 @@ impl<'a> Entry<'a> {
     /// A large state is padded by up to a sixteenth, so that most changes to it are made in place.
     fn size(&self) -> usize {
         match self.state.len() {
-            length @ ..1024 => HEADER + length,
+            length @ ..PAD_FROM_BYTES => HEADER + length,
             length => HEADER + length.next_multiple_of(1 << (length.ilog2() - 4)),
         }
     }

@@ -1,11 +1,12 @@
-//! Lets a whole shard, or a whole slot, be distrusted at once. An entry counts only while its generation is the sum of
-//! its shard's and its slot's.
+//! Generation numbers, which invalidate a whole shard or a whole slot in constant time.
+//!
+//! An entry is valid only while the generation that it was stored with is the sum of its shard's and its slot's.
 
 use liana_model::slot::{SLOTS, Slot, slot_of};
 use liana_model::{Key, ShardId};
 
-/// So that no sum wraps round to an earlier one.
-const LAST: u16 = u16::MAX / 2;
+/// Keeps the sum of two generations from wrapping round to an earlier value.
+const MAX_GENERATION: u16 = u16::MAX / 2;
 
 pub struct Generations {
     shards: Vec<u16>,
@@ -31,17 +32,18 @@ impl Generations {
         self.shards[usize::from(shard)] + self.slots[usize::from(slot) % SLOTS]
     }
 
-    /// These return false if the numbers have run out.
-    pub fn raise_shard(&mut self, shard: ShardId) -> bool {
-        raise(&mut self.shards[usize::from(shard)])
+    /// Returns false if the numbers have run out, and the cache must then be cleared.
+    pub fn advance_shard(&mut self, shard: ShardId) -> bool {
+        advance(&mut self.shards[usize::from(shard)])
     }
 
-    pub fn raise_slot(&mut self, slot: Slot) -> bool {
-        raise(&mut self.slots[usize::from(slot) % SLOTS])
+    /// Returns false if the numbers have run out, and the cache must then be cleared.
+    pub fn advance_slot(&mut self, slot: Slot) -> bool {
+        advance(&mut self.slots[usize::from(slot) % SLOTS])
     }
 }
 
-fn raise(generation: &mut u16) -> bool {
+fn advance(generation: &mut u16) -> bool {
     *generation += 1;
-    *generation < LAST
+    *generation < MAX_GENERATION
 }

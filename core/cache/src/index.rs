@@ -1,7 +1,7 @@
-//! Finds an entry by its key: open addressing, with eight bytes for each slot.
+//! A hash table from keys to the locations of their entries, with linear probing and eight bytes for each bucket.
 //!
-//! It is written by hand because a hit is mostly waiting for memory. Here a lookup touches one line of
-//! the index and then the entry, and both can be fetched ahead of time, for many keys at once.
+//! It is written by hand because a hit spends most of its time waiting for memory. Here a lookup touches one cache line
+//! of the index and then the entry, and both can be prefetched for many keys at once.
 
 use std::hash::BuildHasher;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -12,19 +12,22 @@ use prefetch_index::prefetch_index;
 
 use crate::arena::{Arena, Entry, Location};
 
-/// There is a table for each this many bytes of cache. Tables grow one at a time, so no insert pauses to
-/// move the whole index, and each stays small enough for a slot's bits of hash to place it.
+/// The index is split into one table for each this many bytes of cache. The tables grow one at a time, so no insert
+/// pauses to move the whole index. Each stays small enough for a bucket's tag to determine its position.
 const CACHE_BYTES_PER_TABLE: usize = 4 << 20;
+
+const INITIAL_BUCKETS: usize = 8;
 
 const READ_BITS: u32 = 2;
 const HASH_BITS: u32 = 64 - READ_BITS - Location::BITS;
 const MAX_READS: u64 = (1 << READ_BITS) - 1;
 
-/// From the top: bits of the key's hash, the entry's location, and how often it was read. Zero is empty.
+/// From the highest bits down: the *tag*, which is part of the key's hash; the entry's location; and its count of
+/// reads. A tag of zero marks an empty bucket.
 #[derive(Default)]
-pub struct Slot(AtomicU64);
+pub struct Bucket(AtomicU64);
 
-impl Slot {
+impl Bucket {
     #[inline]
     pub fn location(&self) -> Location {
         Location::from_bits(self.0.load(Relaxed) >> READ_BITS)
@@ -39,7 +42,8 @@ impl Slot {
         self.0.load(Relaxed) & MAX_READS
     }
 
-    /// Two readers may count as one. Nothing else races: locations change only under `&mut Cache`.
+    /// Two concurrent readers may count as one. Nothing else can race, because locations change only under `&mut
+    /// Cache`.
     #[inline]
     pub fn set_reads(&self, reads: u64) {
         let bits = self.0.load(Relaxed);
@@ -55,95 +59,99 @@ impl Slot {
     }
 }
 
-/// Never full, so every probe ends.
+/// A table is never full, so every probe ends.
 struct Table {
-    slots: Box<[Slot]>,
+    buckets: Box<[Bucket]>,
     len: usize,
 }
 
 impl Table {
-    fn with_slots(count: usize) -> Table {
-        Table { slots: std::iter::repeat_with(Slot::default).take(count).collect(), len: 0 }
+    fn with_buckets(count: usize) -> Table {
+        Table { buckets: std::iter::repeat_with(Bucket::default).take(count).collect(), len: 0 }
     }
 
     #[inline]
-    fn home(&self, tag: u64) -> usize {
-        ((tag * self.slots.len() as u64) >> HASH_BITS) as usize
+    fn ideal_position(&self, tag: u64) -> usize {
+        ((tag * self.buckets.len() as u64) >> HASH_BITS) as usize
     }
 
     #[inline]
-    fn after(&self, place: usize) -> usize {
-        if place + 1 == self.slots.len() { 0 } else { place + 1 }
+    fn next_position(&self, position: usize) -> usize {
+        if position + 1 == self.buckets.len() { 0 } else { position + 1 }
     }
 
-    /// Shows `wanted` each slot that has the tag, until it returns something.
+    /// Calls `visit` for each bucket that has the tag, until it returns something.
     #[inline]
-    fn probe<'a, T>(&'a self, tag: u64, mut wanted: impl FnMut(usize, &'a Slot) -> Option<T>) -> Option<T> {
-        let mut place = self.home(tag);
+    fn probe<'a, T>(&'a self, tag: u64, mut visit: impl FnMut(usize, &'a Bucket) -> Option<T>) -> Option<T> {
+        let mut position = self.ideal_position(tag);
         loop {
-            let slot = &self.slots[place];
-            match slot.tag() {
+            let bucket = &self.buckets[position];
+            match bucket.tag() {
                 0 => return None,
                 found if found == tag => {
-                    if let Some(result) = wanted(place, slot) {
+                    if let Some(result) = visit(position, bucket) {
                         return Some(result);
                     }
                 }
                 _ => {}
             }
-            place = self.after(place);
+            position = self.next_position(position);
         }
     }
 
-    fn insert(&mut self, slot: Slot) {
-        let mut place = self.home(slot.tag());
-        while self.slots[place].tag() != 0 {
-            place = self.after(place);
+    fn insert(&mut self, bucket: Bucket) {
+        debug_assert!(self.len + 1 < self.buckets.len(), "a table keeps an empty bucket, so that probes end");
+        let mut position = self.ideal_position(bucket.tag());
+        while self.buckets[position].tag() != 0 {
+            position = self.next_position(position);
         }
-        self.slots[place] = slot;
+        self.buckets[position] = bucket;
         self.len += 1;
     }
 
-    /// Moves later slots back over the gap, so that churn leaves no tombstones to lengthen probes.
+    /// Moves later buckets back over the gap, so that churn leaves no tombstones to lengthen probes.
     fn remove(&mut self, mut gap: usize) {
-        let (mut place, count) = (self.after(gap), self.slots.len());
-        self.slots[gap] = Slot::default();
+        let mut position = self.next_position(gap);
+        let count = self.buckets.len();
+        self.buckets[gap] = Bucket::default();
         self.len -= 1;
-        let behind = |from: usize, to: usize| if from <= to { to - from } else { to + count - from };
-        while self.slots[place].tag() != 0 {
-            if behind(self.home(self.slots[place].tag()), place) >= behind(gap, place) {
-                self.slots.swap(gap, place);
-                gap = place;
+        let distance = |from: usize, to: usize| if from <= to { to - from } else { to + count - from };
+        while self.buckets[position].tag() != 0 {
+            if distance(self.ideal_position(self.buckets[position].tag()), position)
+                >= distance(gap, position)
+            {
+                self.buckets.swap(gap, position);
+                gap = position;
             }
-            place = self.after(place);
+            position = self.next_position(position);
         }
     }
 
     fn grow(&mut self) {
-        let old = std::mem::replace(self, Table::with_slots(self.slots.len() * 3 / 2));
-        old.slots.into_iter().filter(|slot| slot.tag() != 0).for_each(|slot| self.insert(slot));
+        let old = std::mem::replace(self, Table::with_buckets(self.buckets.len() * 3 / 2));
+        old.buckets.into_iter().filter(|bucket| bucket.tag() != 0).for_each(|bucket| self.insert(bucket));
     }
 }
 
-/// The slot that probably is a key's. It may be out of date, or another key's.
+/// Where a key's bucket probably is. A hint may be out of date, or may lead to another key's bucket.
 #[derive(Clone, Copy)]
 pub struct Hint {
     table: u32,
-    place: u32,
+    position: u32,
 }
 
 pub struct Index {
     hasher: FixedState,
     tables: Vec<Table>,
     len: usize,
-    slots: usize,
+    buckets: usize,
 }
 
 impl Index {
     pub fn new(cache_bytes: usize, seed: u64) -> Index {
         let count = (cache_bytes / CACHE_BYTES_PER_TABLE).next_power_of_two();
-        let tables = (0..count).map(|_| Table::with_slots(8)).collect();
-        Index { hasher: FixedState::with_seed(seed), tables, len: 0, slots: 8 * count }
+        let tables = (0..count).map(|_| Table::with_buckets(INITIAL_BUCKETS)).collect();
+        Index { hasher: FixedState::with_seed(seed), tables, len: 0, buckets: INITIAL_BUCKETS * count }
     }
 
     pub fn len(&self) -> usize {
@@ -151,7 +159,7 @@ impl Index {
     }
 
     pub fn bytes(&self) -> usize {
-        self.slots * size_of::<Slot>()
+        self.buckets * size_of::<Bucket>()
     }
 
     #[inline]
@@ -160,63 +168,68 @@ impl Index {
     }
 
     #[inline]
-    pub fn find<'a>(&self, key: Key, arena: &'a Arena) -> Option<(&Slot, Entry<'a>)> {
+    pub fn find<'a>(&self, key: Key, arena: &'a Arena) -> Option<(&Bucket, Entry<'a>)> {
         let (table, tag) = self.locate(key);
-        self.tables[table].probe(tag, |_, slot| {
-            Some((slot, arena.entry(slot.location()))).filter(|found| found.1.key == key)
+        self.tables[table].probe(tag, |_, bucket| {
+            let entry = arena.entry(bucket.location());
+            if entry.key == key { Some((bucket, entry)) } else { None }
         })
     }
 
-    /// The key's slot, if its entry is the one at that location.
-    pub fn at(&self, key: Key, at: Location) -> Option<&Slot> {
+    /// Returns the key's bucket, if its live entry is the one at that location.
+    pub fn bucket_pointing_to(&self, key: Key, at: Location) -> Option<&Bucket> {
         let (table, tag) = self.locate(key);
-        self.tables[table].probe(tag, |_, slot| (slot.location() == at).then_some(slot))
+        self.tables[table].probe(tag, |_, bucket| (bucket.location() == at).then_some(bucket))
     }
 
     #[inline]
     pub fn prefetch(&self, key: Key) {
         let (table, tag) = self.locate(key);
-        prefetch_index(&self.tables[table].slots, self.tables[table].home(tag));
+        prefetch_index(&self.tables[table].buckets, self.tables[table].ideal_position(tag));
     }
 
-    /// Found without touching the entry.
+    /// Returns the first bucket with the key's tag, without touching the entry to check the key.
     #[inline]
     pub fn guess(&self, key: Key) -> Option<(Hint, Location)> {
         let (table, tag) = self.locate(key);
-        let hint = |place| Hint { table: table as u32, place: place as u32 };
-        self.tables[table].probe(tag, |place, slot| Some((hint(place), slot.location())))
+        let hint = |position| Hint { table: table as u32, position: position as u32 };
+        self.tables[table].probe(tag, |position, bucket| Some((hint(position), bucket.location())))
     }
 
-    /// The slot, if it is in use.
+    /// Returns the hinted bucket, unless it is empty.
     #[inline]
-    pub fn follow(&self, hint: Hint) -> Option<&Slot> {
-        self.tables[hint.table as usize].slots.get(hint.place as usize).filter(|slot| slot.tag() != 0)
+    pub fn bucket_at(&self, hint: Hint) -> Option<&Bucket> {
+        self.tables[hint.table as usize]
+            .buckets
+            .get(hint.position as usize)
+            .filter(|bucket| bucket.tag() != 0)
     }
 
-    /// The key must be absent.
+    /// The key must not be in the index already.
     pub fn insert(&mut self, key: Key, at: Location) {
         let (table, tag) = self.locate(key);
         let table = &mut self.tables[table];
-        if table.len * 4 >= table.slots.len() * 3 {
-            self.slots -= table.slots.len();
+        // A table grows when it is three quarters full.
+        if table.len * 4 >= table.buckets.len() * 3 {
+            self.buckets -= table.buckets.len();
             table.grow();
-            self.slots += table.slots.len();
+            self.buckets += table.buckets.len();
         }
-        table.insert(Slot(AtomicU64::new(tag << (64 - HASH_BITS) | at.bits() << READ_BITS)));
+        table.insert(Bucket(AtomicU64::new(tag << (64 - HASH_BITS) | at.bits() << READ_BITS)));
         self.len += 1;
     }
 
     pub fn remove(&mut self, key: Key, at: Location) {
         let (table, tag) = self.locate(key);
-        if let Some(place) =
-            self.tables[table].probe(tag, |place, slot| (slot.location() == at).then_some(place))
+        if let Some(position) =
+            self.tables[table].probe(tag, |position, bucket| (bucket.location() == at).then_some(position))
         {
-            self.tables[table].remove(place);
+            self.tables[table].remove(position);
             self.len -= 1;
         }
     }
 
-    /// The key's table, and its tag.
+    /// Returns the number of the key's table, and the key's tag.
     #[inline]
     fn locate(&self, key: Key) -> (usize, u64) {
         let hash = self.hash(key);

@@ -1,14 +1,30 @@
-//! Items' states in bounded memory, for both tiers.
+//! The cache of items' states that both leaders and followers use. It never exceeds its limit of memory.
 //!
-//! Entries are appended to [segments](arena), and memory is won back a segment at a time, so the
-//! limit is exact and nothing fragments. An entry that was read goes round again, up to three times.
+//! ```text
+//!  key --hash--> index: buckets of 8 bytes        arena: a FIFO queue of segments for each size class
+//!                [ tag | location | reads ]       under 32 B   [oldest]...[      ][newest]
+//!                           |                     under 64 B   [oldest]...[      ][newest]
+//!                           +-------------------------------------------------^
+//! ```
 //!
-//! A miss costs about the same whatever it fetches, and an empty list takes a fortieth of the room of an
-//! average object. So each size of entry has a queue of its own, and one of half the size is kept twice
-//! as long.
+//! **Storage** is log-structured, as in Segcache. Entries are appended to segments, and memory is reclaimed one whole
+//! segment at a time. So the limit is exact, and nothing fragments.
 //!
-//! A hit takes `&self`, and writes nothing once an entry is known to be popular, so threads that read
-//! one hot entry do not contend.
+//! **Eviction** is FIFO with reinsertion. Each entry counts up to three reads. When its segment is evicted, an entry
+//! that has any reads counted loses one and is appended again, and the other entries are dropped. So a scan over cold
+//! items cannot flush the popular ones.
+//!
+//! A miss costs about the same whatever it fetches, but an empty list takes a fortieth of the memory of an average
+//! object. So each size class has its own queue, and an entry of half the size is kept twice as long.
+//!
+//! **Consistency** is the caller's job. The caller [applies](Cache::apply) each committed change in order. If it may
+//! have missed some, it [invalidates](Cache::invalidate_shard) the whole shard, which takes constant time because every
+//! entry carries a generation number.
+//!
+//! **A hit** takes `&self`, and writes nothing once the entry has its three reads. So threads that read one hot entry
+//! do not contend.
+
+#![warn(missing_docs)]
 
 mod arena;
 mod generations;
@@ -16,7 +32,7 @@ mod index;
 
 use liana_model::change::Change;
 use liana_model::list::Capacity;
-use liana_model::slot::Slot as HashSlot;
+use liana_model::slot::Slot;
 use liana_model::subscriptions::Subscription;
 use liana_model::{Key, ShardId};
 
@@ -24,32 +40,33 @@ pub use crate::arena::Retention;
 use crate::arena::{Arena, Entry};
 use crate::generations::Generations;
 pub use crate::index::Hint;
-use crate::index::{Index, Slot};
+use crate::index::{Bucket, Index};
 
-/// No entry may take more than one part in this many.
-const LARGEST_SHARE: usize = 8;
-/// After going through this many bytes, an insert stops sparing entries, to bound its pause.
-const PATIENCE: usize = 4 << 20;
-/// Eviction fetches the slots of this many entries before it comes to them.
-const LOOK_AHEAD: usize = 8;
+/// An entry is not cached if it is larger than the cache divided by this.
+const LARGEST_ENTRY_DIVISOR: usize = 8;
+/// After evicting this many bytes, one insert stops reinserting entries, which bounds its pause.
+const MAX_REINSERTION_BYTES: usize = 4 << 20;
+/// Eviction prefetches each entry's bucket this many entries before it needs the bucket.
+const PREFETCH_DISTANCE: usize = 8;
 
+/// A map from an item's key to its state, which drops entries to stay within a limit of bytes.
 pub struct Cache {
     limit: usize,
-    /// The limit that it was made with, which sets the sizes of its parts and of its largest entry.
-    first_limit: usize,
+    /// The limit that the cache was created with, which sets the sizes of its parts and of its largest entry.
+    initial_limit: usize,
     index: Index,
     arena: Arena,
     generations: Generations,
-    /// To the arenas that came before this one.
+    /// The bytes appended to the arenas that were dropped when the cache was cleared.
     appended: usize,
 }
 
 impl Cache {
-    /// `seed` keeps clients from choosing ids that collide.
+    /// Creates an empty cache of `limit` bytes. `seed` should be random, so that clients cannot choose colliding ids.
     pub fn new(limit: usize, shards: usize, seed: u64) -> Cache {
         Cache {
             limit,
-            first_limit: limit,
+            initial_limit: limit,
             index: Index::new(limit, seed),
             arena: Arena::new(limit),
             generations: Generations::new(shards),
@@ -57,20 +74,24 @@ impl Cache {
         }
     }
 
+    /// Returns the item's state if it has a valid entry, and counts a read of that entry.
     #[inline]
     pub fn get(&self, shard: ShardId, key: Key) -> Option<&[u8]> {
         let found = self.index.find(key, &self.arena)?;
         read(self.generations.of(shard, key), found)
     }
 
-    /// A hit waits for memory three times: for the key's slot, for the start of its entry, and for the rest.
-    /// These three start those fetches early, so that the waits for many keys overlap.
+    /// Starts to load the key's bucket into the CPU's cache.
+    ///
+    /// A hit waits for memory three times: for the bucket, for the start of the entry, and for the rest of the entry. A
+    /// caller with many keys calls each of the three prefetch methods for all of its keys in turn, so the waits
+    /// overlap.
     #[inline]
     pub fn prefetch_bucket(&self, key: Key) {
         self.index.prefetch(key);
     }
 
-    /// Returns nothing if the key is certainly absent.
+    /// Starts to load the beginning of the key's entry. Returns `None` if the key is certainly absent.
     #[inline]
     pub fn prefetch_start(&self, key: Key) -> Option<Hint> {
         let (hint, at) = self.index.guess(key)?;
@@ -78,59 +99,68 @@ impl Cache {
         Some(hint)
     }
 
+    /// Starts to load the first `bytes` of the state that the hint leads to.
     #[inline]
     pub fn prefetch_rest(&self, hint: Hint, bytes: usize) {
-        self.index.follow(hint).inspect(|slot| self.arena.prefetch_rest(slot.location(), bytes));
-    }
-
-    /// Like [`Cache::get`], and quicker if the hint is right. The caller has worked out the id's hash slot already.
-    #[inline]
-    pub fn get_with_hint(&self, hint: Hint, shard: ShardId, hash_slot: HashSlot, key: Key) -> Option<&[u8]> {
-        match self.index.follow(hint).map(|slot| (slot, self.arena.entry(slot.location()))) {
-            Some(found) if found.1.key == key => read(self.generations.of_slot(shard, hash_slot), found),
-            _ => self.get(shard, key),
+        if let Some(bucket) = self.index.bucket_at(hint) {
+            self.arena.prefetch_rest(bucket.location(), bytes);
         }
     }
 
+    /// Like [`Cache::get`], but quicker if the hint is still right. `slot` must be the slot of the key's id.
+    #[inline]
+    pub fn get_with_hint(&self, hint: Hint, shard: ShardId, slot: Slot, key: Key) -> Option<&[u8]> {
+        if let Some(bucket) = self.index.bucket_at(hint) {
+            let entry = self.arena.entry(bucket.location());
+            if entry.key == key {
+                return read(self.generations.of_slot(shard, slot), (bucket, entry));
+            }
+        }
+        self.get(shard, key)
+    }
+
+    /// Caches the state with full retention, in place of any earlier state.
     pub fn insert(&mut self, shard: ShardId, key: Key, state: &[u8]) {
         self.insert_for(Retention::Full, shard, key, state);
     }
 
-    /// `stay` matters only if the key is new.
-    pub fn insert_for(&mut self, stay: Retention, shard: ShardId, key: Key, state: &[u8]) {
-        if state.len() > self.first_limit / LARGEST_SHARE {
-            return self.remove(key);
+    /// Caches the state, in place of any earlier state. `retention` matters only if the key is new.
+    pub fn insert_for(&mut self, retention: Retention, shard: ShardId, key: Key, state: &[u8]) {
+        if state.len() > self.initial_limit / LARGEST_ENTRY_DIVISOR {
+            self.remove(key);
+            return;
         }
         let entry = Entry { key, generation: self.generations.of(shard, key), state };
         match self.index.find(key, &self.arena) {
-            Some((slot, _)) => {
-                let at = self.arena.replace(slot.location(), entry);
-                slot.move_to(at);
+            Some((bucket, _)) => {
+                let at = self.arena.replace(bucket.location(), entry);
+                bucket.move_to(at);
             }
-            None => self.index.insert(key, self.arena.append(entry, stay)),
+            None => self.index.insert(key, self.arena.append(entry, retention)),
         }
-        self.make_room();
+        self.evict_to_limit();
     }
 
-    /// Brings the item's entry up to date, if there is one. An entry that the change does not follow
-    /// is dropped, never patched.
+    /// Applies a change to the item's entry, if there is one. An entry of any other version than the one that the
+    /// change follows is dropped.
     pub fn apply(&mut self, shard: ShardId, change: &Change) {
         let Some((_, entry)) = self.index.find(change.key, &self.arena) else { return };
-        let trusted = entry.generation == self.generations.of(shard, change.key);
-        match trusted.then(|| change.patch(entry.state, Capacity::CACHE)).flatten() {
+        let is_valid = entry.generation == self.generations.of(shard, change.key);
+        let patched = if is_valid { change.patch(entry.state, Capacity::CACHE) } else { None };
+        match patched {
             Some(state) => self.insert(shard, change.key, &state),
             None => self.remove(change.key),
         }
     }
 
-    /// Stops trusting all of a shard's entries, at once. Eviction collects them later.
+    /// Invalidates all of a shard's entries in constant time. Eviction frees their memory later.
     pub fn invalidate_shard(&mut self, shard: ShardId) {
-        if !self.generations.raise_shard(shard) {
-            self.empty();
+        if !self.generations.advance_shard(shard) {
+            self.clear();
         }
     }
 
-    /// Stops trusting one item's entry, or those of a whole slot.
+    /// Invalidates one item's entry, or the entries of a whole slot.
     pub fn invalidate_subscription(&mut self, subscription: Subscription) {
         match subscription {
             Subscription::Item(key) => self.remove(key),
@@ -138,94 +168,101 @@ impl Cache {
         }
     }
 
-    fn invalidate_slot(&mut self, slot: HashSlot) {
+    fn invalidate_slot(&mut self, slot: Slot) {
         fail::fail_point!("dropped-slot-stays-cached", slot > 0, |_| ());
-        if !self.generations.raise_slot(slot) {
-            self.empty();
+        if !self.generations.advance_slot(slot) {
+            self.clear();
         }
     }
 
-    /// Whether the item has an entry that was read since the last call, or since eviction last spared it.
+    /// Whether the item has a valid entry with any reads counted. It resets the count.
     pub fn take_was_read(&self, shard: ShardId, key: Key) -> bool {
-        let Some((slot, entry)) = self.index.find(key, &self.arena) else { return false };
-        let was_read = slot.reads() > 0;
-        slot.set_reads(0);
+        let Some((bucket, entry)) = self.index.find(key, &self.arena) else { return false };
+        let was_read = bucket.reads() > 0;
+        bucket.set_reads(0);
         was_read && entry.generation == self.generations.of(shard, key)
     }
 
-    /// Like [`Cache::get`], but it does not count as a read.
+    /// Like [`Cache::get`], but does not count a read.
     pub fn peek(&self, shard: ShardId, key: Key) -> Option<&[u8]> {
         let (_, entry) = self.index.find(key, &self.arena)?;
-        (entry.generation == self.generations.of(shard, key)).then_some(entry.state)
+        if entry.generation == self.generations.of(shard, key) { Some(entry.state) } else { None }
     }
 
-    /// Like [`Cache::get`], but it also returns an entry that is no longer trusted. Such an entry was once the item's state.
+    /// Like [`Cache::get`], but also returns an invalidated entry, which was the item's state at some earlier time.
     pub fn get_even_if_invalidated(&self, key: Key) -> Option<&[u8]> {
-        let (slot, entry) = self.index.find(key, &self.arena)?;
-        slot.set_reads(slot.reads() + 1);
+        let (bucket, entry) = self.index.find(key, &self.arena)?;
+        bucket.set_reads(bucket.reads() + 1);
         Some(entry.state)
     }
 
-    /// A key chosen by `random`. Its entry may be dead, or no longer trusted.
+    /// Samples a key with the number `random`. The key's entry may have been replaced or invalidated.
     pub fn any_key(&self, random: u64) -> Option<Key> {
         self.arena.any_entry(random).map(|entry| entry.key)
     }
 
+    /// How many entries there are, including the invalidated ones that have not been evicted yet.
     pub fn entries(&self) -> usize {
         self.index.len()
     }
 
+    /// The most bytes that the cache may use.
     pub fn limit(&self) -> usize {
         self.limit
     }
 
-    /// Evicts down to the new limit. The index does not shrink, so a limit is not lowered beyond the index's size.
+    /// Changes the limit, and evicts down to it. The index does not shrink, so the limit is never lowered below its
+    /// size.
     pub fn set_limit(&mut self, limit: usize) {
         self.limit = limit.max(self.index.bytes().min(self.limit));
-        self.make_room();
+        self.evict_to_limit();
     }
 
-    /// How many bytes have ever been appended, counting the entries that went round again. The count wraps round.
+    /// How many bytes have ever been appended, including reinsertions, as a measure of pressure. The count wraps round.
     pub fn appended(&self) -> usize {
         self.appended.wrapping_add(self.arena.clock() as usize)
     }
 
-    /// All the memory in use, the index included.
+    /// All the memory in use, including the index.
     pub fn bytes(&self) -> usize {
         self.arena.bytes() + self.index.bytes()
     }
 
-    fn empty(&mut self) {
-        let empty = Cache::new(self.first_limit, self.generations.shards(), self.index.hash(Key::CATALOG));
+    /// Drops every entry. This is needed only when a generation number has run out.
+    fn clear(&mut self) {
+        let empty = Cache::new(self.initial_limit, self.generations.shards(), self.index.hash(Key::CATALOG));
         *self = Cache { limit: self.limit, appended: self.appended(), ..empty };
     }
 
     fn remove(&mut self, key: Key) {
-        if let Some((slot, _)) = self.index.find(key, &self.arena) {
-            self.index.remove(key, slot.location());
+        if let Some((bucket, _)) = self.index.find(key, &self.arena) {
+            self.index.remove(key, bucket.location());
         }
     }
 
-    fn make_room(&mut self) {
+    fn evict_to_limit(&mut self) {
         let mut evicted = 0;
         while self.bytes() > self.limit || self.arena.is_full() {
-            let Some(size) = self.evict(evicted < PATIENCE) else { break };
+            let Some(size) = self.evict_segment(evicted < MAX_REINSERTION_BYTES) else { break };
             evicted += size;
         }
     }
 
-    /// Frees a segment, and returns its size. If `sparing`, the entries that were read go round again.
-    fn evict(&mut self, sparing: bool) -> Option<usize> {
+    /// Frees a segment, and returns its size. If `may_reinsert`, the entries that were read are appended again.
+    fn evict_segment(&mut self, may_reinsert: bool) -> Option<usize> {
         let segment = self.arena.take_victim()?;
-        let mut ahead = segment.entries().skip(LOOK_AHEAD);
+        let mut ahead = segment.entries().skip(PREFETCH_DISTANCE);
         for (at, entry) in segment.entries() {
-            ahead.next().inspect(|(_, entry)| self.index.prefetch(entry.key));
-            match self.index.at(entry.key, at) {
-                Some(slot) if sparing && slot.reads() > 0 => {
-                    slot.set_reads(slot.reads() - 1);
-                    slot.move_to(self.arena.append(entry, Retention::Full));
+            if let Some((_, later)) = ahead.next() {
+                self.index.prefetch(later.key);
+            }
+            match self.index.bucket_pointing_to(entry.key, at) {
+                Some(bucket) if may_reinsert && bucket.reads() > 0 => {
+                    bucket.set_reads(bucket.reads() - 1);
+                    bucket.move_to(self.arena.append(entry, Retention::Full));
                 }
                 Some(_) => self.index.remove(entry.key, at),
+                // The entry has been replaced or removed, so its bytes were already dead.
                 None => {}
             }
         }
@@ -234,13 +271,14 @@ impl Cache {
     }
 }
 
-/// Counts a read of the entry and returns its state, if it is of the present generation.
+/// Counts a read of the entry and returns its state, if the entry is of the present generation.
 #[inline]
-fn read<'a>(generation: u16, (slot, entry): (&Slot, Entry<'a>)) -> Option<&'a [u8]> {
-    (entry.generation == generation).then(|| {
-        slot.set_reads(slot.reads() + 1);
-        entry.state
-    })
+fn read<'a>(generation: u16, (bucket, entry): (&Bucket, Entry<'a>)) -> Option<&'a [u8]> {
+    if entry.generation != generation {
+        return None;
+    }
+    bucket.set_reads(bucket.reads() + 1);
+    Some(entry.state)
 }
 
 #[cfg(test)]

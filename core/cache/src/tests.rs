@@ -15,12 +15,12 @@ fn read_through(cache: &mut Cache, id: u64) -> bool {
 }
 
 #[test]
-fn a_sweep_over_everything_leaves_the_entries_that_are_still_being_read() {
+fn a_scan_over_everything_leaves_the_entries_that_are_still_being_read() {
     let mut cache = Cache::new(1 << 20, 1, 0);
     for id in (0..4).flat_map(|_| 0..1000) {
         read_through(&mut cache, id);
     }
-    // Each of them is read only once in the time that the sweep takes to fill half the cache.
+    // Each popular entry is read only once in the time that the scan takes to fill half the cache.
     for id in 1000..200_000 {
         read_through(&mut cache, id);
         assert!(id % 4 != 0 || read_through(&mut cache, id / 4 % 1000));
@@ -39,7 +39,8 @@ fn a_small_entry_outlives_the_large_ones_that_came_with_it() {
 
 #[test]
 fn an_entry_that_a_change_does_not_follow_is_dropped() {
-    let (mut cache, key) = (Cache::new(1 << 20, 1, 0), Key::list(1, 1));
+    let mut cache = Cache::new(1 << 20, 1, 0);
+    let key = Key::list(1, 1);
     let like = |follows, version| {
         let added = Some((LinkPosition { time: version, id2: version }, Default::default()));
         Change { key, version, effect: Effect::List { follows, removed: None, added } }
@@ -52,7 +53,7 @@ fn an_entry_that_a_change_does_not_follow_is_dropped() {
 }
 
 #[test]
-fn a_distrusted_entry_stays_distrusted_when_the_generations_wrap() {
+fn an_invalidated_entry_stays_invalid_when_the_generations_wrap() {
     let mut cache = Cache::new(1 << 20, 2, 0);
     cache.insert(0, Key::object(1), b"old");
     cache.insert(1, Key::object(2), b"fine");
@@ -66,10 +67,11 @@ fn a_distrusted_entry_stays_distrusted_when_the_generations_wrap() {
 
 proptest! {
     #[test]
-    fn it_returns_the_last_state_or_none_and_keeps_to_its_limit(
+    fn the_cache_returns_the_last_state_or_none_and_keeps_to_its_limit(
         steps in prop::collection::vec((0..300u64, prop::option::of(prop_oneof![0..200usize, 0..9000usize])), 0..2000),
     ) {
-        let (mut cache, mut model) = (Cache::new(64 << 10, 1, 0), HashMap::new());
+let mut cache = Cache::new(64 << 10, 1, 0);
+let mut model = HashMap::new();
         for (step, (id, size)) in steps.into_iter().enumerate() {
             if let Some(size) = size {
                 let state = vec![step as u8; size];

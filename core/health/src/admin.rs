@@ -13,12 +13,13 @@ pub const ORDERS_PATH: &str = "/v1/admin/orders";
 /// Everything on one node that bears on a shard's history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inventory {
+    /// The node's name.
     pub node: String,
     /// A random number that a leader draws each time it opens its store. Every [`Order`] must repeat it.
     pub boot_nonce: u64,
     /// The shards in which a leader is meant to vote.
     pub votes_in: Vec<ShardId>,
-    /// A leader's copies, the ones that it has set aside included.
+    /// A leader's copies, the quarantined ones included.
     pub copies: Vec<CopyReport>,
     /// How far a follower has seen each shard. A shard that it has never seen is left out.
     pub seen: Vec<SeenPosition>,
@@ -29,29 +30,43 @@ pub struct Inventory {
 /// The furthest point of a shard's history that a follower has been shown.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct SeenPosition {
+    /// The shard that was seen.
     pub shard: ShardId,
+    /// The furthest position that any replica has reported to the follower.
     pub position: ShardPosition,
     /// The Unix time, in microseconds, of the entry at that position.
     pub wall_us: u64,
 }
 
+/// A change that an operator's command asks one leader to make.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Order {
     /// The nonce in the inventory on which the order is based. An order that is delayed or replayed therefore
     /// cannot act on a node that has been restarted or wiped since.
     pub boot_nonce: u64,
+    /// What the leader should do.
     pub action: Action,
 }
 
+/// The changes that only an operator may ask for, because each could lose data if it were made by mistake.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Action {
+    /// Starts this history on every empty replica, in a new cluster.
     Bootstrap(HistoryId),
+    /// Starts a new history of a lost shard from one copy.
     Recover(Recovery),
-    Discard { shard: ShardId, copy: CopyNumber },
+    /// Deletes a quarantined copy.
+    Discard {
+        /// The copy's shard.
+        shard: ShardId,
+        /// The copy's number on this node.
+        copy: CopyNumber,
+    },
 }
 
+/// A leader's reply to an [`Order`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
@@ -59,11 +74,12 @@ pub enum Outcome {
     Done,
     /// The order has another boot nonce than the node. Nothing has changed.
     Restarted,
+    /// The order is unsafe or makes no sense. Nothing has changed.
     Declined(Declined),
 }
 
 impl Inventory {
-    /// Where each copy stands, and how far each shard has been seen.
+    /// The position of each copy, and the furthest position seen of each shard.
     pub fn positions(&self) -> impl Iterator<Item = &ShardPosition> {
         self.copies.iter().map(|copy| &copy.position).chain(self.seen.iter().map(|seen| &seen.position))
     }

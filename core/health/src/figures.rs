@@ -1,4 +1,4 @@
-//! Reports added up, into what a person reads.
+//! Adds up reports into the figures that a person reads.
 
 use liana_model::Millis;
 use serde::Serialize;
@@ -6,20 +6,32 @@ use serde::Serialize;
 use crate::report::Report;
 use crate::traffic::Traffic;
 
-/// Of one node or of many. Rates are for a second.
+/// The recent load and speed of one node, or of several together. A figure is `None` if there was nothing to measure.
 #[derive(Debug, Serialize)]
 pub struct Figures {
+    /// Items read each second.
     pub reads: f64,
+    /// Successful writes each second.
     pub writes: f64,
+    /// Commands each second that failed through no fault of the client.
     pub failures: f64,
+    /// The fraction of reads that were answered from the cache.
     pub hit_rate: Option<f64>,
+    /// The median latency of reads.
     pub read_p50_ms: Option<f64>,
+    /// The 99th percentile of the latency of reads.
     pub read_p99_ms: Option<f64>,
+    /// The median latency of writes.
     pub write_p50_ms: Option<f64>,
+    /// The 99th percentile of the latency of writes.
     pub write_p99_ms: Option<f64>,
+    /// The age of the oldest watermark on any of the nodes.
     pub lag_ms: Option<Millis>,
+    /// CPU seconds used each second.
     pub cores: f64,
+    /// The processes' resident memory.
     pub memory_bytes: u64,
+    /// The part of that memory that the caches use.
     pub cache_bytes: u64,
 }
 
@@ -31,7 +43,7 @@ impl Figures {
             reads,
             writes: traffic.writes,
             failures: traffic.failures,
-            hit_rate: (reads > 0.0).then(|| traffic.hits / reads),
+            hit_rate: if reads > 0.0 { Some(traffic.hits / reads) } else { None },
             read_p50_ms: traffic.read_latencies.quantile_ms(0.5),
             read_p99_ms: traffic.read_latencies.quantile_ms(0.99),
             write_p50_ms: traffic.write_latencies.quantile_ms(0.5),

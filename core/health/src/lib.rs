@@ -1,7 +1,14 @@
-//! How a cluster is doing, free of I/O. Each node makes a [`Report`] of itself, and a [`Status`] puts them
-//! together. The console and `liana status` show the same one.
+//! The health of a cluster, as `liana status` and the console show it. This crate does no I/O.
 //!
-//! Placement is taken from what the leaders say that they hold, never from a file.
+//! Each node makes a [`Report`] about itself. Whoever wants to know collects the reports over HTTP, and
+//! [`Status::new`] combines them into figures for each node and region, a state for each shard, and a short list of
+//! problems in words. No node keeps this picture, so there is nothing to go stale or to fail over.
+//!
+//! A shard's state is worked out from what the leaders say that they hold, and never from a cluster file.
+//!
+//! [`admin`] holds what `liana bootstrap` and `liana recover` exchange with a node.
+
+#![warn(missing_docs)]
 
 pub mod admin;
 

@@ -1,4 +1,4 @@
-//! What counts as unwell, in words for an operator.
+//! Decides what counts as a problem, and words it for an operator.
 
 use liana_model::recovery::Loss;
 use liana_model::{Millis, ShardId};
@@ -6,15 +6,17 @@ use liana_model::{Millis, ShardId};
 use crate::report::{Condition, Report};
 use crate::shards::{ShardState, ShardStatus};
 
-/// With no fault, writes are seen everywhere within a second. Followers look elsewhere after two.
+/// With no fault, writes are seen everywhere within a second. After two, followers look for another source.
 const TOO_FAR_BEHIND: Millis = 2000;
+/// A line names at most this many of the nodes or shards that share its problem.
 const EXAMPLES: usize = 3;
 
-/// The one problem of a cluster whose nodes are all empty. Its shards' other troubles only follow from it.
+/// The only problem reported for a cluster whose nodes are all empty, because its shards' other problems follow from
+/// status.
 pub const NO_HISTORY: &str = "no node has a history, so no shard serves: run `liana bootstrap` if the cluster is new; \
     if it is not, its disks are missing";
 
-/// The worst one. Figures are left out, so that nodes with the same trouble can be named together.
+/// Returns the node's worst problem. It has no figures in it, so that nodes with the same problem can share a line.
 pub fn of_node(report: &Report) -> Option<String> {
     let any = |condition| report.replicas.iter().any(|replica| replica.condition == condition);
     let follower = report.follower.clone().unwrap_or_default();
@@ -33,13 +35,13 @@ pub fn of_node(report: &Report) -> Option<String> {
         (follower.remote > 0, "cache misses go to another region"),
         (report.traffic.failures > 0.0, "requests are failing"),
     ];
-    problems.into_iter().find(|problem| problem.0).map(|problem| problem.1.into())
+    problems.into_iter().find(|&(is_present, _)| is_present).map(|(_, problem)| problem.into())
 }
 
-/// A few lines, however many nodes there are. `troubled` names nodes, each with its problem.
+/// Returns a few lines, however many nodes there are. `unhealthy_nodes` has each such node's name and problem.
 pub fn of_cluster<'a>(
     shards: &[ShardStatus],
-    troubled: impl Iterator<Item = (&'a str, &'a str)>,
+    unhealthy_nodes: impl Iterator<Item = (&'a str, &'a str)>,
 ) -> Vec<String> {
     let mut lines = of_lost_shards(shards);
     lines.extend(of_restarted_shards(shards));
@@ -52,9 +54,9 @@ pub fn of_cluster<'a>(
         lines.extend(line(problem, "shard", &found.collect::<Vec<_>>()));
     }
     let mut groups: Vec<(&str, Vec<String>)> = Vec::new();
-    for (name, problem) in troubled {
-        match groups.iter_mut().find(|group| group.0 == problem) {
-            Some(group) => group.1.push(name.into()),
+    for (name, problem) in unhealthy_nodes {
+        match groups.iter_mut().find(|(known, _)| *known == problem) {
+            Some((_, names)) => names.push(name.into()),
             None => groups.push((problem, vec![name.into()])),
         }
     }
@@ -62,31 +64,37 @@ pub fn of_cluster<'a>(
     lines
 }
 
-/// One line for each reason. Unlike other problems, these name every shard.
+/// Returns one line for each reason for a loss. Unlike other problems, these lines name every shard.
 pub fn of_lost_shards(shards: &[ShardStatus]) -> Vec<String> {
     let line = |loss| {
-        let lost: Vec<_> = shards.iter().filter(|it| it.loss == Some(loss)).map(|it| it.shard).collect();
-        let (names, reason) =
-            (name_shards(&lost), explain_loss(loss, shards.iter().all(|it| it.replicas == 1)));
-        (!lost.is_empty()).then(|| format!("{names}: lost, because {reason}; run `liana recover`"))
+        let lost: Vec<_> =
+            shards.iter().filter(|status| status.loss == Some(loss)).map(|status| status.shard).collect();
+        let names = name_shards(&lost);
+        let reason = explain_loss(loss, shards.iter().all(|status| status.replicas == 1));
+        if lost.is_empty() {
+            return None;
+        }
+        Some(format!("{names}: lost, because {reason}; run `liana recover`"))
     };
     [Loss::Majority, Loss::Divergence].into_iter().filter_map(line).collect()
 }
 
 /// The shards whose running replicas have all restarted, and cannot show that their disks are not old copies.
 fn of_restarted_shards(shards: &[ShardStatus]) -> Option<String> {
-    let is_waiting = |it: &&ShardStatus| it.home.is_some() && it.answering == 0 && it.loss.is_none();
-    let waiting: Vec<_> = shards.iter().filter(is_waiting).map(|it| it.shard).collect();
-    (!waiting.is_empty()).then(|| {
-        format!(
-            "{}: no replica may answer, because every running replica has restarted and not caught up; start the missing \
+    let is_waiting =
+        |status: &&ShardStatus| status.home.is_some() && status.answering == 0 && status.loss.is_none();
+    let waiting: Vec<_> = shards.iter().filter(is_waiting).map(|status| status.shard).collect();
+    if waiting.is_empty() {
+        return None;
+    }
+    Some(format!(
+        "{}: no replica may answer, because every running replica has restarted and not caught up; start the missing \
              voters, or restart the running ones with `liana serve --trust-disk` if their disks are not old copies",
-            name_shards(&waiting)
-        )
-    })
+        name_shards(&waiting)
+    ))
 }
 
-/// The owner of a lone server need not know what a voter is.
+/// Words the reason for a loss. The owner of a single server is not expected to know what a voter is.
 pub fn explain_loss(loss: Loss, is_only_replica: bool) -> &'static str {
     match loss {
         _ if is_only_replica => "the data on disk is damaged, missing or out of date",

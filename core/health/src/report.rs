@@ -1,4 +1,4 @@
-//! What one node says of itself. Its size does not grow with the number of other nodes.
+//! What one node reports about itself. A report's size does not grow with the number of other nodes.
 
 use std::collections::BTreeMap;
 
@@ -10,43 +10,62 @@ use serde::{Deserialize, Serialize};
 use crate::hot::HotItem;
 use crate::traffic::Traffic;
 
-const STUCK: Millis = 3000;
+/// A node whose event loop has not run for this long is stuck.
+const STUCK_AFTER: Millis = 3000;
 
-/// A node that ought to report.
+/// A node that the cluster config lists, and that should therefore answer with a report.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Member {
+    /// The node's name in the cluster config.
     pub name: String,
+    /// Whether the node is a leader or a follower.
     pub role: Role,
+    /// The name of the node's region.
     pub region: String,
+    /// A follower's address for clients.
     pub client: Option<String>,
+    /// The address from which the report is fetched.
     pub http: String,
 }
 
+/// One node's view of itself at one moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Report {
+    /// The node's name.
     pub node: String,
+    /// The release of Liana that the node runs.
     pub version: String,
     /// How many shards the cluster has, the catalog's included.
     pub shards: usize,
+    /// How long the process has run.
     pub uptime_seconds: u64,
-    /// How long ago the node's main loop last turned. It may be stuck while this thread still answers.
+    /// How long ago the node's event loop made this report. The HTTP thread can still serve it while that loop is
+    /// stuck.
     pub age_ms: Millis,
+    /// The process's resident memory.
     pub memory_bytes: u64,
+    /// The part of that memory that the node's cache uses.
     pub cache_bytes: u64,
+    /// The recent rates and latencies of commands.
     pub traffic: Traffic,
+    /// Present if the node is a follower.
     pub follower: Option<FollowerReport>,
+    /// The items that the node's clients read most.
     pub hot: Vec<HotItem>,
+    /// The node's replicas, if it is a leader.
     pub replicas: Vec<ReplicaReport>,
-    /// Whether the node holds, or has seen, any part of any shard's history. None does before `liana bootstrap`.
+    /// Whether the node holds, or has seen, any part of any shard's history. No node has before `liana bootstrap`.
     pub has_history: bool,
+    /// The damage that a leader has found on its disk.
     pub damage: DamageReport,
 }
 
 /// What damage has done to a leader's disk, or to those of several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DamageReport {
-    /// How many replicas were found damaged, and how many were repaired, since the process started.
+    /// How many times a replica has been found damaged since the process started.
     pub found: u64,
+    /// How many of those replicas have been rebuilt.
     pub repaired: u64,
     /// How many replicas are now being rebuilt from their peers, or wait to be.
     pub rebuilding: usize,
@@ -54,45 +73,58 @@ pub struct DamageReport {
     pub copies_quarantined: usize,
 }
 
+/// The part of a report that only a follower has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FollowerReport {
     /// For each home region, the age of the follower's oldest watermark among its shards.
     pub lag_ms: BTreeMap<String, Millis>,
-    /// How many shards have no stream; have one from another region; and have no route for writes.
+    /// How many shards have no stream.
     pub unreadable: usize,
+    /// How many shards are streamed from another region.
     pub remote: usize,
+    /// How many shards have no route to their primary.
     pub unwritable: usize,
-    /// Since it started.
+    /// How many cache entries the auditor has found to differ from the store, since the process started.
     pub audit_mismatches: u64,
 }
 
+/// The condition of one replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaReport {
+    /// The replica's shard.
     pub shard: ShardId,
+    /// The name of the shard's home region.
     pub home: String,
-    /// How many replicas its group has.
+    /// How many replicas the shard should have.
     pub group: usize,
+    /// Whether the replica is up to date.
     pub condition: Condition,
-    /// One that has restarted may not answer reads until it has caught up.
+    /// Whether the replica answers reads. After a restart, it does not until it has caught up.
     pub may_answer: bool,
-    /// The term in which it leads, if it does.
+    /// The replica's term, if it is the primary.
     pub primary_term: Option<u64>,
     /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
     pub awaits_voters: bool,
+    /// The age of the replica's watermark.
     pub lag_ms: Millis,
 }
 
+/// A replica's health, as an operator is shown it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Condition {
+    /// The replica has lately confirmed that it lacks no committed write.
     Current,
+    /// The replica is behind, or has restarted, or cannot reach a majority.
     CatchingUp,
+    /// The node cannot write to its disk.
     ReadOnly,
     /// The replica refuses to serve its shard.
     Lost(Loss),
 }
 
 impl ReplicaReport {
+    /// Why the replica refuses to serve, if it does.
     pub fn loss(&self) -> Option<Loss> {
         match self.condition {
             Condition::Lost(loss) => Some(loss),
@@ -102,6 +134,7 @@ impl ReplicaReport {
 }
 
 impl DamageReport {
+    /// Adds up the counts of two leaders.
     pub fn plus(self, other: DamageReport) -> DamageReport {
         DamageReport {
             found: self.found + other.found,
@@ -113,24 +146,27 @@ impl DamageReport {
 }
 
 impl Report {
-    /// How far its copies are behind their homes. A home may come more than once.
+    /// The age of each of the node's watermarks, with the home region of its shards. A region may appear more than
+    /// once.
     pub fn lags(&self) -> impl Iterator<Item = (&str, Millis)> {
         let of_follower = self.follower.iter().flat_map(|follower| &follower.lag_ms);
         let of_replicas = self.replicas.iter().map(|replica| (&replica.home, &replica.lag_ms));
         of_follower.chain(of_replicas).map(|(home, &lag)| (home.as_str(), lag))
     }
 
+    /// The age of the node's oldest watermark.
     pub fn lag_ms(&self) -> Option<Millis> {
         self.lags().map(|(_, lag)| lag).max()
     }
 
-    /// Whether clients are better off here than nowhere. One that is cut off with its region still is.
+    /// Whether a load balancer should send clients here. A follower that is partitioned together with its region still
+    /// serves.
     pub fn is_serving(&self) -> bool {
         !self.is_stuck() && self.follower.as_ref().is_none_or(|follower| follower.unreadable < self.shards)
     }
 
-    /// If so, all the rest is old news.
-    pub fn is_stuck(&self) -> bool {
-        self.age_ms > STUCK
+    /// Whether the node's event loop has stopped, in which case the rest of the report is out of date.
+    pub(crate) fn is_stuck(&self) -> bool {
+        self.age_ms > STUCK_AFTER
     }
 }

@@ -1,4 +1,4 @@
-//! Each shard, pieced together from its replicas.
+//! Works out each shard's state from the reports of its replicas.
 
 use liana_model::ShardId;
 use liana_model::recovery::Loss;
@@ -6,42 +6,54 @@ use serde::Serialize;
 
 use crate::report::{Condition, Member, Report};
 
+/// One shard, as its replicas report it.
 #[derive(Debug, Default, Serialize)]
 pub struct ShardStatus {
+    /// The shard's number.
     pub shard: ShardId,
+    /// The shard's worst condition.
     pub state: ShardState,
     /// Why the shard is lost, if it is.
     pub loss: Option<Loss>,
-    /// `None` if no replica answered.
+    /// The shard's home region, or `None` if no replica answered.
     pub home: Option<String>,
+    /// The name of the node that holds the primary, if a current replica says that it is the primary.
     pub primary: Option<String>,
+    /// The region of that node.
     pub primary_region: Option<String>,
+    /// How many replicas the shard should have.
     pub replicas: usize,
+    /// How many replicas are current.
     pub current: usize,
+    /// Whether the shard has been recovered, and takes no writes until a majority of its voters are rebuilt.
     #[serde(skip)]
     pub awaits_voters: bool,
-    /// How many of its replicas may answer reads.
+    /// How many replicas may answer reads.
     pub answering: usize,
 }
 
-/// From worst to best.
+/// A shard's condition, from worst to best.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ShardState {
     /// The shard refuses reads and writes, because it may lack writes that were acknowledged.
     Lost,
+    /// No current replica says that it is the primary, so the shard takes no writes.
     #[default]
     NoPrimary,
-    /// An operator has recovered it, and it takes no writes until a majority of its voters are rebuilt.
+    /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
     AwaitingVoters,
+    /// The shard works, but some replicas are down or behind.
     UnderReplicated,
-    /// Led from outside its home. Its writes are slower, and no less safe.
+    /// The primary is outside the shard's home region. Writes are slower, and no less safe.
     Away,
+    /// Every replica is current, and the primary is in the home region.
     Healthy,
 }
 
-/// A leader that was cut off may not know yet that it is deposed, so the latest term is believed.
-pub fn of(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
+/// Returns the status of every shard. A partitioned primary may not know yet that it has been replaced, so of several
+/// primaries the one with the latest term is believed.
+pub fn from_reports(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
     let count = reports.iter().map(|(_, report)| report.shards).max().unwrap_or(0);
     let blank = |shard| (ShardStatus { shard, ..ShardStatus::default() }, None);
     let mut shards: Vec<_> = (0..=ShardId::MAX).take(count).map(blank).collect();
@@ -49,20 +61,26 @@ pub fn of(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
         for replica in &report.replicas {
             let Some((shard, term)) = shards.get_mut(usize::from(replica.shard)) else { continue };
             let current = replica.condition == Condition::Current && !report.is_stuck();
-            shard.answering += usize::from(replica.may_answer);
-            shard.current += usize::from(current);
+            if replica.may_answer {
+                shard.answering += 1;
+            }
+            if current {
+                shard.current += 1;
+            }
             // A divergence is the more lasting reason, since no disk that comes back can end it.
             if replica.loss().is_some() && shard.loss != Some(Loss::Divergence) {
                 shard.loss = replica.loss();
             }
-            let leads = current && replica.primary_term > *term;
-            if leads || shard.home.is_none() {
-                (shard.home, shard.replicas) = (Some(replica.home.clone()), replica.group);
+            let is_latest_primary = current && replica.primary_term > *term;
+            if is_latest_primary || shard.home.is_none() {
+                shard.home = Some(replica.home.clone());
+                shard.replicas = replica.group;
             }
-            if leads {
-                (*term, shard.awaits_voters) = (replica.primary_term, replica.awaits_voters);
-                (shard.primary, shard.primary_region) =
-                    (Some(member.name.clone()), Some(member.region.clone()));
+            if is_latest_primary {
+                *term = replica.primary_term;
+                shard.awaits_voters = replica.awaits_voters;
+                shard.primary = Some(member.name.clone());
+                shard.primary_region = Some(member.region.clone());
             }
         }
     }
@@ -70,7 +88,7 @@ pub fn of(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
 }
 
 fn conclude(mut shard: ShardStatus) -> ShardStatus {
-    // A replica that is cut off may still believe in a lost majority. A primary that commits disproves it.
+    // A partitioned replica may still believe that the majority is lost. A current primary disproves that.
     if shard.loss == Some(Loss::Majority) && shard.primary.is_some() {
         shard.loss = None;
     }

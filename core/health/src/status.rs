@@ -1,4 +1,4 @@
-//! The whole cluster at one moment.
+//! Combines the nodes' reports into the status of the whole cluster.
 
 use std::collections::BTreeMap;
 
@@ -11,63 +11,82 @@ use crate::problems;
 use crate::report::{DamageReport, Member, Report};
 use crate::shards::{self, ShardState, ShardStatus};
 
-const HOTTEST: usize = 10;
+const MAX_HOT_ITEMS: usize = 10;
 
+/// The whole cluster at one moment. Its JSON form is what the console reads.
 #[derive(Debug, Serialize)]
 pub struct Status {
-    /// Worst first. All is well when there are none.
+    /// The problems in words, worst first. The cluster is healthy if there are none.
     pub problems: Vec<String>,
-    /// Whether leaders answer, and no node that does has any history, as before `liana bootstrap`.
+    /// Whether some leaders answered and no node has any history, as before `liana bootstrap`.
     pub awaits_bootstrap: bool,
     /// Whether every replica is current, and every follower that answers can read and write every shard.
     pub takes_writes: bool,
+    /// The sum of the leaders' damage.
     pub damage: DamageReport,
+    /// The figures of all nodes together.
     pub total: Figures,
+    /// Each region, in the order in which its nodes were listed.
     pub regions: Vec<RegionStatus>,
+    /// Each node, whether it answered or not.
     pub nodes: Vec<NodeStatus>,
+    /// Each shard, and last the catalog.
     pub shards: Vec<ShardStatus>,
+    /// The items that are read most in the whole cluster, hottest first.
     pub hot: Vec<HotItem>,
 }
 
+/// The nodes of one region, taken together.
 #[derive(Debug, Serialize)]
 pub struct RegionStatus {
+    /// The region's name in the cluster config.
     pub name: String,
+    /// The figures of the region's nodes together.
     pub figures: Figures,
-    /// For each home region, how far behind it the worst of this region's followers is.
+    /// For each home region, how far the worst of this region's followers is behind it.
     pub lag_ms: BTreeMap<String, Millis>,
 }
 
+/// One node. Most fields are `None` if the node did not answer.
 #[derive(Debug, Serialize)]
 pub struct NodeStatus {
+    /// The node's name, role and addresses.
     #[serde(flatten)]
     pub member: Member,
+    /// The release of Liana that the node runs.
     pub version: Option<String>,
+    /// How long the process has run.
     pub uptime_seconds: Option<u64>,
-    /// `None` if it did not answer.
+    /// The node's recent load and speed.
     pub figures: Option<Figures>,
+    /// The node's worst problem, or why it did not answer.
     pub problem: Option<String>,
+    /// The damage that a leader has found on its disk.
     pub damage: DamageReport,
 }
 
 impl Status {
-    /// Each member comes with its report, or with why there is none.
+    /// Combines the reports. Each member comes with its report, or with the reason why there is none.
     pub fn new(answers: &[(Member, Result<Report, String>)]) -> Status {
         let reports: Vec<_> =
             answers.iter().filter_map(|(member, report)| Some((member, report.as_ref().ok()?))).collect();
-        let mut names: Vec<&str> = Vec::new();
+        let mut region_names: Vec<&str> = Vec::new();
         for (member, _) in answers {
-            names.extend((!names.contains(&&*member.region)).then_some(&*member.region));
+            if !region_names.contains(&member.region.as_str()) {
+                region_names.push(&member.region);
+            }
         }
-        let nodes: Vec<_> = answers.iter().map(|(member, report)| node(member, report)).collect();
-        let shards = shards::of(&reports);
-        let (silent, answering): (Vec<_>, Vec<_>) = nodes.iter().partition(|node| node.figures.is_none());
+        let nodes: Vec<_> = answers.iter().map(|(member, report)| node_status(member, report)).collect();
+        let shards = shards::from_reports(&reports);
+        let (unreachable, answering): (Vec<_>, Vec<_>) =
+            nodes.iter().partition(|node| node.figures.is_none());
         let awaits_bootstrap = reports.iter().any(|(_, report)| !report.replicas.is_empty())
             && reports.iter().all(|(_, report)| !report.has_history);
         let problems = if awaits_bootstrap {
-            let others = problems::of_cluster(&[], troubled(silent));
+            let others = problems::of_cluster(&[], names_and_problems(unreachable));
             [problems::NO_HISTORY.to_owned()].into_iter().chain(others).collect()
         } else {
-            problems::of_cluster(&shards, troubled([silent, answering].concat()))
+            problems::of_cluster(&shards, names_and_problems([unreachable, answering].concat()))
         };
         Status {
             problems,
@@ -75,14 +94,14 @@ impl Status {
             takes_writes: takes_writes(&shards, &reports),
             damage: nodes.iter().fold(DamageReport::default(), |sum, node| sum.plus(node.damage)),
             total: Figures::of(reports.iter().map(|(_, report)| *report)),
-            regions: names.iter().map(|name| region(name, &reports)).collect(),
+            regions: region_names.iter().map(|name| region_status(name, &reports)).collect(),
             nodes,
             shards,
             hot: hottest(&reports),
         }
     }
 
-    /// Those of the problems that only an operator's command can end.
+    /// The problems that only an operator's command can fix.
     pub fn losses(&self) -> Vec<String> {
         if self.awaits_bootstrap {
             return vec![problems::NO_HISTORY.into()];
@@ -99,11 +118,11 @@ fn takes_writes(shards: &[ShardStatus], reports: &[(&Member, &Report)]) -> bool 
 }
 
 /// The name and the problem of each node that has one.
-fn troubled(nodes: Vec<&NodeStatus>) -> impl Iterator<Item = (&str, &str)> {
+fn names_and_problems(nodes: Vec<&NodeStatus>) -> impl Iterator<Item = (&str, &str)> {
     nodes.into_iter().filter_map(|node| Some((&*node.member.name, node.problem.as_deref()?)))
 }
 
-fn node(member: &Member, answer: &Result<Report, String>) -> NodeStatus {
+fn node_status(member: &Member, answer: &Result<Report, String>) -> NodeStatus {
     let report = answer.as_ref().ok();
     NodeStatus {
         member: member.clone(),
@@ -115,10 +134,12 @@ fn node(member: &Member, answer: &Result<Report, String>) -> NodeStatus {
     }
 }
 
-fn region(name: &str, reports: &[(&Member, &Report)]) -> RegionStatus {
+fn region_status(name: &str, reports: &[(&Member, &Report)]) -> RegionStatus {
     let reports = reports.iter().filter(|(member, _)| member.region == name).map(|(_, report)| *report);
     let mut lag_ms = BTreeMap::new();
-    for (home, &lag) in reports.clone().flat_map(|report| &report.follower).flat_map(|it| &it.lag_ms) {
+    for (home, &lag) in
+        reports.clone().flat_map(|report| &report.follower).flat_map(|follower| &follower.lag_ms)
+    {
         lag_ms.entry(home.clone()).and_modify(|worst| *worst = lag.max(*worst)).or_insert(lag);
     }
     RegionStatus { name: name.into(), figures: Figures::of(reports), lag_ms }
@@ -132,6 +153,6 @@ fn hottest(reports: &[(&Member, &Report)]) -> Vec<HotItem> {
     }
     let mut items: Vec<_> = items.into_values().collect();
     items.sort_by(|a, b| b.reads_per_second.total_cmp(&a.reads_per_second));
-    items.truncate(HOTTEST);
+    items.truncate(MAX_HOT_ITEMS);
     items
 }

@@ -4,18 +4,19 @@ use liana_model::recovery::Loss;
 
 use super::*;
 
-/// One leader in each of three regions. The one shard is at home in the first, and led from there.
+/// One leader in each of three regions. The one shard is at home in the first, and has its primary there.
 fn cluster() -> Vec<(Member, Result<Report, String>)> {
     let leader = |region: &str| {
-        let (name, http) = (format!("{region}-leader"), String::new());
-        let leads = (region == "east").then_some(1);
+        let name = format!("{region}-leader");
+        let http = String::new();
+        let primary_term = (region == "east").then_some(1);
         let replica = ReplicaReport {
             shard: 0,
             home: "east".into(),
             group: 3,
             condition: Condition::Current,
             may_answer: true,
-            primary_term: leads,
+            primary_term,
             awaits_voters: false,
             lag_ms: 90,
         };
@@ -30,7 +31,7 @@ fn report(answer: &mut (Member, Result<Report, String>)) -> &mut Report {
 }
 
 #[test]
-fn a_silent_leader_leaves_its_shards_under_replicated() {
+fn an_unreachable_leader_leaves_its_shards_under_replicated() {
     let mut cluster = cluster();
     assert_eq!(Status::new(&cluster).problems, [""; 0]);
     cluster[2].1 = Err("no answer".into());
@@ -47,14 +48,14 @@ fn of_two_nodes_that_claim_a_shard_the_later_term_is_believed() {
 }
 
 #[test]
-fn a_stuck_node_is_not_believed_when_it_says_that_it_leads() {
+fn a_stuck_node_is_not_believed_when_it_says_that_it_is_the_primary() {
     let mut cluster = cluster();
     report(&mut cluster[0]).age_ms = 60_000;
     assert_eq!(Status::new(&cluster).problems, ["shard 0: no primary", "node east-leader: stuck"]);
 }
 
 #[test]
-fn one_replica_that_refuses_makes_its_shard_lost_even_while_another_claims_to_lead() {
+fn one_replica_that_refuses_makes_its_shard_lost_even_while_another_claims_to_be_the_primary() {
     let mut cluster = cluster();
     report(&mut cluster[2]).replicas[0].condition = Condition::Lost(Loss::Divergence);
     let status = Status::new(&cluster);
@@ -98,7 +99,8 @@ fn a_shard_whose_running_replicas_have_all_restarted_says_what_ends_the_wait() {
     cluster[2].1 = Err("no answer".into());
     for answer in &mut cluster[..2] {
         let replica = &mut report(answer).replicas[0];
-        (replica.condition, replica.may_answer) = (Condition::CatchingUp, false);
+        replica.condition = Condition::CatchingUp;
+        replica.may_answer = false;
     }
     let problem = &Status::new(&cluster).problems[0];
     assert!(problem.starts_with("shard 0: no replica may answer") && problem.contains("--trust-disk"));
@@ -108,7 +110,7 @@ fn a_shard_whose_running_replicas_have_all_restarted_says_what_ends_the_wait() {
 }
 
 #[test]
-fn hundreds_of_nodes_with_one_trouble_make_one_line() {
+fn hundreds_of_nodes_with_one_problem_make_one_line() {
     let mut cluster = cluster();
     cluster.extend(vec![(cluster[1].0.clone(), Err("no answer".into())); 500]);
     let problems = Status::new(&cluster).problems;
@@ -127,11 +129,11 @@ fn one_slow_read_in_fifty_shows_at_p99_and_not_at_the_median() {
 
 #[test]
 fn an_item_is_hot_when_it_is_seen_again_and_again_and_cools_when_it_is_not() {
-    let mut heat = ReadSamples::default();
+    let mut samples = ReadSamples::default();
     for second in 0..5 {
-        heat.add(second * 1000, Key::object(1), 100);
-        heat.add(second * 1000, Key::object(100 + second), 1000);
+        samples.add(second * 1000, Key::object(1), 100);
+        samples.add(second * 1000, Key::object(100 + second), 1000);
     }
-    assert_eq!(heat.hottest(5000, 10), [(Key::object(1), 100.0)]);
-    assert_eq!(heat.hottest(20_000, 10), []);
+    assert_eq!(samples.hottest(5000, 10), [(Key::object(1), 100.0)]);
+    assert_eq!(samples.hottest(20_000, 10), []);
 }

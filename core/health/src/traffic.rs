@@ -1,37 +1,51 @@
-//! Counters, and the rates that two readings of them give.
+//! A node's counters, and the rates that two readings of them give.
 
 use serde::{Deserialize, Serialize};
 
 use crate::latencies::Latencies;
 
-/// Since the process started.
+/// A node's counters since its process started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Totals {
+    /// How long the process has run.
     pub seconds: f64,
+    /// The CPU time that the process has used.
     pub cpu_seconds: f64,
+    /// Items read from the cache.
     pub hits: u64,
+    /// Items that were not in the cache.
     pub misses: u64,
-    /// Those that failed through no fault of the client.
+    /// Reads that failed through no fault of the client.
     pub failed_reads: u64,
+    /// Writes that failed through no fault of the client.
     pub failed_writes: u64,
+    /// The latencies of reads.
     pub reads: Latencies,
+    /// The latencies of writes, including those that failed.
     pub writes: Latencies,
 }
 
-/// Each for one second, but for the latencies, which are those of the whole period.
+/// The load in the period between two readings of [`Totals`].
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Traffic {
+    /// CPU seconds used each second.
     pub cores: f64,
+    /// Items read from the cache each second.
     pub hits: f64,
+    /// Items missed each second.
     pub misses: f64,
-    /// Those that did not fail.
+    /// Successful writes each second.
     pub writes: f64,
+    /// Commands each second that failed through no fault of the client.
     pub failures: f64,
+    /// The latencies of all the reads in the period.
     pub read_latencies: Latencies,
+    /// The latencies of all the writes in the period.
     pub write_latencies: Latencies,
 }
 
 impl Totals {
+    /// Returns the load since an `earlier` reading of the same counters.
     pub fn since(&self, earlier: &Totals) -> Traffic {
         let seconds = (self.seconds - earlier.seconds).max(1e-3);
         let rate = |now: u64, before: u64| (now - before) as f64 / seconds;
@@ -49,6 +63,7 @@ impl Totals {
 }
 
 impl Traffic {
+    /// Adds up the load of two nodes.
     pub fn plus(mut self, other: &Traffic) -> Traffic {
         self.cores += other.cores;
         self.hits += other.hits;

@@ -147,7 +147,8 @@ fn each_leader_has_one_run_of_adjacent_shards_and_as_many_as_the_others() {
 #[test]
 fn ids_in_a_row_or_at_even_steps_spread_evenly_over_the_shards() {
     let series = [(0, 1), (1 << 50, 1), (0, 10), (0, 1000), (0, 1024), (1 << 60, 1 << 22)];
-    for (topology, (first, step)) in [20, 256].into_iter().flat_map(|n| series.map(|it| (with_shards(n), it)))
+    for (topology, (first, step)) in
+        [20, 256].into_iter().flat_map(|shards| series.map(|ids| (with_shards(shards), ids)))
     {
         let mut counts = vec![0; usize::from(topology.catalog_shard())];
         for number in 0..4000 * counts.len() as u64 {

@@ -93,7 +93,8 @@ impl Subscriptions {
         let slot = slot_of(key.id);
         match self.slots.get(&slot)? {
             SlotEntry::Whole { fills } => Some((Subscription::WholeSlot(slot), *fills)),
-            SlotEntry::Items(items) => items.contains(&key).then_some((Subscription::Item(key), 1)),
+            SlotEntry::Items(items) if items.contains(&key) => Some((Subscription::Item(key), 1)),
+            SlotEntry::Items(_) => None,
         }
     }
 

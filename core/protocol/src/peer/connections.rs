@@ -134,7 +134,7 @@ impl Connections {
     }
 
     /// Whether the bytes in this buffer alone congest the connection.
-    pub fn is_congested_locally(&self, peer: NodeId) -> bool {
+    pub(crate) fn is_congested_locally(&self, peer: NodeId) -> bool {
         self.pending(peer).len() > self.congestion_limit
     }
 

@@ -38,7 +38,8 @@ impl LineWriter<'_> {
     pub fn append(out: &mut Vec<u8>, write: impl FnOnce(&mut LineWriter)) {
         let start = out.len();
         out.extend_from_slice(&[0; LineWriter::CAPACITY]);
-        let mut line = LineWriter { buffer: out.last_chunk_mut().expect("it was just added"), length: 0 };
+        let mut line =
+            LineWriter { buffer: out.last_chunk_mut().expect("the space was just reserved"), length: 0 };
         write(&mut line);
         let end = start + line.length;
         out.truncate(end);

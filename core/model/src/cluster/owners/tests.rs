@@ -82,7 +82,7 @@ impl Region {
             let leaders: Vec<_> = slots.iter().flat_map(|&slot| holders(slot)).collect();
             BTreeSet::from_iter(&leaders)
                 .iter()
-                .map(|&one| leaders.iter().filter(|&it| it == one).count())
+                .map(|&one| leaders.iter().filter(|&other| other == one).count())
                 .max()
         };
         self.owners.values().filter_map(on_one_leader).sum::<usize>() as f64 / SLOTS as f64

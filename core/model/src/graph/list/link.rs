@@ -67,7 +67,7 @@ pub struct Links<'a>(pub &'a [u8]);
 impl<'a> Links<'a> {
     /// Takes links from the front for as long as `wanted` returns true. It is given the number taken so far, and the
     /// next link. Returns how many links were taken, and their bytes.
-    pub fn split_while(&mut self, mut wanted: impl FnMut(u64, &Link) -> bool) -> (u64, &'a [u8]) {
+    pub(crate) fn split_while(&mut self, mut wanted: impl FnMut(u64, &Link) -> bool) -> (u64, &'a [u8]) {
         let start = self.0;
         let mut taken = 0;
         let mut ahead = *self;

@@ -53,11 +53,11 @@ fn join(parts: &[&[u8]]) -> RawKey {
     key
 }
 
-/// All the keys that start with `start`.
-fn with_prefix(start: RawKey) -> Range<RawKey> {
-    let mut end = start.clone();
+/// All the keys that start with `prefix`.
+fn with_prefix(prefix: RawKey) -> Range<RawKey> {
+    let mut end = prefix.clone();
     end.resize(MAX_KEY_BYTES, 0xff);
-    start..end
+    prefix..end
 }
 
 /// The key prefix of one copy of a shard. The copy's state lies under it in the graph space, and its log in the log
@@ -229,8 +229,9 @@ impl CopyPrefix {
     }
 
     fn rows_of(self, table: Table, items: &RangeInclusive<Key>) -> Range<RawKey> {
-        let start = |key: &Key| self.table_key(table, &[&key.id.to_be_bytes(), &key.kind.to_be_bytes()]);
-        start(items.start())..with_prefix(start(items.end())).end
+        let first_key_of =
+            |key: &Key| self.table_key(table, &[&key.id.to_be_bytes(), &key.kind.to_be_bytes()]);
+        first_key_of(items.start())..with_prefix(first_key_of(items.end())).end
     }
 
     fn keys_in(self, table: Table, range: &Range<RawKey>) -> Option<RangeInclusive<Key>> {

@@ -1,4 +1,4 @@
-//! Reads items from a snapshot of the engine, on any thread.
+//! Reads items from a view of the engine, on any thread.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

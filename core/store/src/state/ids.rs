@@ -1,7 +1,7 @@
-//! Chooses the id of a new object: the next one that lies on this shard, unless a client has already taken it.
+//! Chooses the id of a new object: the next id that lies on this shard, unless a client has already taken it.
 //!
-//! An import can take millions of ids in a row. So after each id that it finds taken, the search jumps twice as far,
-//! and it leaves any such run in a few dozen reads. The ids that it skips are never handed out.
+//! An import can take millions of ids in a row. So after each id that is taken, the search jumps twice as far, and
+//! leaves any such run in a few dozen reads. The ids that the search skips are never handed out.
 
 use std::collections::VecDeque;
 

@@ -13,7 +13,6 @@ use crate::engine::{
 };
 use crate::event::Event;
 use crate::replica::Replica;
-use crate::settings::StartMode;
 
 /// How many replicas have been found damaged since the store was opened, and how many have been rebuilt.
 #[derive(Default)]
@@ -93,7 +92,7 @@ impl Store {
     }
 
     fn replace_damaged(&mut self, shard: ShardId, reason: &str) -> Result<()> {
-        // The replica may have stopped in the middle of an entry. The copy keeps only whole ones.
+        // The replica may have stopped in the middle of an entry. The copy must keep only whole entries.
         self.batch.discard_pending(Space::Graph, &self.replicas[&shard].prefix().all());
         let (inventory, position) = self.close(shard);
         self.quarantine_damaged(inventory, position, reason)
@@ -113,14 +112,15 @@ impl Store {
         self.start_empty(inventory)
     }
 
-    /// Moves the replica to `history` if that is later than its own. Only an operator can have started it.
+    /// Moves the replica to `history` if that is later than its own. Only an operator can have started that history.
     pub(super) fn follow_history(&mut self, shard: ShardId, history: HistoryId) -> Result<()> {
-        let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| replica.history() < history)
-        else {
+        let is_writable = self.is_writable();
+        let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
+        if history <= replica.history() {
             return Ok(());
-        };
+        }
         if replica.history() == HistoryId::NONE {
-            if self.node.settings.start != StartMode::ReadOnly {
+            if is_writable {
                 replica.inventory_mut().history = history;
                 self.needs_flush.insert(shard);
             }

@@ -16,7 +16,7 @@ use crate::replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
 /// How many chunks a peer may have unacknowledged, over all of a node's workers and shards. So a receiver sets its
 /// senders' pace, and its memory is bounded.
 const NODE_WINDOW: u64 = 128;
-/// A store has one read of chunks under way at a time, of up to this many.
+/// A store has one read of chunks under way at a time, which reads at most this many.
 const CHUNKS_PER_READ: usize = 8;
 
 impl Store {

@@ -6,7 +6,7 @@
 //! 4. When the entry is committed, every replica applies it ([`apply`]). The replica that proposed it also reports each
 //!    command's result, as an [`Event::Decided`](crate::Event::Decided).
 //!
-//! Every accepted command with a reply address gets exactly one result. It is a refusal only if the command can never
+//! A command gets at most one result. It is a refusal only if the command can never
 //! take effect, so that the sender may safely retry. If the replica cannot know, the result says that the outcome is
 //! unknown.
 

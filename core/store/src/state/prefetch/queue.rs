@@ -15,8 +15,8 @@ use crate::engine::{DiskError, Engine, RawKey, Read, Result, Space};
 const LOOKUPS_PER_READ: usize = 64;
 /// Cache misses use the same reader threads, so no more of a node's lookups than this may be ahead of a miss.
 const MAX_IN_FLIGHT: usize = 2048;
-/// A worker prepares no more entries than this. The entries of a longer backlog would leave the processor's cache
-/// before they were applied.
+/// A worker prepares no more bytes of entries than this. The entries of a longer backlog would leave the processor's
+/// cache before they were applied.
 const MAX_LOOKAHEAD_BYTES: usize = 1 << 20;
 
 /// One lookup that an entry waits for.
@@ -105,15 +105,15 @@ impl PrefetchQueue {
     }
 
     /// Records how much a replica holds now.
-    pub fn note_memory(&mut self, shard: ShardId, now: PrefetchMemory) {
-        let before = if now == PrefetchMemory::default() {
+    pub fn note_memory(&mut self, shard: ShardId, memory: PrefetchMemory) {
+        let before = if memory == PrefetchMemory::default() {
             self.held.remove(&shard)
         } else {
-            self.held.insert(shard, now)
+            self.held.insert(shard, memory)
         };
         let before = before.unwrap_or_default();
-        self.total.entries = self.total.entries - before.entries + now.entries;
-        self.total.values = self.total.values - before.values + now.values;
+        self.total.entries = self.total.entries - before.entries + memory.entries;
+        self.total.values = self.total.values - before.values + memory.values;
     }
 
     pub(super) fn next_entry_number(&mut self) -> u64 {
@@ -129,7 +129,7 @@ impl PrefetchQueue {
     pub fn start(&mut self, engine: &dyn Engine) -> Vec<PrefetchRead> {
         let mut reads = Vec::new();
         let mut snapshot = None;
-        // A queue that holds no values has none to wait for, however low its limit is.
+        // The comparison includes equality, so that a queue which holds no values is not slowed by a limit of 0.
         let max_in_flight = if self.total.values <= self.limit / 2 { self.max_in_flight } else { 1 };
         while !self.waiting.is_empty() && self.in_flight < max_in_flight {
             let requests = self.waiting.next_batch();
@@ -204,7 +204,7 @@ impl PrefetchRead {
     /// Reads from the engine, and may block. Damage is no error here: the rows are just left unread.
     pub fn run(self) -> Result<PrefetchResults> {
         let values = match self.read() {
-            // Each replica reads its rows for itself, and the one that owns the damage then deals with it.
+            // Each replica then reads its rows for itself, and the replica whose copy is damaged is quarantined.
             Err(DiskError::Damaged(_)) => Vec::new(),
             values => values?,
         };

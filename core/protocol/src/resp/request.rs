@@ -48,9 +48,9 @@ pub enum Control<'w> {
     Info,
     /// `QUIT`, which closes the connection after the earlier replies.
     Quit,
-    /// `MULTI`, which begins a block of commands.
+    /// `MULTI`, which begins a block. It is accepted only so that the block's commands can be refused together.
     Multi,
-    /// `EXEC`, which runs the block.
+    /// `EXEC`, which ends the block with [`Code::ExecAbort`].
     Exec,
     /// `DISCARD`, which drops the block.
     Discard,

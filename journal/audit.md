@@ -83,7 +83,7 @@ most, and with the recorder's garbage collector off the same run had none.
 
 After priorities, `SLOTS`, subscriptions, the new write lanes and a leader's graceful shutdown, the promises were listed afresh, and recorded with
 stock Go and Python clients. The last change to the server that was audited is b6c9abe. To show that the recorder can fail, it was
-run against a server with *kept-release* planted, and reported 111,597 stale reads.
+run against a server with *unsubscribed-stays-cached* planted, and reported 111,597 stale reads.
 
 `liana verify --demand-all`, beside 3,000 routed renders a second, with 1 MiB caches, judged the eight promises, `FRESH`, `MAXAGE`,
 `ONCE`, `IFVERSION`, inverses, new ids, a pipeline's order and the 5 s for an answer. Every run had 23 kept, and none violated or
@@ -130,7 +130,7 @@ the audit did not prove the cause. It [was found later](changes-under-a-flood.md
 | 0a2caba | The simulator excuses a follower with no link types, once the catalog's last copy is lost | The check was wrong: seed 503009 demanded types that nobody could supply. In 10,000 seeds the excuse applied once, to a follower that lacked them before the loss. Its writes of objects must still resume in 5 s. |
 | 0625c7b | A pausing leader gets a turn after 5 ms | It matches the real node; no check changed. |
 | 4735dca | Seeds draw how early followers unsubscribe | No check changed. Seeds never draw the real grace of 1 s; the recordings above had it. |
-| 79233d8, 4735dca, 58820cf | *overtaken-write*, *fill-ahead*, *unnoted-subscription* and *ack-from-old-disk* were remade | The same defects, caught by seeds 182, 4, 0 and 17. |
+| 79233d8, 4735dca, 58820cf | *overtaken-write-resent*, *fill-ahead*, *subscription-not-recorded* and *ack-from-old-disk* were remade | The same defects, caught by seeds 182, 4, 0 and 17. |
 | 33844ab | The unit test of shedding was replaced | Five tests of the new design cover its burst, flood and calm. |
 | 9e1e33e, b8d8930, 570eeaa | The simulator follows new interfaces | Mechanical. |
 | 15b7e44, f4313fc, f3b675e, 6ee4b69, 746bd5b, 657ed48, 408d902 | New tests | Nothing was replaced. The eight new defects, with those of 4735dca, are all caught. |
@@ -224,7 +224,7 @@ With lies planted in one reply of 500, the checker reported fifteen kinds of vio
 | `--client-memory 32MiB`, with 2,000 stalled bodies of 250 KiB | **836 MiB** | 188 MiB |
 
 **Tests that changed since 5fd6bf8.** None was weakened. The test of unfinished HTTP bodies now sends its two in turn, and demands both statuses. The test of
-the lag no longer passes on `None`. The story of an evicted item gained a reader, and *unnoted-hit* and *unnoted-miss* are the same defects. The rest are new.
+the lag no longer passes on `None`. The story of an evicted item gained a reader, and *hit-not-recorded* and *miss-not-recorded* are the same defects. The rest are new.
 
 **Not tried:** power cuts, wrong clocks, TLS, reshaping, backups and our own clients. The author ran three heavy trials at 93e05b6, once each, and they passed.
 
@@ -269,8 +269,8 @@ A reviewer who wrote none of the changes read every difference in the tests that
 | The simulator, one story and `liana verify` demand a refusal after a restart in a partition | The old demand was wrong. But the simulator took as proof what a replica had told *any* follower, even after the restart. **Tightened:** a follower of its own region must have known it before. *unproven-replica* and *blind-proof* fail the stories. |
 | The witness follows histories | **Weakened, now restored.** It skipped a replica with no history or an earlier one, and believed any later one. A replica with no history must now be empty, and only an operator's recovery may change the history. |
 | A story of `regrouping.rs` waited 3 s before its writes | **Reverted.** The story passes without the wait. Both forms catch *hasty-candidate* and *forgotten-commit*. |
-| `detours.rs` became `fallback.rs` | No assertion changed, but **the story of a shed read could no longer fail** for that cause: the new path sheds none of its 600 reads. A new story sends 20,000, asserts that some were shed, and catches *dropped-refill*. The old one stays under a true name. |
-| *unnoted-detour*, *unnoted-fill* and *dropped-consult* are gone | Their counterparts left out the path of a miss. *ignored-record-on-miss* is new, and three stories catch it. |
+| `detours.rs` became `fallback.rs` | No assertion changed, but **the story of a shed read could no longer fail** for that cause: the new path sheds none of its 600 reads. A new story sends 20,000, asserts that some were shed, and catches *shed-miss-not-resent*. The old one stays under a true name. |
+| *unnoted-detour*, *unnoted-fill* and *dropped-consult* are gone | Their counterparts left out the path of a miss. *miss-ignores-seen-versions* is new, and three stories catch it. |
 | The unit tests of probes, offers, lag and held reads went with their code | Obsolete, but three behaviors had no counterpart, and now have one. One differs: the old follower left a replica that falsely said it was current after 1.6 s, and the new one waits until the replica stops saying so, which takes up to 1.9 s. |
 | `suspense.rs` became `restarts.rs` | One story is unchanged. The other is the replaced case, and a new one keeps its 12,000 answers for a follower that restarts alone. |
 | A storm does not wipe a second voter while the first has an empty, full disk | The scenario was wrong: it wiped a majority, which promise 1 does not cover. `--damage` now does that on purpose. |
@@ -294,7 +294,7 @@ A second reviewer, who also wrote none of them, read the later changes up to 097
 | The simulated engine salvages when a bad block covers its report | **True of the real engine at a start only.** It reads its reports then, and salvages if it cannot; its test damages the list of unreadable ranges, which is read by the same code. A repair while it runs does not salvage. See below. |
 | The damage trials' operator recovers again if a shard is lost during its writes | Unchanged where a majority was spared, except that a lost shard now fails at once. Elsewhere it is **laxer, because the old demand was wrong**: the scrub may find damage at any time. Each loss must be named by `liana status`, each recovery may lose only what it announced, and the writes must succeed within ten verdicts. Nothing checks that new damage caused the further loss. An interrupted write may show or not. |
 | That operator waits for a leader that is repairing its store | As strict. It repeats only a command that changed nothing, for a limited time, and never passes `--ignore-silent`. |
-| *ack-without-majority*, *blind-unanimity*, *early-pruning*, *ignored-token*, *lost-mirror*, *unnoted-write* | Each plants the same defect in the new code. |
+| *ack-without-majority*, *blind-unanimity*, *seen-versions-pruned-early*, *ignored-token*, *lost-mirror*, *write-not-recorded* | Each plants the same defect in the new code. |
 | The unit tests of the pacer and of a follower's spacing are gone | Obsolete. The coalescer's tests cover what remains: a follower whose clients mostly block holds nothing, and nothing is held for long. |
 | The unit test of a leader's time for its backlog is gone | Its rule of 50 ms went with the code. The share and its limit had no test, and now have one in `leader/backlog.rs`. |
 | The write queue's tests moved, and other tests follow new interfaces | No assertion changed. |
@@ -323,12 +323,12 @@ A reviewer who wrote none of the changes read every difference in the existing t
 | The witness holds a term that was won again to its new winner, and reads the term of a truncated entry | As strict. Both matter only where a scenario allows a fork, and a second primary still fails at once anywhere else. |
 | The story of a leader that loses power in a cut repeats its cut | As strict. It repeats only until the leader has lost something, fails if that never happens, and still catches *no-reminder*. |
 | `shim.c` records a log's write position instead of its length | As strict. The length would count the padding as synced, and so keep unsynced writes. |
-| After a fallback, a story and a process test expect the newer cached value instead of a refusal | Stricter. The story still demands the refusal of a deleted object, and catches *ignored-record*. |
-| The story of a shed refill has a vast window, and that of large replays breaks every connection | As strict. The first still catches *dropped-refill*, and the second no longer depends on dice. |
+| After a fallback, a story and a process test expect the newer cached value instead of a refusal | Stricter. The story still demands the refusal of a deleted object, and catches *hit-ignores-seen-versions*. |
+| The story of a shed refill has a vast window, and that of large replays breaks every connection | As strict. The first still catches *shed-miss-not-resent*, and the second no longer depends on dice. |
 | The unit tests of shedding, the client's window, memory and routing, and the clients' own tests | They follow new interfaces and the new slots, with the same limits. The test of the memory's parts starts at 256 MiB instead of 200. |
 | The random damage test, the power trials, the fuzzers and `liana verify` | They gained cases, and the old seeds draw as before. `verify` does not hold its new hedged calls to the 5 s, since each may be several commands. |
 | The benchmark's checker | Unchanged. It does not see an answer that the hedging client drops; `--no-hedging` drops none. An older answer from the same follower still reaches it. |
-| *ack-before-fsync*, *unproven-replica*, *vote-from-old-disk*, *old-barrier* | The same defects. *old-barrier* also took out a new condition, and now plants only its own. |
+| *ack-before-fsync*, *unproven-replica*, *vote-from-old-disk*, *barrier-older-than-read* | The same defects. *barrier-older-than-read* also took out a new condition, and now plants only its own. |
 | The new slots and idle shards reshuffled every seed | No limit changed, but `seeds_that_once_failed_pass` no longer replays the failures that its seeds once had. |
 
 All 70 planted defects were then run against the seeds and stories of `scripts/test/planted-defects.sh`, between 758d819 and d130e13. That found two flaws, and both are fixed.
@@ -382,5 +382,5 @@ So a new story in `damage.rs` stages the race in 30 variants. It passes with the
 | Changed test | Verdict |
 |---|---|
 | The stories' `recover_all` (d908ab7) | Stricter, by two assertions. Only one story ends with unrecovered forks: two shards with no items, and the catalog, which that story does not use. |
-| The planted defect *old-barrier* (d908ab7) | Stricter. It now plants one fault and not two, and a story still catches it. |
+| The planted defect *barrier-older-than-read* (d908ab7) | Stricter. It now plants one fault and not two, and a story still catches it. |
 | The story of a voter on an old disk (0eb548f) | New, and the older story is kept. It passes on the real code, and is the only story of its file that fails with *forgotten-arrival*. |

@@ -78,7 +78,7 @@ Subscriptions are worse than filters in one case. Clients that do not route soon
 everything. Filters came to the same, but later.
 
 A story found that the follower's own audits counted as fills, and kept alive a slot that nobody read. The simulator catches four
-planted defects here (`kept-release`, `kept-slot`, `unlisted-holder`, `unnoted-subscription`), each within two seeds.
+planted defects here (`unsubscribed-stays-cached`, `kept-slot`, `unlisted-holder`, `subscription-not-recorded`), each within two seeds.
 
 ## Moving only one follower's share
 

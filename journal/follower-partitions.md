@@ -36,7 +36,7 @@ An owner that is awake is not signalled at all.
 ## What crosses partitions
 
 - **A link with an inverse** must be visible in two shards before it is acknowledged. It is handed from the first partition to the
-  second, with the versions that its connection must record. The planted defect `early-acknowledgment` skips that step.
+  second, with the versions that its connection must record. The planted defect `ack-before-inverse-visible` skips that step.
 - **Limits** were first going to be divided by the number of partitions. That would have refused one client's pipeline to one shard at
   12,500 writes, so they are shared counters instead.
 - **The cache's memory** was also going to be divided equally. But a region reads its own shards most, and routing clients send a

@@ -40,6 +40,11 @@ impl Seen {
             true => Object::decode(state).map(|object| object.version),
             false => Some(List::decode(state).version),
         };
+        fail::fail_point!("absence-not-recorded", version.is_none(), |_| Seen {
+            version: 0,
+            shard,
+            is_absent: true
+        });
         Seen { version: version.unwrap_or(watermark), shard, is_absent: version.is_none() }
     }
 

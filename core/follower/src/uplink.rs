@@ -178,6 +178,7 @@ impl Uplink {
     /// To be called before the client is told of that version of the item.
     #[inline]
     pub fn show(&mut self, client: ClientId, key: Key, seen: Seen) {
+        fail::fail_point!("miss-not-recorded", |_| ());
         if seen.version > self.source(seen.shard).stable() {
             self.answer(client, Content::Seen(key, seen));
         }
@@ -185,6 +186,7 @@ impl Uplink {
 
     /// The same for a write. Returns whether the client's session must record it too.
     pub fn note_written(&mut self, key: Key, seen: Seen) -> bool {
+        fail::fail_point!("write-not-recorded", |_| false);
         let is_unstable = seen.version > self.source(seen.shard).stable();
         if is_unstable {
             self.written.note(key, seen);

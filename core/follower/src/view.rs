@@ -104,7 +104,7 @@ impl View {
     /// `changes` are all those since the last watermark.
     pub(crate) fn advance(&mut self, shard: ShardId, watermark: Watermark, changes: &[Change], now: Now) {
         for change in changes {
-            self.cache.apply(shard, change);
+            self.apply_to_cache(shard, change);
             if let Effect::State(state) = &change.effect {
                 self.note_catalog(change.key, state);
             }
@@ -112,6 +112,12 @@ impl View {
         // A proposer whose clock runs ahead must not make this copy look fresh for longer than it is.
         self.shards[usize::from(shard)].watermark =
             Watermark { wall_us: watermark.wall_us.min(now.wall_us), ..watermark };
+    }
+
+    #[inline]
+    fn apply_to_cache(&mut self, shard: ShardId, change: &Change) {
+        fail::fail_point!("dropped-change", change.version.is_multiple_of(16), |_| ());
+        self.cache.apply(shard, change);
     }
 
     pub(crate) fn fill(&mut self, shard: ShardId, key: Key, state: &[u8]) {
@@ -123,12 +129,14 @@ impl View {
 
     /// Must come with every fill of an item that the cache lacks.
     pub(crate) fn hold(&mut self, shard: ShardId, key: Key) {
+        fail::fail_point!("subscription-not-recorded", |_| ());
         self.subscriptions[usize::from(shard)].insert(key);
     }
 
     pub(crate) fn release(&mut self, shard: ShardId, subscription: Subscription) {
-        self.cache.invalidate_subscription(subscription);
         self.subscriptions[usize::from(shard)].remove(subscription);
+        fail::fail_point!("unsubscribed-stays-cached", |_| ());
+        self.cache.invalidate_subscription(subscription);
     }
 
     /// Nothing that the cache holds of the shard is used again.

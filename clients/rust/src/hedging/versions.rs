@@ -72,7 +72,7 @@ impl Versions {
         } else {
             known.state
         };
-        if state < least || (changes_existence && known.follower != follower) {
+        if may_be_older(state, least, changes_existence && known.follower != follower) {
             return Err(Older { follower: known.follower });
         }
         if state > known.state {
@@ -155,6 +155,14 @@ impl Known {
             None => self.state | 1,
         }
     }
+}
+
+/// `disputes_existence` says that the answer disagrees with another follower's about whether the object exists.
+#[inline]
+fn may_be_older(state: u64, least: u64, disputes_existence: bool) -> bool {
+    fail::fail_point!("client-returns-older-answer", |_| disputes_existence && least > 0);
+    fail::fail_point!("client-trusts-any-absence", state % 2 == 1, |_| state < least);
+    state < least || disputes_existence
 }
 
 /// An item's bucket, and 48 more bits of its hash.

@@ -100,8 +100,9 @@ impl Follower {
     }
 
     fn drop_cache(&mut self, shard: ShardId, view: &mut View) {
-        view.distrust(shard);
         self.lacks_catalog |= shard == view.topology.catalog_shard();
+        fail::fail_point!("cache-kept-after-gap", |_| ());
+        view.distrust(shard);
     }
 
     fn hear(&mut self, shard: ShardId, from: NodeId, event: StreamEvent, view: &mut View, now: Now) {
@@ -181,7 +182,7 @@ impl Follower {
     ) {
         let is_same_history = self.uplink.source(shard).position().history == had.history;
         let falls_back = watermark.version < had.version;
-        let missed = missed.filter(|_| is_same_history && !falls_back);
+        let missed = usable_replay(missed, is_same_history, falls_back);
         let from = &view.topology.node(from).name;
         if falls_back {
             let behind_ms = view.watermark(shard).wall_us.saturating_sub(watermark.wall_us) / 1000;
@@ -202,8 +203,7 @@ impl Follower {
         view.advance(shard, watermark, &missed.unwrap_or_default(), now);
         view.follow(shard, self.uplink.source(shard));
         if falls_back || !is_same_history {
-            // These reads passed their gate at a watermark that no longer holds.
-            self.misses.take(shard).into_iter().for_each(|read| self.pass_gate(read, view));
+            self.recheck_misses(shard, view);
         } else {
             self.misses.resume(shard, &mut self.uplink);
         }
@@ -228,16 +228,31 @@ impl Follower {
         }
         self.waste.weigh(shard, changes, view, &mut self.uplink);
         view.advance(shard, watermark, changes, now);
-        let source = &mut self.uplink.sources[usize::from(shard)];
-        if source.is_ideal(now) && self.uplink.awake.doze(shard, now) {
-            source.close(&mut self.uplink.links);
-            view.distrust(shard);
-            self.uplink.to_poll.insert(shard);
+        if self.uplink.source(shard).is_ideal(now) && self.uplink.awake.doze(shard, now) {
+            self.close_idle_stream(shard, view);
         }
-        view.follow(shard, source);
+        view.follow(shard, self.uplink.source(shard));
         if self.gates[usize::from(shard)].len() > 0 {
             self.stirred.insert(shard);
         }
+    }
+
+    /// The shard's waiting misses were found fresh enough at a watermark that no longer holds, so they start again.
+    fn recheck_misses(&mut self, shard: ShardId, view: &View) {
+        fail::fail_point!("token-ignored-after-fallback", |_| {
+            self.misses.take(shard).into_iter().for_each(|read| self.read(read, view))
+        });
+        for read in self.misses.take(shard) {
+            self.pass_gate(read, view);
+        }
+    }
+
+    /// Without a stream nothing keeps the shard's entries up to date, so they are invalidated.
+    fn close_idle_stream(&mut self, shard: ShardId, view: &mut View) {
+        self.uplink.sources[usize::from(shard)].close(&mut self.uplink.links);
+        self.uplink.to_poll.insert(shard);
+        fail::fail_point!("cache-kept-without-stream", |_| ());
+        view.distrust(shard);
     }
 
     /// Any command that was committed, a write too, serves as a barrier for the reads that came before it.
@@ -257,4 +272,14 @@ impl Follower {
         self.uplink.sources.iter_mut().for_each(|source| source.reshape(&view.topology, view.me));
         self.uplink.has_second_copies = self.uplink.sources.iter().any(Source::has_second_copy);
     }
+}
+
+/// A replay of missed changes keeps the cache valid only if the new stream continues from the follower's own position.
+fn usable_replay(
+    missed: Option<Vec<Change>>,
+    is_same_history: bool,
+    falls_back: bool,
+) -> Option<Vec<Change>> {
+    fail::fail_point!("cache-across-histories", !is_same_history, |_| Some(Vec::new()));
+    if is_same_history && !falls_back { missed } else { None }
 }

@@ -73,7 +73,9 @@ impl<'a> NodeView<'a> {
 
     /// It may be lower than the truth, which only puts off the pruning of a record.
     pub(crate) fn stable(&self, shard: ShardId) -> Version {
-        self.of(shard).map_or(0, |view| view.shard(shard).stable)
+        let Some(view) = self.of(shard) else { return 0 };
+        fail::fail_point!("seen-versions-pruned-early", |_| view.watermark(shard).version);
+        view.shard(shard).stable
     }
 
     /// A node may come to lead a moment before this follower has the shape that names it.

@@ -43,7 +43,9 @@ impl Gate {
     /// The command of that request was committed, at or before that version.
     pub fn committed(&mut self, request: u64, version: Version, watermark: &Watermark) {
         for (after, read) in &mut self.waiting {
-            if *after <= request && (read.need.wants_barrier(watermark) || read.need.version > version) {
+            if was_sent_after_read(request, *after)
+                && (read.need.wants_barrier(watermark) || read.need.version > version)
+            {
                 read.need = Need { version, ..Need::default() };
             }
         }
@@ -84,4 +86,10 @@ impl Gate {
             read.fail(&Code::Unavailable.because(reason), uplink);
         }
     }
+}
+
+/// A command that was sent before a read arrived may have committed before a write that the read must see.
+fn was_sent_after_read(request: u64, first_request_after_read: u64) -> bool {
+    fail::fail_point!("barrier-older-than-read", |_| true);
+    request >= first_request_after_read
 }

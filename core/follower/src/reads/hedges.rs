@@ -58,6 +58,20 @@ enum Place {
     Ask { request: u64 },
 }
 
+impl SentHedge {
+    /// An absent object counts as the second copy's watermark.
+    fn version_of(&self, state: &[u8], answer: &HedgeAnswer) -> Version {
+        Seen::in_state(self.shard, self.key, state, answer.watermark).version
+    }
+
+    /// Whether the stream, which has reached `watermark`, could have given the same state.
+    fn is_usable(&self, state: &[u8], answer: &HedgeAnswer, watermark: Version) -> bool {
+        let version = self.version_of(state, answer);
+        fail::fail_point!("hedge-ahead-of-stream", |_| version <= watermark.max(answer.watermark));
+        version <= watermark
+    }
+}
+
 impl Hedges {
     /// To be called with each new miss, and the number of reads `waiting`. Returns whether to keep it from the source.
     pub fn diverts(&mut self, read: &Read, waiting: usize, uplink: &Uplink) -> bool {
@@ -145,8 +159,8 @@ impl Misses {
     pub fn hedge_answered(&mut self, answer: HedgeAnswer, view: &View, uplink: &mut Uplink) {
         let Some(hedge) = self.hedges.sent.remove(&answer.request) else { return };
         let watermark = view.watermark(hedge.shard).version;
-        let version = |state| Seen::in_state(hedge.shard, hedge.key, state, answer.watermark).version;
-        let usable = answer.states.first().filter(|state| version(state) <= watermark);
+
+        let usable = answer.states.first().filter(|state| hedge.is_usable(state, &answer, watermark));
         let Some(bytes) = usable.filter(|_| !uplink.has_answered_enough()) else {
             uplink.activity.hedges.unusable += 1;
             return self.send_diverted(hedge.key, hedge.place, uplink);
@@ -156,7 +170,7 @@ impl Misses {
         if let Some(source) = hedge.source {
             self.hedges.leaders.note_lost_race(source);
         }
-        let state = State { bytes, true_at: version(bytes).max(hedge.from) };
+        let state = State { bytes, true_at: hedge.version_of(bytes, &answer).max(hedge.from) };
         read.answer_from_second_copy(state, &answer.states, uplink);
     }
 

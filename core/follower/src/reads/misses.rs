@@ -172,7 +172,7 @@ impl Misses {
         });
         self.fetches.shrink_to(1024);
         self.asks.retain(|_, ask| !expire(&ask.read, ask.progress, uplink, now));
-        self.resend(uplink, |_, progress| progress == Progress::Shed);
+        self.resend_shed(uplink);
         for read in std::mem::take(&mut self.deferred) {
             let is_held = view.shard(read.shard).reads_held.contains(&now.steady);
             let progress = if is_held { Progress::Unsent } else { Progress::Shed };
@@ -186,8 +186,7 @@ impl Misses {
     #[cold]
     fn answer_newer_or_refuse(&mut self, read: Read, view: &View, uplink: &mut Uplink) {
         let least = read.least_version(uplink);
-        let Some(state) = view.newer_state(read.shard, read.key).filter(|state| state.true_at >= least)
-        else {
+        let Some(state) = entry_from_before_fallback(&read, least, view) else {
             return read.refuse_older(uplink);
         };
         if uplink.has_answered_enough() {
@@ -302,6 +301,11 @@ impl Misses {
         Some(read)
     }
 
+    fn resend_shed(&mut self, uplink: &mut Uplink) {
+        fail::fail_point!("shed-miss-not-resent", |_| ());
+        self.resend(uplink, |_, progress| progress == Progress::Shed);
+    }
+
     fn resend(&mut self, uplink: &mut Uplink, wanted: impl Fn(ShardId, Progress) -> bool) {
         for (&key, fetch) in self.fetches.iter_mut().filter(|(_, fetch)| wanted(fetch.shard, fetch.progress))
         {
@@ -360,4 +364,11 @@ fn expire(read: &Read, progress: Progress, uplink: &mut Uplink, now: Now) -> boo
     };
     read.fail(&error, uplink);
     true
+}
+
+/// The item's entry from before the shard fell back, if it is still in memory and has at least version `least`.
+fn entry_from_before_fallback<'a>(read: &Read, least: Version, view: &'a View) -> Option<State<'a>> {
+    let state = view.newer_state(read.shard, read.key)?;
+    fail::fail_point!("old-entry-after-fallback", |_| Some(State { true_at: least, ..state }));
+    if state.true_at >= least { Some(state) } else { None }
 }

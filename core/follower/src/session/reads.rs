@@ -1,5 +1,6 @@
 //! The hit path.
 
+use liana_model::token::Token;
 use liana_model::{Key, Now, ShardId, Version};
 use liana_protocol::resp::{Code, Error, Freshness, ReadRequest};
 use smallvec::{SmallVec, smallvec};
@@ -129,23 +130,35 @@ impl Session {
         let Some(state) = read.state(position) else { return false };
         let hit = self.reply().answer(query, state);
         if hit && watermark.version > *stable {
-            let seen = Seen::in_state(shard, *key, state, watermark.version);
-            if seen.version > *stable {
-                self.record.note(*key, seen);
-            }
+            self.record_hit(*key, Seen::in_state(shard, *key, state, watermark.version), *stable);
         }
         hit
+    }
+
+    #[inline]
+    fn record_hit(&mut self, key: Key, seen: Seen, stable: Version) {
+        fail::fail_point!("hit-not-recorded", |_| ());
+        if seen.version > stable {
+            self.record.note(key, seen);
+        }
     }
 
     /// If so, its partition must judge the read.
     #[cold]
     fn may_go_back(&self, shard: ShardId, key: Key, watermark: Version) -> bool {
+        fail::fail_point!("hit-ignores-seen-versions", |_| false);
         self.terms.sees_all_writes || self.record.get(shard, key).version > watermark
     }
 
     /// The writes that the read must see have been answered.
     pub(super) fn job_for(&self, read: Read) -> Job {
-        Job(Work::Read(Read { seen: self.record.get(read.shard, read.key), ..read }))
+        Job(Work::Read(Read { seen: self.last_seen(&read), ..read }))
+    }
+
+    #[inline]
+    fn last_seen(&self, read: &Read) -> Seen {
+        fail::fail_point!("miss-ignores-seen-versions", |_| read.seen);
+        self.record.get(read.shard, read.key)
     }
 
     fn defer(&self, key: Key, freshness: &Freshness, view: &NodeView, now: Now) -> Read {
@@ -169,7 +182,8 @@ fn repeated_items(request: &ReadRequest) -> impl Iterator<Item = Key> {
 fn need(freshness: &Freshness, shard: ShardId, view: &NodeView, now: Now) -> Need {
     let mut need = Need::default();
     if let Some(token) = &freshness.session {
-        (need.version, need.floor) = (token.exact(shard), token.floor(view.topology().first_home(shard)));
+        need.version = version_named_by(token, shard);
+        need.floor = token.floor(view.topology().first_home(shard));
     }
     if let Some(age) = freshness.max_age {
         need.wall_us = now.wall_us.saturating_sub(age.saturating_mul(1000));
@@ -178,6 +192,12 @@ fn need(freshness: &Freshness, shard: ShardId, view: &NodeView, now: Now) -> Nee
         need.floor = Need::FRESH;
     }
     need
+}
+
+#[inline]
+fn version_named_by(token: &Token, shard: ShardId) -> Version {
+    fail::fail_point!("ignored-token", |_| 0);
+    token.exact(shard)
 }
 
 pub(super) fn too_busy() -> Error {

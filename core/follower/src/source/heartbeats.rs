@@ -126,6 +126,7 @@ impl Source {
     /// A replica syncs its log, but not how much of it is committed, so it restarts a moment behind its followers. In a
     /// region that is cut off, only they can tell it more, and only they can show that its disk is not an old one.
     fn remind(&self, replica: &Replica, links: &mut Connections) {
+        fail::fail_point!("no-reminder", |_| ());
         if replica.is_near() && replica.reported.version > 0 {
             links
                 .send(replica.node, &Message::LastReported { shard: self.shard, reported: replica.reported });

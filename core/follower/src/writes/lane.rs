@@ -109,7 +109,7 @@ impl Lane {
         self.order.arrive(&write);
         self.bytes_in_flight -= write.size();
         if !matches!(outcome, Outcome::Refused(_)) {
-            self.order.take_overtaken(&write).into_iter().for_each(|write| write.fail(&overtaken(), uplink));
+            self.fail_overtaken(&write, uplink);
         }
         match outcome {
             Outcome::Done(receipt) => return Some((write, receipt)),
@@ -131,6 +131,14 @@ impl Lane {
             Outcome::Unknown | Outcome::InversesApplied { .. } => write.give_up(uplink),
         }
         None
+    }
+
+    /// `later` may have taken effect, so to resend an earlier write to the same item would reverse their order.
+    fn fail_overtaken(&mut self, later: &Pending, uplink: &mut Uplink) {
+        fail::fail_point!("overtaken-write-resent", |_| ());
+        for write in self.order.take_overtaken(later) {
+            write.fail(&overtaken(), uplink);
+        }
     }
 
     /// No outcome can come back by a route that is `broken`.

@@ -109,10 +109,17 @@ impl Pending {
                 self.unstable.push((key, Seen::written(shard, version)));
             }
         }
-        match self.marks(&receipt).last().filter(|&(shard, _)| !uplink.owns(shard)) {
-            Some((far, _)) => uplink.jobs.push(Job(Work::Acknowledge(far, Box::new((self, receipt))))),
+        match self.shard_in_other_partition(&receipt, uplink) {
+            Some(shard) => uplink.jobs.push(Job(Work::Acknowledge(shard, Box::new((self, receipt))))),
             None => self.acknowledge(&receipt, topology, uplink),
         }
+    }
+
+    /// The shard of the write's inverse, if another partition owns it and must therefore acknowledge the write.
+    fn shard_in_other_partition(&self, receipt: &Receipt, uplink: &Uplink) -> Option<ShardId> {
+        fail::fail_point!("ack-before-inverse-visible", |_| None);
+        let (shard, _) = self.marks(receipt).last()?;
+        if uplink.owns(shard) { None } else { Some(shard) }
     }
 
     fn acknowledge(mut self, receipt: &Receipt, topology: &Topology, uplink: &mut Uplink) {
@@ -141,10 +148,13 @@ impl Pending {
     }
 
     pub fn give_up(self, uplink: &mut Uplink) {
-        self.fail(
-            &Code::Unknown
-                .because("the write may or may not take effect; send it again with the same ONCE key"),
-            uplink,
-        );
+        let reason = "the write may or may not take effect; send it again with the same ONCE key";
+        self.fail(&unknown_outcome_code().because(reason), uplink);
     }
+}
+
+/// Every other error code promises that nothing was written.
+fn unknown_outcome_code() -> Code {
+    fail::fail_point!("unknown-reported-as-refused", |_| Code::Unavailable);
+    Code::Unknown
 }

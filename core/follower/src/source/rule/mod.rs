@@ -42,17 +42,17 @@ pub fn choose(source: &Source, now: Now) -> Option<Choice> {
             .filter(|replica| replica.is_current(now))
             .filter(|replica| present.is_none_or(|present| is_worth_a_move(source, present, replica, now)))
             .min_by_key(|replica| (source.rank(replica, now), is_other(replica)))?;
-        return Some(Choice { node: best.node, at_least: own.version });
+        return Some(continue_from(best, source));
     }
 
     let has_waited = now.steady >= source.fall_back_at;
-    // The watermark of a shard that has only just woken says nothing about how stale a replica is.
-    if source.is_waking && !has_waited {
+    if must_wait_for_current(source, has_waited) {
         return None;
     }
     let is_level = |replica: &Replica| reaches(&replica.reported, &own);
     // A far stream that only trickles is worse than an older copy, because misses time out on it.
-    let falls_back = has_waited && !usable().any(|replica| is_level(replica) && replica.is_prompt(now));
+    let falls_back =
+        may_fall_back(has_waited) && !usable().any(|replica| is_level(replica) && replica.is_prompt(now));
     // The connections' records go down only to `stable`, so no promise could be kept below it.
     let is_fallback =
         |replica: &Replica| falls_back && replica.is_near() && replica.reported.version >= source.stable;
@@ -64,6 +64,23 @@ pub fn choose(source: &Source, now: Now) -> Option<Choice> {
         (wants_furthest.then_some(progress), !it.is_near(), progress, is_other(it), source.rank(it, now))
     })?;
     Some(Choice { node: best.node, at_least: if is_level(best) { own.version } else { source.stable } })
+}
+
+/// A current replica may still be a moment behind the follower. Its stream must not open until it has caught up.
+fn continue_from(replica: &Replica, source: &Source) -> Choice {
+    fail::fail_point!("watermark-falls-on-move", |_| Choice { node: replica.node, at_least: 0 });
+    Choice { node: replica.node, at_least: source.position.version }
+}
+
+/// A shard that has had no stream yet has no recent watermark against which to judge how stale a replica is.
+fn must_wait_for_current(source: &Source, has_waited: bool) -> bool {
+    fail::fail_point!("first-stream-from-stale-replica", |_| false);
+    source.is_waking && !has_waited
+}
+
+fn may_fall_back(has_waited: bool) -> bool {
+    fail::fail_point!("no-fallback", |_| false);
+    has_waited
 }
 
 /// Whether to leave a stream that works for a replica that is current. The shard has no stream until the new replica has

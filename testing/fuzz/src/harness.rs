@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use liana_follower::{ClientId, Desk, Layout, NodeView, Partition, Session, Shared, Terms};
+use liana_follower::{
+    ClientId, NodeView, Partition, PartitionLayout, Session, SessionConfig, Shared, ThreadState,
+};
 use liana_leader::{Dispatcher, Leader, Settings, operator};
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
 use liana_model::history::HistoryId;
@@ -37,7 +39,7 @@ pub struct Harness {
     pub topology: Arc<Topology>,
     leaders: Vec<LeaderNode>,
     follower: FollowerNode,
-    desk: Desk,
+    thread_state: ThreadState,
     client: ClientId,
     pub session: Session,
     /// The bytes that the client has been sent.
@@ -60,14 +62,14 @@ impl Harness {
             leaders: (0..last).map(|me| open(&topology, me, me.into())).collect(),
             follower: start_follower(&topology, last, now),
             topology,
-            desk: Desk::default(),
+            thread_state: ThreadState::default(),
             client: 0,
             session: Session::new(0),
             replies: Vec::new(),
             captured: if captures_messages { Some(Vec::new()) } else { None },
             serial: last.into(),
         };
-        harness.desk.now = now;
+        harness.thread_state.now = now;
         for leader in &mut harness.leaders {
             operator::bootstrap(&mut Vec::from_iter(&mut leader.workers), HistoryId(2)).unwrap().unwrap();
         }
@@ -85,28 +87,28 @@ impl Harness {
     }
 
     /// Replaces the client's connection with a new one.
-    pub fn reconnect(&mut self, terms: Terms) {
+    pub fn reconnect(&mut self, session_config: SessionConfig) {
         self.serial += 1;
         self.client = self.serial;
-        self.session = Session::on_terms(self.serial, terms.into());
+        self.session = Session::with_config(self.serial, session_config.into());
         self.replies = Vec::new();
     }
 
     /// Sends the client's bytes, and runs the nodes until they are idle.
     pub fn send(&mut self, bytes: &[u8]) {
-        self.session.receive(bytes, &mut NodeView::open(&self.follower.shared, 0), &mut self.desk);
+        self.session.receive(bytes, &mut NodeView::open(&self.follower.shared, 0), &mut self.thread_state);
         self.run_until_idle();
     }
 
     /// Lets [`liana_store::TICK`] pass.
     pub fn tick(&mut self) {
-        self.desk.now.steady += liana_store::TICK;
-        self.desk.now.wall_us += liana_store::TICK * 1000;
+        self.thread_state.now.steady += liana_store::TICK;
+        self.thread_state.now.wall_us += liana_store::TICK * 1000;
         self.leaders
             .iter_mut()
             .flat_map(|leader| &mut leader.workers)
-            .for_each(|worker| worker.tick(self.desk.now));
-        self.follower.partitions.iter_mut().for_each(|partition| partition.tick(self.desk.now));
+            .for_each(|worker| worker.tick(self.thread_state.now));
+        self.follower.partitions.iter_mut().for_each(|partition| partition.tick(self.thread_state.now));
         self.run_until_idle();
     }
 
@@ -134,7 +136,7 @@ impl Harness {
         let mut busy = self.serve_client();
         for from in 0..self.nodes() {
             if let Some(leader) = self.leaders.get_mut(usize::from(from)) {
-                match iterate_leader(leader, self.desk.now) {
+                match iterate_leader(leader, self.thread_state.now) {
                     Ok(has_more) => busy |= has_more,
                     Err(_) => {
                         self.wipe(from);
@@ -152,28 +154,32 @@ impl Harness {
 
     fn serve_client(&mut self) -> bool {
         let Harness {
-            follower: FollowerNode { shared, dispatcher, partitions }, desk, session, client, ..
+            follower: FollowerNode { shared, dispatcher, partitions },
+            thread_state,
+            session,
+            client,
+            ..
         } = self;
-        let now = desk.now;
+        let now = thread_state.now;
         for (number, partition) in partitions.iter_mut().enumerate() {
             partition.handle(dispatcher.mux.inputs(number).drain(..), now);
             partition.publish();
         }
-        desk.jobs.drain(..).for_each(|job| partitions[shared.partition_for(&job)].submit(job, now));
+        thread_state.jobs.drain(..).for_each(|job| partitions[shared.partition_for(&job)].submit(job, now));
         for partition in partitions.iter_mut() {
             for answer in partition.flush(now).filter(|answer| answer.client == *client) {
-                session.deliver(answer, desk);
+                session.deliver(answer, thread_state);
             }
-            desk.jobs.extend(partition.take_jobs());
+            thread_state.jobs.extend(partition.take_jobs());
             dispatcher.collect(partition.take_output());
         }
         let before = self.replies.len();
         session.sendable().for_each(|piece| self.replies.extend_from_slice(piece));
         session.consume(self.replies.len() - before);
         if session.is_paused() {
-            session.resume(&mut NodeView::open(shared, 0), desk);
+            session.resume(&mut NodeView::open(shared, 0), thread_state);
         }
-        !desk.jobs.is_empty()
+        !thread_state.jobs.is_empty()
             || partitions.iter().any(Partition::is_busy)
             || session.sendable().next().is_some()
     }
@@ -208,7 +214,7 @@ impl Harness {
 
 fn start_follower(topology: &Arc<Topology>, me: NodeId, now: Now) -> FollowerNode {
     let settings = liana_follower::Settings::for_one_thread(CACHE_BYTES);
-    let shared = Shared::new(topology.clone(), me, Layout::from_table(&[0, 1, 0]), settings);
+    let shared = Shared::new(topology.clone(), me, PartitionLayout::from_table(&[0, 1, 0]), settings);
     let partitions = (0..shared.partitions()).map(|number| Partition::new(&shared, number, 0, now)).collect();
     FollowerNode { dispatcher: liana_follower::Dispatcher::new(&shared), shared, partitions }
 }

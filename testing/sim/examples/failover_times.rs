@@ -4,7 +4,7 @@
 //! Three regions are 100 ms apart. From the moment of the fault, or of its end, a client in the last region
 //! sends a read and a write every 50 ms, each on a new connection.
 
-use liana_follower::Interest;
+use liana_follower::StreamPolicy;
 use liana_model::cluster::Survive;
 use liana_model::command::{ObjectEdit, Operation};
 use liana_model::{Id, Key, NodeId};
@@ -40,12 +40,13 @@ const FAULTS: [(&str, Fault); 8] = [
 ];
 
 fn main() {
-    println!("{:34}{:12}{:24}a write is acknowledged", "ms, median and worst", "", "a read is fresh");
+    println!("{:34}{:26}{:24}a write is acknowledged", "ms, median and worst", "", "a read is fresh");
     for (name, fault) in FAULTS {
-        for interest in [Interest::Everything, Interest::Sparing] {
-            let runs = (0..RUNS).map(|seed| measure(fault, interest, seed).expect("no promise is broken"));
+        for stream_policy in [StreamPolicy::AllShards, StreamPolicy::AllShardsLazyConnections] {
+            let runs =
+                (0..RUNS).map(|seed| measure(fault, stream_policy, seed).expect("no promise is broken"));
             let (reads, writes): (Vec<_>, Vec<_>) = runs.unzip();
-            println!("{name:34}{:12}{:24}{}", format!("{interest:?}"), summary(reads), summary(writes));
+            println!("{name:34}{:26}{:24}{}", format!("{stream_policy:?}"), summary(reads), summary(writes));
         }
     }
 }
@@ -62,13 +63,13 @@ fn heal_after(cluster: &mut Cluster, fault: impl Fn(&mut World)) -> Checked {
 }
 
 /// How long until a read shows something that another region wrote after the fault, and until a write is acknowledged.
-fn measure(fault: Fault, interest: Interest, seed: u64) -> Checked<(Micros, Micros)> {
-    let mut setup = Setup { interest, ..Setup::standard(3, Survive::Region) };
+fn measure(fault: Fault, stream_policy: StreamPolicy, seed: u64) -> Checked<(Micros, Micros)> {
+    let mut setup = Setup { stream_policy, ..Setup::standard(3, Survive::Region) };
     setup.spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 100.0);
     let mut cluster = Cluster::new(World::new(setup, seed));
     cluster.boot()?;
     // The follower is restarted to drop the connections to other regions that it made while the cluster was
-    // starting. A real follower with `Interest::Sparing` closes those itself, but the simulated transport
+    // starting. A real follower with `StreamPolicy::AllShardsLazyConnections` closes those itself, but the simulated transport
     // does not.
     cluster.world.kill(FOLLOWER);
     cluster.world.start(FOLLOWER)?;

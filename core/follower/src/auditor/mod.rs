@@ -9,11 +9,10 @@ use liana_model::list::List;
 use liana_model::{Key, Millis, Now, ShardId};
 use liana_protocol::peer::Message;
 
+use crate::context::PartitionContext;
 use crate::random;
-use crate::uplink::Uplink;
-use crate::view::View;
-
-const EVERY: Millis = 500;
+use crate::shared::PartitionView;
+use crate::timeouts::AUDIT_EVERY;
 
 pub struct Auditor {
     random: u64,
@@ -35,8 +34,8 @@ impl Auditor {
     }
 
     /// A question that gets no answer is forgotten.
-    pub fn tick(&mut self, view: &View, uplink: &mut Uplink, now: Now) {
-        if now.since(self.asked_at) < EVERY {
+    pub fn tick(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
+        if now.since(self.asked_at) < AUDIT_EVERY {
             return;
         }
         (self.asked_at, self.random, self.audits) = (now.steady, random::next(self.random), self.audits + 1);
@@ -47,25 +46,32 @@ impl Auditor {
         };
         // As deep as the entry, which the fill will replace.
         let depth = if key.is_object() { 0 } else { List::decode(state).held };
-        uplink.send(view.topology.shard_of(key.id), &Message::Fetch { key, depth });
+        context.send(view.topology.shard_of(key.id), &Message::Fetch { key, depth });
         self.awaited = Some(key);
     }
 
     /// To be called with every fill, before it enters the cache. Returns whether it was the audit of an entry.
     #[inline]
-    pub fn check(&mut self, shard: ShardId, key: Key, fill: &[u8], view: &View, uplink: &mut Uplink) -> bool {
+    pub fn check(
+        &mut self,
+        shard: ShardId,
+        key: Key,
+        fill: &[u8],
+        view: &PartitionView,
+        context: &mut PartitionContext,
+    ) -> bool {
         let awaited = self.awaited.take_if(|awaited| *awaited == key);
         let Some(cached) = awaited.and_then(|key| view.cache.peek(shard, key)) else { return false };
-        uplink.activity.audits += 1;
+        context.activity.audits += 1;
         if !agree(key, cached, fill) {
             self.mismatches += 1;
-            uplink.activity.mismatches += 1;
+            context.activity.mismatches += 1;
             // Every state starts with its version.
             let version = |state: &[u8]| state.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
             tracing::error!(
                 shard,
                 id = key.id,
-                list = uplink.shared.schema().catalog.name(key.kind),
+                list = context.shared.schema().catalog.name(key.kind),
                 cached_version = version(cached),
                 leaders_version = version(fill),
                 "a cached entry differed from the leader's, and was replaced"

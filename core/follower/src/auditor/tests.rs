@@ -10,52 +10,54 @@ use liana_model::object::Object;
 use liana_model::{Key, NodeId, Now, Watermark, history};
 use liana_protocol::peer::{self, ConnectionEvent, Health, HeartbeatEntry, Message, StreamEvent};
 
-use crate::follower::Follower;
-use crate::view::View;
-use crate::{Input, Layout, Settings, Shared};
+use crate::partition::state::PartitionState;
+use crate::shared::PartitionView;
+use crate::{Input, PartitionLayout, Settings, Shared};
 
 const LEADER: NodeId = 0;
 const POST: Key = Key::object(7);
 const LIKES: Key = Key::list(7, 1);
 
-struct Stage {
-    follower: Follower,
-    view: View,
+struct Fixture {
+    partition: PartitionState,
+    view: PartitionView,
     now: Now,
 }
 
-impl Stage {
+impl Fixture {
     /// With the shard's stream open, and one entry in the cache.
-    fn holding(key: Key, state: &[u8]) -> Stage {
+    fn holding(key: Key, state: &[u8]) -> Fixture {
         let topology = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
         let (topology, settings) = (Arc::new(topology), Settings::for_one_thread(1 << 20));
-        let shared = Shared::new(topology.clone(), 1, Layout::from_table(&[0, 0]), settings);
-        let (view, now) =
-            (View::new(topology, 1, settings.cache_bytes, settings.unsubscribe_policy, 1), Now::default());
-        let mut stage = Stage { follower: Follower::new(&view, shared, 0, 1, now), view, now };
+        let shared = Shared::new(topology.clone(), 1, PartitionLayout::from_table(&[0, 0]), settings);
+        let (view, now) = (
+            PartitionView::new(topology, 1, settings.cache_bytes, settings.unsubscribe_policy, 1),
+            Now::default(),
+        );
+        let mut fixture = Fixture { partition: PartitionState::new(&view, shared, 0, 1, now), view, now };
         let (watermark, health) = (Watermark { version: 100, ..Watermark::default() }, Health::Current);
-        stage.hear(ConnectionEvent::Up);
+        fixture.receive(ConnectionEvent::Up);
         let position = history::ShardPosition { version: 100, ..Default::default() };
         let replicas = vec![HeartbeatEntry { shard: 0, position, health, may_answer: true }];
-        stage.hear(ConnectionEvent::Message(Message::Heartbeat { stamp: 0, replicas }));
-        stage.follower.flush(&stage.view, now);
-        stage.stream(StreamEvent::Opened { stream: 1, watermark, applied: position, missed: None, health });
-        stage.view.cache.insert(0, key, state);
-        stage
+        fixture.receive(ConnectionEvent::Message(Message::Heartbeat { stamp: 0, replicas }));
+        fixture.partition.flush(&fixture.view, now);
+        fixture.stream(StreamEvent::Opened { stream: 1, watermark, applied: position, missed: None, health });
+        fixture.view.cache.insert(0, key, state);
+        fixture
     }
 
-    fn hear(&mut self, event: ConnectionEvent) {
-        self.follower.handle(Input::Connection(LEADER, event), &mut self.view, self.now);
+    fn receive(&mut self, event: ConnectionEvent) {
+        self.partition.handle(Input::Connection(LEADER, event), &mut self.view, self.now);
     }
 
     fn stream(&mut self, event: StreamEvent) {
-        self.hear(ConnectionEvent::Message(Message::Stream { shard: 0, event }));
+        self.receive(ConnectionEvent::Message(Message::Stream { shard: 0, event }));
     }
 
     fn wait_until_asked_for(&mut self, key: Key) {
-        self.now.steady += super::EVERY;
-        self.follower.tick(&self.view, self.now);
-        let mut sent = self.follower.links().pending(LEADER);
+        self.now.steady += super::AUDIT_EVERY;
+        self.partition.tick(&self.view, self.now);
+        let mut sent = self.partition.connections().pending(LEADER);
         let mut messages = std::iter::from_fn(|| peer::decode(&mut sent).unwrap());
         assert!(messages.any(|message| matches!(message, Message::Fetch { key: asked, .. } if asked == key)));
     }
@@ -63,7 +65,7 @@ impl Stage {
     /// Returns how many audits and mismatches that made.
     fn fill(&mut self, key: Key, state: &[u8]) -> (u64, u64) {
         self.stream(StreamEvent::Fill { key, depth: 0, state: Bytes::copy_from_slice(state) });
-        let activity = self.follower.take_activity();
+        let activity = self.partition.take_activity();
         (activity.audits, activity.mismatches)
     }
 }
@@ -89,36 +91,36 @@ fn a_planted_entry_is_found_counted_and_repaired() {
         (LIKES, likes(&[1, 2]), likes(&[1, 2, 3])),
         (LIKES, likes(&[1, 9, 3]), likes(&[1, 2, 3])),
     ] {
-        let mut stage = Stage::holding(key, &planted);
-        stage.wait_until_asked_for(key);
-        assert_eq!(stage.fill(key, &truth), (1, 1));
-        assert_eq!(stage.view.cache.get(0, key), Some(&truth[..]));
-        assert_eq!(stage.follower.status(&stage.view, stage.now).report.audit_mismatches, 1);
+        let mut fixture = Fixture::holding(key, &planted);
+        fixture.wait_until_asked_for(key);
+        assert_eq!(fixture.fill(key, &truth), (1, 1));
+        assert_eq!(fixture.view.cache.get(0, key), Some(&truth[..]));
+        assert_eq!(fixture.partition.status(&fixture.view, fixture.now).report.audit_mismatches, 1);
 
-        stage.wait_until_asked_for(key);
-        assert_eq!(stage.fill(key, &truth), (1, 0));
+        fixture.wait_until_asked_for(key);
+        assert_eq!(fixture.fill(key, &truth), (1, 0));
     }
 }
 
 #[test]
 fn a_write_that_lands_during_an_audit_is_no_mismatch() {
-    let (mut stage, edited) = (Stage::holding(POST, &post(5, "hello")), post(101, "edited"));
-    stage.wait_until_asked_for(POST);
-    stage.stream(StreamEvent::Advance {
+    let (mut fixture, edited) = (Fixture::holding(POST, &post(5, "hello")), post(101, "edited"));
+    fixture.wait_until_asked_for(POST);
+    fixture.stream(StreamEvent::Advance {
         follows: 100,
         watermark: Watermark { version: 101, ..Watermark::default() },
         applied: history::ShardPosition { version: 101, ..Default::default() },
         changes: vec![Change { key: POST, version: 101, effect: Effect::State(edited.clone().into()) }],
         health: Health::Current,
     });
-    assert_eq!(stage.fill(POST, &edited), (1, 0));
+    assert_eq!(fixture.fill(POST, &edited), (1, 0));
 }
 
 #[test]
 fn holding_less_of_a_list_than_the_leader_is_no_mismatch() {
     let whole = likes(&[1, 2, 3]);
     let newest = List::decode(&whole).trimmed(Capacity { links: 1, ..Capacity::CACHE }).encode();
-    let mut stage = Stage::holding(LIKES, &newest);
-    stage.wait_until_asked_for(LIKES);
-    assert_eq!(stage.fill(LIKES, &whole), (1, 0));
+    let mut fixture = Fixture::holding(LIKES, &newest);
+    fixture.wait_until_asked_for(LIKES);
+    assert_eq!(fixture.fill(LIKES, &whole), (1, 0));
 }

@@ -16,11 +16,11 @@ impl MissWait {
     const FEW: usize = 64;
     /// The same for an answer from another region, since a busy follower has that many on the wire. With fewer, a slow one
     /// is more likely the WAN's doing, which refusing hits would not fix.
-    const FEW_FAR: usize = 4096;
-    pub(super) const LASTS: Millis = 100;
+    const FEW_REMOTE: usize = 4096;
+    pub(super) const VALID_FOR: Millis = 100;
 
-    pub fn note(&mut self, wait: Millis, is_near: bool, still_waiting: usize, now: Now) {
-        let few = if is_near { MissWait::FEW } else { MissWait::FEW_FAR };
+    pub fn note(&mut self, wait: Millis, is_local: bool, still_waiting: usize, now: Now) {
+        let few = if is_local { MissWait::FEW } else { MissWait::FEW_REMOTE };
         let wait = if still_waiting < few { 0.0 } else { wait as f32 };
         // Shedding stops the misses that would wear an old mean down, so one that has lapsed must not come back.
         let mean = self.current(now);
@@ -29,10 +29,10 @@ impl MissWait {
 
     /// Returns `None` if no miss has been answered lately.
     pub fn get(self, now: Now) -> Option<Millis> {
-        (now.since(self.noted_at) < MissWait::LASTS).then_some(self.mean as Millis)
+        (now.since(self.noted_at) < MissWait::VALID_FOR).then_some(self.mean as Millis)
     }
 
     fn current(self, now: Now) -> f32 {
-        if now.since(self.noted_at) < MissWait::LASTS { self.mean } else { 0.0 }
+        if now.since(self.noted_at) < MissWait::VALID_FOR { self.mean } else { 0.0 }
     }
 }

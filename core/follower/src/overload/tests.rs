@@ -39,7 +39,7 @@ impl Follower {
                 }
             }
             self.loads.iter_mut().for_each(|load| self.overload.note_backlog(load, wait, self.now));
-            self.overload.note_turn(0, 0, self.now);
+            self.overload.note_iteration(0, 0, self.now);
         }
         (refused, wait)
     }
@@ -48,7 +48,7 @@ impl Follower {
 /// Bars that have risen all the way, because leaders take half a second over misses.
 fn waiting_for_leaders() -> (Overload, Now) {
     let mut overload = Overload::default();
-    (0..5000).step_by(10).for_each(|steady| overload.note_turn(0, 500, Now { steady, wall_us: 0 }));
+    (0..5000).step_by(10).for_each(|steady| overload.note_iteration(0, 500, Now { steady, wall_us: 0 }));
     (overload, Now { steady: 5000, wall_us: 0 })
 }
 
@@ -114,7 +114,7 @@ fn after_a_flood_a_burst_is_served_whole_again() {
 fn a_quick_miss_does_not_bring_back_the_wait_of_a_stall_that_is_over() {
     let (mut wait, at) = (MissWait::default(), |steady| Now { steady, wall_us: 0 });
     (0..1000).rev().for_each(|still_waiting| wait.note(4000, true, still_waiting, at(4000)));
-    assert!(wait.get(at(4000)) > Some(WITHOUT.long));
+    assert!(wait.get(at(4000)) > Some(WITHOUT_PRIORITY.start_wait));
     wait.note(1, true, 0, at(4200));
     assert_eq!(wait.get(at(4200)), Some(0));
 }
@@ -125,7 +125,7 @@ fn a_slow_wan_is_no_overload_until_very_many_misses_wait_for_it() {
     (0..1000).for_each(|_| wait.note(1000, false, 1000, now));
     assert_eq!(wait.get(now), Some(0));
     (0..1000).for_each(|_| wait.note(1000, false, 10_000, now));
-    assert!(wait.get(now) > Some(WITHOUT.long));
+    assert!(wait.get(now) > Some(WITHOUT_PRIORITY.start_wait));
 }
 
 #[test]

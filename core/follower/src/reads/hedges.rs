@@ -18,21 +18,15 @@ use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use liana_protocol::peer::{Hedge, HedgeAnswer, Message};
 
 use super::leader_health::LeaderHealth;
-use super::misses::{Misses, Progress};
-use super::replies::State;
-use crate::job::{ClientId, Hole, Read};
-use crate::record::Seen;
-use crate::uplink::Uplink;
-use crate::view::View;
+use super::misses::{Misses, RequestState};
+use crate::context::PartitionContext;
+use crate::job::{ClientId, ReadJob, ReplyId};
+use crate::shared::{ItemState, PartitionView};
+use crate::source::seen_versions::SeenVersion;
+use crate::timeouts::{HEDGE_AFTER, HEDGE_EXPIRY, HEDGE_SEARCH_EVERY};
 
-/// A render of three rounds is still on time if each of them waits this long.
-const HEDGE_AFTER: Millis = 20;
-/// The misses are searched for overdue ones at most this often.
-const SEARCH_EVERY: Millis = 2;
 /// With this many misses waiting the leaders are overloaded, and a hedge would add to that.
-const OVERLOADED: usize = 2048;
-/// A hedge that has had no answer for this long is forgotten.
-const FORGET_AFTER: Millis = 1000;
+const MAX_MISSES_FOR_HEDGING: usize = 2048;
 
 #[derive(Default)]
 pub struct Hedges {
@@ -44,7 +38,7 @@ pub struct Hedges {
 struct SentHedge {
     shard: ShardId,
     key: Key,
-    place: Place,
+    waiting_at: WaitingAt,
     source: Option<NodeId>,
     /// The follower's watermark when it asked.
     from: Version,
@@ -53,15 +47,15 @@ struct SentHedge {
 
 /// Where the read waits for its source.
 #[derive(Clone, Copy)]
-enum Place {
-    Fetch { client: ClientId, hole: Hole },
-    Ask { request: u64 },
+enum WaitingAt {
+    Fetch { client: ClientId, reply_id: ReplyId },
+    UncachedQuery { request: u64 },
 }
 
 impl SentHedge {
     /// An absent object counts as the second copy's watermark.
     fn version_of(&self, state: &[u8], answer: &HedgeAnswer) -> Version {
-        Seen::in_state(self.shard, self.key, state, answer.watermark).version
+        SeenVersion::in_state(self.shard, self.key, state, answer.watermark).version
     }
 
     /// Whether the stream, which has reached `watermark`, could have given the same state.
@@ -74,13 +68,13 @@ impl SentHedge {
 
 impl Hedges {
     /// To be called with each new miss, and the number of reads `waiting`. Returns whether to keep it from the source.
-    pub fn diverts(&mut self, read: &Read, waiting: usize, uplink: &Uplink) -> bool {
-        let source = uplink.source(read.shard);
-        let Some(leader) = source.peer().filter(|_| source.has_second_copy()) else { return false };
+    pub fn diverts(&mut self, read: &ReadJob, waiting: usize, context: &PartitionContext) -> bool {
+        let source = context.source(read.shard);
+        let Some(leader) = source.node().filter(|_| source.has_second_copy()) else { return false };
         self.leaders.note_miss(leader);
         let diverts = self.leaders.is_silent(leader)
-            && waiting < OVERLOADED
-            && self.second_copy(read, uplink).is_some();
+            && waiting < MAX_MISSES_FOR_HEDGING
+            && self.second_copy(read, context).is_some();
         if diverts {
             self.search_at = 0;
         }
@@ -91,56 +85,58 @@ impl Hedges {
         self.sent.retain(|_, hedge| hedge.shard != shard);
     }
 
-    pub fn tick(&mut self, uplink: &mut Uplink) {
-        let now = uplink.now;
-        self.sent.retain(|_, hedge| now.since(hedge.sent_at) < FORGET_AFTER);
+    pub fn tick(&mut self, context: &mut PartitionContext) {
+        let now = context.now;
+        self.sent.retain(|_, hedge| now.since(hedge.sent_at) < HEDGE_EXPIRY);
         for leader in self.leaders.take_slow(now) {
             tracing::debug!(leader, "a leader stays slow; moving to the second copy");
-            uplink.activity.slow_leaders += 1;
-            uplink.sources.iter_mut().for_each(|source| source.avoid(leader, now));
+            context.activity.slow_leaders += 1;
+            context.sources.iter_mut().for_each(|source| source.avoid(leader, now));
         }
     }
 
-    fn second_copy(&self, read: &Read, uplink: &Uplink) -> Option<NodeId> {
-        let mut copies = uplink.source(read.shard).second_copies(uplink.now);
+    fn second_copy(&self, read: &ReadJob, context: &PartitionContext) -> Option<NodeId> {
+        let mut copies = context.source(read.shard).second_copies(context.now);
         copies.find(|&copy| !read.parts.is_empty() && !self.leaders.is_silent(copy))
     }
 
     /// Asks the second copy, if the read is due for that and has not been considered before.
     fn consider(
         &mut self,
-        read: &mut Read,
-        place: Place,
-        (progress, asked_at): (Progress, Millis),
-        uplink: &mut Uplink,
+        read: &mut ReadJob,
+        waiting_at: WaitingAt,
+        (progress, asked_at): (RequestState, Millis),
+        context: &mut PartitionContext,
     ) {
         let is_due = match progress {
-            Progress::Sent => uplink.now.since(asked_at) >= HEDGE_AFTER,
-            Progress::Diverted | Progress::Unsent => true,
-            Progress::Shed => false,
+            RequestState::Sent => context.now.since(asked_at) >= HEDGE_AFTER,
+            RequestState::Diverted | RequestState::Unsent => true,
+            RequestState::Shed => false,
         };
         if !is_due || std::mem::replace(&mut read.is_hedged, true) {
             return;
         }
-        let (source, from) = (uplink.source(read.shard).peer(), uplink.source(read.shard).position());
-        let Some(copy) = self.second_copy(read, uplink) else { return };
+        let (source, from) = (context.source(read.shard).node(), context.source(read.shard).position());
+        let Some(copy) = self.second_copy(read, context) else { return };
         if let Some(source) = source {
             self.leaders.note_overdue(source, asked_at);
         }
-        if progress != Progress::Sent {
-            uplink.activity.hedges.diverted += 1;
+        if progress != RequestState::Sent {
+            context.activity.hedges.diverted += 1;
         } else if self.leaders.spend_budget() {
-            uplink.activity.hedges.sent += 1;
+            context.activity.hedges.sent += 1;
         } else {
-            uplink.activity.hedges.over_budget += 1;
+            context.activity.hedges.over_budget += 1;
             return;
         }
-        let (request, key) = (uplink.next_request(), read.key);
-        uplink.links.send(copy, &Message::Hedge(Hedge { request, key, queries: read.queries(), from }));
-        let sent_at = uplink.now.steady;
+        let (request, key) = (context.next_request(), read.key);
+        context
+            .connections
+            .send(copy, &Message::Hedge(Hedge { request, key, queries: read.queries(), from }));
+        let sent_at = context.now.steady;
         self.sent.insert(
             request,
-            SentHedge { shard: read.shard, key, place, source, from: from.version, sent_at },
+            SentHedge { shard: read.shard, key, waiting_at, source, from: from.version, sent_at },
         );
     }
 }
@@ -148,77 +144,94 @@ impl Hedges {
 impl Misses {
     /// To be called at the end of each turn.
     #[inline]
-    pub fn hedge(&mut self, uplink: &mut Uplink) {
-        let is_due = uplink.has_second_copies && uplink.now.steady >= self.hedges.search_at;
-        if is_due && (1..OVERLOADED).contains(&(self.len() + uplink.admission.queued())) {
-            self.hedges.search_at = uplink.now.steady + SEARCH_EVERY;
-            self.visit_waiting(|hedges, read, place, wait| hedges.consider(read, place, wait, uplink));
+    pub fn hedge(&mut self, context: &mut PartitionContext) {
+        let is_due = context.has_second_copies && context.now.steady >= self.hedges.search_at;
+        if is_due && (1..MAX_MISSES_FOR_HEDGING).contains(&(self.len() + context.admission.queued())) {
+            self.hedges.search_at = context.now.steady + HEDGE_SEARCH_EVERY;
+            self.visit_waiting(|hedges, read, waiting_at, wait| {
+                hedges.consider(read, waiting_at, wait, context)
+            });
         }
     }
 
-    pub fn hedge_answered(&mut self, answer: HedgeAnswer, view: &View, uplink: &mut Uplink) {
+    pub fn hedge_answered(
+        &mut self,
+        answer: HedgeAnswer,
+        view: &PartitionView,
+        context: &mut PartitionContext,
+    ) {
         let Some(hedge) = self.hedges.sent.remove(&answer.request) else { return };
         let watermark = view.watermark(hedge.shard).version;
 
         let usable = answer.states.first().filter(|state| hedge.is_usable(state, &answer, watermark));
-        let Some(bytes) = usable.filter(|_| !uplink.has_answered_enough()) else {
-            uplink.activity.hedges.unusable += 1;
-            return self.send_diverted(hedge.key, hedge.place, uplink);
+        let Some(bytes) = usable.filter(|_| !context.is_over_answer_budget()) else {
+            context.activity.hedges.unusable += 1;
+            return self.send_diverted(hedge.key, hedge.waiting_at, context);
         };
-        let Some(read) = self.take_hedged(hedge.key, hedge.place) else { return };
-        uplink.activity.hedges.won += 1;
+        let Some(read) = self.take_hedged(hedge.key, hedge.waiting_at) else { return };
+        context.activity.hedges.won += 1;
         if let Some(source) = hedge.source {
             self.hedges.leaders.note_lost_race(source);
         }
-        let state = State { bytes, true_at: hedge.version_of(bytes, &answer).max(hedge.from) };
-        read.answer_from_second_copy(state, &answer.states, uplink);
+        let state = ItemState { bytes, true_at: hedge.version_of(bytes, &answer).max(hedge.from) };
+        read.answer_from_second_copy(state, &answer.states, context);
     }
 
     /// To be called on each tick, even if the region no longer has a second copy: only this ends every diversion.
-    pub(super) fn end_overdue_diversions(&mut self, uplink: &mut Uplink) {
-        let (now, mut overdue) = (uplink.now, Vec::new());
-        self.visit_waiting(|_, read, place, (progress, asked_at)| {
-            if progress == Progress::Diverted && now.since(asked_at) >= HEDGE_AFTER {
-                overdue.push((read.key, place));
+    pub(super) fn end_overdue_diversions(&mut self, context: &mut PartitionContext) {
+        let (now, mut overdue) = (context.now, Vec::new());
+        self.visit_waiting(|_, read, waiting_at, (progress, asked_at)| {
+            if progress == RequestState::Diverted && now.since(asked_at) >= HEDGE_AFTER {
+                overdue.push((read.key, waiting_at));
             }
         });
-        for (key, place) in overdue {
-            self.send_diverted(key, place, uplink);
+        for (key, waiting_at) in overdue {
+            self.send_diverted(key, waiting_at, context);
         }
     }
 
-    fn visit_waiting(&mut self, mut visit: impl FnMut(&mut Hedges, &mut Read, Place, (Progress, Millis))) {
+    fn visit_waiting(
+        &mut self,
+        mut visit: impl FnMut(&mut Hedges, &mut ReadJob, WaitingAt, (RequestState, Millis)),
+    ) {
         for fetch in self.fetches.values_mut() {
             for read in &mut fetch.readers {
-                let place = Place::Fetch { client: read.client, hole: first_hole(read) };
-                visit(&mut self.hedges, read, place, (fetch.progress, fetch.asked_at));
+                let waiting_at = WaitingAt::Fetch { client: read.client, reply_id: first_reply_id(read) };
+                visit(&mut self.hedges, read, waiting_at, (fetch.progress, fetch.asked_at));
             }
         }
-        for (&request, ask) in &mut self.asks {
-            visit(&mut self.hedges, &mut ask.read, Place::Ask { request }, (ask.progress, ask.asked_at));
+        for (&request, query) in &mut self.uncached_queries {
+            visit(
+                &mut self.hedges,
+                &mut query.read,
+                WaitingAt::UncachedQuery { request },
+                (query.progress, query.asked_at),
+            );
         }
     }
 
     /// The second copy has failed the read, so the source is asked after all, if it has not been.
-    fn send_diverted(&mut self, key: Key, place: Place, uplink: &mut Uplink) {
-        match place {
-            Place::Fetch { .. } => self.send_diverted_fetch(key, uplink),
-            Place::Ask { request } => self.send_diverted_ask(request, uplink),
+    fn send_diverted(&mut self, key: Key, waiting_at: WaitingAt, context: &mut PartitionContext) {
+        match waiting_at {
+            WaitingAt::Fetch { .. } => self.send_diverted_fetch(key, context),
+            WaitingAt::UncachedQuery { request } => self.send_diverted_query(request, context),
         }
     }
 
     /// Returns `None` if the source has answered first.
-    fn take_hedged(&mut self, key: Key, place: Place) -> Option<Read> {
-        match place {
-            Place::Fetch { client, hole } => {
-                self.take_reader(key, |read| (read.client, first_hole(read)) == (client, hole))
+    fn take_hedged(&mut self, key: Key, waiting_at: WaitingAt) -> Option<ReadJob> {
+        match waiting_at {
+            WaitingAt::Fetch { client, reply_id } => {
+                self.take_reader(key, |read| (read.client, first_reply_id(read)) == (client, reply_id))
             }
-            Place::Ask { request } => self.asks.remove(&request).map(|ask| ask.read),
+            WaitingAt::UncachedQuery { request } => {
+                self.uncached_queries.remove(&request).map(|query| query.read)
+            }
         }
     }
 }
 
 /// With its client, this identifies a read. A check of the catalog has none, and is never hedged.
-fn first_hole(read: &Read) -> Hole {
-    read.parts.first().map_or(Hole::MAX, |part| part.0)
+fn first_reply_id(read: &ReadJob) -> ReplyId {
+    read.parts.first().map_or(ReplyId::MAX, |part| part.0)
 }

@@ -13,8 +13,7 @@ use liana_model::query::{MAX_ANSWER, Query};
 use liana_model::{Millis, Version};
 use liana_protocol::resp::Reply;
 
-use crate::job::Read;
-use crate::reply_bytes::ReplyBytes;
+use crate::job::{ReadJob, ReplyBytes};
 
 /// A far leader's pages get one more page's room for each multiple of this time in the round trip.
 const ROOM_TIME: u64 = 4;
@@ -64,7 +63,7 @@ impl Pages {
     }
 
     /// What is still to be asked.
-    pub fn queries(&self, read: &Read) -> Vec<Query> {
+    pub fn queries(&self, read: &ReadJob) -> Vec<Query> {
         let mut queries: Vec<_> =
             read.parts[self.replies.len()..].iter().map(|part| part.1.clone()).collect();
         if let Some(unfinished) = &self.unfinished {
@@ -74,7 +73,7 @@ impl Pages {
     }
 
     /// Takes a leader's answer to [`Pages::queries`], which took that long.
-    pub fn add(&mut self, read: &Read, states: &[Bytes], is_cut: bool, took: Millis) -> Paging {
+    pub fn add(&mut self, read: &ReadJob, states: &[Bytes], is_truncated: bool, took: Millis) -> Paging {
         self.taken += took;
         let Some(version) = states.first().map(|state| List::decode(state).version) else {
             return Paging::TooLarge;
@@ -91,19 +90,19 @@ impl Pages {
             if self.bytes > MAX_ANSWER {
                 return Paging::TooLarge;
             }
-            self.add_links(read, query, &list, is_cut && number == states.len());
+            self.add_links(read, query, &list, is_truncated && number == states.len());
         }
         match self.replies.len() == read.parts.len() {
             true => Paging::Done(std::mem::take(&mut self.replies)),
-            false if is_cut && self.bytes > 0 => Paging::More,
+            false if is_truncated && self.bytes > 0 => Paging::More,
             false => Paging::TooLarge,
         }
     }
 
-    fn add_links(&mut self, read: &Read, query: &Query, list: &List, is_cut: bool) {
+    fn add_links(&mut self, read: &ReadJob, query: &Query, list: &List, is_truncated: bool) {
         let earlier = self.unfinished.take();
         let asked = earlier.as_ref().map_or(query, |earlier| &earlier.rest);
-        let rest = if is_cut { asked.after(list) } else { None };
+        let rest = if is_truncated { asked.after(list) } else { None };
         let (mut links, mut pieces) =
             earlier.map_or((0, Vec::new()), |earlier| (earlier.links, earlier.pieces));
         links += list.held;

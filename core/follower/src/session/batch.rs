@@ -9,13 +9,12 @@ use liana_model::slot::{Slot as HashSlot, slot_of};
 use liana_protocol::resp::ReadRequest;
 use smallvec::SmallVec;
 
-use crate::partitions::NodeView;
-use crate::view::{ShardView, View};
+use crate::shared::{NodeView, PartitionView, ShardFreshness};
 
 /// How many items ahead the rest of an entry is fetched.
-const AHEAD: usize = 3;
+const PREFETCH_DISTANCE: usize = 3;
 /// How much of it. The processor notices any more for itself.
-const AHEAD_BYTES: u16 = 1024;
+const PREFETCH_BYTES: u16 = 1024;
 
 #[derive(Default)]
 pub(super) struct Batch {
@@ -27,12 +26,12 @@ pub(super) struct Batch {
     shards: Vec<(ShardId, HashSlot)>,
 }
 
-pub(super) type Sightings<'a> = SmallVec<[Sighting<'a>; 64]>;
+pub(super) type PrefetchedItems<'a> = SmallVec<[PrefetchedItem<'a>; 64]>;
 
 /// Where an item's entry probably is, and how much of it to fetch.
-pub(super) struct Sighting<'a> {
+pub(super) struct PrefetchedItem<'a> {
     /// There is none if the item is certainly absent, or if its partition's view is withdrawn.
-    found: Option<(&'a View, Hint)>,
+    found: Option<(&'a PartitionView, Hint)>,
     shard: ShardId,
     hash_slot: HashSlot,
     bytes: u16,
@@ -40,15 +39,15 @@ pub(super) struct Sighting<'a> {
 
 /// A read of the batch.
 #[derive(Clone, Copy)]
-pub(super) struct Sighted<'a> {
+pub(super) struct BatchedRead<'a> {
     pub request: &'a ReadRequest,
     /// Of its items, and of those that come after.
-    sightings: &'a [Sighting<'a>],
+    prefetched: &'a [PrefetchedItem<'a>],
 }
 
 impl Batch {
     #[inline]
-    pub fn vacancy(&mut self) -> &mut ReadRequest {
+    pub fn next_request_buffer(&mut self) -> &mut ReadRequest {
         if self.len == self.reads.len() {
             self.reads.push(ReadRequest::default());
         }
@@ -85,31 +84,31 @@ impl Batch {
     pub fn take<'a, 'v: 'a>(
         &'a mut self,
         view: &'v NodeView,
-        sightings: &'a mut Sightings<'v>,
-    ) -> impl Iterator<Item = Sighted<'a>> + use<'a> {
+        prefetched: &'a mut PrefetchedItems<'v>,
+    ) -> impl Iterator<Item = BatchedRead<'a>> + use<'a> {
         let (reads, mut shards) = (&self.reads[..self.len], self.shards.drain(..));
         (self.len, self.items) = (0, 0);
         for read in reads {
-            sightings.extend(read.items.iter().zip(&mut shards).map(|((key, query), (shard, hash_slot))| {
-                Sighting {
+            prefetched.extend(read.items.iter().zip(&mut shards).map(
+                |((key, query), (shard, hash_slot))| PrefetchedItem {
                     found: view.of(shard).and_then(|view| Some((view, view.cache.prefetch_start(*key)?))),
                     shard,
                     hash_slot,
-                    bytes: if matches!(query, Query::Count) { 0 } else { AHEAD_BYTES },
-                }
-            }));
+                    bytes: if matches!(query, Query::Count) { 0 } else { PREFETCH_BYTES },
+                },
+            ));
         }
-        let mut sightings: &'a [Sighting<'a>] = &sightings[..];
-        sightings.iter().take(AHEAD).for_each(Sighting::fetch);
+        let mut prefetched: &'a [PrefetchedItem<'a>] = &prefetched[..];
+        prefetched.iter().take(PREFETCH_DISTANCE).for_each(PrefetchedItem::fetch);
         reads.iter().map(move |request| {
-            let read = Sighted { request, sightings };
-            sightings = &sightings[request.items.len()..];
+            let read = BatchedRead { request, prefetched };
+            prefetched = &prefetched[request.items.len()..];
             read
         })
     }
 }
 
-impl Sighting<'_> {
+impl PrefetchedItem<'_> {
     #[inline]
     fn fetch(&self) {
         if let Some((view, hint)) = self.found.filter(|_| self.bytes > 0) {
@@ -118,7 +117,7 @@ impl Sighting<'_> {
     }
 }
 
-impl<'a> Sighted<'a> {
+impl<'a> BatchedRead<'a> {
     #[inline]
     pub fn is_shed(&self) -> bool {
         self.request.items.is_empty()
@@ -126,16 +125,16 @@ impl<'a> Sighted<'a> {
 
     /// The shard of the item at that position. Returns `None` if the item cannot be a hit.
     #[inline]
-    pub fn shard(&self, position: usize) -> Option<(ShardId, &'a ShardView)> {
-        self.sightings.get(position + AHEAD).inspect(|next| next.fetch());
-        let Sighting { found, shard, .. } = self.sightings[position];
+    pub fn shard(&self, position: usize) -> Option<(ShardId, &'a ShardFreshness)> {
+        self.prefetched.get(position + PREFETCH_DISTANCE).inspect(|next| next.fetch());
+        let PrefetchedItem { found, shard, .. } = self.prefetched[position];
         Some((shard, found?.0.shard(shard)))
     }
 
     /// The cached state of the item at that position.
     #[inline]
     pub fn state(&self, position: usize) -> Option<&'a [u8]> {
-        let Sighting { found, shard, hash_slot, .. } = self.sightings[position];
+        let PrefetchedItem { found, shard, hash_slot, .. } = self.prefetched[position];
         let (view, hint) = found?;
         view.cache.get_with_hint(hint, shard, hash_slot, self.request.items[position].0)
     }

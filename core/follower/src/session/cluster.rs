@@ -1,6 +1,6 @@
 //! Lets a stock Redis Cluster client send each id to the follower that caches it.
 //!
-//! To such a client, the region's [working](crate::partitions::directory) followers are the masters of a Redis Cluster.
+//! To such a client, the region's [working](crate::shared::directory) followers are the masters of a Redis Cluster.
 //! Any follower can answer for any id, so nothing here is needed for a right answer. But a client asks for the table of
 //! slots again only when a connection fails or it gets `MOVED`, so without `MOVED` it would never find a follower that
 //! has been added, or has come back.
@@ -18,15 +18,14 @@ use std::fmt::Write;
 use liana_model::cluster::{Topology, host_and_port};
 use liana_model::owners::SlotOwners;
 use liana_model::slot::{SLOTS, slot_of};
-use liana_model::{Millis, NodeId, Now};
+use liana_model::{NodeId, Now};
 use liana_protocol::resp::{
     COMMANDS, ClusterRequest, Code, CommandInfo, CommandRequest, Error, ReadRequest, Reply,
 };
 
 use super::state::Session;
-use crate::partitions::NodeView;
-
-const REDIRECT_EVERY: Millis = 1000;
+use crate::shared::NodeView;
+use crate::timeouts::REDIRECT_EVERY;
 
 impl Session {
     /// Returns the `MOVED` error that should answer this read, if any should.
@@ -49,7 +48,7 @@ impl Session {
 
     pub(super) fn answer_cluster(&mut self, request: ClusterRequest, view: &NodeView) {
         // A cluster has passwords exactly when it has TLS.
-        let has_tls = self.terms.users.is_some();
+        let has_tls = self.config.users.is_some();
         let (reply, topology) = (&mut self.reply(), &**view.topology());
         match request {
             ClusterRequest::Slots => slots(reply, view.working_owners(), |follower| {

@@ -8,128 +8,135 @@ use liana_protocol::resp::{
     WriteRequest,
 };
 
-use super::ahead::Ahead;
+use super::read_ahead::ReadAheadBuffer;
 use super::reads::{not_reading, too_busy};
-use super::state::{CatalogCheck, Desk, FEW_COMMANDS, Session};
-use crate::job::{Answer, Content, Job, READ_TIME, ScanJob, WRITE_TIME, Work, Write, error_reply};
-use crate::partitions::NodeView;
+use super::state::{CatalogCheck, FEW_COMMANDS, Session, ThreadState};
+use crate::job::{Answer, AnswerContent, JobKind, PartitionJob, ScanJob, WriteJob, error_reply};
+use crate::shared::NodeView;
+use crate::timeouts::{READ_TIMEOUT, WRITE_TIMEOUT};
 
 /// A session stops for other sessions once it has made this many bytes of replies in a turn.
-const TURN_BYTES: usize = 1 << 20;
+const ITERATION_BYTES: usize = 1 << 20;
 /// One command's hits may take this much. Its other items are passed on as if they had missed, and so take turns too.
 const COMMAND_BYTES: usize = 2 << 20;
 /// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
 const LIGHT_WRITES: usize = 16 << 10;
 
 impl Session {
-    pub fn receive(&mut self, bytes: &[u8], view: &mut NodeView, desk: &mut Desk) {
+    pub fn receive(&mut self, bytes: &[u8], view: &mut NodeView, thread: &mut ThreadState) {
         if !self.is_open() {
             return;
         }
         if self.paused {
-            return self.ahead.push(bytes, desk.now.steady);
+            return self.read_ahead_buffer.push(bytes, thread.now.steady);
         }
-        self.arrived_at = desk.now.steady;
+        self.arrived_at = thread.now.steady;
         self.catalog_check.outdate();
-        self.record.prune(|shard| view.stable(shard));
-        self.take_input(bytes, view, desk);
+        self.seen_versions.prune(|shard| view.stable(shard));
+        self.take_input(bytes, view, thread);
     }
 
-    pub fn resume(&mut self, view: &mut NodeView, desk: &mut Desk) {
-        self.take_kept_input(view, desk);
+    pub fn resume(&mut self, view: &mut NodeView, thread: &mut ThreadState) {
+        self.take_kept_input(view, thread);
         while !self.paused
             && !self.ended
-            && let Some(piece) = self.ahead.pop()
+            && let Some(piece) = self.read_ahead_buffer.pop()
         {
             self.arrived_at = self.arrived_at.max(piece.arrived_at);
             // With a check for each piece, a long pipeline would fall ever further behind.
             let check_stands = match self.catalog_check {
-                CatalogCheck::Done(Err(_)) => desk.now.since(self.arrived_at) >= READ_TIME,
+                CatalogCheck::Done(Err(_)) => thread.now.since(self.arrived_at) >= READ_TIMEOUT,
                 _ => piece.is_checked,
             };
             if !check_stands {
                 self.catalog_check.outdate();
             }
-            self.take_input(&piece.bytes, view, desk);
+            self.take_input(&piece.bytes, view, thread);
         }
     }
 
     #[inline]
-    fn take_input(&mut self, bytes: &[u8], view: &mut NodeView, desk: &mut Desk) {
+    fn take_input(&mut self, bytes: &[u8], view: &mut NodeView, thread: &mut ThreadState) {
         if self.input.is_empty() {
-            let taken = self.take_commands(bytes, view, desk);
+            let taken = self.take_commands(bytes, view, thread);
             self.input.extend_from_slice(&bytes[taken..]);
         } else {
             self.input.extend_from_slice(bytes);
-            self.take_kept_input(view, desk);
+            self.take_kept_input(view, thread);
         }
     }
 
-    fn take_kept_input(&mut self, view: &mut NodeView, desk: &mut Desk) {
+    fn take_kept_input(&mut self, view: &mut NodeView, thread: &mut ThreadState) {
         if self.input.len() >= self.needed {
             let mut input = std::mem::take(&mut self.input);
-            let taken = self.take_commands(&input, view, desk);
+            let taken = self.take_commands(&input, view, thread);
             discard(&mut input, taken);
             self.input = input;
         }
     }
 
-    pub fn deliver(&mut self, answer: Answer, desk: &mut Desk) {
-        if matches!(answer.content, Content::Read(..) | Content::Write(..)) {
+    pub fn deliver(&mut self, answer: Answer, thread: &mut ThreadState) {
+        if matches!(answer.content, AnswerContent::Read(..) | AnswerContent::Write(..)) {
             self.note_reply_size(answer.read_bytes());
         }
         match answer.content {
-            Content::Read(hole, bytes) if self.output.bytes() + bytes.len() > self.sizes.replies => {
-                self.output.fill(hole, error_reply(&not_reading()).into())
+            AnswerContent::Read(reply_id, bytes)
+                if self.output.bytes() + bytes.len() > self.size_limits.replies =>
+            {
+                self.output.fill(reply_id, error_reply(&not_reading()).into())
             }
-            Content::Read(hole, bytes) => self.output.fill(hole, bytes),
-            Content::Write(hole, bytes) => {
-                self.output.fill(hole, bytes.into());
-                self.defines.remove(&hole);
-                self.own_writes.remove(&hole);
-                self.unpark(desk);
+            AnswerContent::Read(reply_id, bytes) => self.output.fill(reply_id, bytes),
+            AnswerContent::Write(reply_id, bytes) => {
+                self.output.fill(reply_id, bytes.into());
+                self.defines.remove(&reply_id);
+                self.own_writes.remove(&reply_id);
+                self.release_blocked_reads(thread);
             }
-            Content::Seen(key, seen) => self.record.note(key, seen),
-            Content::Queued(wait) => self.load.note_queued(wait, desk.now),
-            Content::Catalog(_) if matches!(self.catalog_check, CatalogCheck::Outdated) => {
+            AnswerContent::Seen(key, seen) => self.seen_versions.note(key, seen),
+            AnswerContent::Queued(wait) => self.load.note_queued(wait, thread.now),
+            AnswerContent::Catalog(_) if matches!(self.catalog_check, CatalogCheck::Outdated) => {
                 self.catalog_check = CatalogCheck::None
             }
-            Content::Catalog(result) => self.catalog_check = CatalogCheck::Done(result),
+            AnswerContent::Catalog(result) => self.catalog_check = CatalogCheck::Done(result),
         }
     }
 
     /// Lets go the reads that have no unanswered write before them.
-    fn unpark(&mut self, desk: &mut Desk) {
+    fn release_blocked_reads(&mut self, thread: &mut ThreadState) {
         let oldest = self.own_writes.first().copied();
-        while self.parked.front().is_some_and(|read| oldest.is_none_or(|write| read.parts[0].0 < write)) {
-            desk.jobs.extend(self.parked.pop_front().map(|read| self.job_for(read)));
+        while self
+            .blocked_reads
+            .front()
+            .is_some_and(|read| oldest.is_none_or(|write| read.parts[0].0 < write))
+        {
+            thread.jobs.extend(self.blocked_reads.pop_front().map(|read| self.job_for(read)));
         }
     }
 
     /// Returns how many bytes it took.
-    fn take_commands(&mut self, input: &[u8], view: &mut NodeView, desk: &mut Desk) -> usize {
-        self.still_sending = input.len() + self.ahead.bytes() >= FEW_COMMANDS;
+    fn take_commands(&mut self, input: &[u8], view: &mut NodeView, thread: &mut ThreadState) -> usize {
+        self.still_sending = input.len() + self.read_ahead_buffer.bytes() >= FEW_COMMANDS;
         let unsent = self.output.bytes();
-        self.turn_ends_at = unsent + TURN_BYTES;
-        self.hits_end_at =
-            self.output.text_bytes() + COMMAND_BYTES.min(self.sizes.replies.saturating_sub(unsent));
-        let taken = self.parse_commands(input, view, desk);
-        self.answer_batch(view, desk);
+        self.yield_above_bytes = unsent + ITERATION_BYTES;
+        self.hit_bytes_limit =
+            self.output.text_bytes() + COMMAND_BYTES.min(self.size_limits.replies.saturating_sub(unsent));
+        let taken = self.parse_commands(input, view, thread);
+        self.answer_batch(view, thread);
         taken
     }
 
     /// May leave reads in the desk's batch.
-    fn parse_commands(&mut self, input: &[u8], view: &mut NodeView, desk: &mut Desk) -> usize {
+    fn parse_commands(&mut self, input: &[u8], view: &mut NodeView, thread: &mut ThreadState) -> usize {
         let (mut frame, mut taken) = (Frame::new(), 0);
         (self.paused, self.has_yielded, self.needed) = (false, false, 0);
-        self.read_ahead = FEW_COMMANDS;
+        self.read_ahead_limit = FEW_COMMANDS;
         loop {
             let length = match Framing::split(&input[taken..], &mut frame) {
-                Ok(length) | Err(Framing::Incomplete(length)) if length > self.sizes.request => {
-                    self.break_off(
-                        &format!("a command may be at most {} bytes", self.sizes.request),
+                Ok(length) | Err(Framing::Incomplete(length)) if length > self.size_limits.request => {
+                    self.close_with_protocol_error(
+                        &format!("a command may be at most {} bytes", self.size_limits.request),
                         view,
-                        desk,
+                        thread,
                     );
                     return input.len();
                 }
@@ -139,11 +146,11 @@ impl Session {
                     return taken;
                 }
                 Err(Framing::Broken(reason)) => {
-                    self.break_off(reason, view, desk);
+                    self.close_with_protocol_error(reason, view, thread);
                     return input.len();
                 }
             };
-            if !frame.is_empty() && !self.take_command(&frame, view, desk) {
+            if !frame.is_empty() && !self.take_command(&frame, view, thread) {
                 self.paused = true;
                 return taken;
             }
@@ -155,66 +162,67 @@ impl Session {
     }
 
     #[cold]
-    fn break_off(&mut self, reason: &str, view: &mut NodeView, desk: &mut Desk) {
-        self.answer_batch(view, desk);
+    fn close_with_protocol_error(&mut self, reason: &str, view: &mut NodeView, thread: &mut ThreadState) {
+        self.answer_batch(view, thread);
         self.output.begin();
         self.reply().error(&Code::Err.because(format!("Protocol error: {reason}")));
-        (self.ended, self.ahead) = (true, Ahead::default());
+        (self.ended, self.read_ahead_buffer) = (true, ReadAheadBuffer::default());
     }
 
     /// Returns false if the command must wait.
     #[inline]
-    fn take_command(&mut self, words: &[&[u8]], view: &mut NodeView, desk: &mut Desk) -> bool {
-        if self.is_too_far_ahead() {
+    fn take_command(&mut self, words: &[&[u8]], view: &mut NodeView, thread: &mut ThreadState) -> bool {
+        if self.has_too_much_unsent() {
             // Time that the client loses by not reading is not counted against its commands.
-            self.arrived_at = desk.now.steady;
+            self.arrived_at = thread.now.steady;
             return false;
         }
-        if self.output.bytes() > self.turn_ends_at || desk.time_slice.is_over() {
+        if self.output.bytes() > self.yield_above_bytes || thread.time_slice.is_over() {
             self.has_yielded = true;
             return false;
         }
-        if self.output.unanswered_writes() > desk.allowance.write_bytes
+        if self.output.unanswered_writes() > thread.pipeline_limits.write_bytes
             || !(self.defines.is_empty() || words[0].eq_ignore_ascii_case(b"LINK.DEFINE"))
         {
             return false;
         }
         // With tickets, replies do not pile up behind a slow one, and no hit may wait for other commands.
-        let most_holes = if self.output.gives_tickets { usize::MAX } else { self.most_holes };
-        if self.output.holes() > desk.allowance.holes.min(most_holes) {
+        let max_pending_replies =
+            if self.output.gives_tickets { usize::MAX } else { self.max_pending_replies };
+        if self.output.pending_replies() > thread.pipeline_limits.pending_replies.min(max_pending_replies) {
             // A command's deadline runs only once it has left the socket, so the session goes on taking input.
-            self.read_ahead = desk.allowance.read_ahead.max(FEW_COMMANDS);
+            self.read_ahead_limit = thread.pipeline_limits.read_ahead_limit.max(FEW_COMMANDS);
             return false;
         }
-        let mut request = self.parse(words, view, desk.batch.vacancy());
+        let mut request = self.parse(words, view, thread.batch.next_request_buffer());
         if matches!(request, Ok(Request::Read))
-            && let Some(moved) = self.redirect(desk.batch.vacancy(), view, desk.now)
+            && let Some(moved) = self.redirect(thread.batch.next_request_buffer(), view, thread.now)
         {
             request = Err(ParseError::Invalid(moved));
         }
         if matches!(request, Ok(Request::Read)) {
-            self.admit_read(view, desk);
-            if desk.batch.items() < self.batch_items {
+            self.admit_read(view, thread);
+            if thread.batch.items() < self.batch_items {
                 return true;
             }
         }
-        self.answer_batch(view, desk);
-        desk.time_slice.look_at_clock();
+        self.answer_batch(view, thread);
+        thread.time_slice.look_at_clock();
         self.output.begin();
         let may_shed = request.as_ref().is_ok_and(|request| request.access() == Access::Write);
         match request {
             Ok(Request::Read) => {}
-            Ok(Request::Write(request)) if may_shed && self.sheds_write(&request, desk) => {
+            Ok(Request::Write(request)) if may_shed && self.sheds_write(&request, thread) => {
                 _ = self.reply().error(&too_busy())
             }
-            Ok(Request::Write(request)) => self.write(request, view, desk),
-            Ok(Request::Scan(request)) => self.scan(*request, desk),
+            Ok(Request::Write(request)) => self.write(request, view, thread),
+            Ok(Request::Scan(request)) => self.scan(*request, thread),
             Ok(Request::Control(Control::LinkTypes)) if view.catalog().names().len() == 0 => {
-                return self.no_link_types(view, desk);
+                return self.no_link_types(view, thread);
             }
             Ok(Request::Control(control)) => self.control(control, view),
             Err(ParseError::Invalid(error)) => _ = self.reply().error(&error),
-            Err(ParseError::UndefinedType(name)) => return self.undefined_type(&name, view, desk),
+            Err(ParseError::UndefinedType(name)) => return self.undefined_type(&name, view, thread),
         }
         true
     }
@@ -222,9 +230,9 @@ impl Session {
     /// Puts the read that has just been parsed into the batch, even if it is shed. To refuse it here would cut the
     /// batch short, and make hits dearer just when there is no time to spare.
     #[inline]
-    fn admit_read(&mut self, view: &NodeView, desk: &mut Desk) {
-        let Desk { now, overload, refusals, batch, .. } = desk;
-        let ReadRequest { priority, ref items, .. } = *batch.vacancy();
+    fn admit_read(&mut self, view: &NodeView, thread: &mut ThreadState) {
+        let ThreadState { now, overload, refusals, batch, .. } = thread;
+        let ReadRequest { priority, ref items, .. } = *batch.next_request_buffer();
         if overload.refuses_hit(priority, &self.load, *now) {
             refusals.read(items.len(), 0, Some(Code::Overloaded));
             batch.keep_shed();
@@ -233,52 +241,52 @@ impl Session {
         }
     }
 
-    fn sheds_write(&mut self, write: &WriteRequest, desk: &mut Desk) -> bool {
-        let is_shed = desk.overload.refuses_write(write.priority, &self.load, desk.now);
+    fn sheds_write(&mut self, write: &WriteRequest, thread: &mut ThreadState) -> bool {
+        let is_shed = thread.overload.refuses_write(write.priority, &self.load, thread.now);
         if is_shed {
-            desk.refusals.wrote(0, Some(Code::Overloaded));
+            thread.refusals.wrote(0, Some(Code::Overloaded));
         }
         is_shed
     }
 
-    fn write(&mut self, request: Box<WriteRequest>, view: &NodeView, desk: &mut Desk) {
-        let hole = self.output.hole_for_write(request.operation.size());
+    fn write(&mut self, request: Box<WriteRequest>, view: &NodeView, thread: &mut ThreadState) {
+        let reply_id = self.output.reserve_for_write(request.operation.size());
         if matches!(request.operation, Operation::Define { .. }) {
-            self.defines.insert(hole);
+            self.defines.insert(reply_id);
         } else if request.session.is_none() {
-            self.own_writes.insert(hole);
+            self.own_writes.insert(reply_id);
         }
         let shards = view.topology().shards_for(&request.operation);
-        let (shard, far) = shards.unwrap_or_else(|| (self.place(&request, view, desk), None));
-        desk.jobs.push(Job(Work::Write(Write {
+        let (shard, inverse_shard) = shards.unwrap_or_else(|| (self.place(&request, view, thread), None));
+        thread.jobs.push(PartitionJob(JobKind::Write(WriteJob {
             client: self.client,
-            hole,
+            reply_id,
             request,
             shard,
-            far,
+            inverse_shard,
             is_light: self.output.unanswered_writes() <= LIGHT_WRITES,
-            deadline: self.arrived_at + WRITE_TIME,
+            deadline: self.arrived_at + WRITE_TIMEOUT,
         })));
     }
 
     /// Picks the shard of a new object. A retry must meet its first attempt, so with `ONCE` the key picks it.
-    fn place(&self, request: &WriteRequest, view: &NodeView, desk: &mut Desk) -> ShardId {
+    fn place(&self, request: &WriteRequest, view: &NodeView, thread: &mut ThreadState) -> ShardId {
         let topology = view.topology();
         let home = match request.place {
             Some(ObjectPlacement::Near(id)) => return topology.shard_of(id),
             Some(ObjectPlacement::Home(region)) => region,
             None => topology.region_of(view.me()),
         };
-        desk.added = desk.added.wrapping_add(1);
+        thread.placement_counter = thread.placement_counter.wrapping_add(1);
         match request.once {
             Some(digest) => topology.shard_for_key(home, u128::from_le_bytes(digest) as u64),
-            None => topology.shard_in(home, desk.added),
+            None => topology.shard_in(home, thread.placement_counter),
         }
     }
 
-    fn scan(&mut self, request: ScanRequest, desk: &mut Desk) {
-        let (hole, deadline) = (self.output.hole(), self.arrived_at + READ_TIME);
-        let job = ScanJob { client: self.client, protocol: self.protocol, hole, request, deadline };
-        desk.jobs.push(Job(Work::Scan(Box::new(job))));
+    fn scan(&mut self, request: ScanRequest, thread: &mut ThreadState) {
+        let (reply_id, deadline) = (self.output.reserve(), self.arrived_at + READ_TIMEOUT);
+        let job = ScanJob { client: self.client, protocol: self.protocol, reply_id, request, deadline };
+        thread.jobs.push(PartitionJob(JobKind::Scan(Box::new(job))));
     }
 }

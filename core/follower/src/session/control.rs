@@ -6,19 +6,19 @@ use liana_protocol::resp::{Code, Control, Error, Protocol, Reply};
 
 use super::cluster;
 use super::state::Session;
-use crate::partitions::NodeView;
-use crate::partitions::usage::Use;
+use crate::shared::{Gauge, NodeView};
 
 const VERSION: &str = env!("CARGO_PKG_VERSION");
 
 impl Session {
     pub(super) fn control(&mut self, control: Control, view: &NodeView) {
-        if let Err(error) = self.block.follow(&control).and_then(|()| self.settle_terms(&control)) {
+        if let Err(error) = self.multi.apply(&control).and_then(|()| self.apply_connection_options(&control))
+        {
             self.reply().error(&error);
             return;
         }
         let (client, protocol) = (self.client, self.protocol);
-        let mode = if self.terms.is_cluster_port { "cluster" } else { "standalone" };
+        let mode = if self.config.is_cluster_port { "cluster" } else { "standalone" };
         let reply = &mut self.reply();
         match control {
             Control::Ping => _ = reply.status("PONG"),
@@ -38,7 +38,7 @@ impl Session {
         }
     }
 
-    fn settle_terms(&mut self, control: &Control) -> Result<(), Error> {
+    fn apply_connection_options(&mut self, control: &Control) -> Result<(), Error> {
         let (mut protocol, mut tickets) = (self.protocol, self.output.gives_tickets);
         match *control {
             Control::Hello(Some(wanted), _) => protocol = wanted,
@@ -74,8 +74,8 @@ fn info(view: &NodeView) -> String {
         format!("shards:{}\r\ncopies:{}", spec.shards, spec.copies),
         format!(
             "# Cache\r\ncache_bytes:{}\r\ncache_entries:{}\r\n",
-            view.total(Use::CacheBytes),
-            view.total(Use::CacheEntries)
+            view.total(Gauge::CacheBytes),
+            view.total(Gauge::CacheEntries)
         ),
     ];
     lines.join("\r\n")
@@ -96,12 +96,12 @@ fn topology(reply: &mut Reply, view: &NodeView) {
 
 fn locate(reply: &mut Reply, id: Id, view: &NodeView) {
     let (topology, shard) = (view.topology(), view.topology().shard_of(id));
-    let lead = view.leader_of(shard).map(|node| node.name.as_str());
+    let primary = view.primary_of(shard).map(|node| node.name.as_str());
     reply
         .array(3)
         .integer(shard.into())
         .bulk(&topology.regions()[usize::from(topology.home(shard))])
-        .bulk_or_nil(lead);
+        .bulk_or_nil(primary);
 }
 
 fn replicas(reply: &mut Reply, shard: ShardId, view: &NodeView) {

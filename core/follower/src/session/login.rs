@@ -3,11 +3,11 @@
 use liana_protocol::resp::{Access, Code, Control, Error, Login, ParseError, ReadRequest, Request};
 
 use super::state::Session;
-use crate::partitions::NodeView;
+use crate::shared::NodeView;
 
 impl Session {
     /// Whether the client has yet to log in.
-    pub fn is_stranger(&self) -> bool {
+    pub fn is_unauthenticated(&self) -> bool {
         self.access.is_none()
     }
 
@@ -19,8 +19,8 @@ impl Session {
         view: &NodeView,
         read: &mut ReadRequest,
     ) -> Result<Request<'w>, ParseError> {
-        self.check_known(words[0]).map_err(ParseError::Invalid)?;
-        if self.block.drops(words[0]) {
+        self.check_authenticated(words[0]).map_err(ParseError::Invalid)?;
+        if self.multi.drops(words[0]) {
             return Ok(Request::Control(Control::Queued));
         }
         let request = Request::parse(words, view.catalog(), view.topology(), read)?;
@@ -30,9 +30,13 @@ impl Session {
 
     /// Refuses a stranger's command before it is parsed, since even an error tells which types exist.
     #[inline]
-    fn check_known(&self, command: &[u8]) -> Result<(), Error> {
+    fn check_authenticated(&self, command: &[u8]) -> Result<(), Error> {
         let is = |name: &str| command.eq_ignore_ascii_case(name.as_bytes());
-        if !self.is_stranger() || is("AUTH") || is("HELLO") || is("QUIT") { Ok(()) } else { Err(no_auth()) }
+        if !self.is_unauthenticated() || is("AUTH") || is("HELLO") || is("QUIT") {
+            Ok(())
+        } else {
+            Err(no_auth())
+        }
     }
 
     /// Logs the client in, if the request has a password, and says whether the request may go on. A wrong
@@ -48,8 +52,8 @@ impl Session {
 
     fn log_in(&mut self, login: Login) -> Result<(), Error> {
         let access =
-            self.terms.users.as_ref().map_or(Ok(Access::Admin), |users| users.authenticate(login))?;
-        (self.access, self.sizes) = (Some(access), self.terms.sizes);
+            self.config.users.as_ref().map_or(Ok(Access::Admin), |users| users.authenticate(login))?;
+        (self.access, self.size_limits) = (Some(access), self.config.size_limits);
         Ok(())
     }
 }

@@ -1,23 +1,20 @@
-//! One client's connection: bytes in, bytes out, and jobs for whatever the view cannot answer.
-
-mod ahead;
-mod allowance;
 mod batch;
-mod block;
 mod catalog;
 mod cluster;
 mod commands;
+mod config;
 mod control;
 mod login;
-mod output;
+mod multi;
+mod pipeline_limits;
+mod read_ahead;
 mod reads;
+mod reply_buffer;
 mod sampler;
 mod state;
-mod terms;
-mod tickets;
 mod time_slice;
 
-pub use allowance::Allowance;
-pub use state::{Desk, Session};
-pub use terms::{Sizes, Terms};
+pub use config::{SessionConfig, SizeLimits};
+pub use pipeline_limits::PipelineLimits;
+pub use state::{Session, ThreadState};
 pub use time_slice::{Micros, TimeSlice};

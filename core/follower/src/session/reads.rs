@@ -5,12 +5,11 @@ use liana_model::{Key, Now, ShardId, Version};
 use liana_protocol::resp::{Code, Error, Freshness, ReadRequest};
 use smallvec::{SmallVec, smallvec};
 
-use super::batch::{Sighted, Sightings};
-use super::state::{Desk, Session};
-use crate::job::{Job, Need, Read, Work};
-use crate::partitions::NodeView;
-use crate::record::Seen;
-use crate::view::ShardView;
+use super::batch::{BatchedRead, PrefetchedItems};
+use super::state::{Session, ThreadState};
+use crate::job::{JobKind, PartitionJob, ReadJob, RequiredFreshness};
+use crate::shared::{NodeView, ShardFreshness};
+use crate::source::seen_versions::SeenVersion;
 
 /// About as many fetches from memory as a processor can have under way.
 const BATCH_ITEMS: usize = 24;
@@ -18,32 +17,32 @@ const BATCH_ITEMS: usize = 24;
 const LARGE_ITEM: usize = 64 << 10;
 
 /// The items of one command that must go to their partitions.
-type Deferred = SmallVec<[Read; 4]>;
+type Deferred = SmallVec<[ReadJob; 4]>;
 
 impl Session {
-    pub(super) fn answer_batch(&mut self, view: &mut NodeView, desk: &mut Desk) {
+    pub(super) fn answer_batch(&mut self, view: &mut NodeView, thread: &mut ThreadState) {
         view.renew();
-        let Desk { now, jobs, tally, sampler, batch, overload, refusals, .. } = desk;
+        let ThreadState { now, jobs, hit_counts, sampler, batch, overload, refusals, .. } = thread;
         let (items, before) = (batch.items(), self.output.bytes());
-        let mut sightings = Sightings::new();
-        for read in batch.take(view, &mut sightings) {
+        let mut prefetched = PrefetchedItems::new();
+        for read in batch.take(view, &mut prefetched) {
             if read.is_shed() {
                 self.reply().error(&too_busy());
                 continue;
             }
-            sampler.see(read.request);
+            sampler.observe(read.request);
             let (request, mut deferred) = (read.request, Deferred::new());
-            let parked = self.read(read, &mut deferred, view, *now);
+            let blocked_reads = self.read(read, &mut deferred, view, *now);
             if deferred.is_empty() {
-                tally.hits += request.items.len() as u64;
+                hit_counts.hits += request.items.len() as u64;
             } else if overload.refuses_miss(request.priority, &self.load, *now) {
                 self.output.rewind();
                 self.reply().error(&too_busy());
                 refusals.read(request.items.len(), 0, Some(Code::Overloaded));
             } else {
                 let missed: usize = deferred.iter().map(|read| read.parts.len()).sum();
-                tally.hits += (request.items.len() - missed) as u64;
-                self.pass_on(deferred, parked, jobs);
+                hit_counts.hits += (request.items.len() - missed) as u64;
+                self.pass_on(deferred, blocked_reads, jobs);
             }
         }
         if items > 0 {
@@ -57,30 +56,30 @@ impl Session {
 
     #[inline]
     pub(super) fn note_reply_size(&mut self, bytes: usize) {
-        self.most_holes = match bytes < LARGE_ITEM {
-            true => self.most_holes.saturating_mul(2),
-            false => (self.sizes.replies / 3 / bytes).max(1),
+        self.max_pending_replies = match bytes < LARGE_ITEM {
+            true => self.max_pending_replies.saturating_mul(2),
+            false => (self.size_limits.replies / 3 / bytes).max(1),
         };
     }
 
     /// Returns whether the items that it has deferred must wait for the connection's own writes.
     #[inline]
-    fn read(&mut self, read: Sighted, deferred: &mut Deferred, view: &NodeView, now: Now) -> bool {
+    fn read(&mut self, read: BatchedRead, deferred: &mut Deferred, view: &NodeView, now: Now) -> bool {
         let request = read.request;
         self.output.begin();
-        let parked = request.freshness.session.is_none() && !self.own_writes.is_empty();
-        while !self.answer_items(read, parked, deferred, view, now) {
+        let blocked_reads = request.freshness.session.is_none() && !self.own_writes.is_empty();
+        while !self.answer_items(read, blocked_reads, deferred, view, now) {
             self.output.rewind();
             *deferred =
                 repeated_items(request).map(|key| self.defer(key, &request.freshness, view, now)).collect();
         }
-        parked
+        blocked_reads
     }
 
-    fn pass_on(&mut self, deferred: Deferred, parked: bool, jobs: &mut Vec<Job>) {
+    fn pass_on(&mut self, deferred: Deferred, blocked_reads: bool, jobs: &mut Vec<PartitionJob>) {
         let reads = deferred.into_iter().filter(|read| !read.parts.is_empty());
-        if parked {
-            self.parked.extend(reads);
+        if blocked_reads {
+            self.blocked_reads.extend(reads);
         } else {
             jobs.extend(reads.map(|read| self.job_for(read)));
         }
@@ -91,8 +90,8 @@ impl Session {
     #[inline]
     fn answer_items(
         &mut self,
-        read: Sighted,
-        parked: bool,
+        read: BatchedRead,
+        blocked_reads: bool,
         deferred: &mut Deferred,
         view: &NodeView,
         now: Now,
@@ -103,25 +102,25 @@ impl Session {
         }
         for (position, &(key, ref query)) in request.items.iter().enumerate() {
             if let Some(earlier) = deferred.iter_mut().find(|earlier| earlier.key == key) {
-                earlier.parts.push((self.output.hole(), query.clone()));
-            } else if parked || !self.answer_item(read, position, view, now) {
-                if !parked && request.items[..position].iter().any(|item| item.0 == key) {
+                earlier.parts.push((self.output.reserve(), query.clone()));
+            } else if blocked_reads || !self.answer_item(read, position, view, now) {
+                if !blocked_reads && request.items[..position].iter().any(|item| item.0 == key) {
                     return false;
                 }
-                let parts = smallvec![(self.output.hole(), query.clone())];
-                deferred.push(Read { parts, ..self.defer(key, &request.freshness, view, now) });
+                let parts = smallvec![(self.output.reserve(), query.clone())];
+                deferred.push(ReadJob { parts, ..self.defer(key, &request.freshness, view, now) });
             }
         }
         true
     }
 
     #[inline]
-    fn answer_item(&mut self, read: Sighted, position: usize, view: &NodeView, now: Now) -> bool {
+    fn answer_item(&mut self, read: BatchedRead, position: usize, view: &NodeView, now: Now) -> bool {
         let (key, query) = &read.request.items[position];
         let Some((shard, shard_view)) = read.shard(position) else { return false };
-        let ShardView { watermark, stable, has_fallen_back, reads_held } = shard_view;
-        if !need(&read.request.freshness, shard, view, now).is_met(watermark)
-            || self.output.text_bytes() > self.hits_end_at
+        let ShardFreshness { watermark, stable, has_fallen_back, reads_held } = shard_view;
+        if !required(&read.request.freshness, shard, view, now).is_met(watermark)
+            || self.output.text_bytes() > self.hit_bytes_limit
             || reads_held.contains(&now.steady)
             || (*has_fallen_back && self.may_go_back(shard, *key, watermark.version))
         {
@@ -130,16 +129,16 @@ impl Session {
         let Some(state) = read.state(position) else { return false };
         let hit = self.reply().answer(query, state);
         if hit && watermark.version > *stable {
-            self.record_hit(*key, Seen::in_state(shard, *key, state, watermark.version), *stable);
+            self.record_hit(*key, SeenVersion::in_state(shard, *key, state, watermark.version), *stable);
         }
         hit
     }
 
     #[inline]
-    fn record_hit(&mut self, key: Key, seen: Seen, stable: Version) {
+    fn record_hit(&mut self, key: Key, seen: SeenVersion, stable: Version) {
         fail::fail_point!("hit-not-recorded", |_| ());
         if seen.version > stable {
-            self.record.note(key, seen);
+            self.seen_versions.note(key, seen);
         }
     }
 
@@ -147,26 +146,26 @@ impl Session {
     #[cold]
     fn may_go_back(&self, shard: ShardId, key: Key, watermark: Version) -> bool {
         fail::fail_point!("hit-ignores-seen-versions", |_| false);
-        self.terms.sees_all_writes || self.record.get(shard, key).version > watermark
+        self.config.sees_all_writes || self.seen_versions.get(shard, key).version > watermark
     }
 
     /// The writes that the read must see have been answered.
-    pub(super) fn job_for(&self, read: Read) -> Job {
-        Job(Work::Read(Read { seen: self.last_seen(&read), ..read }))
+    pub(super) fn job_for(&self, read: ReadJob) -> PartitionJob {
+        PartitionJob(JobKind::Read(ReadJob { seen: self.last_seen(&read), ..read }))
     }
 
     #[inline]
-    fn last_seen(&self, read: &Read) -> Seen {
+    fn last_seen(&self, read: &ReadJob) -> SeenVersion {
         fail::fail_point!("miss-ignores-seen-versions", |_| read.seen);
-        self.record.get(read.shard, read.key)
+        self.seen_versions.get(read.shard, read.key)
     }
 
-    fn defer(&self, key: Key, freshness: &Freshness, view: &NodeView, now: Now) -> Read {
+    fn defer(&self, key: Key, freshness: &Freshness, view: &NodeView, now: Now) -> ReadJob {
         let shard = view.topology().shard_of(key.id);
-        Read {
-            need: need(freshness, shard, view, now),
-            sees_all_writes: self.terms.sees_all_writes,
-            ..Read::new(self.client, self.protocol, shard, key, self.arrived_at)
+        ReadJob {
+            required: required(freshness, shard, view, now),
+            sees_all_writes: self.config.sees_all_writes,
+            ..ReadJob::new(self.client, self.protocol, shard, key, self.arrived_at)
         }
     }
 }
@@ -179,19 +178,19 @@ fn repeated_items(request: &ReadRequest) -> impl Iterator<Item = Key> {
 }
 
 #[inline]
-fn need(freshness: &Freshness, shard: ShardId, view: &NodeView, now: Now) -> Need {
-    let mut need = Need::default();
+fn required(freshness: &Freshness, shard: ShardId, view: &NodeView, now: Now) -> RequiredFreshness {
+    let mut required = RequiredFreshness::default();
     if let Some(token) = &freshness.session {
-        need.version = version_named_by(token, shard);
-        need.floor = token.floor(view.topology().first_home(shard));
+        required.version = version_named_by(token, shard);
+        required.floor = token.floor(view.topology().first_home(shard));
     }
     if let Some(age) = freshness.max_age {
-        need.wall_us = now.wall_us.saturating_sub(age.saturating_mul(1000));
+        required.wall_us = now.wall_us.saturating_sub(age.saturating_mul(1000));
     }
     if freshness.fresh {
-        need.floor = Need::FRESH;
+        required.floor = RequiredFreshness::FRESH;
     }
-    need
+    required
 }
 
 #[inline]

@@ -5,22 +5,22 @@ use liana_model::Key;
 use liana_protocol::resp::ReadRequest;
 
 /// How many samples to aim for between one drain and the next, and the most to keep.
-const WANTED: usize = 16;
-const MOST: usize = 256;
+const TARGET_SAMPLES: usize = 16;
+const MAX_SAMPLES: usize = 256;
 
 #[derive(Default)]
 pub struct Sampler {
     /// How many more commands to pass over.
     skip: u64,
     /// One command in about 2^rarity is taken.
-    rarity: u32,
+    period_log2: u32,
     random: u64,
     samples: Vec<(Key, u64)>,
 }
 
 impl Sampler {
     #[inline]
-    pub(super) fn see(&mut self, request: &ReadRequest) {
+    pub(super) fn observe(&mut self, request: &ReadRequest) {
         match self.skip {
             0 => self.take(request),
             _ => self.skip -= 1,
@@ -29,9 +29,9 @@ impl Sampler {
 
     /// The samples since the last call, each with the number of reads that it stands for.
     pub fn drain(&mut self) -> std::vec::Drain<'_, (Key, u64)> {
-        if self.samples.len() < WANTED / 2 {
-            self.rarity = self.rarity.saturating_sub(1);
-            self.skip = self.skip.min(2 << self.rarity);
+        if self.samples.len() < TARGET_SAMPLES / 2 {
+            self.period_log2 = self.period_log2.saturating_sub(1);
+            self.skip = self.skip.min(2 << self.period_log2);
         }
         self.samples.drain(..)
     }
@@ -40,14 +40,14 @@ impl Sampler {
     #[cold]
     fn take(&mut self, request: &ReadRequest) {
         self.random = crate::random::next(self.random);
-        let (items, gap) = (request.items.len() as u64, 1 << self.rarity);
-        if self.samples.len() < MOST {
+        let (items, gap) = (request.items.len() as u64, 1 << self.period_log2);
+        if self.samples.len() < MAX_SAMPLES {
             self.samples.push((request.items[(self.random >> 40) as usize % items as usize].0, gap * items));
         }
-        if self.samples.len() >= 2 * WANTED && self.samples.len().is_multiple_of(WANTED) {
-            self.rarity = (self.rarity + 1).min(20);
+        if self.samples.len() >= 2 * TARGET_SAMPLES && self.samples.len().is_multiple_of(TARGET_SAMPLES) {
+            self.period_log2 = (self.period_log2 + 1).min(20);
         }
-        self.skip = self.random % ((2 << self.rarity) - 1);
+        self.skip = self.random % ((2 << self.period_log2) - 1);
     }
 }
 
@@ -65,10 +65,10 @@ mod tests {
         };
         let (round, mut sampler, mut samples) = ([read(&[1]), read(&[2, 3, 4])], Sampler::default(), vec![]);
         for _ in 0..200 {
-            round.iter().cycle().take(10_000).for_each(|request| sampler.see(request));
+            round.iter().cycle().take(10_000).for_each(|request| sampler.observe(request));
             samples.extend(sampler.drain());
         }
-        assert!(samples.len() < 200 * 3 * WANTED);
+        assert!(samples.len() < 200 * 3 * TARGET_SAMPLES);
         for id in 1..=4 {
             let reads: u64 = samples.iter().filter(|sample| sample.0.id == id).map(|sample| sample.1).sum();
             assert!((850_000..1_150_000).contains(&reads), "{id} was read a million times, not {reads}");

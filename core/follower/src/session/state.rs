@@ -6,19 +6,19 @@ use std::sync::Arc;
 use liana_model::{Millis, Now};
 use liana_protocol::resp::{Access, Error, Protocol, Reply};
 
-use super::ahead::Ahead;
-use super::allowance::Allowance;
 use super::batch::Batch;
-use super::block::Block;
-use super::output::Output;
+use super::config::{SessionConfig, SizeLimits};
+use super::multi::MultiBlock;
+use super::pipeline_limits::PipelineLimits;
+use super::read_ahead::ReadAheadBuffer;
+use super::reply_buffer::ReplyBuffer;
 use super::sampler::Sampler;
-use super::terms::{Sizes, Terms};
 use super::time_slice::TimeSlice;
-use crate::activity::Activity;
-use crate::job::{ClientId, Hole, Job, Read, Tally};
+use crate::job::{ClientId, HitCounts, PartitionJob, ReadJob, ReplyId};
+use crate::monitoring::Activity;
 use crate::overload::{ClientLoad, Overload};
-use crate::partitions::Shared;
-use crate::record::{self, Record};
+use crate::shared::Shared;
+use crate::source::seen_versions::{self, SeenVersions};
 
 /// How much is taken from the socket of a session that waits for the catalog.
 const READ_AHEAD: usize = 8 << 20;
@@ -28,23 +28,23 @@ const KEPT_READY: usize = 1 << 20;
 
 /// What the sessions of one thread share.
 #[derive(Default)]
-pub struct Desk {
+pub struct ThreadState {
     pub now: Now,
     /// For the partitions, in this order.
-    pub jobs: Vec<Job>,
-    pub tally: Tally,
+    pub jobs: Vec<PartitionJob>,
+    pub hit_counts: HitCounts,
     pub sampler: Sampler,
     /// The commands that were shed before they became jobs.
     pub refusals: Activity,
     /// Spreads new objects over their home's shards. It should start at random.
-    pub added: u64,
+    pub placement_counter: u64,
     pub(super) batch: Batch,
     pub(super) overload: Overload,
-    pub allowance: Allowance,
+    pub pipeline_limits: PipelineLimits,
     pub time_slice: TimeSlice,
 }
 
-impl Desk {
+impl ThreadState {
     /// The input that the session has just been given had waited this long, behind its own earlier input.
     #[inline]
     pub fn note_backlog(&mut self, session: &mut Session, wait: Millis) {
@@ -52,8 +52,8 @@ impl Desk {
     }
 
     /// To be called after each turn, with its length. What came just after it began has waited for all of it.
-    pub fn note_turn(&mut self, length: Millis, shared: &Shared) {
-        self.overload.note_turn(length, shared.miss_wait(), self.now);
+    pub fn note_iteration(&mut self, length: Millis, shared: &Shared) {
+        self.overload.note_iteration(length, shared.miss_wait(), self.now);
     }
 }
 
@@ -82,19 +82,19 @@ impl CatalogCheck {
 pub struct Session {
     pub(super) client: ClientId,
     pub(super) protocol: Protocol,
-    pub(super) terms: Arc<Terms>,
+    pub(super) config: Arc<SessionConfig>,
     /// None until the client has logged in, and then its role. The sizes in force change with it.
     pub(super) access: Option<Access>,
-    pub(super) sizes: Sizes,
+    pub(super) size_limits: SizeLimits,
     /// Commands not yet taken, and how long this must be before it is worth looking at again.
     pub(super) input: Vec<u8>,
     pub(super) needed: usize,
     pub(super) arrived_at: Millis,
-    pub(super) ahead: Ahead,
+    pub(super) read_ahead_buffer: ReadAheadBuffer,
     /// There is a whole command in `input` that cannot be taken yet.
     pub(super) paused: bool,
     /// No more input will come. What has come is still answered.
-    pub(super) hung_up: bool,
+    pub(super) has_hung_up: bool,
     /// No more input will be looked at, even if it has come.
     pub(super) ended: bool,
     /// It has more than [`FEW_COMMANDS`] waiting, and may not read before it has sent the rest.
@@ -102,25 +102,25 @@ pub struct Session {
     /// How many items are answered together. It is one until they have proved small.
     pub(super) batch_items: usize,
     /// With more replies unsent than this, it takes no further command in this turn.
-    pub(super) turn_ends_at: usize,
+    pub(super) yield_above_bytes: usize,
     /// Once its output's text is longer than this, it passes further items on as if they had missed.
-    pub(super) hits_end_at: usize,
+    pub(super) hit_bytes_limit: usize,
     /// How many unanswered items it may have, so that their replies fit even if they are as large as its recent ones.
-    pub(super) most_holes: usize,
+    pub(super) max_pending_replies: usize,
     /// How much input it takes while it is paused. A command's deadline runs only once the session has taken its bytes.
-    pub(super) read_ahead: usize,
+    pub(super) read_ahead_limit: usize,
     /// It is paused only so that other sessions have their turn.
     pub(super) has_yielded: bool,
     pub(super) load: ClientLoad,
-    pub(super) output: Output,
+    pub(super) output: ReplyBuffer,
     /// Unanswered writes without `SESSION`. The reads behind them are parked until they are answered.
-    pub(super) own_writes: BTreeSet<Hole>,
-    pub(super) parked: VecDeque<Read>,
-    pub(super) record: Record,
+    pub(super) own_writes: BTreeSet<ReplyId>,
+    pub(super) blocked_reads: VecDeque<ReadJob>,
+    pub(super) seen_versions: SeenVersions,
     /// Unanswered `LINK.DEFINE`s. Any other command may depend on them, so it waits.
-    pub(super) defines: BTreeSet<Hole>,
+    pub(super) defines: BTreeSet<ReplyId>,
     pub(super) catalog_check: CatalogCheck,
-    pub(super) block: Block,
+    pub(super) multi: MultiBlock,
     /// When a read may next be answered with `MOVED`. On an ordinary port, that time never comes.
     pub(super) may_redirect_at: Millis,
 }
@@ -128,39 +128,43 @@ pub struct Session {
 impl Session {
     /// For a client that needs no password.
     pub fn new(client: ClientId) -> Session {
-        Session::on_terms(client, Arc::default())
+        Session::with_config(client, Arc::default())
     }
 
-    pub fn on_terms(client: ClientId, terms: Arc<Terms>) -> Session {
+    pub fn with_config(client: ClientId, config: Arc<SessionConfig>) -> Session {
         Session {
-            access: terms.users.is_none().then_some(Access::Admin),
-            sizes: if terms.users.is_none() { terms.sizes } else { Sizes::STRANGER },
-            may_redirect_at: if terms.is_cluster_port { 0 } else { Millis::MAX },
-            terms,
+            access: config.users.is_none().then_some(Access::Admin),
+            size_limits: if config.users.is_none() {
+                config.size_limits
+            } else {
+                SizeLimits::UNAUTHENTICATED
+            },
+            may_redirect_at: if config.is_cluster_port { 0 } else { Millis::MAX },
+            config,
             client,
             protocol: Protocol::default(),
             input: Vec::new(),
             needed: 0,
             arrived_at: 0,
-            ahead: Ahead::default(),
+            read_ahead_buffer: ReadAheadBuffer::default(),
             paused: false,
-            hung_up: false,
+            has_hung_up: false,
             ended: false,
             still_sending: false,
             batch_items: 1,
-            turn_ends_at: 0,
-            hits_end_at: 0,
-            most_holes: usize::MAX,
-            read_ahead: FEW_COMMANDS,
+            yield_above_bytes: 0,
+            hit_bytes_limit: 0,
+            max_pending_replies: usize::MAX,
+            read_ahead_limit: FEW_COMMANDS,
             has_yielded: false,
             load: ClientLoad::new(client),
-            output: Output::default(),
+            output: ReplyBuffer::default(),
             own_writes: BTreeSet::new(),
-            parked: VecDeque::new(),
-            record: Record::new(record::CONNECTION_ITEMS),
+            blocked_reads: VecDeque::new(),
+            seen_versions: SeenVersions::new(seen_versions::CONNECTION_ITEMS),
             defines: BTreeSet::new(),
             catalog_check: CatalogCheck::None,
-            block: Block::default(),
+            multi: MultiBlock::default(),
         }
     }
 
@@ -168,8 +172,8 @@ impl Session {
     pub fn wants_input(&self) -> bool {
         let awaits_catalog = || self.catalog_check.is_running() || !self.defines.is_empty();
         let has_room = || match awaits_catalog() {
-            true => self.ahead.bytes() < READ_AHEAD,
-            false => self.input.len() + self.ahead.bytes() < self.read_ahead,
+            true => self.read_ahead_buffer.bytes() < READ_AHEAD,
+            false => self.input.len() + self.read_ahead_buffer.bytes() < self.read_ahead_limit,
         };
         self.is_open() && (!self.paused || has_room())
     }
@@ -177,10 +181,10 @@ impl Session {
     /// Whether the next command should wait for the client to read. Replies that nobody reads cost the
     /// thread's time, but a client that sends a long pipeline before it reads must not be left stuck.
     #[inline]
-    pub(super) fn is_too_far_ahead(&self) -> bool {
+    pub(super) fn has_too_much_unsent(&self) -> bool {
         let unsent = self.output.bytes();
-        unsent > self.sizes.replies / 3
-            || (unsent > KEPT_READY && !self.still_sending && self.output.holes() == 0)
+        unsent > self.size_limits.replies / 3
+            || (unsent > KEPT_READY && !self.still_sending && self.output.pending_replies() == 0)
     }
 
     /// Such a session needs [`Session::resume`] after it has been sent from or answered, and on each tick.
@@ -195,30 +199,30 @@ impl Session {
 
     /// The client has stopped sending. What it sent before is still answered.
     pub fn end_input(&mut self) {
-        self.hung_up = true;
+        self.has_hung_up = true;
     }
 
     #[inline]
     pub(super) fn is_open(&self) -> bool {
-        !self.hung_up && !self.ended
+        !self.has_hung_up && !self.ended
     }
 
     pub fn is_finished(&self) -> bool {
-        !self.is_open() && !self.paused && self.output.holes() == 0 && self.output.bytes() == 0
+        !self.is_open() && !self.paused && self.output.pending_replies() == 0 && self.output.bytes() == 0
     }
 
     pub fn awaits_answers(&self) -> bool {
-        self.output.holes() > 0 || self.catalog_check.is_running()
+        self.output.pending_replies() > 0 || self.catalog_check.is_running()
     }
 
     /// About how much memory its unanswered commands, its unsent replies and its record take.
     #[inline]
     pub fn bytes(&self) -> usize {
         self.input.len()
-            + self.ahead.bytes()
-            + self.record.bytes()
+            + self.read_ahead_buffer.bytes()
+            + self.seen_versions.bytes()
             + self.output.kept_bytes()
-            + self.output.holes() * size_of::<Read>()
+            + self.output.pending_replies() * size_of::<ReadJob>()
     }
 
     /// The room that its buffers keep for later commands.
@@ -229,7 +233,7 @@ impl Session {
 
     pub fn free_spare_bytes(&mut self) {
         self.input.shrink_to(2 * self.input.len());
-        self.parked.shrink_to_fit();
+        self.blocked_reads.shrink_to_fit();
         self.output.free_spare_bytes();
     }
 
@@ -245,10 +249,10 @@ impl Session {
         self.output.unanswered_writes()
     }
 
-    /// Frees the memory of its [record](crate::record), and returns whether there was any. After a fallback, the
+    /// Frees the memory of its [record](crate::source::seen_versions), and returns whether there was any. After a fallback, the
     /// connection may then be refused more than it must be.
-    pub fn collapse_record(&mut self) -> bool {
-        self.record.collapse()
+    pub fn collapse_seen_versions(&mut self) -> bool {
+        self.seen_versions.collapse()
     }
 
     /// The replies that may go out now, in pieces.

@@ -11,7 +11,7 @@ use liana_protocol::peer::{Connections, Health, HeartbeatEntry, Message};
 
 use super::Source;
 use super::replica::{Heartbeat, Replica, reaches};
-use super::timing::{FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER};
+use crate::timeouts::{FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER};
 
 /// Gathers one turn's requests, so that each leader gets one message for all of its shards.
 #[derive(Default)]
@@ -19,76 +19,86 @@ pub struct HeartbeatRequests(BTreeMap<NodeId, Vec<ShardId>>);
 
 impl HeartbeatRequests {
     /// Does nothing if the replica has been asked in this round, and dials it if there is no connection.
-    fn add(&mut self, shard: ShardId, replica: &mut Replica, links: &mut Connections, now: Now) {
+    fn add(&mut self, shard: ShardId, replica: &mut Replica, connections: &mut Connections, now: Now) {
         let round = Some(now.steady / HEARTBEAT_EVERY);
-        if replica.asked_in != round && links.want(replica.node) {
+        if replica.asked_in != round && connections.want(replica.node) {
             replica.asked_in = round;
             self.0.entry(replica.node).or_default().push(shard);
         }
     }
 
-    pub fn send(&mut self, links: &mut Connections, now: Now) {
+    pub fn send(&mut self, connections: &mut Connections, now: Now) {
         for (leader, shards) in std::mem::take(&mut self.0) {
-            links.send(leader, &Message::HeartbeatRequest { stamp: now.steady, shards });
+            connections.send(leader, &Message::HeartbeatRequest { stamp: now.steady, shards });
         }
     }
 }
 
 impl Source {
     /// Asks each replica once in each round, unless a nearer one is current.
-    pub(super) fn ask(&mut self, requests: &mut HeartbeatRequests, links: &mut Connections, now: Now) {
+    pub(super) fn request_heartbeats(
+        &mut self,
+        requests: &mut HeartbeatRequests,
+        connections: &mut Connections,
+        now: Now,
+    ) {
         // The region's own replicas are given one round, or a shard would dial every region each time that it wakes.
-        let has_just_woken = self.is_waking && now.since(self.behind_since) < HEARTBEAT_EVERY;
-        let may_yet_speak = |it: &Replica| {
-            it.is_near()
+        let was_just_activated = self.awaits_first_stream && now.since(self.behind_since) < HEARTBEAT_EVERY;
+        let may_still_answer = |it: &Replica| {
+            it.is_local()
                 && it.recent_heartbeat(now).is_none()
-                && (links.is_up(it.node) || it.reported.version == 0)
+                && (connections.is_up(it.node) || it.reported.version == 0)
         };
         let is_enough =
-            |replica: &&Replica| replica.is_current(now) || (has_just_woken && may_yet_speak(replica));
+            |replica: &&Replica| replica.is_current(now) || (was_just_activated && may_still_answer(replica));
         let reach = self.replicas.iter().find(is_enough).map_or(Millis::MAX, |replica| replica.round_trip);
         for replica in &mut self.replicas {
             if replica.round_trip <= reach {
-                requests.add(self.shard, replica, links, now);
-            } else if self.keeps_far_links {
-                links.want(replica.node);
+                requests.add(self.shard, replica, connections, now);
+            } else if self.keeps_remote_connections {
+                connections.want(replica.node);
             }
         }
     }
 
     /// A shard that is asleep asks its region's replicas now and then, so that it can [remind](Source::remind) them too.
-    pub fn ask_while_asleep(&mut self, requests: &mut HeartbeatRequests, links: &mut Connections, now: Now) {
-        for replica in self.replicas.iter_mut().filter(|replica| replica.is_near()) {
-            requests.add(self.shard, replica, links, now);
+    pub fn request_heartbeats_while_inactive(
+        &mut self,
+        requests: &mut HeartbeatRequests,
+        connections: &mut Connections,
+        now: Now,
+    ) {
+        for replica in self.replicas.iter_mut().filter(|replica| replica.is_local()) {
+            requests.add(self.shard, replica, connections, now);
         }
     }
 
-    pub fn hear(
+    pub fn on_heartbeat(
         &mut self,
         from: NodeId,
         status: HeartbeatEntry,
         asked_at: Millis,
-        links: &mut Connections,
+        connections: &mut Connections,
         now: Now,
     ) {
         let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == from) else { return };
         let is_first = replica.heartbeat.is_none();
-        let heartbeat = replica.hear(status, asked_at, self.position.version, now);
+        let heartbeat = replica.on_heartbeat(status, asked_at, self.position.version, now);
         let replica = *replica;
         if !heartbeat.status.may_answer {
-            self.remind(&replica, links);
+            self.remind(&replica, connections);
         }
         self.note_loss(from, &heartbeat, now);
         if self.is_lost() || (!heartbeat.status.may_answer && self.stream.node() == Some(from)) {
-            self.close(links);
+            self.close(connections);
         }
         if is_first || status.health != Health::Current || status.position.history < self.furthest.history {
-            self.tell_furthest(from, links);
+            self.send_furthest_seen(from, connections);
         }
         self.note_contact(&replica, &heartbeat);
         if heartbeat.is_current() {
             self.fall_back_at = self.fall_back_at.max(heartbeat.dated + FALL_BACK_AFTER);
-            if self.peer() != Some(from) && !reaches(&self.position, &status.position) {
+            if self.node() != Some(from) && !reaches(&self.position, &status.position) {
                 self.newer_seen_at = Some(heartbeat.dated).max(self.newer_seen_at);
             }
         }
@@ -113,7 +123,7 @@ impl Source {
 
     /// The time that the follower has to catch up starts when a partition ends.
     fn note_contact(&mut self, replica: &Replica, heartbeat: &Heartbeat) {
-        if replica.is_near() && !heartbeat.is_current() {
+        if replica.is_local() && !heartbeat.is_current() {
             return;
         }
         if heartbeat.dated > self.contact_at + SILENT_AFTER {
@@ -125,18 +135,18 @@ impl Source {
 
     /// A replica syncs its log, but not how much of it is committed, so it restarts a moment behind its followers. In a
     /// region that is cut off, only they can tell it more, and only they can show that its disk is not an old one.
-    fn remind(&self, replica: &Replica, links: &mut Connections) {
+    fn remind(&self, replica: &Replica, connections: &mut Connections) {
         fail::fail_point!("no-reminder", |_| ());
-        if replica.is_near() && replica.reported.version > 0 {
-            links
+        if replica.is_local() && replica.reported.version > 0 {
+            connections
                 .send(replica.node, &Message::LastReported { shard: self.shard, reported: replica.reported });
         }
     }
 
     /// Lets the replica notice if its history does not pass through what this follower has seen.
-    pub(super) fn tell_furthest(&self, replica: NodeId, links: &mut Connections) {
+    pub(super) fn send_furthest_seen(&self, replica: NodeId, connections: &mut Connections) {
         if self.furthest.version > 0 {
-            links.send(replica, &Message::FurthestSeen { shard: self.shard, position: self.furthest });
+            connections.send(replica, &Message::FurthestSeen { shard: self.shard, position: self.furthest });
         }
     }
 }

@@ -6,16 +6,17 @@
 //! A follower keeps its cache when it moves, because the new replica waits until it has reached the follower's watermark
 //! and then replays what was missed. There is one exception. A follower that has streamed from another region is ahead of
 //! its own region's replica, which is all that it has left if the region is then cut off. So it *falls back*: it drops
-//! the shard's cache and takes the lower watermark. Each connection's [record](crate::record) keeps that connection
+//! the shard's cache and takes the lower watermark. Each connection's [record](crate::source::seen_versions) keeps that connection
 //! from going back.
 
+mod health;
 mod heartbeats;
+mod outage;
 mod replica;
 mod route;
 mod rule;
 mod second_copy;
-mod standing;
-mod timing;
+pub mod seen_versions;
 
 use liana_model::cluster::Topology;
 use liana_model::history::{HistoryId, ShardPosition};
@@ -24,10 +25,11 @@ use liana_model::{Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::peer::{Connections, Health, Message, Primary};
 
 pub use self::heartbeats::HeartbeatRequests;
+pub use self::outage::{Outage, shard_is_lost};
 use self::replica::{Replica, reaches};
 pub use self::route::Route;
 use self::rule::Choice;
-use self::timing::{FALL_BACK_AFTER, SILENT_AFTER};
+use crate::timeouts::{FALL_BACK_AFTER, SILENT_AFTER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stream {
@@ -51,7 +53,7 @@ pub struct Source {
     /// Nearest first.
     replicas: Vec<Replica>,
     /// In a small cluster, connections to far leaders are kept ready, so that a failover costs no dial.
-    keeps_far_links: bool,
+    keeps_remote_connections: bool,
     /// A replica in the region that has stayed slow, and until when it comes last among them.
     avoided: Option<(NodeId, Millis)>,
 
@@ -62,7 +64,7 @@ pub struct Source {
     /// The highest version that this stream was asked to hurry for.
     awaited: Version,
     /// The shard has had no stream since it woke, or since the follower started.
-    is_waking: bool,
+    awaits_first_stream: bool,
 
     /// Where the follower's copy stands, and the furthest that it has ever stood.
     position: ShardPosition,
@@ -81,7 +83,7 @@ pub struct Source {
     /// A replica that has said that the shard is lost, and its history.
     lost: Option<(NodeId, HistoryId)>,
 
-    lead: Option<Primary>,
+    primary: Option<Primary>,
     /// The highest term heard of, and when it first was.
     elected: (u64, Millis),
     /// When writes last had a route.
@@ -89,17 +91,23 @@ pub struct Source {
 }
 
 impl Source {
-    pub fn new(topology: &Topology, shard: ShardId, me: NodeId, keeps_far_links: bool, now: Now) -> Source {
+    pub fn new(
+        topology: &Topology,
+        shard: ShardId,
+        me: NodeId,
+        keeps_remote_connections: bool,
+        now: Now,
+    ) -> Source {
         Source {
             shard,
             replicas: Replica::all(topology, shard, me, &[]),
-            keeps_far_links,
+            keeps_remote_connections,
             avoided: None,
             stream: Stream::Absent,
             streams_opened: 0,
             advanced_at: now.steady,
             awaited: 0,
-            is_waking: true,
+            awaits_first_stream: true,
             position: ShardPosition::default(),
             furthest: ShardPosition::default(),
             stable: 0,
@@ -108,13 +116,13 @@ impl Source {
             newer_seen_at: None,
             fall_back_at: now.steady + FALL_BACK_AFTER,
             lost: None,
-            lead: None,
+            primary: None,
             elected: (0, 0),
             routed_at: now.steady,
         }
     }
 
-    pub fn reshape(&mut self, topology: &Topology, me: NodeId) {
+    pub fn reconfigure(&mut self, topology: &Topology, me: NodeId) {
         self.replicas = Replica::all(topology, self.shard, me, &self.replicas);
     }
 
@@ -124,18 +132,18 @@ impl Source {
         &mut self,
         subscriptions: &Subscriptions,
         requests: &mut HeartbeatRequests,
-        links: &mut Connections,
+        connections: &mut Connections,
         now: Now,
     ) {
         if self.route(now).is_some() {
             self.routed_at = now.steady;
         }
-        self.ask(requests, links, now);
+        self.request_heartbeats(requests, connections, now);
         match (rule::choose(self, now), self.stream) {
             (None, _) => {}
             (Some(choice), Stream::Open { from }) if choice.node == from => {}
             (Some(choice), Stream::Opening { choice: awaited, .. }) if choice == awaited => {}
-            (Some(choice), _) => self.subscribe(choice, subscriptions.clone(), links),
+            (Some(choice), _) => self.subscribe(choice, subscriptions.clone(), connections),
         }
     }
 
@@ -145,7 +153,7 @@ impl Source {
         let lowest = ShardPosition { version: choice.at_least, ..self.position };
         let is_awaited = (choice.node, awaited) == (from, number) && reaches(position, &lowest);
         if is_awaited {
-            (self.stream, self.awaited, self.is_waking) = (Stream::Open { from }, 0, false);
+            (self.stream, self.awaited, self.awaits_first_stream) = (Stream::Open { from }, 0, false);
         }
         is_awaited
     }
@@ -164,7 +172,7 @@ impl Source {
             self.furthest = position;
         }
         // A stream that is stuck in a queue still says that it is current, but its heartbeats are late.
-        let is_on_time = |it: &Replica| Some(it.node) == self.peer() && it.recent_heartbeat(now).is_some();
+        let is_on_time = |it: &Replica| Some(it.node) == self.node() && it.recent_heartbeat(now).is_some();
         if health == Health::Current && self.replicas.iter().any(is_on_time) {
             self.behind_since = now.steady;
         }
@@ -172,18 +180,18 @@ impl Source {
     }
 
     /// The connection to that peer has broken, or the peer has ended the stream. What it said before no longer counts.
-    pub fn lose(&mut self, peer: NodeId, links: &mut Connections) {
+    pub fn forget_peer(&mut self, peer: NodeId, connections: &mut Connections) {
         if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == peer) {
             (replica.heartbeat, replica.asked_in) = (None, None);
         }
         if self.stream.node() == Some(peer) {
-            self.close(links);
+            self.close(connections);
         }
     }
 
     /// A stream is wanted again. In a region that is `cut_off`, reads do not wait in vain for a current replica.
-    pub fn wake(&mut self, cut_off: bool, now: Now) {
-        (self.is_waking, self.newer_seen_at, self.lost) = (true, None, None);
+    pub fn activate(&mut self, cut_off: bool, now: Now) {
+        (self.awaits_first_stream, self.newer_seen_at, self.lost) = (true, None, None);
         (self.contact_at, self.behind_since, self.routed_at) = (now.steady, now.steady, now.steady);
         self.fall_back_at = if cut_off { now.steady } else { now.steady + FALL_BACK_AFTER };
     }
@@ -191,7 +199,7 @@ impl Source {
     /// A read that was held up behind its connection's write has less time left to wait for the shard to wake.
     #[inline]
     pub fn note_read(&mut self, arrived_at: Millis) {
-        if self.is_waking {
+        if self.awaits_first_stream {
             self.fall_back_at = self.fall_back_at.min(arrived_at + FALL_BACK_AFTER);
         }
     }
@@ -209,7 +217,7 @@ impl Source {
     }
 
     /// The replica whose stream is open. Nothing that another sends about the shard may be believed.
-    pub fn peer(&self) -> Option<NodeId> {
+    pub fn node(&self) -> Option<NodeId> {
         if let Stream::Open { from } = self.stream { Some(from) } else { None }
     }
 
@@ -217,15 +225,15 @@ impl Source {
     pub fn round_trip(&self) -> Millis {
         self.replicas
             .iter()
-            .find(|replica| Some(replica.node) == self.peer())
+            .find(|replica| Some(replica.node) == self.node())
             .map_or(0, |replica| replica.round_trip)
     }
 
     /// A watermark that comes with no change for this follower is sent only on a beat, unless it is awaited.
-    pub fn hurry(&mut self, version: Version, links: &mut Connections) {
-        if let Some(peer) = self.peer().filter(|_| version > self.awaited) {
+    pub fn await_watermark(&mut self, version: Version, connections: &mut Connections) {
+        if let Some(peer) = self.node().filter(|_| version > self.awaited) {
             self.awaited = version;
-            links.send(peer, &Message::AwaitWatermark { shard: self.shard, version });
+            connections.send(peer, &Message::AwaitWatermark { shard: self.shard, version });
         }
     }
 
@@ -234,24 +242,25 @@ impl Source {
     }
 
     fn raise_stable(&mut self) {
-        let near = self.replicas.iter().filter(|replica| replica.is_near());
-        let lowest = near.map(|replica| replica.reported.version).fold(self.position.version, Ord::min);
+        let local = self.replicas.iter().filter(|replica| replica.is_local());
+        let lowest = local.map(|replica| replica.reported.version).fold(self.position.version, Ord::min);
         self.stable = self.stable.max(lowest);
     }
 
-    fn subscribe(&mut self, choice: Choice, subscriptions: Subscriptions, links: &mut Connections) {
-        self.close(links);
+    fn subscribe(&mut self, choice: Choice, subscriptions: Subscriptions, connections: &mut Connections) {
+        self.close(connections);
         self.streams_opened += 1;
         let (shard, stream, Choice { node, at_least }) = (self.shard, self.streams_opened, choice);
         self.stream = Stream::Opening { choice, number: stream };
-        self.tell_furthest(node, links);
-        links.send(node, &Message::Subscribe { shard, stream, from: self.position, at_least, subscriptions });
+        self.send_furthest_seen(node, connections);
+        connections
+            .send(node, &Message::Subscribe { shard, stream, from: self.position, at_least, subscriptions });
     }
 
-    pub fn close(&mut self, links: &mut Connections) {
+    pub fn close(&mut self, connections: &mut Connections) {
         if let Some(node) = self.stream.node() {
-            links.send(node, &Message::Unsubscribe { shard: self.shard });
+            connections.send(node, &Message::Unsubscribe { shard: self.shard });
         }
-        (self.stream, self.lead) = (Stream::Absent, None);
+        (self.stream, self.primary) = (Stream::Absent, None);
     }
 }

@@ -5,7 +5,7 @@ use liana_model::history::ShardPosition;
 use liana_model::{Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::peer::{Health, HeartbeatEntry};
 
-use super::timing::{HEARTBEAT_EVERY, SILENT_AFTER};
+use crate::timeouts::{HEARTBEAT_EVERY, SILENT_AFTER};
 
 #[derive(Clone, Copy)]
 pub struct Replica {
@@ -32,7 +32,7 @@ pub struct Heartbeat {
     /// When it would have arrived, had it not been delayed in either direction.
     pub dated: Millis,
     /// How many heartbeats in a row have said that the replica is current.
-    pub times_current: u32,
+    pub current_streak: u32,
     /// The follower's watermark when it arrived.
     pub follower_was_at: Version,
     /// Whether the replica has reached what the follower's watermark was one heartbeat earlier.
@@ -59,12 +59,12 @@ impl Replica {
         topology.replicas_near(shard, me).into_iter().map(replica).collect()
     }
 
-    pub fn is_near(&self) -> bool {
+    pub fn is_local(&self) -> bool {
         self.round_trip == 0
     }
 
     /// `asked_at` is the follower's own clock, which the heartbeat echoes. `own` is the follower's watermark.
-    pub fn hear(
+    pub fn on_heartbeat(
         &mut self,
         mut status: HeartbeatEntry,
         asked_at: Millis,
@@ -82,8 +82,8 @@ impl Replica {
         let heartbeat = Heartbeat {
             status,
             dated: asked_at.saturating_add(self.round_trip).min(now.steady),
-            times_current: if is_current {
-                earlier.map_or(0, |it| it.times_current).saturating_add(1)
+            current_streak: if is_current {
+                earlier.map_or(0, |it| it.current_streak).saturating_add(1)
             } else {
                 0
             },
@@ -120,7 +120,7 @@ impl Replica {
 
 impl Heartbeat {
     pub fn is_current(&self) -> bool {
-        self.times_current > 0
+        self.current_streak > 0
     }
 }
 

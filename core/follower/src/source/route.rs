@@ -5,31 +5,31 @@ use liana_protocol::peer::{Health, Primary};
 
 use super::Source;
 use super::replica::Replica;
-use super::timing::SILENT_AFTER;
+use crate::timeouts::SILENT_AFTER;
 
 /// The one path that a shard's writes take for now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
     pub via: NodeId,
-    pub lead: Primary,
+    pub primary: Primary,
 }
 
 impl Source {
-    pub fn lead(&self) -> Option<Primary> {
-        self.lead
+    pub fn primary(&self) -> Option<Primary> {
+        self.primary
     }
 
-    pub fn set_lead(&mut self, lead: Option<Primary>, now: Now) {
-        self.lead = lead;
-        if let Some(lead) = lead.filter(|lead| lead.term > self.elected.0) {
-            self.elected = (lead.term, now.steady);
+    pub fn set_primary(&mut self, primary: Option<Primary>, now: Now) {
+        self.primary = primary;
+        if let Some(primary) = primary.filter(|primary| primary.term > self.elected.0) {
+            self.elected = (primary.term, now.steady);
         }
     }
 
     /// Writes are not routed through a stream that has stalled, unless a primary has just been elected: its first commit
     /// is still a round trip away, and they need not wait for that.
     pub fn route(&self, now: Now) -> Option<Route> {
-        let route = Route { via: self.peer()?, lead: self.lead? };
+        let route = Route { via: self.node()?, primary: self.primary? };
         (!self.has_stalled(now) || now.since(self.elected.1) < SILENT_AFTER).then_some(route)
     }
 
@@ -40,7 +40,7 @@ impl Source {
 
     /// Whether it is between two streams, and the next can still be expected.
     pub fn is_changing(&self, now: Now) -> bool {
-        self.peer().is_none() && now.steady < self.fall_back_at
+        self.node().is_none() && now.steady < self.fall_back_at
     }
 
     /// A replica that says it cannot write to its disk.

@@ -6,27 +6,34 @@ use liana_model::{Id, Key, Millis, ShardId, Version, Watermark};
 use liana_protocol::resp::{Code, Error, Protocol, Reply};
 use smallvec::{SmallVec, smallvec};
 
-use crate::job::{ClientId, Content, Hole, Job, Pending, WRITE_TIME, Work, Write, error_reply};
-use crate::record::Seen;
-use crate::uplink::Uplink;
-
-/// How long, in the shard's age, a write stays good after it is sent.
-const LIFE: Millis = 60_000;
+use crate::context::PartitionContext;
+use crate::job::{
+    AnswerContent, ClientId, JobKind, PartitionJob, PendingWrite, ReplyId, WriteJob, error_reply,
+};
+use crate::source::seen_versions::SeenVersion;
+use crate::timeouts::{WRITE_EXPIRY, WRITE_TIMEOUT};
 
 /// Writes of one client that may name the same object or link.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Subject {
+pub enum OrderingKey {
     Object(ClientId, Id),
     /// Whatever the type and the direction, since a write can reach another list.
     Link(ClientId, Id, Id),
     /// A write that has no order to keep.
-    Alone(ClientId, Hole),
+    Unordered(ClientId, ReplyId),
 }
 
-impl Pending {
-    pub fn new(write: Write) -> Pending {
+impl PendingWrite {
+    pub fn new(write: WriteJob) -> PendingWrite {
         let footprint = write.request.operation.footprint();
-        Pending { shard: write.shard, far: write.far, write, footprint, sent_at: 0, unstable: Vec::new() }
+        PendingWrite {
+            shard: write.shard,
+            inverse_shard: write.inverse_shard,
+            write,
+            footprint,
+            sent_at: 0,
+            unstable: Vec::new(),
+        }
     }
 
     pub fn client(&self) -> ClientId {
@@ -49,33 +56,37 @@ impl Pending {
         matches!(self.write.request.operation, Operation::Object { edit: ObjectEdit::Merge(_), .. })
     }
 
-    pub fn subject(&self) -> Subject {
+    pub fn ordering_key(&self) -> OrderingKey {
         let client = self.write.client;
         match self.write.request.operation {
-            Operation::Object { id, .. } => Subject::Object(client, id),
-            Operation::Link { id1, id2, .. } => Subject::Link(client, id1.min(id2), id1.max(id2)),
+            Operation::Object { id, .. } => OrderingKey::Object(client, id),
+            Operation::Link { id1, id2, .. } => OrderingKey::Link(client, id1.min(id2), id1.max(id2)),
             Operation::Add { .. }
             | Operation::Define { .. }
             | Operation::AdminCommand { .. }
-            | Operation::Reconfigure { .. } => Subject::Alone(client, self.turn()),
+            | Operation::Reconfigure { .. } => OrderingKey::Unordered(client, self.sequence()),
         }
     }
 
     /// Rises with each of its client's commands.
-    pub fn turn(&self) -> Hole {
-        self.write.hole
+    pub fn sequence(&self) -> ReplyId {
+        self.write.reply_id
     }
 
     pub fn command(&self, watermark: Watermark) -> Command {
         let (operation, once) = (self.write.request.operation.clone(), self.write.request.once);
-        Command::Write(command::Write { operation, once, expires: watermark.age.saturating_add(LIFE) })
+        Command::Write(command::Write {
+            operation,
+            once,
+            expires: watermark.age.saturating_add(WRITE_EXPIRY),
+        })
     }
 
     /// The watermarks that cover the write.
-    pub fn marks(&self, receipt: &Receipt) -> impl Iterator<Item = (ShardId, Version)> + use<> {
-        let far = self.far;
+    pub fn watermarks(&self, receipt: &Receipt) -> impl Iterator<Item = (ShardId, Version)> + use<> {
+        let inverse_shard = self.inverse_shard;
         std::iter::once((self.shard, receipt.watermark))
-            .chain(receipt.inverse.filter(|mirror| Some(mirror.0) == far))
+            .chain(receipt.inverse.filter(|inverse| Some(inverse.0) == inverse_shard))
     }
 
     /// The items that the write changed, or whose state it found.
@@ -100,31 +111,34 @@ impl Pending {
 
     /// To be called once the watermarks of this partition cover the write. The partition of its inverse, if that is another,
     /// goes on from there.
-    pub fn note_visible(mut self, receipt: Receipt, topology: &Topology, uplink: &mut Uplink) {
+    pub fn note_visible(mut self, receipt: Receipt, topology: &Topology, context: &mut PartitionContext) {
         for key in self.items(&receipt) {
-            let mark = self.marks(&receipt).find(|mark| mark.0 == topology.shard_of(key.id));
-            if let Some((shard, version)) = mark.filter(|&(shard, _)| uplink.owns(shard))
-                && uplink.note_written(key, Seen::written(shard, version))
+            let watermark =
+                self.watermarks(&receipt).find(|watermark| watermark.0 == topology.shard_of(key.id));
+            if let Some((shard, version)) = watermark.filter(|&(shard, _)| context.owns(shard))
+                && context.note_written(key, SeenVersion::written(shard, version))
             {
-                self.unstable.push((key, Seen::written(shard, version)));
+                self.unstable.push((key, SeenVersion::written(shard, version)));
             }
         }
-        match self.shard_in_other_partition(&receipt, uplink) {
-            Some(shard) => uplink.jobs.push(Job(Work::Acknowledge(shard, Box::new((self, receipt))))),
-            None => self.acknowledge(&receipt, topology, uplink),
+        match self.shard_in_other_partition(&receipt, context) {
+            Some(shard) => {
+                context.jobs.push(PartitionJob(JobKind::Acknowledge(shard, Box::new((self, receipt)))))
+            }
+            None => self.acknowledge(&receipt, topology, context),
         }
     }
 
     /// The shard of the write's inverse, if another partition owns it and must therefore acknowledge the write.
-    fn shard_in_other_partition(&self, receipt: &Receipt, uplink: &Uplink) -> Option<ShardId> {
+    fn shard_in_other_partition(&self, receipt: &Receipt, context: &PartitionContext) -> Option<ShardId> {
         fail::fail_point!("ack-before-inverse-visible", |_| None);
-        let (shard, _) = self.marks(receipt).last()?;
-        if uplink.owns(shard) { None } else { Some(shard) }
+        let (shard, _) = self.watermarks(receipt).last()?;
+        if context.owns(shard) { None } else { Some(shard) }
     }
 
-    fn acknowledge(mut self, receipt: &Receipt, topology: &Topology, uplink: &mut Uplink) {
+    fn acknowledge(mut self, receipt: &Receipt, topology: &Topology, context: &mut PartitionContext) {
         for (key, seen) in self.unstable.drain(..) {
-            uplink.answer(self.write.client, Content::Seen(key, seen));
+            context.answer(self.write.client, AnswerContent::Seen(key, seen));
         }
         let mut bytes = Vec::with_capacity(96);
         let mut reply = Reply::new(&mut bytes, Protocol::Resp2);
@@ -132,24 +146,24 @@ impl Pending {
             reply.status("OK");
         } else {
             let mut token = self.write.request.session.take().unwrap_or_default();
-            self.marks(receipt).for_each(|(shard, version)| token.cover(shard, version));
+            self.watermarks(receipt).for_each(|(shard, version)| token.cover(shard, version));
             reply.array(3).integer(receipt.result).integer(receipt.version).bulk(token.encode(topology));
         }
-        self.end(bytes, None, uplink);
+        self.end(bytes, None, context);
     }
 
-    pub fn fail(self, error: &Error, uplink: &mut Uplink) {
-        self.end(error_reply(error), Some(error.code), uplink);
+    pub fn fail(self, error: &Error, context: &mut PartitionContext) {
+        self.end(error_reply(error), Some(error.code), context);
     }
 
-    fn end(self, reply: Vec<u8>, error: Option<Code>, uplink: &mut Uplink) {
-        uplink.activity.wrote(uplink.now.since(self.write.deadline.saturating_sub(WRITE_TIME)), error);
-        uplink.answer(self.write.client, Content::Write(self.write.hole, reply));
+    fn end(self, reply: Vec<u8>, error: Option<Code>, context: &mut PartitionContext) {
+        context.activity.wrote(context.now.since(self.write.deadline.saturating_sub(WRITE_TIMEOUT)), error);
+        context.answer(self.write.client, AnswerContent::Write(self.write.reply_id, reply));
     }
 
-    pub fn give_up(self, uplink: &mut Uplink) {
+    pub fn fail_as_unknown(self, context: &mut PartitionContext) {
         let reason = "the write may or may not take effect; send it again with the same ONCE key";
-        self.fail(&unknown_outcome_code().because(reason), uplink);
+        self.fail(&unknown_outcome_code().because(reason), context);
     }
 }
 

@@ -8,16 +8,16 @@ use liana_model::Map;
 
 use crate::job::ClientId;
 
-const FEWEST: usize = 1;
+const MIN_RATE: usize = 1;
 /// A connection is free again after this many ticks in which it asked for no more than its rate.
-const CALM_TICKS: u32 = 20;
+const IDLE_TICKS: u32 = 20;
 
 #[derive(Default)]
 pub struct Throttle(Map<ClientId, Rate>);
 
 struct Rate {
-    each_tick: usize,
-    calm_ticks: u32,
+    per_tick: usize,
+    idle_ticks: u32,
     /// These three are of the present tick.
     sent: usize,
     was_refused: bool,
@@ -29,31 +29,36 @@ impl Throttle {
     #[inline]
     pub fn admits(&mut self, client: ClientId) -> bool {
         let Some(rate) = self.0.get_mut(&client) else { return true };
-        rate.was_held_back = rate.sent >= rate.each_tick;
+        rate.was_held_back = rate.sent >= rate.per_tick;
         rate.sent += usize::from(!rate.was_held_back);
         !rate.was_held_back
     }
 
     /// How many writes the client may send in a tick.
-    pub fn each_tick(&self, client: ClientId) -> usize {
-        self.0.get(&client).map_or(usize::MAX, |rate| rate.each_tick)
+    pub fn per_tick(&self, client: ClientId) -> usize {
+        self.0.get(&client).map_or(usize::MAX, |rate| rate.per_tick)
     }
 
     pub fn note_refusal(&mut self, client: ClientId) {
-        let first =
-            Rate { each_tick: FEWEST, calm_ticks: 0, sent: FEWEST, was_refused: true, was_held_back: false };
+        let first = Rate {
+            per_tick: MIN_RATE,
+            idle_ticks: 0,
+            sent: MIN_RATE,
+            was_refused: true,
+            was_held_back: false,
+        };
         self.0.entry(client).or_insert(first).was_refused = true;
     }
 
     pub fn tick(&mut self) {
         self.0.retain(|_, rate| {
-            let (each_tick, calm_ticks) = match (rate.was_refused, rate.was_held_back) {
-                (true, _) => ((rate.each_tick / 2).max(FEWEST), 0),
-                (false, true) => (rate.each_tick + rate.each_tick.div_ceil(2), 0),
-                (false, false) => (rate.each_tick, rate.calm_ticks + 1),
+            let (per_tick, idle_ticks) = match (rate.was_refused, rate.was_held_back) {
+                (true, _) => ((rate.per_tick / 2).max(MIN_RATE), 0),
+                (false, true) => (rate.per_tick + rate.per_tick.div_ceil(2), 0),
+                (false, false) => (rate.per_tick, rate.idle_ticks + 1),
             };
-            *rate = Rate { each_tick, calm_ticks, sent: 0, was_refused: false, was_held_back: false };
-            calm_ticks < CALM_TICKS
+            *rate = Rate { per_tick, idle_ticks, sent: 0, was_refused: false, was_held_back: false };
+            idle_ticks < IDLE_TICKS
         });
     }
 }
@@ -83,7 +88,7 @@ mod tests {
         throttle.note_refusal(1);
         (0..5).for_each(|_| throttle.tick());
         assert_eq!(sent_in_a_tick(&mut throttle, 1), 1);
-        (0..=CALM_TICKS).for_each(|_| throttle.tick());
+        (0..=IDLE_TICKS).for_each(|_| throttle.tick());
         assert_eq!(sent_in_a_tick(&mut throttle, 1), 1000);
     }
 }

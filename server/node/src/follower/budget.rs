@@ -85,7 +85,7 @@ impl<'a> Budget<'a> {
         }
         let (_, largest) =
             clients.iter_mut().max_by_key(|(_, client)| client.charge.bytes).expect("one is held");
-        if largest.session.collapse_record() {
+        if largest.session.collapse_seen_versions() {
             return self.count(largest);
         }
         tracing::warn!(

@@ -65,7 +65,7 @@ impl Client {
         let is_idle =
             u128::from(now.since(self.active_at)) > idle.as_millis() && !self.session.awaits_answers();
         (is_idle && !self.is_inside)
-            || (self.session.is_stranger() && now.since(self.opened_at) > LOG_IN_WITHIN)
+            || (self.session.is_unauthenticated() && now.since(self.opened_at) > LOG_IN_WITHIN)
     }
 
     /// Frees its memory at once. It is then finished, and the worker removes it by the next tick.

@@ -10,7 +10,7 @@
 
 use std::ops::AddAssign;
 
-use liana_follower::Job;
+use liana_follower::PartitionJob;
 use liana_model::Millis;
 
 const INTERVAL: Millis = 5;
@@ -24,7 +24,7 @@ pub struct JobCounts {
 }
 
 impl JobCounts {
-    pub fn of(jobs: &[Job]) -> JobCounts {
+    pub fn of(jobs: &[PartitionJob]) -> JobCounts {
         JobCounts { blocking: jobs.iter().filter(|job| job.blocks_its_client()).count(), all: jobs.len() }
     }
 

@@ -61,7 +61,7 @@ impl<'a> Turns<'a> for Hub<'a> {
             knocking |= event.token() == CLIENTS;
             self.mesh.note(event, now)
         });
-        let now = self.worker.desk.now;
+        let now = self.worker.thread_state.now;
         // On ticks too, since an accept that failed for want of files raises no second event.
         if knocking || ticking {
             self.accept();
@@ -76,7 +76,7 @@ impl<'a> Turns<'a> for Hub<'a> {
     }
 
     fn finish_turn(&mut self, ticking: bool) {
-        let now = self.worker.desk.now;
+        let now = self.worker.thread_state.now;
         self.dispatch();
         self.worker.work(ticking);
         self.send(now);

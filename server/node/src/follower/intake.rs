@@ -5,7 +5,7 @@
 
 use std::collections::VecDeque;
 
-use liana_follower::{Desk, NodeView, Session};
+use liana_follower::{NodeView, Session, ThreadState};
 use liana_model::{Millis, Now};
 
 use super::quota::{LITTLE, Quota, Work};
@@ -45,7 +45,7 @@ impl Intake {
         (session, allowance, quota): (&Session, usize, &mut Quota),
         now: Now,
     ) -> &'a [u8] {
-        let room = if session.is_stranger() { SHARE } else { MAX_BYTES.min(allowance / 2) };
+        let room = if session.is_unauthenticated() { SHARE } else { MAX_BYTES.min(allowance / 2) };
         let read_at = self.full_since.take().unwrap_or(now.steady);
         while !self.ended && self.bytes < room && (quota.may_read_ahead() || self.backlog.is_empty()) {
             let limit = if quota.may_read_ahead() { scratch.len() } else { 2 * LITTLE };
@@ -78,25 +78,25 @@ impl Intake {
         new: &[u8],
         (session, quota): (&mut Session, &mut Quota),
         view: &mut NodeView,
-        desk: &mut Desk,
+        thread_state: &mut ThreadState,
     ) -> Millis {
-        let (before, mut fed) = (Work::of(session, desk), 0);
+        let (before, mut fed) = (Work::of(session, thread_state), 0);
         if quota.admits(new.len(), self.is_light) && !new.is_empty() {
             if !self.is_light || new.len() > LITTLE {
-                desk.time_slice.start(clock::micros);
+                thread_state.time_slice.start(clock::micros);
             }
-            session.receive(new, view, desk);
+            session.receive(new, view, thread_state);
             fed = new.len();
         } else {
-            self.keep(new, desk.now.steady);
+            self.keep(new, thread_state.now.steady);
         }
         let waited =
-            self.backlog.front().map_or(0, |(read_at, _)| desk.now.since(self.held_at.max(*read_at)));
+            self.backlog.front().map_or(0, |(read_at, _)| thread_state.now.since(self.held_at.max(*read_at)));
         if fed == 0 && !quota.is_spent() {
-            fed = self.feed_backlog(session, view, desk);
+            fed = self.feed_backlog(session, view, thread_state);
         }
-        let took = desk.time_slice.stop();
-        let work = Work::of(session, desk).since(before);
+        let took = thread_state.time_slice.stop();
+        let work = Work::of(session, thread_state).since(before);
         if fed + work > 0 {
             self.is_light = quota.spend(fed, work, took);
         }
@@ -111,13 +111,14 @@ impl Intake {
         &mut self,
         (session, quota): (&mut Session, &mut Quota),
         view: &mut NodeView,
-        desk: &mut Desk,
+        thread_state: &mut ThreadState,
     ) -> bool {
-        let (before, may_go_on) = (Work::of(session, desk), self.is_light || !quota.is_spent());
+        let (before, may_go_on) = (Work::of(session, thread_state), self.is_light || !quota.is_spent());
         if may_go_on {
-            desk.time_slice.start(clock::micros);
-            session.resume(view, desk);
-            self.is_light &= quota.spend(0, Work::of(session, desk).since(before), desk.time_slice.stop());
+            thread_state.time_slice.start(clock::micros);
+            session.resume(view, thread_state);
+            self.is_light &=
+                quota.spend(0, Work::of(session, thread_state).since(before), thread_state.time_slice.stop());
         }
         may_go_on
     }
@@ -127,22 +128,27 @@ impl Intake {
         self.backlog.extend(bytes.chunks(CHUNK).map(|chunk| (read_at, chunk.to_vec())));
     }
 
-    fn feed_backlog(&mut self, session: &mut Session, view: &mut NodeView, desk: &mut Desk) -> usize {
+    fn feed_backlog(
+        &mut self,
+        session: &mut Session,
+        view: &mut NodeView,
+        thread_state: &mut ThreadState,
+    ) -> usize {
         if self.backlog.is_empty() && !session.is_paused() {
             return 0;
         }
-        desk.time_slice.start(clock::micros);
+        thread_state.time_slice.start(clock::micros);
         if session.is_paused() {
-            session.resume(view, desk);
+            session.resume(view, thread_state);
         }
         let mut fed = 0;
         while fed < SHARE
-            && !desk.time_slice.is_over()
+            && !thread_state.time_slice.is_over()
             && session.wants_input()
             && let Some((_, bytes)) = self.backlog.pop_front()
         {
             fed += bytes.len();
-            session.receive(&bytes, view, desk);
+            session.receive(&bytes, view, thread_state);
         }
         self.bytes -= fed;
         fed

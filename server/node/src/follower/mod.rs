@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
-use liana_follower::{Interest, Layout, Settings, Shared, Tally};
+use liana_follower::{HitCounts, PartitionLayout, Settings, Shared, StreamPolicy};
 use mio::Poll;
 
 use self::hub::Hub;
@@ -56,11 +56,11 @@ impl<'a> Node<'a> {
     fn new(context: &'a NodeContext, polls: &[Poll]) -> io::Result<Node<'a>> {
         let (topology, cache_bytes, threads) = (&context.topology, context.options.memory, polls.len());
         let serving = usize::from(threads > HUB_SERVES_UP_TO)..threads;
-        let layout = Layout::balanced(topology, serving.len(), cache_bytes);
+        let layout = PartitionLayout::balanced(topology, serving.len(), cache_bytes);
         let settings = Settings {
             write_bytes: context.options.limits.memory / 2,
             readers: threads,
-            interest: Interest::fitting(topology),
+            stream_policy: StreamPolicy::for_cluster(topology),
             ..Settings::for_one_thread(cache_bytes)
         };
         let shared = Shared::new(topology.clone(), context.me, layout, settings);
@@ -71,7 +71,7 @@ impl<'a> Node<'a> {
         Ok(Node { context, shared, serving, partitions, mailboxes, client_bytes, turn_spacing })
     }
 
-    fn count(&self, Tally { hits, misses }: Tally) {
+    fn count(&self, HitCounts { hits, misses }: HitCounts) {
         // All threads share the counters, so they are touched only when they must be.
         if hits > 0 {
             self.context.metrics.hits.inc_by(hits);

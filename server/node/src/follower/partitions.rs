@@ -8,7 +8,7 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use liana_follower::{Answer, Input, Job, Partition, Shared, input_size};
+use liana_follower::{Answer, Input, Partition, PartitionJob, Shared, input_size};
 use liana_model::Now;
 
 use super::client_id::worker_of;
@@ -27,7 +27,7 @@ pub struct Runnable {
     owner: usize,
     inputs: Queue<Input>,
     input_bytes: AtomicUsize,
-    jobs: Queue<Job>,
+    jobs: Queue<PartitionJob>,
     partition: Mutex<Partition>,
 }
 
@@ -53,13 +53,13 @@ pub struct Runner<'a> {
     thread: usize,
     own: Option<&'a Runnable>,
     /// This turn's jobs for each partition, and answers for each thread.
-    outgoing_jobs: Vec<Vec<Job>>,
+    outgoing_jobs: Vec<Vec<PartitionJob>>,
     outgoing_answers: Vec<Vec<Answer>>,
     /// Empty buffers.
     inputs: Vec<Input>,
-    jobs: Vec<Job>,
+    jobs: Vec<PartitionJob>,
     /// What the partitions that it ran have left for other partitions.
-    left_over: Vec<Job>,
+    left_over: Vec<PartitionJob>,
     /// Whether this thread may [take a turn](super::scheduler) for a worker that sleeps, and for which one it will.
     pub may_take_a_turn: bool,
     sleeper: Option<usize>,
@@ -102,7 +102,7 @@ impl<'a> Runner<'a> {
     }
 
     /// Leaves `jobs` empty.
-    pub fn send_jobs(&mut self, jobs: &mut Vec<Job>) {
+    pub fn send_jobs(&mut self, jobs: &mut Vec<PartitionJob>) {
         jobs.append(&mut self.left_over);
         match &mut self.outgoing_jobs[..] {
             [only] => std::mem::swap(only, jobs),
@@ -174,7 +174,7 @@ impl<'a> Runner<'a> {
             self.outgoing_answers[worker_of(answer.client)].push(answer);
         }
         // Counted first, so that a client that has its reply finds the read in the metrics.
-        self.node.count(partition.take_tally());
+        self.node.count(partition.take_hit_counts());
         self.left_over.extend(partition.take_jobs());
         if partition.is_busy() {
             self.node.mailboxes[runnable.owner].notify();

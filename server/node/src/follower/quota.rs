@@ -9,7 +9,7 @@
 //!
 //! Reading and writing sockets has limits too, because hundreds of clients can each have megabytes to move.
 
-use liana_follower::{Desk, Micros, Session};
+use liana_follower::{Micros, Session, ThreadState};
 
 use crate::clock;
 
@@ -42,8 +42,8 @@ pub struct Work {
 
 impl Work {
     #[inline]
-    pub fn of(session: &Session, desk: &Desk) -> Work {
-        Work { replies: session.replied_bytes(), jobs: desk.jobs.len() }
+    pub fn of(session: &Session, thread_state: &ThreadState) -> Work {
+        Work { replies: session.replied_bytes(), jobs: thread_state.jobs.len() }
     }
 
     /// In bytes of input.

@@ -96,7 +96,7 @@ impl<'a> Scheduler<'a> {
         if mailbox.is_asleep()
             && let Some(mut sleeper) = self.workers[number].try_lock()
         {
-            sleeper.turns.worker().desk.now = clock::now();
+            sleeper.turns.worker().thread_state.now = clock::now();
             sleeper.turns.finish_turn(false);
             if clock::after(sleeper.turns.patience()) >= sleeper.wakes_at {
                 return;

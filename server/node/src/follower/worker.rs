@@ -5,7 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use liana_follower::{Allowance, Answer, Desk, NodeView, Session, Sizes, TICK, Terms};
+use liana_follower::{
+    Answer, NodeView, PipelineLimits, Session, SessionConfig, SizeLimits, TICK, ThreadState,
+};
 use liana_health::Latencies;
 use liana_model::Now;
 use mio::event::Event;
@@ -44,7 +46,7 @@ pub struct Worker<'a> {
     ticker: Ticker,
     clients: Slab<Client>,
     admitted: u64,
-    terms: Arc<Terms>,
+    session_config: Arc<SessionConfig>,
     budget: Budget<'a>,
     quota: Quota,
     /// The clients that may have something to read or to write.
@@ -54,18 +56,18 @@ pub struct Worker<'a> {
     gathered: Vec<u8>,
     /// Of the hits since the last tick.
     latencies: Latencies,
-    pub desk: Desk,
+    pub thread_state: ThreadState,
 }
 
 impl<'a> Worker<'a> {
     pub fn new(node: &'a Node<'a>, number: usize) -> Self {
         let context = node.context;
         let (ticker, scratch) = (Ticker::new(TICK), vec![0; SCRATCH]);
-        let (clients, stirred, mut desk): (_, _, Desk) = Default::default();
-        desk.added = rand::random();
+        let (clients, stirred, mut thread_state): (_, _, ThreadState) = Default::default();
+        thread_state.placement_counter = rand::random();
         let (limits, users) =
             (context.options.limits, context.options.identity.as_ref().map(|it| it.users.clone()));
-        let sizes = Sizes { request: limits.request, replies: limits.replies };
+        let size_limits = SizeLimits { request: limits.request, replies: limits.replies };
         Worker {
             context,
             number,
@@ -76,14 +78,14 @@ impl<'a> Worker<'a> {
             ticker,
             clients,
             admitted: 0,
-            terms: Arc::new(Terms { users, sizes, ..Terms::default() }),
+            session_config: Arc::new(SessionConfig { users, size_limits, ..SessionConfig::default() }),
             budget: Budget::new(limits.memory, node.serving.len(), &node.client_bytes),
             quota: Quota::default(),
             stirred,
             scratch,
             gathered: Vec::new(),
             latencies: Latencies::default(),
-            desk,
+            thread_state,
         }
     }
 
@@ -93,7 +95,7 @@ impl<'a> Worker<'a> {
 
     /// Whether the next turn has work already.
     pub fn is_busy(&self) -> bool {
-        !self.stirred.is_empty() || !self.desk.jobs.is_empty() || self.runner.is_busy()
+        !self.stirred.is_empty() || !self.thread_state.jobs.is_empty() || self.runner.is_busy()
     }
 
     /// Starts a turn, and returns whether it is a tick. `claims` sees each event first.
@@ -103,22 +105,22 @@ impl<'a> Worker<'a> {
         registry: &Registry,
         mut claims: impl FnMut(&Event, Now) -> bool,
     ) -> bool {
-        self.desk.now = clock::now();
-        for event in events.iter().filter(|event| !claims(event, self.desk.now)) {
+        self.thread_state.now = clock::now();
+        for event in events.iter().filter(|event| !claims(event, self.thread_state.now)) {
             if let Some(client) = self.clients.get_mut(event.token().0) {
                 client.socket.note(event);
-                client.active_at = self.desk.now.steady;
+                client.active_at = self.thread_state.now.steady;
                 client.stir(event.token().0, &mut self.stirred);
             }
         }
         self.mailbox.clients.take_all(&mut Vec::new()).for_each(|client| self.admit(client, registry));
-        let ticking = self.ticker.fires(self.desk.now);
+        let ticking = self.ticker.fires(self.thread_state.now);
         if ticking {
             self.report();
             self.budget.enforce(&mut self.clients);
             let leaving = self.context.lifecycle.is_leaving();
             for (place, client) in &mut self.clients {
-                if client.has_outstayed(self.context.options.limits.idle, self.desk.now) {
+                if client.has_outstayed(self.context.options.limits.idle, self.thread_state.now) {
                     client.expel();
                 }
                 if leaving {
@@ -144,20 +146,25 @@ impl<'a> Worker<'a> {
         };
         self.admitted += 1;
         let id = client_id::new(self.admitted, self.number, place.key());
-        let terms = match origin {
-            Origin::ClientPort => self.terms.clone(),
-            Origin::ClusterPort => Terms { is_cluster_port: true, ..Terms::clone(&self.terms) }.into(),
-            Origin::Inside => Terms { users: None, sees_all_writes: true, ..*self.terms }.into(),
+        let session_config = match origin {
+            Origin::ClientPort => self.session_config.clone(),
+            Origin::ClusterPort => {
+                SessionConfig { is_cluster_port: true, ..SessionConfig::clone(&self.session_config) }.into()
+            }
+            Origin::Inside => {
+                SessionConfig { users: None, sees_all_writes: true, ..*self.session_config }.into()
+            }
         };
-        place.insert(Client::new(id, socket, Session::on_terms(id, terms), self.desk.now)).is_inside =
-            !is_from_outside;
+        place
+            .insert(Client::new(id, socket, Session::with_config(id, session_config), self.thread_state.now))
+            .is_inside = !is_from_outside;
     }
 
     /// The middle of a turn: takes commands, passes their jobs on, runs the thread's own partition, and takes answers.
     pub fn work(&mut self, ticking: bool) {
-        self.runner.update_own(self.desk.now);
+        self.runner.update_own(self.thread_state.now);
         self.read();
-        self.runner.send_jobs(&mut self.desk.jobs);
+        self.runner.send_jobs(&mut self.thread_state.jobs);
         self.runner.run_own(ticking);
         let mut answers = std::mem::take(&mut self.answers);
         self.mailbox.answers.take_all(&mut answers).for_each(|answer| self.deliver(answer));
@@ -174,15 +181,15 @@ impl<'a> Worker<'a> {
         let mut served = 0;
         for first in (0..self.stirred.len()).step_by(TOGETHER) {
             let group = first..self.stirred.len().min(first + TOGETHER);
-            self.desk.allowance = Allowance::within(self.budget.allowance());
+            self.thread_state.pipeline_limits = PipelineLimits::within(self.budget.allowance());
             let ends = self.gather(group.clone());
             let mut view = self.open_view();
             for (&place, ends) in self.stirred[group].iter().zip(ends.windows(2)) {
                 let Client { session, intake, .. } = &mut self.clients[place];
                 let new = &self.gathered[ends[0]..ends[1]];
                 served += usize::from(!self.quota.is_spent());
-                let waited = intake.feed(new, (session, &mut self.quota), &mut view, &mut self.desk);
-                self.desk.note_backlog(session, waited);
+                let waited = intake.feed(new, (session, &mut self.quota), &mut view, &mut self.thread_state);
+                self.thread_state.note_backlog(session, waited);
                 self.budget.weigh(&mut self.clients, place);
             }
         }
@@ -191,7 +198,7 @@ impl<'a> Worker<'a> {
 
     /// Reads those of the stirred clients' sockets. Returns where each one's input starts and ends.
     fn gather(&mut self, group: Range<usize>) -> [usize; TOGETHER + 1] {
-        let (now, mut ends) = (self.desk.now, [0; TOGETHER + 1]);
+        let (now, mut ends) = (self.thread_state.now, [0; TOGETHER + 1]);
         let allowance = self.budget.allowance();
         self.gathered.clear();
         for (&place, end) in self.stirred[group].iter().zip(&mut ends[1..]) {
@@ -218,7 +225,7 @@ impl<'a> Worker<'a> {
             if is_large && !self.budget.has_room_for_reply(client, answer.read_bytes()) {
                 answer.refuse_read();
             }
-            client.session.deliver(answer, &mut self.desk);
+            client.session.deliver(answer, &mut self.thread_state);
             client.stir(place, &mut self.stirred);
             if is_large {
                 self.budget.weigh(&mut self.clients, place);
@@ -229,14 +236,14 @@ impl<'a> Worker<'a> {
     /// Ends a turn.
     pub fn write(&mut self) {
         // Counted first, so that a client that has its reply finds the read in the metrics.
-        let tally = std::mem::take(&mut self.desk.tally);
-        self.node.count(tally);
+        let hit_counts = std::mem::take(&mut self.thread_state.hit_counts);
+        self.node.count(hit_counts);
         self.stirred.retain(|&place| {
             let client = &mut self.clients[place];
             match client.write(
                 || NodeView::open(&self.node.shared, self.number),
                 &mut self.quota,
-                &mut self.desk,
+                &mut self.thread_state,
             ) {
                 Ok(more) if !client.is_finished() => {
                     client.stirred = more;
@@ -251,20 +258,24 @@ impl<'a> Worker<'a> {
             }
         });
         let ended = clock::now();
-        self.desk.note_turn(ended.since(self.desk.now.steady), &self.node.shared);
-        if tally.hits > 0 {
+        self.thread_state.note_iteration(ended.since(self.thread_state.now.steady), &self.node.shared);
+        if hit_counts.hits > 0 {
             // A hit came in at the start of the turn and has gone out by now, so one reading times them all.
-            self.latencies.record(ended.wall_us.saturating_sub(self.desk.now.wall_us), tally.hits);
+            self.latencies
+                .record(ended.wall_us.saturating_sub(self.thread_state.now.wall_us), hit_counts.hits);
         }
     }
 
     fn report(&mut self) {
         let requests = &self.context.metrics.requests;
         requests.reads.add(&std::mem::take(&mut self.latencies));
-        requests.add(&std::mem::take(&mut self.desk.refusals));
+        requests.add(&std::mem::take(&mut self.thread_state.refusals));
         // While a report is being made of it, the samples can wait.
         if let Ok(mut heat) = requests.read_samples.try_lock() {
-            self.desk.sampler.drain().for_each(|(key, reads)| heat.add(self.desk.now.steady, key, reads));
+            self.thread_state
+                .sampler
+                .drain()
+                .for_each(|(key, reads)| heat.add(self.thread_state.now.steady, key, reads));
         }
     }
 }
@@ -288,10 +299,11 @@ impl Client {
         &mut self,
         open_view: impl Fn() -> NodeView<'a>,
         quota: &mut Quota,
-        desk: &mut Desk,
+        thread_state: &mut ThreadState,
     ) -> io::Result<bool> {
         let sent_all = self.send(quota)?;
-        if self.session.is_paused() && !self.intake.resume((&mut self.session, quota), &mut open_view(), desk)
+        if self.session.is_paused()
+            && !self.intake.resume((&mut self.session, quota), &mut open_view(), thread_state)
         {
             return Ok(true);
         }

@@ -1,7 +1,7 @@
 //! Sends mutated commands through a session, a follower and a leader. Every command must get one well-formed
 //! reply.
 
-use liana_follower::Terms;
+use liana_follower::SessionConfig;
 use liana_model::cluster::Survive;
 use liana_protocol::resp::{Access, User, Users};
 use rand::Rng;
@@ -26,7 +26,7 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
         let mut sent = 0;
         while sent < well_framed && !round.is_over() {
             let bytes = mutated_command(random, &harness);
-            let is_last = harness.session.is_stranger() && bytes.len() > UNAUTHENTICATED_LIMIT;
+            let is_last = harness.session.is_unauthenticated() && bytes.len() > UNAUTHENTICATED_LIMIT;
             round.input(|| send_input(random, &mut harness, &bytes));
             sent += 1;
             if is_last {
@@ -43,15 +43,19 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
         }
         let replies = disconnect(&mut harness);
         assert!(replies == sent || (broken && replies > sent), "{sent} commands got {replies} replies");
-        harness.reconnect(if random.random_ratio(1, 5) { with_passwords() } else { Terms::default() });
+        harness.reconnect(if random.random_ratio(1, 5) {
+            with_passwords()
+        } else {
+            SessionConfig::default()
+        });
     }
 }
 
 /// Requires a login. The passwords are among the names that commands use, so some connections do log in.
-fn with_passwords() -> Terms {
+fn with_passwords() -> SessionConfig {
     let all =
         (0..).zip(Access::ALL).map(|(n, role)| User::new(role.as_str(), role, &format!("n{n}"))).collect();
-    Terms { users: Some(Users { all }), ..Terms::default() }
+    SessionConfig { users: Some(Users { all }), ..SessionConfig::default() }
 }
 
 fn mutated_command(random: &mut SmallRng, harness: &Harness) -> Vec<u8> {

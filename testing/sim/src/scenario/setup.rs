@@ -1,7 +1,7 @@
 //! Draws a cluster for a seed. Its caches, logs and buffers are often tiny, so that a few seconds of traffic
 //! cause the evictions, truncations and snapshots that would take a real node hours.
 
-use liana_follower::{Interest, UnsubscribePolicy};
+use liana_follower::{StreamPolicy, UnsubscribePolicy};
 use liana_model::cluster::{ClusterSpec, Survive};
 
 use crate::random::Random;
@@ -32,12 +32,12 @@ pub fn draw(random: &mut Random) -> Setup {
     setup.leader.store.log_summary_entries = log_random.pick(&[1, 4, 1024]);
     setup.leader.store.log_age = log_random.pick(&[3000, 3_600_000, 3_600_000]);
     if random.one_in(3) {
-        setup.interest = Interest::OnDemand { linger: 5000 };
+        setup.stream_policy = StreamPolicy::OnDemand { linger: 5000 };
     }
     // The remaining settings come from a clone too.
     let random = &mut random.clone().fork();
-    if setup.interest == Interest::Everything && random.one_in(4) {
-        setup.interest = Interest::Sparing;
+    if setup.stream_policy == StreamPolicy::AllShards && random.one_in(4) {
+        setup.stream_policy = StreamPolicy::AllShardsLazyConnections;
     }
     setup.unsubscribe_policy = unsubscribe_policy(random);
     setup.leader.store.prefetch_bytes = random.pick(&[0, 8 << 10, 32 << 20, 32 << 20]);

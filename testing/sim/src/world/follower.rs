@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use liana_follower::{
-    Answer, ClientId, Desk, Dispatcher, Input, Job, Layout, NodeView, Output, Partition, Session, Settings,
-    Shared, Status,
+    Answer, ClientId, Dispatcher, Input, NodeView, Output, Partition, PartitionJob, PartitionLayout, Session,
+    Settings, Shared, Status, ThreadState,
 };
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, Now};
@@ -34,9 +34,9 @@ pub struct FollowerProcess {
     sessions: BTreeMap<ClientId, Session>,
     /// The state that the sessions of one thread share: first for the main thread, and then for the second
     /// thread.
-    desks: [Desk; 2],
+    thread_states: [ThreadState; 2],
     /// The jobs and answers that are crossing between threads, and arrive in the next iteration.
-    jobs_in_transit: Vec<Job>,
+    jobs_in_transit: Vec<PartitionJob>,
     answers_in_transit: Vec<Answer>,
     /// Decides which partitions, outputs and answers are late.
     random: Random,
@@ -50,7 +50,7 @@ pub struct FollowerProcess {
 struct PartitionThread {
     partition: Partition,
     inputs: Vec<Input>,
-    jobs: Vec<Job>,
+    jobs: Vec<PartitionJob>,
     tick_due: bool,
     /// Whether the partition misses this iteration.
     is_late: bool,
@@ -64,25 +64,25 @@ impl FollowerProcess {
         let mut random = Random::new(nonce);
         let table: Vec<_> = topology.shards().map(|_| random.in_range(..setup.workers) as u16).collect();
         let settings = Settings {
-            interest: setup.interest,
+            stream_policy: setup.stream_policy,
             unsubscribe_policy: setup.unsubscribe_policy,
             window_bytes: setup.follower_window_bytes,
             page_bytes: setup.follower_page_bytes,
             ..Settings::for_one_thread(setup.follower_cache_bytes)
         };
-        let shared = Shared::new(topology, me, Layout::from_table(&table), settings);
+        let shared = Shared::new(topology, me, PartitionLayout::from_table(&table), settings);
         let nonces = std::iter::once(nonce).chain(std::iter::repeat_with(|| random.in_range(..)));
         let start = |(number, nonce)| PartitionThread::new(Partition::new(&shared, number, nonce, now));
         let threads = (0..shared.partitions()).zip(nonces).map(start).collect();
-        let mut desks = <[Desk; 2]>::default();
-        desks.iter_mut().for_each(|desk| desk.added = nonce);
+        let mut thread_states = <[ThreadState; 2]>::default();
+        thread_states.iter_mut().for_each(|thread_state| thread_state.placement_counter = nonce);
         let dispatcher = Dispatcher::new(&shared);
         FollowerProcess {
             shared,
             dispatcher,
             threads,
             sessions: BTreeMap::new(),
-            desks,
+            thread_states,
             jobs_in_transit: Vec::new(),
             answers_in_transit: Vec::new(),
             random,
@@ -108,7 +108,7 @@ impl FollowerProcess {
         transport: &mut Transport,
         environment: &mut Environment,
     ) -> bool {
-        self.desks.iter_mut().for_each(|desk| desk.now = now);
+        self.thread_states.iter_mut().for_each(|thread_state| thread_state.now = now);
         transport.receive(self.dispatcher.mux.topology(), environment);
         if is_tick {
             transport.tick(self.dispatcher.mux.connections(), environment);
@@ -120,21 +120,21 @@ impl FollowerProcess {
             self.deliver(answer);
         }
         self.read();
-        for job in self.desks[0].jobs.drain(..).chain(jobs) {
+        for job in self.thread_states[0].jobs.drain(..).chain(jobs) {
             self.threads[self.shared.partition_for(&job)].jobs.push(job);
         }
         self.run_partitions(now);
         transport.send(self.dispatcher.mux.connections(), environment);
         self.dispatcher.mux.note_sent();
         let resumed = self.write();
-        self.jobs_in_transit.append(&mut self.desks[1].jobs);
+        self.jobs_in_transit.append(&mut self.thread_states[1].jobs);
         resumed || self.is_busy()
     }
 
     fn is_busy(&self) -> bool {
         let can_read = !self.input.is_empty() && !self.sessions.values().any(Session::is_paused);
         can_read
-            || !self.desks[0].jobs.is_empty()
+            || !self.thread_states[0].jobs.is_empty()
             || !self.jobs_in_transit.is_empty()
             || !self.answers_in_transit.is_empty()
             || self.dispatcher.mux.has_inputs()
@@ -188,7 +188,7 @@ impl FollowerProcess {
                 session.receive(
                     bytes,
                     &mut NodeView::open(&self.shared, 0),
-                    &mut self.desks[thread_of(*client)],
+                    &mut self.thread_states[thread_of(*client)],
                 );
             }
             !wanted
@@ -197,8 +197,8 @@ impl FollowerProcess {
 
     fn deliver(&mut self, answer: Answer) {
         if let Some(session) = self.sessions.get_mut(&answer.client) {
-            let desk = &mut self.desks[thread_of(answer.client)];
-            session.deliver(answer, desk);
+            let thread_state = &mut self.thread_states[thread_of(answer.client)];
+            session.deliver(answer, thread_state);
         }
     }
 
@@ -207,7 +207,8 @@ impl FollowerProcess {
         let mut resumed = false;
         for (&client, session) in &mut self.sessions {
             if session.is_paused() {
-                session.resume(&mut NodeView::open(&self.shared, 0), &mut self.desks[thread_of(client)]);
+                session
+                    .resume(&mut NodeView::open(&self.shared, 0), &mut self.thread_states[thread_of(client)]);
                 resumed |= !session.is_paused();
             }
             let bytes = session.sendable().collect::<Vec<_>>().concat();

@@ -1,6 +1,6 @@
 //! The settings from which a world is built.
 
-use liana_follower::{Interest, UnsubscribePolicy};
+use liana_follower::{StreamPolicy, UnsubscribePolicy};
 use liana_model::cluster::{ClusterSpec, Survive};
 
 use crate::time::{MS, Micros};
@@ -21,7 +21,7 @@ pub struct Setup {
     /// The size of the pages in which a follower asks for a long answer.
     pub follower_page_bytes: usize,
     /// Which shards a follower streams.
-    pub interest: Interest,
+    pub stream_policy: StreamPolicy,
     /// When a follower drops a subscription.
     pub unsubscribe_policy: UnsubscribePolicy,
     /// The latencies of a machine with no fault.
@@ -56,7 +56,7 @@ impl Setup {
             follower_cache_bytes: 1 << 20,
             follower_window_bytes: 4 << 20,
             follower_page_bytes: 1 << 20,
-            interest: Interest::Everything,
+            stream_policy: StreamPolicy::AllShards,
             unsubscribe_policy: UnsubscribePolicy::default(),
             latencies: Latencies { iteration: 0, sync: 2 * MS, read: MS },
         }

@@ -1,6 +1,6 @@
 //! Raft logs stay short, and a replica that has been away catches up from the log or from a snapshot.
 
-use liana_follower::Interest;
+use liana_follower::StreamPolicy;
 use liana_model::NodeId;
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{Health, Message};
@@ -43,7 +43,7 @@ fn a_region_cut_off_for_longer_than_the_log_keeps_serving_and_heals_from_a_snaps
 fn a_stream_that_opens_on_demand_skips_a_near_replica_that_is_behind_unless_there_is_no_other() -> Checked {
     for (healed, expected) in [(true, "during"), (false, "before")] {
         let mut setup = three_regions();
-        setup.interest = Interest::OnDemand { linger: 5000 };
+        setup.stream_policy = StreamPolicy::OnDemand { linger: 5000 };
         let store = &mut setup.leader.store;
         store.log_entries = 20;
         store.snapshot_chunk_bytes = 64;

@@ -1,7 +1,7 @@
 //! A replica that has restarted answers nothing until it has caught up, or until a follower confirms that its
 //! disk is not an old one.
 
-use liana_follower::Interest;
+use liana_follower::StreamPolicy;
 use liana_model::Id;
 use liana_model::cluster::{ClusterSpec, Survive};
 use liana_sim::world::Setup;
@@ -73,11 +73,11 @@ fn a_follower_that_restarts_alone_in_a_network_partition_refuses_nothing_however
 #[test]
 fn a_leader_that_comes_back_in_a_network_partition_answers_from_its_own_disk_and_not_from_an_old_one()
 -> Checked {
-    let on_demand = Interest::OnDemand { linger: 5000 };
-    for (interest, is_old) in
-        [Interest::Everything, on_demand].into_iter().flat_map(|it| [(it, false), (it, true)])
+    let on_demand = StreamPolicy::OnDemand { linger: 5000 };
+    for (stream_policy, is_old) in
+        [StreamPolicy::AllShards, on_demand].into_iter().flat_map(|it| [(it, false), (it, true)])
     {
-        let (mut cluster, id) = start_cluster(Setup { interest, ..three_regions() })?;
+        let (mut cluster, id) = start_cluster(Setup { stream_policy, ..three_regions() })?;
         save(&mut cluster, HOME.follower, put(id, "old"))?;
         cluster.run_for(SECOND)?;
         let old_disk = cluster.world.back_up(FAR.leader);

@@ -1,6 +1,6 @@
 //! A follower is sent only the changes that it has subscribed to.
 
-use liana_follower::{Interest, UnsubscribePolicy};
+use liana_follower::{StreamPolicy, UnsubscribePolicy};
 use liana_model::Id;
 use liana_protocol::peer::{Message, StreamEvent};
 use liana_sim::world::Setup;
@@ -43,7 +43,7 @@ fn a_follower_is_sent_an_item_s_changes_only_while_the_item_is_being_read() -> C
 #[test]
 fn in_a_region_that_is_cut_off_a_stream_opens_on_demand_at_once() -> Checked {
     let (mut cluster, id) =
-        start_cluster(Setup { interest: Interest::OnDemand { linger: 5000 }, ..three_regions() })?;
+        start_cluster(Setup { stream_policy: StreamPolicy::OnDemand { linger: 5000 }, ..three_regions() })?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;
     cluster.run_for(SECOND)?;
     cluster.world.isolate(&FAR.nodes());

@@ -3,7 +3,7 @@
 //! 1. Take the nearest current replica. Within the region, take the paired one unless it has stayed slow.
 //! 2. If none is current, take a replica that has come as far as the follower, the region's own first. But once that one
 //!    has had time to become current, and while every replica answers promptly, take the furthest.
-//! 3. If none has been current for [`FALL_BACK_AFTER`](super::timing::FALL_BACK_AFTER), and none of those answers promptly,
+//! 3. If none has been current for [`FALL_BACK_AFTER`](crate::timeouts::FALL_BACK_AFTER), and none of those answers promptly,
 //!    take the region's own replica even if it is behind the follower. Only this step moves a watermark back.
 
 use std::cmp::Reverse;
@@ -12,7 +12,7 @@ use liana_model::{NodeId, Now, Version};
 
 use super::Source;
 use super::replica::{Replica, reaches};
-use super::timing::MOVE_FAR_AFTER;
+use crate::timeouts::MOVE_REMOTE_AFTER;
 
 /// After an election the replicas become current within a moment of each other, in any order, and a lossy link makes
 /// them come and go. So a far one must say that it is current this many times in a row to displace a near one.
@@ -37,7 +37,7 @@ pub fn choose(source: &Source, now: Now) -> Option<Choice> {
     let own = source.position;
 
     if usable().any(|replica| replica.is_current(now)) {
-        let present = usable().find(|replica| Some(replica.node) == source.peer());
+        let present = usable().find(|replica| Some(replica.node) == source.node());
         let best = usable()
             .filter(|replica| replica.is_current(now))
             .filter(|replica| present.is_none_or(|present| is_worth_a_move(source, present, replica, now)))
@@ -49,21 +49,21 @@ pub fn choose(source: &Source, now: Now) -> Option<Choice> {
     if must_wait_for_current(source, has_waited) {
         return None;
     }
-    let is_level = |replica: &Replica| reaches(&replica.reported, &own);
+    let is_caught_up = |replica: &Replica| reaches(&replica.reported, &own);
     // A far stream that only trickles is worse than an older copy, because misses time out on it.
     let falls_back =
-        may_fall_back(has_waited) && !usable().any(|replica| is_level(replica) && replica.is_prompt(now));
+        may_fall_back(has_waited) && !usable().any(|replica| is_caught_up(replica) && replica.is_prompt(now));
     // The connections' records go down only to `stable`, so no promise could be kept below it.
     let is_fallback =
-        |replica: &Replica| falls_back && replica.is_near() && replica.reported.version >= source.stable;
+        |replica: &Replica| falls_back && replica.is_local() && replica.reported.version >= source.stable;
     // Promise 4 runs from the heal, however long the election takes, and a far replica may have writes that ours lacks.
-    let wants_furthest = now.since(source.behind_since) >= MOVE_FAR_AFTER
+    let wants_furthest = now.since(source.behind_since) >= MOVE_REMOTE_AFTER
         && source.replicas.iter().all(|replica| replica.is_prompt(now));
-    let best = usable().filter(|replica| is_level(replica) || is_fallback(replica)).min_by_key(|it| {
+    let best = usable().filter(|replica| is_caught_up(replica) || is_fallback(replica)).min_by_key(|it| {
         let progress = Reverse(it.reported.version);
-        (wants_furthest.then_some(progress), !it.is_near(), progress, is_other(it), source.rank(it, now))
+        (wants_furthest.then_some(progress), !it.is_local(), progress, is_other(it), source.rank(it, now))
     })?;
-    Some(Choice { node: best.node, at_least: if is_level(best) { own.version } else { source.stable } })
+    Some(Choice { node: best.node, at_least: if is_caught_up(best) { own.version } else { source.stable } })
 }
 
 /// A current replica may still be a moment behind the follower. Its stream must not open until it has caught up.
@@ -75,7 +75,7 @@ fn continue_from(replica: &Replica, source: &Source) -> Choice {
 /// A shard that has had no stream yet has no recent watermark against which to judge how stale a replica is.
 fn must_wait_for_current(source: &Source, has_waited: bool) -> bool {
     fail::fail_point!("first-stream-from-stale-replica", |_| false);
-    source.is_waking && !has_waited
+    source.awaits_first_stream && !has_waited
 }
 
 fn may_fall_back(has_waited: bool) -> bool {
@@ -90,10 +90,10 @@ fn is_worth_a_move(source: &Source, present: &Replica, other: &Replica, now: Now
     if present.is_current(now) {
         return source.rank(other, now) < source.rank(present, now) && heartbeat.keeps_up;
     }
-    let near_has_had_its_time =
-        heartbeat.times_current >= STEADY_HEARTBEATS && now.since(source.behind_since) >= MOVE_FAR_AFTER;
+    let local_has_timed_out =
+        heartbeat.current_streak >= STEADY_HEARTBEATS && now.since(source.behind_since) >= MOVE_REMOTE_AFTER;
     !reaches(&source.position, &other.reported)
-        && (other.is_near() || !present.is_near() || near_has_had_its_time)
+        && (other.is_local() || !present.is_local() || local_has_timed_out)
 }
 
 #[cfg(test)]

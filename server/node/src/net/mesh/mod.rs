@@ -189,7 +189,9 @@ impl Mesh {
             }
         }
         dead.into_iter().for_each(|key| self.close(key, "it fell silent"));
-        if self.listener.is_none() && liana_follower::Interest::fitting(&self.topology).is_sparing() {
+        if self.listener.is_none()
+            && liana_follower::StreamPolicy::for_cluster(&self.topology).connects_lazily()
+        {
             self.close_idle(now);
         }
     }

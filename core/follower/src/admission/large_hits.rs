@@ -1,0 +1,55 @@
+//! Large hits that wait for a later turn of their partition, because this one has copied enough. Connections take turns.
+
+use std::collections::VecDeque;
+
+use liana_model::Map;
+
+use crate::job::{ClientId, ReadJob};
+
+/// An answer of this size takes longer to copy than to find.
+pub const LARGE_ANSWER: usize = 16 << 10;
+
+#[derive(Default)]
+pub struct LargeHits {
+    queues: Map<ClientId, VecDeque<ReadJob>>,
+    round_robin: VecDeque<ClientId>,
+    len: usize,
+}
+
+impl LargeHits {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn push(&mut self, read: ReadJob) {
+        let queue = self.queues.entry(read.client).or_default();
+        if queue.is_empty() {
+            self.round_robin.push_back(read.client);
+        }
+        queue.push_back(read);
+        self.len += 1;
+    }
+
+    pub fn pop(&mut self) -> Option<ReadJob> {
+        let client = self.round_robin.pop_front()?;
+        let queue = self.queues.get_mut(&client).expect("it has a turn");
+        let read = queue.pop_front();
+        match queue.is_empty() {
+            true => _ = self.queues.remove(&client),
+            false => self.round_robin.push_back(client),
+        }
+        self.len -= 1;
+        read
+    }
+
+    pub fn take_if(&mut self, is_taken: impl Fn(&ReadJob) -> bool) -> Vec<ReadJob> {
+        let mut taken = Vec::new();
+        for client in std::mem::take(&mut self.round_robin) {
+            for read in self.queues.remove(&client).expect("it has a turn") {
+                self.len -= 1;
+                if is_taken(&read) { taken.push(read) } else { self.push(read) }
+            }
+        }
+        taken
+    }
+}

@@ -1,0 +1,88 @@
+//! Passes each message of a follower's links to the partition that it concerns.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use liana_model::{Millis, NodeId, ShardId};
+use liana_protocol::peer::{ConnectionEvent, HeartbeatEntry, Message, Multiplexer};
+
+use super::{Input, Output};
+use crate::shared::directory::FollowerDirectory;
+use crate::shared::{PartitionLayout, Shared, lock};
+
+pub struct Dispatcher {
+    pub mux: Multiplexer<Input>,
+    layout: PartitionLayout,
+    directory: Arc<Mutex<FollowerDirectory>>,
+}
+
+impl Dispatcher {
+    pub fn new(shared: &Shared) -> Dispatcher {
+        let layout = shared.layout.clone();
+        Dispatcher {
+            mux: Multiplexer::new(shared.schema().topology.clone(), layout.partitions()),
+            layout,
+            directory: shared.directory.clone(),
+        }
+    }
+
+    #[inline]
+    pub fn handle(&mut self, peer: NodeId, event: ConnectionEvent) {
+        match event {
+            ConnectionEvent::Message(
+                message @ (Message::Stream { shard, .. } | Message::Outcome { shard, .. }),
+            ) => self.pass(self.partition_of(shard), peer, message),
+            ConnectionEvent::Message(Message::HedgeAnswer(answer)) => {
+                self.pass(self.partition_of(answer.shard), peer, Message::HedgeAnswer(answer))
+            }
+            ConnectionEvent::Message(message @ Message::Scanned { request, .. }) => {
+                self.pass(self.layout.partition_of_request(request), peer, message)
+            }
+            ConnectionEvent::Message(Message::Heartbeat { stamp, replicas }) => {
+                self.divide_heartbeat(peer, stamp, replicas)
+            }
+            ConnectionEvent::Message(Message::ForwardingFailed { leader }) => self.mux.tell_all(|| {
+                Input::Connection(peer, ConnectionEvent::Message(Message::ForwardingFailed { leader }))
+            }),
+            ConnectionEvent::Message(Message::Followers(followers)) => {
+                lock(&self.directory).note(peer, Some(followers))
+            }
+            ConnectionEvent::Message(other) => self.mux.handle_gossip(peer, &other),
+            ConnectionEvent::Up => self.connection_changed(peer, true),
+            ConnectionEvent::Down => self.connection_changed(peer, false),
+        }
+    }
+
+    /// Each partition's outputs must come in the order in which it made them.
+    pub fn collect(&mut self, output: Output) {
+        self.mux.forward(output.outgoing, output.wanted);
+    }
+
+    fn connection_changed(&mut self, peer: NodeId, up: bool) {
+        lock(&self.directory).note(peer, None);
+        self.mux.connection_changed(peer, up);
+    }
+
+    fn divide_heartbeat(&mut self, leader: NodeId, stamp: Millis, replicas: Vec<HeartbeatEntry>) {
+        let mut parts = BTreeMap::<Option<usize>, Vec<HeartbeatEntry>>::new();
+        for replica in replicas {
+            parts.entry(self.partition_of(replica.shard)).or_default().push(replica);
+        }
+        for (partition, replicas) in parts {
+            self.pass(partition, leader, Message::Heartbeat { stamp, replicas });
+        }
+    }
+
+    /// A peer may name a shard that does not exist.
+    #[inline]
+    fn partition_of(&self, shard: ShardId) -> Option<usize> {
+        self.mux.topology().shards().contains(&shard).then(|| self.layout.partition_of(shard))
+    }
+
+    #[inline]
+    fn pass(&mut self, partition: Option<usize>, peer: NodeId, message: Message) {
+        if let Some(partition) = partition {
+            self.mux.pass(partition, peer, message);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! Works out a partition's [`Status`] from its sources and watermarks.
+
+use liana_health::FollowerReport;
+use liana_health::admin::SeenPosition;
+use liana_model::Now;
+use liana_model::history::HistoryId;
+
+use crate::context::PartitionContext;
+use crate::monitoring::Status;
+use crate::shared::PartitionView;
+
+pub fn status_of_shards(context: &PartitionContext, view: &PartitionView, now: Now) -> Status {
+    let (topology, mut report) = (&view.topology, FollowerReport::default());
+    let mut lags = vec![None; topology.regions().len()];
+    for (shard, source) in context.active_shards.expected(now).map(|shard| (shard, context.source(shard))) {
+        let worst = &mut lags[usize::from(topology.home(shard))];
+        *worst = Some(view.watermark(shard).lag(now)).max(*worst);
+        report.unreadable += usize::from(source.node().is_none());
+        report.remote += usize::from(source.node().is_some_and(|peer| topology.distance(view.me, peer) > 0));
+        report.unwritable += usize::from(source.route(now).is_none());
+    }
+    let homes = topology.regions().iter().zip(lags);
+    report.lag_ms = homes.filter_map(|(home, lag)| Some((home.clone(), lag?))).collect();
+    let expected = context.active_shards.expected(now).count();
+    Status { is_ready: is_ready(context, view, now), seen: seen(context, view), expected, report }
+}
+
+fn is_ready(context: &PartitionContext, view: &PartitionView, now: Now) -> bool {
+    let topology = &view.topology;
+    context.active_shards.shards().all(|shard| {
+        let (source, home) = (context.source(shard), &topology.regions()[usize::from(topology.home(shard))]);
+        let leader = source.primary().and_then(|primary| topology.nodes().get(usize::from(primary.node)));
+        source.is_ideal(now) && leader.is_some_and(|node| node.region == *home)
+    })
+}
+
+fn seen(context: &PartitionContext, view: &PartitionView) -> Vec<SeenPosition> {
+    let seen = |shard| SeenPosition {
+        shard,
+        position: context.source(shard).furthest(),
+        wall_us: view.watermark(shard).wall_us,
+    };
+    let shards = view.topology.shards().filter(|&shard| context.owns(shard));
+    shards.map(seen).filter(|seen| seen.position.history != HistoryId::NONE).collect()
+}

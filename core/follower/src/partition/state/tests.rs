@@ -1,0 +1,144 @@
+//! A follower, with the test as all of its leaders.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use liana_model::cluster::{ClusterSpec, Survive, Topology};
+use liana_model::history::ShardPosition;
+use liana_model::query::Query;
+use liana_model::{Key, NodeId, Now, Watermark};
+use liana_protocol::peer::{self, ConnectionEvent, Health, HeartbeatEntry, Message, StreamEvent};
+use liana_protocol::resp::Protocol;
+
+use super::PartitionState;
+use crate::job::{AnswerContent, JobKind, PartitionJob, ReadJob, RequiredFreshness};
+use crate::shared::PartitionView;
+use crate::source::seen_versions::SeenVersion;
+use crate::timeouts::READ_TIMEOUT;
+use crate::{Input, PartitionLayout, Settings, Shared, StreamPolicy, TICK};
+
+const LEADERS_PER_REGION: NodeId = 20;
+
+/// The leaders that a follower among 1,000 nodes dials in ten seconds. All are current, except the `dead` one.
+fn dialled(shards: u16, dead: Option<NodeId>) -> BTreeSet<NodeId> {
+    let spec = ClusterSpec::uniform(5, LEADERS_PER_REGION.into(), 180, Survive::Region);
+    let topology = Arc::new(Topology::new(ClusterSpec { shards, ..spec }).unwrap());
+    let settings =
+        Settings { stream_policy: StreamPolicy::for_cluster(&topology), ..Settings::for_one_thread(1 << 20) };
+    let shared = Shared::new(
+        topology.clone(),
+        LEADERS_PER_REGION,
+        PartitionLayout::balanced(&topology, 1, 0),
+        settings,
+    );
+    let mut view = PartitionView::new(
+        topology,
+        LEADERS_PER_REGION,
+        settings.cache_bytes,
+        settings.unsubscribe_policy,
+        1,
+    );
+    let (mut follower, mut dialled) =
+        (PartitionState::new(&view, shared, 0, 1, Now::default()), BTreeSet::new());
+    for now in (0..10_000).step_by(TICK as usize).map(|steady| Now { steady, wall_us: 0 }) {
+        follower.tick(&view, now);
+        follower.flush(&view, now);
+        dialled.extend(follower.connections().take_wanted());
+        for &leader in dialled.iter().filter(|&&leader| Some(leader) != dead) {
+            if !follower.connections().is_up(leader) {
+                follower.handle(Input::Connection(leader, ConnectionEvent::Up), &mut view, now);
+            }
+            for heartbeat in take_requests(&mut follower, leader) {
+                follower.handle(
+                    Input::Connection(leader, ConnectionEvent::Message(heartbeat)),
+                    &mut view,
+                    now,
+                );
+            }
+        }
+    }
+    dialled
+}
+
+/// Returns a heartbeat for each request that the follower has for that leader.
+fn take_requests(follower: &mut PartitionState, leader: NodeId) -> Vec<Message> {
+    let bytes = follower.connections().pending(leader).to_vec();
+    follower.connections().consume(leader, bytes.len());
+    let position = ShardPosition { version: 100, ..ShardPosition::default() };
+    let current = |shard| HeartbeatEntry { shard, position, health: Health::Current, may_answer: true };
+    let mut rest = &bytes[..];
+    let answer = |message| match message {
+        Message::HeartbeatRequest { stamp, shards } => {
+            Some(Message::Heartbeat { stamp, replicas: shards.into_iter().map(current).collect() })
+        }
+        _ => None,
+    };
+    std::iter::from_fn(|| peer::decode(&mut rest).unwrap()).filter_map(answer).collect()
+}
+
+#[test]
+fn among_a_thousand_nodes_a_follower_dials_only_its_own_region_and_the_other_holders_of_a_dead_leaders_shards()
+ {
+    for shards in [200, 4096] {
+        assert_eq!(dialled(shards, None), (0..LEADERS_PER_REGION).collect());
+    }
+    let far = dialled(200, Some(0)).into_iter().filter(|&leader| leader >= LEADERS_PER_REGION).count();
+    assert!((1..=12).contains(&far), "it dialled {far} of the 80 far leaders");
+}
+
+/// The next advance may create the object, so the absence must not be dated after it.
+#[test]
+fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_advances_in_the_same_turn() {
+    let (me, remote_leader, now, health) = (1, 2, Now::default(), Health::Current);
+    let topology = Arc::new(Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap());
+    let (key, settings) = (Key::object(7), Settings::for_one_thread(1 << 20));
+    let shard = topology.shard_of(key.id);
+    let shared = Shared::new(topology.clone(), me, PartitionLayout::balanced(&topology, 1, 0), settings);
+    let view = &mut PartitionView::new(topology, me, settings.cache_bytes, settings.unsubscribe_policy, 1);
+    let mut follower = PartitionState::new(view, shared, 0, 1, now);
+    let message = |message| Input::Connection(remote_leader, ConnectionEvent::Message(message));
+    let event = |event| message(Message::Stream { shard, event });
+    let at = |version| {
+        (Watermark { version, ..Watermark::default() }, ShardPosition { version, ..ShardPosition::default() })
+    };
+
+    let (watermark, applied) = at(100);
+    let replicas = vec![HeartbeatEntry { shard, position: applied, health, may_answer: true }];
+    follower.handle(Input::Connection(remote_leader, ConnectionEvent::Up), view, now);
+    follower.handle(message(Message::Heartbeat { stamp: 0, replicas }), view, now);
+    follower.flush(view, now);
+    follower.handle(
+        event(StreamEvent::Opened { stream: 1, watermark, applied, missed: None, health }),
+        view,
+        now,
+    );
+    let read = ReadJob {
+        client: 1,
+        protocol: Protocol::Resp2,
+        shard,
+        key,
+        parts: smallvec::smallvec![(0, Query::Object)],
+        required: RequiredFreshness::default(),
+        seen: SeenVersion::default(),
+        sees_all_writes: false,
+        is_hedged: false,
+        deadline: READ_TIMEOUT,
+        admitted_to: None,
+        queued_at: None,
+    };
+    follower.submit(PartitionJob(JobKind::Read(read)), view, now);
+
+    let (watermark, applied) = at(200);
+    follower.handle(event(StreamEvent::Fill { key, depth: 0, state: Default::default() }), view, now);
+    follower.handle(
+        event(StreamEvent::Advance { follows: 100, watermark, applied, changes: Vec::new(), health }),
+        view,
+        now,
+    );
+    follower.answer_fills(view);
+    let recorded = follower.flush(view, now).find_map(|answer| match answer.content {
+        AnswerContent::Seen(_, seen) => Some(seen),
+        _ => None,
+    });
+    assert_eq!(recorded, Some(SeenVersion { version: 100, shard, is_absent: true }));
+}

@@ -1,0 +1,117 @@
+//! Passes each `SHARD.SCAN` to a replica, and its page back. Nothing of it is cached.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use liana_model::catalog::Catalog;
+use liana_model::list::List;
+use liana_model::object::Object;
+use liana_model::scan::{Page, ScanError};
+use liana_model::{Key, Now};
+use liana_protocol::peer::Message;
+use liana_protocol::resp::{Code, Error, Reply};
+
+use crate::context::PartitionContext;
+use crate::job::{AnswerContent, ScanJob, error_reply};
+use crate::shared::Gauge;
+
+/// With this many pages unanswered, more are shed.
+const MAX_SCANS: usize = 64;
+
+#[derive(Default)]
+pub struct Scans {
+    /// By request, and whether it has been sent. One to a far replica must wait for a link.
+    waiting: BTreeMap<u64, (ScanJob, bool)>,
+}
+
+impl Scans {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn submit(&mut self, job: ScanJob, context: &mut PartitionContext) {
+        if self.waiting.len() + context.usage.others(Gauge::Scans) >= MAX_SCANS {
+            return answer(&job, Err(busy()), context);
+        }
+        let request = context.next_request();
+        self.waiting.insert(request, (job, send(request, &job, context)));
+    }
+
+    pub fn tick(&mut self, context: &mut PartitionContext, now: Now) {
+        self.waiting.retain(|&request, (job, sent)| {
+            if job.deadline <= now.steady {
+                let reason = format!("the replica of shard {} cannot be reached", job.request.scan.shard);
+                answer(job, Err(Code::Unavailable.because(reason)), context);
+                return false;
+            }
+            *sent = *sent || send(request, job, context);
+            true
+        });
+    }
+
+    pub fn scanned(&mut self, request: u64, page: Result<Page, ScanError>, context: &mut PartitionContext) {
+        let Some((job, _)) = self.waiting.remove(&request) else { return };
+        let page = page.map_err(|reason| match reason {
+            ScanError::Behind => Code::Unavailable.because("the replica has not yet come to the pin"),
+            ScanError::Gone => {
+                Code::Err.because("the replica no longer holds the pin; start again from SHARD.READVIEW")
+            }
+            ScanError::Busy => busy(),
+        });
+        let schema = context.shared.schema();
+        answer(&job, page.and_then(|page| render(&job, page, &schema.catalog)), context);
+    }
+}
+
+fn busy() -> Error {
+    Code::Overloaded.because("too many pages are being read; try again later")
+}
+
+fn send(request: u64, job: &ScanJob, context: &mut PartitionContext) -> bool {
+    let scan = job.request.scan;
+    context.need_stream(scan.shard);
+    let replica = job.request.replica.or(context.source(scan.shard).node());
+    replica.is_some_and(|node| context.connections.send(node, &Message::Scan { request, scan }))
+}
+
+fn answer(job: &ScanJob, reply: Result<Vec<u8>, Error>, context: &mut PartitionContext) {
+    context.answer(
+        job.client,
+        AnswerContent::Read(job.reply_id, reply.unwrap_or_else(|error| error_reply(&error)).into()),
+    );
+}
+
+fn render(job: &ScanJob, Page { items, checksum, next }: Page, catalog: &Catalog) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::new();
+    let mut reply = Reply::new(&mut bytes, job.protocol);
+    reply
+        .array(4)
+        .bulk_or_nil(next.map(|cursor| cursor.to_string()).as_deref())
+        .bulk(format!("{checksum:032x}"));
+    let (objects, lists): (Vec<(Key, Bytes)>, _) = items.into_iter().partition(|(key, _)| key.is_object());
+    let visible = objects.iter().filter(|(key, _)| *key != Key::CATALOG);
+    let objects: Vec<_> = visible.filter_map(|(key, state)| Some((key.id, Object::decode(state)?))).collect();
+    reply.array(objects.len());
+    for (id, object) in objects {
+        reply.array(4).integer(id).integer(object.version).bulk(object.kind).bulk(object.data);
+    }
+    reply.array(lists.len());
+    let names: Vec<_> = catalog.names().collect();
+    for (key, state) in lists {
+        let unknown = || Code::Unavailable.because("this follower has not yet heard of a link type");
+        let (&(name, inverse), list) =
+            (names.get(usize::from(key.kind) - 1).ok_or_else(unknown)?, List::decode(&state));
+        reply
+            .array(6)
+            .integer(key.id)
+            .bulk(name)
+            .bulk_or_nil(inverse)
+            .integer(list.version)
+            .integer(list.count);
+        reply.array(list.links.count());
+        for link in list.links {
+            reply.array(3).integer(link.position.id2).integer(link.position.time).bulk(link.data);
+        }
+    }
+    Ok(bytes)
+}

@@ -1,0 +1,195 @@
+//! A shard's writes, from their arrival to their outcome.
+//!
+//! A write that was sent is waited for as long as its outcome can still come: until its time is up, or a link
+//! of its route breaks. Meanwhile others go by whatever route is best, as far as their [`WriteOrder`] allows.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use liana_model::command::{Outcome, Receipt, Refusal};
+use liana_model::{Now, ShardId};
+use liana_protocol::resp::{Code, Error};
+
+use super::order::WriteOrder;
+use super::throttle::Throttle;
+use crate::context::PartitionContext;
+use crate::job::PendingWrite;
+use crate::shared::{PartitionView, RouteStatus};
+use crate::source::{Outage, Route};
+use crate::timeouts::{LONG_OUTAGE, TIME_TO_COMMIT};
+
+pub struct WriteQueue {
+    shard: ShardId,
+    queue: VecDeque<PendingWrite>,
+    /// By request, which is the order sent.
+    in_flight: BTreeMap<u64, (Route, PendingWrite)>,
+    bytes_in_flight: usize,
+    order: WriteOrder,
+    throttle: Throttle,
+    /// A write was refused a moment ago, so nothing is sent before the next tick, or a new route.
+    is_backing_off: bool,
+}
+
+impl WriteQueue {
+    pub fn new(shard: ShardId) -> WriteQueue {
+        let (queue, in_flight, order, throttle) = Default::default();
+        WriteQueue { shard, queue, in_flight, bytes_in_flight: 0, order, throttle, is_backing_off: false }
+    }
+
+    pub fn writes(&self) -> impl Iterator<Item = &PendingWrite> {
+        self.queue.iter().chain(self.in_flight.values().map(|(_, write)| write)).chain(self.order.held())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.writes().next().is_none()
+    }
+
+    pub fn push(&mut self, write: PendingWrite) {
+        self.queue.push_back(write);
+    }
+
+    pub fn in_flight(&self) -> usize {
+        self.in_flight.len()
+    }
+
+    /// How many writes in flight have run out of time.
+    pub fn overdue(&self, now: Now) -> usize {
+        self.in_flight.values().filter(|(_, write)| write.deadline() <= now.steady).count()
+    }
+
+    /// Keeps at most `window` writes in flight.
+    pub fn send(&mut self, window: usize, view: &PartitionView, context: &mut PartitionContext, now: Now) {
+        let Some(route) = context.source(self.shard).route(now) else {
+            let source = context.source(self.shard);
+            if source.outage(now) > LONG_OUTAGE || source.is_lost() {
+                self.queue
+                    .drain(..)
+                    .for_each(|write| write.fail(&no_primary(self.shard, view, context), context));
+            }
+            return;
+        };
+        let max_bytes = context.shared.write_window.queue_bytes(now.steady);
+        while !self.is_backing_off
+            && self.in_flight.len() < window
+            && self.bytes_in_flight < max_bytes
+            && !context.connections.is_congested(route.via)
+        {
+            let Some(mut write) = self.queue.pop_front() else { break };
+            // Half a write could only end in `UNKNOWN`, so it is not begun.
+            let inverse_shard =
+                write.inverse_shard.map(|inverse_shard| (inverse_shard, context.route_status(inverse_shard)));
+            match inverse_shard.filter(|(_, route_status)| !route_status.has_route) {
+                Some((inverse_shard, RouteStatus { outage: Some(outage), .. })) => {
+                    write.fail(&outage.error(inverse_shard, &view.topology), context)
+                }
+                None if self.throttle.admits(write.client()) && self.order.try_start(&write, route) => {
+                    let command = write.command(view.watermark(self.shard));
+                    let request = context.propose(self.shard, Some(route.primary.term), command);
+                    write.sent_at = now.steady;
+                    self.bytes_in_flight += write.size();
+                    self.in_flight.insert(request, (route, write));
+                }
+                _ => self.order.hold(write),
+            }
+        }
+    }
+
+    /// Returns the write if it is committed.
+    pub fn decided(
+        &mut self,
+        request: u64,
+        outcome: Outcome,
+        context: &mut PartitionContext,
+    ) -> Option<(PendingWrite, Receipt)> {
+        let (_, write) = self.in_flight.remove(&request)?;
+        self.order.finish(&write);
+        self.bytes_in_flight -= write.size();
+        if !matches!(outcome, Outcome::Refused(_)) {
+            self.fail_overtaken(&write, context);
+        }
+        match outcome {
+            Outcome::Done(receipt) => return Some((write, receipt)),
+            Outcome::Refused(Refusal::NoPrimary | Refusal::Overloaded | Refusal::Expired) => {
+                self.is_backing_off = true;
+                self.order.hold(write)
+            }
+            Outcome::Refused(Refusal::Costly) => {
+                self.throttle.note_refusal(write.client());
+                self.order.hold(write)
+            }
+            Outcome::Conflict(version) => {
+                write.fail(&Code::Conflict.because(format!("the object's version is {version}")), context)
+            }
+            Outcome::OtherType(kind) => {
+                write.fail(&Code::Conflict.because(format!("the object's type is '{kind}'")), context)
+            }
+            Outcome::Invalid(reason) => write.fail(&Code::Err.because(reason), context),
+            Outcome::Unknown | Outcome::InversesApplied { .. } => write.fail_as_unknown(context),
+        }
+        None
+    }
+
+    /// `later` may have taken effect, so to resend an earlier write to the same item would reverse their order.
+    fn fail_overtaken(&mut self, later: &PendingWrite, context: &mut PartitionContext) {
+        fail::fail_point!("overtaken-write-resent", |_| ());
+        for write in self.order.take_overtaken(later) {
+            write.fail(&overtaken(), context);
+        }
+    }
+
+    /// No outcome can come back by a route that is `broken`.
+    pub fn abandon_routes(&mut self, broken: impl Fn(Route) -> bool, context: &mut PartitionContext) {
+        self.abandon_if(|route, _| broken(route), context);
+    }
+
+    /// Lets the writes that were held try again.
+    pub fn retry_held(&mut self) {
+        self.is_backing_off = false;
+        // With one write more than its rate, the throttle sees that the client wants more.
+        let released = self.order.release(|client| self.throttle.per_tick(client).saturating_add(1));
+        released.into_iter().rev().for_each(|write| self.queue.push_front(write));
+    }
+
+    pub fn tick(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
+        self.abandon_if(|_, write| write.deadline() <= now.steady, context);
+        self.refuse_late(view, context, now);
+        self.throttle.tick();
+        self.retry_held();
+    }
+
+    /// Fails the writes that are no longer worth sending.
+    fn refuse_late(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
+        let too_late = |write: &PendingWrite| write.deadline() <= now.steady + TIME_TO_COMMIT;
+        let mut late = self.order.take_held(too_late);
+        if self.queue.iter().any(too_late) {
+            // The queue can be megabytes long, so it keeps its memory.
+            let mut queue = Vec::from(std::mem::take(&mut self.queue));
+            late.extend(queue.extract_if(.., |write| too_late(write)));
+            self.queue = queue.into();
+        }
+        let route = context.source(self.shard).route(now);
+        let is_routed = route.is_some_and(|route| self.in_flight.values().all(|(taken, _)| *taken == route));
+        for write in late {
+            let error = if is_routed { too_busy(self.shard) } else { no_primary(self.shard, view, context) };
+            write.fail(&error, context);
+        }
+    }
+
+    fn abandon_if(&mut self, is_lost: impl Fn(Route, &PendingWrite) -> bool, context: &mut PartitionContext) {
+        let lost = self.in_flight.iter().filter(|(_, (route, write))| is_lost(*route, write));
+        for request in lost.map(|(&request, _)| request).collect::<Vec<_>>() {
+            self.decided(request, Outcome::Unknown, context);
+        }
+    }
+}
+
+fn overtaken() -> Error {
+    Code::Unavailable.because("the write was refused, and a later write to the same item has gone ahead")
+}
+
+fn too_busy(shard: ShardId) -> Error {
+    Code::Overloaded.because(format!("shard {shard} has more writes than it can take; try again later"))
+}
+
+fn no_primary(shard: ShardId, view: &PartitionView, context: &PartitionContext) -> Error {
+    Outage::of(context.source(shard), context.now).error(shard, &view.topology)
+}

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs what this machine lacks for one purpose (see the cases below), and says so.
+# Installs what this machine lacks for one purpose (see the cases below), and prints what it installs.
 set -euo pipefail
 
 has() { command -v "$1" >/dev/null; }
@@ -53,7 +53,7 @@ test)
     component fmt rustfmt
     component clippy clippy
     ;;
-conformance)
+venv)
     python3 -c 'import ensurepip, venv' 2>/dev/null || install "Python with venv" python3-venv python3 python
     ;;
 node)
@@ -85,6 +85,6 @@ postgres)
         install PostgreSQL postgresql postgresql-server postgresql
     ;;
 *)
-    fail "usage: $0 build|demo|test|conformance|node|go|java|browser|disk|stalls|compare|postgres"
+    fail "usage: $0 build|demo|test|venv|node|go|java|browser|disk|stalls|compare|postgres"
     ;;
 esac

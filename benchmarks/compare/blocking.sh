@@ -6,14 +6,14 @@
 #   CLIENTS   the counts to try              1 2 4 8 16 32 64 128 256
 #   THREADS   for each of Liana's two nodes  half of CORES
 #   RUNS      1
-RUNS=${RUNS:-1} peers_needed=postgres
+RUNS=${RUNS:-1} packages=postgres
 . "$(dirname "$0")/../lib/compare.sh"
 . benchmarks/lib/nodes.sh
 . benchmarks/lib/postgres.sh
 
 ids=200000
 server_cores=${CORES:-$((cores >= 8 ? 4 : 1))}
-give_servers "$server_cores"
+reserve_cores "$server_cores"
 database_url=postgres://postgres@127.0.0.1:$((port + 900))
 
 create_postgres $((512 << 10))

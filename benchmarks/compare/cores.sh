@@ -3,11 +3,12 @@
 #
 #   CORES   8
 #   IDS     1000000
+liana_only=yes
 . "$(dirname "$0")/../lib/compare.sh"
 
 ids=${IDS:-1000000}
 many=${CORES:-8}
-give_servers "$many"
+reserve_cores "$many"
 stored=
 
 for _ in $(seq "$runs"); do

@@ -25,13 +25,13 @@ echo "Loading PostgreSQL, which alone is spared fsync and the limit while it loa
 start_postgres "$pinned" off
 start_caches
 "$liana" bench load "${look_aside[@]}" --threads 4
-stop_peers
+stop_other_servers
 # The pages that the load has cached were charged to another control group.
 find "$database" -type f -exec dd if={} iflag=nocache count=0 status=none \;
 
 limit_memory "${LIMIT_MIB:-768}"
-trap 'trap "" INT TERM; stop_peers; rmdir "$group"; rm -rf "$scratch"' EXIT
+trap 'trap "" INT TERM; stop_other_servers; rmdir "$group"; rm -rf "$scratch"' EXIT
 start_postgres "$pinned" on
 start_caches
-for pid in "${peers[@]}" $(pgrep -P "${peers[0]}"); do echo "$pid" >"$group/cgroup.procs"; done
+for pid in "${other_servers[@]}" $(pgrep -P "${other_servers[0]}"); do echo "$pid" >"$group/cgroup.procs"; done
 "$liana" bench peak "${look_aside[@]}" --threads 4 ${PEAK_FLAGS:---budget 110}

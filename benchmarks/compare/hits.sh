@@ -2,11 +2,11 @@
 # Renders that always hit, on one core: a follower against Redis's sorted sets and its pre-serialised blobs.
 #
 #   IDS      objects, and lists of 16 links     1000000
-#   SHAPES   connections x renders in flight    "16x16 64x1"
+#   LOADS    connections x renders in flight    "16x16 64x1"
 . "$(dirname "$0")/../lib/compare.sh"
 
 ids=${IDS:-1000000}
-give_servers 1
+reserve_cores 1
 declare -A ports=([liana]=$port [sorted-sets]=$((port + 900)) [blobs]=$((port + 901))) pids
 
 for layout in sorted-sets blobs; do
@@ -21,14 +21,14 @@ for layout in liana sorted-sets blobs; do
 done
 pin "$follower"
 
-for shape in ${SHAPES:-16x16 64x1}; do
+for load in ${LOADS:-16x16 64x1}; do
     for _ in $(seq "$runs"); do
         for layout in liana sorted-sets blobs; do
             line=$("$liana" bench hits --layout $layout --address "127.0.0.1:${ports[$layout]}" --ids "$ids" \
-                --connections "${shape%x*}" --in-flight "${shape#*x}" --threads $(((cores + 3) / 4)) --pid "${pids[$layout]}")
-            record "$layout $shape" "$line"
+                --connections "${load%x*}" --in-flight "${load#*x}" --threads $(((cores + 3) / 4)) --pid "${pids[$layout]}")
+            record "$layout $load" "$line"
         done
     done
-    ratio "liana $shape" "sorted-sets $shape"
-    ratio "liana $shape" "blobs $shape"
+    ratio "liana $load" "sorted-sets $load"
+    ratio "liana $load" "blobs $load"
 done

@@ -4,20 +4,20 @@
 #
 #   CORES        for all of a side's servers    4, or 1 on a small machine
 #   PEAK_FLAGS   for `liana bench peak`
-#   WORKLOAD, USERS and CACHE_SHARE are in ../graph.sh.
+#   WORKLOAD, USERS and CACHE_SHARE are in ../lib/graph.sh.
 . "$(dirname "$0")/../lib/compare.sh"
 . benchmarks/lib/graph.sh
 . benchmarks/lib/postgres.sh
 
 server_cores=${CORES:-$((cores >= 8 ? 4 : 1))}
-give_servers "$server_cores"
-halves=$(((server_cores + 1) / 2))
+reserve_cores "$server_cores"
+cache_servers=$(((server_cores + 1) / 2))
 
 # Redis has one thread, so it runs as several servers. EVICTION is its policy.
 start_caches() {
     caches=
-    for number in $(seq "$halves"); do
-        start_redis $((port + 900 + number)) --maxmemory $((cache_kib / halves))kb --maxmemory-policy "${EVICTION:-allkeys-lfu}"
+    for number in $(seq "$cache_servers"); do
+        start_redis $((port + 900 + number)) --maxmemory $((cache_kib / cache_servers))kb --maxmemory-policy "${EVICTION:-allkeys-lfu}"
         caches+=${caches:+,}127.0.0.1:$((port + 900 + number))
     done
     look_aside=(--redis "$caches" --postgres "$database")
@@ -28,18 +28,18 @@ echo "Loading PostgreSQL, which alone is spared fsync while it loads."
 start_postgres "0-$((cores - 1))" off
 start_caches
 "$liana" bench load "${look_aside[@]}" "${graph[@]}" --threads "$server_cores"
-stop_peers
+stop_other_servers
 start_postgres "$pinned" on
 start_caches
 
 echo "Loading Liana."
 # As many followers as there are Redis servers, and they too share the memory.
-followers=$halves
-start_liana --threads $((server_cores / halves)) --follower-memory "$((cache_kib / halves))KiB" --leader-memory "${cache_kib}KiB"
+followers=$cache_servers
+start_liana --threads $((server_cores / cache_servers)) --follower-memory "$((cache_kib / cache_servers))KiB" --leader-memory "${cache_kib}KiB"
 "$liana" bench load --address "127.0.0.1:$port" "${graph[@]}" --threads "$server_cores"
 pin $follower "$leader"
 
-# peak NAME FLAGS...
+# peak NAME FLAGS... finds one side's highest rate, and records it in total and for each core.
 peak() {
     "$liana" bench peak "${@:2}" "${graph[@]}" --threads "$server_cores" ${PEAK_FLAGS:---warm-up 15 --seconds 6 --budget 75} |
         tee "$scratch/peak"

@@ -5,13 +5,13 @@
 . "$(dirname "$0")/../lib/compare.sh"
 
 ids=${IDS:-1000000}
-give_servers 1
+reserve_cores 1
 memory=(--threads 1 --follower-memory $((64 + ids / 256))MiB)
 declare -A units=([objects]="1 250-byte object" [lists]="16 link" [empty-lists]="1 empty list")
 
 resident_kib() { awk '/^VmRSS/ { print $2 }' "/proc/$1/status"; }
 
-# measure NAME PID ITEMS FLAGS...
+# measure NAME PID ITEMS FLAGS... fills the cache with those items, and records how much the process grew for each.
 measure() {
     local before each=${units[$3]%% *}
     before=$(resident_kib "$2")
@@ -32,7 +32,7 @@ for _ in $(seq "$runs"); do
         [ $items != empty-lists ] || continue
         start_redis $((port + 900))
         measure redis "$redis" $items --address "127.0.0.1:$((port + 900))" --layout sorted-sets
-        stop_peers
+        stop_other_servers
     done
 done
 ratio "redis objects" "liana objects"

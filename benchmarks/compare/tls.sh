@@ -3,10 +3,11 @@
 # rate at the same time, so that they meet the same noise. The figure is renders a second for each busy server core.
 #
 #   RATE   renders/s over all regions, for each cluster   1,000 for each core
+liana_only=yes
 . "$(dirname "$0")/../lib/compare.sh"
 . benchmarks/lib/graph.sh
 
-# bench plain|secure ARGUMENTS...
+# bench plain|secure ARGUMENTS... runs `liana bench` against that cluster.
 bench() (
     address=127.0.0.1:$port
     if [ "$1" = secure ]; then
@@ -25,7 +26,7 @@ measure() {
 
 memory=(--follower-memory "${cache_kib}KiB" --leader-memory "${cache_kib}KiB")
 start_server dev --dir "$scratch/plain" --port "$port" "${memory[@]}"
-peers+=("$server")
+other_servers+=("$server")
 start_server dev --dir "$scratch/secure" --port $((port + 100)) "${memory[@]}" --secure
 for cluster in plain secure; do bench $cluster load; done
 

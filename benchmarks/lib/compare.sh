@@ -1,29 +1,32 @@
-# Sourced by the comparisons. It starts Liana and its peers, and stops them however the script ends.
+# Sourced by the comparisons. It starts Liana, Redis and PostgreSQL, and stops them however the script ends.
 #
-# A script that needs no peers sets $liana_only first, and one that needs no Redis sets $peers_needed to postgres.
+# It installs Redis and PostgreSQL if they are missing. A script that needs neither sets $liana_only first, and a script
+# that needs no Redis sets $packages to postgres.
 #
-#   RUNS   of each side, taken in turn      3
+#   RUNS   of each side, alternating        3
 #   PORT   the first of a thousand ports    16000
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-[ -n "${liana_only:-}" ] || scripts/install.sh "${peers_needed:-compare}"
+[ -n "${liana_only:-}" ] || scripts/install.sh "${packages:-compare}"
 . scripts/lib/server.sh
 
 runs=${RUNS:-3}
 cores=$(nproc)
 port=${PORT:-16000}
-peers=()
+# The pids of the servers that start_server did not start.
+other_servers=()
 
-stop_peers() {
+stop_other_servers() {
     # SIGINT is PostgreSQL's fast shutdown.
-    for pid in "${peers[@]}"; do kill -INT "$pid" 2>/dev/null || true; done
-    for pid in "${peers[@]}"; do while kill -0 "$pid" 2>/dev/null; do sleep 0.1; done; done
-    peers=()
+    for pid in "${other_servers[@]}"; do kill -INT "$pid" 2>/dev/null || true; done
+    for pid in "${other_servers[@]}"; do while kill -0 "$pid" 2>/dev/null; do sleep 0.1; done; done
+    other_servers=()
 }
-trap 'trap "" INT TERM; stop_peers; stop_server; rm -rf "$scratch"' EXIT
+trap 'trap "" INT TERM; stop_other_servers; stop_server; rm -rf "$scratch"' EXIT
 
-# give_servers N sets $pinned to the last N cores and $unpinned to the rest, where it keeps this script and its generators.
-give_servers() {
+# reserve_cores N sets $pinned to the last N cores and $unpinned to the rest.
+# This script and its load generators then run on $unpinned.
+reserve_cores() {
     if [ "$1" -ge "$cores" ]; then
         echo "error: this needs more than $1 cores, and there are $cores" >&2
         exit 1
@@ -32,7 +35,8 @@ give_servers() {
     taskset -cp "$unpinned" $$ >/dev/null
 }
 
-# start_liana FLAGS... starts one leader and $followers followers, or one, with one copy of the data, as PostgreSQL has.
+# start_liana FLAGS... starts one leader and $followers followers (default 1), and sets $leader and $follower to their pids.
+# The cluster keeps one copy of the data, as PostgreSQL does.
 start_liana() {
     start_server dev --dir "$scratch/liana" --port "$port" --regions local --survive nothing --followers "${followers:-1}" "$@"
     follower=$(awk 1 "$scratch"/liana/local-follower-*/pid)
@@ -48,7 +52,7 @@ start_redis() {
     taskset -c "$pinned" redis-server --port "$@" --bind 127.0.0.1 --save '' --appendonly no --dir "$scratch" \
         --latency-tracking no >"$scratch/redis-$1.log" &
     redis=$!
-    peers+=("$redis")
+    other_servers+=("$redis")
     await_line 'Ready to accept' "$scratch/redis-$1.log"
 }
 

@@ -1,4 +1,4 @@
-# Sourced by the measurements of large clusters.
+# Sourced by the measurements of large clusters, which choose their own graphs and cache sizes.
 #
 #   PORT   the first of a thousand ports   17000
 set -euo pipefail
@@ -9,8 +9,7 @@ address=(--address "127.0.0.1:$port")
 
 # fresh_cluster FLAGS... replaces the running cluster with an empty one.
 fresh_cluster() {
-    stop_server
-    rm -rf "$scratch/dev"
+    delete_cluster
     local began=$SECONDS
     start_server dev --dir "$scratch/dev" --port "$port" "$@" >"$scratch/ready"
     echo "== $(cut -d';' -f1 "$scratch/ready") after $((SECONDS - began)) s ($*)"

@@ -3,7 +3,7 @@
 #   RATE                    the highest rate, if it is known already
 #   PORT                    the first of a thousand ports    8000
 #   DEV_FLAGS, PEAK_FLAGS   more flags for `liana dev` and `liana bench peak`
-#   WORKLOAD, USERS and CACHE_SHARE are in ../graph.sh.
+#   WORKLOAD, USERS and CACHE_SHARE are in graph.sh.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/../.."
 . scripts/lib/server.sh
@@ -11,7 +11,7 @@ cd "$(dirname "${BASH_SOURCE[0]}")/../.."
 port=${PORT:-8000}
 . benchmarks/lib/job.sh
 
-# find_peak sets $peak.
+# find_peak sets $peak to the highest rate that is 99.9% on time. If RATE gives that rate, it only warms the caches.
 find_peak() {
     peak=${RATE:-}
     if [ -n "$peak" ]; then
@@ -27,7 +27,7 @@ offer() {
     "$liana" bench run "${load[@]}" --threads "$threads" --rate $((peak * $1 / 100)) --seconds "$2" --json "$scratch/run.json" "${@:3}"
 }
 
-# flood SECONDS MULTIPLE offers that multiple of the highest rate, and then the usual share of it on the same connections.
+# flood SECONDS MULTIPLE offers that multiple of the highest rate, and then 70% of it on the same connections.
 flood() {
     local seconds=${1:-15} multiple=${2:-2}
     # The usual generators could not offer twice as much.
@@ -43,7 +43,7 @@ await_ready() {
     done
 }
 
-# restart_cold kills every node, starts them all again, and offers the usual share of the highest rate once they are ready.
+# restart_cold kills every node, starts them all again, and offers 70% of the highest rate once they are ready.
 restart_cold() {
     local region regions
     regions=$(sed -n 's/^region = "\(.*\)"/\1/p' "$scratch/dev/cluster.toml" | sort -u)

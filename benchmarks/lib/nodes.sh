@@ -1,5 +1,5 @@
-# Sourced after common.sh. It runs one leader and its followers as they run in production, connected directly.
-# `liana dev` puts a relay between its nodes, which adds two wake-ups to each round trip and limits a link's rate.
+# Sourced after compare.sh. It runs one leader and its followers as they run in production, connected directly.
+# `liana dev` puts a relay between its nodes, which adds two wake-ups to each round trip and limits a connection's rate.
 
 declare -A pids
 cluster=$scratch/cluster.toml
@@ -26,13 +26,13 @@ start_node() {
     taskset -c "$2" "$liana" serve --cluster "$cluster" --node "local-$1" --data "$scratch/$1" "${@:3}" \
         >>"$scratch/$1.log" 2>&1 &
     pids[$1]=$!
-    peers+=($!)
+    other_servers+=($!)
 }
 
-# await_nodes starts the cluster's history the first time, and waits until every node is ready.
+# await_nodes bootstraps the cluster the first time, and waits until every node is ready.
 await_nodes() {
-    [ -n "${has_history:-}" ] || "$liana" bootstrap --cluster "$cluster" >/dev/null
-    has_history=yes
+    [ -n "${is_bootstrapped:-}" ] || "$liana" bootstrap --cluster "$cluster" >/dev/null
+    is_bootstrapped=yes
     for name in "${!pids[@]}"; do await_line ' ready$' "$scratch/$name.log"; done
 }
 

@@ -1,4 +1,4 @@
-# Sourced after common.sh. It makes and starts a tuned PostgreSQL, on the port $port + 900.
+# Sourced after compare.sh. It makes and starts a tuned PostgreSQL, on the port $port + 900.
 
 database=$scratch/postgres
 PATH=$(printf '%s\n' /usr/lib/postgresql/*/bin | sort -V | tail -1):$PATH
@@ -10,7 +10,7 @@ as_owner() {
 # start_postgres CORES SYNCHRONOUS_COMMIT
 start_postgres() {
     as_owner taskset -c "$1" pg_ctl start --silent -D "$database" -l "$database/log" -o "-c synchronous_commit=$2"
-    peers+=("$(head -1 "$database/postmaster.pid")")
+    other_servers+=("$(head -1 "$database/postmaster.pid")")
 }
 
 # create_postgres SHARED_BUFFERS_KIB

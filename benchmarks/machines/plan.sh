@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Writes a cluster file without keys, dealing each region's nodes to its machines in turn, leaders first.
+# Writes a cluster file without keys, and assigns each region's nodes to its machines round-robin, leaders first.
 #
 #   plan.sh LIANA FILE LEADERS FOLLOWERS REGION=HOST[,HOST...]... [flags of `liana init`]
 #
@@ -9,14 +9,14 @@ liana=$1 file=$2 leaders=$3 followers=$4
 shift 4
 
 nodes=()
-declare -A seated
+declare -A nodes_on
 while [[ ${1:-} == [a-z]*=* ]]; do
     IFS=, read -ra hosts <<<"${1#*=}"
     for ((node = 0; node < leaders + followers; node++)); do
         ((node < leaders)) && role=--leader || role=--follower
         host=${hosts[node % ${#hosts[@]}]}
-        nodes+=("$role" "${1%%=*}=$host:$((7000 + 2 * ${seated[$host]:-0}))")
-        seated[$host]=$((${seated[$host]:-0} + 1))
+        nodes+=("$role" "${1%%=*}=$host:$((7000 + 2 * ${nodes_on[$host]:-0}))")
+        nodes_on[$host]=$((${nodes_on[$host]:-0} + 1))
     done
     shift
 done

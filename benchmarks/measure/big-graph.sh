@@ -18,15 +18,15 @@ limit_memory $((limit_kib / 1024))
 liana=$(confined "$liana") start_cluster
 "$liana" bench load --address "127.0.0.1:$port" "${graph[@]}" --threads 2
 # Compactions that the load left would lower the highest rate, and so make the long run easier.
-benchmarks/python/minutes.py settle "$scratch/dev/cluster.toml"
+benchmarks/python/minutes.py await-compactions "$scratch/dev/cluster.toml"
 find_peak
 
 # The generator first works out the length of every list, which takes a few seconds for each million users.
 minutes=${MINUTES:-30} start=$(($(date +%s) + 5 + USERS / 100000)) warm_up=2
-benchmarks/python/minutes.py watch "$scratch/dev/cluster.toml" $((start + warm_up)) "$minutes" >"$scratch/notes" &
-watcher=$!
+benchmarks/python/minutes.py record "$scratch/dev/cluster.toml" $((start + warm_up)) "$minutes" >"$scratch/samples" &
+recorder=$!
 status=0
 offer 70 $((60 * minutes)) --start-at $start --warm-up $warm_up || status=$?
-wait $watcher
-benchmarks/python/minutes.py tell "$scratch/notes" "$scratch/run.json"
+wait $recorder
+benchmarks/python/minutes.py report "$scratch/samples" "$scratch/run.json"
 exit $status

@@ -13,7 +13,7 @@ ordinary() {
         awk '$1 == "all" { print "ordinary:  " $2 "/s, " $3 " on time, p50 " $5 " ms, p99 " $6 " ms" }'
 }
 
-# It empties every cache.
+# restart empties every cache.
 restart() {
     stop_server
     start_server dev --dir "$scratch/dev" --port "$port" --followers "$followers" --leaders 6 >/dev/null

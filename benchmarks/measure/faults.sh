@@ -8,8 +8,8 @@
 start_and_load
 find_peak
 
-# strike NAME FAULT UNDO runs for 40 s, with the fault from the 8th second to the 20th.
-strike() {
+# with_fault NAME FAULT UNDO runs for 40 s, with the fault from the 8th second to the 20th.
+with_fault() {
     (sleep 10 && fault $2 && sleep 12 && fault $3) &
     offer 70 40 >/dev/null
     wait $!
@@ -19,9 +19,9 @@ strike() {
 for _ in $(seq "${RUNS:-3}"); do
     for trial in ${TRIALS:-follower leader region overload}; do
         case $trial in
-        follower) strike "a follower dies, and comes back cold" "kill oregon-follower-2" "start oregon-follower-2" ;;
-        leader) strike "a leader dies, and comes back" "kill frankfurt-leader-1" "start frankfurt-leader-1" ;;
-        region) strike "a region is cut off, and healed" "isolate virginia" heal ;;
+        follower) with_fault "a follower dies, and comes back cold" "kill oregon-follower-2" "start oregon-follower-2" ;;
+        leader) with_fault "a leader dies, and comes back" "kill frankfurt-leader-1" "start frankfurt-leader-1" ;;
+        region) with_fault "a region is cut off, and healed" "isolate virginia" heal ;;
         overload) flood ;;
         *) echo "error: there is no trial called $trial" >&2 && exit 2 ;;
         esac

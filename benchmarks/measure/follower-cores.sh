@@ -11,7 +11,7 @@ liana_only=yes
 many=${CORES:-16}
 objects=${OBJECTS:-1500000}
 lists=20000
-give_servers "$many"
+reserve_cores "$many"
 others=$((cores - many))
 
 start_follower() {

@@ -6,12 +6,12 @@
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 . scripts/lib/server.sh
-liana=${LIANA:-$liana} port=${PORT:-8000}
+port=${PORT:-8000}
 
 for shards in 20 4096; do
     start_server dev --dir "$scratch/$shards" --port "$port" --regions a --survive "${SURVIVE:-nothing}" \
         --followers 1 --shards "$shards" --threads 4 --follower-memory 256MiB --leader-memory 1GiB >/dev/null
-    costs=$(python3 -B benchmarks/python/inverses.py "$port" $(awk 1 "$scratch/$shards"/a-leader-*/pid))
+    costs=$(python3 benchmarks/python/inverses.py "$port" $(awk 1 "$scratch/$shards"/a-leader-*/pid))
     stop_server
     read -r idle plain inverse <<<"$costs"
     echo "$shards shards: $idle cores when idle, and beyond that $plain µs for a plain link, $inverse µs with an inverse"

@@ -11,7 +11,7 @@ liana_only=yes
 ids=${IDS:-500000}
 many=${CORES:-8}
 followers=${FOLLOWERS:-8}
-give_servers "$many"
+reserve_cores "$many"
 
 start_leader() { start_node leader-1 "$(last_cores "$1")" --memory "$((ids / 40))KiB"; }
 

@@ -5,7 +5,7 @@
 #   RATE            renders a second during the rebuild    5000
 #   SNAPSHOT_RATE   each leader's --snapshot-rate          its default
 #   AWAY            seconds of renders and writes that the leader also misses    0
-#   CUT             if set, the rebuild is cut off after that many seconds, for 15 more
+#   CUT             if set, the leader is isolated for 15 s, that many seconds into the rebuild
 #   LENGTH          seconds of renders during the rebuild   25
 export DEV_FLAGS="--regions local --survive node ${DEV_FLAGS:-}"
 . "$(dirname "$0")/../lib/measure.sh"

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The share of renders on time while the cluster changes shape, at 70% of the highest rate. Each change is measured
+# The share of renders on time while the cluster is reconfigured, at 70% of the highest rate. Each change is measured
 # for as long as SPAN seconds, beside a run in which nothing changes.
 . "$(dirname "$0")/../lib/measure.sh"
 
@@ -25,11 +25,11 @@ replace_dead() {
 
 # during NAME COMMAND... runs the command under load.
 during() {
-    (sleep 4 && "${@:2}" >"$scratch/said") &
+    (sleep 4 && "${@:2}" >"$scratch/outcome") &
     offer 70 "${SPAN:-30}" | grep -E 'failed|wrong' | tr -s ' \n' ' '
     wait $!
     echo
-    echo "$1: $(benchmarks/python/summary.py on-time "$scratch/run.json"). $(cat "$scratch/said")"
+    echo "$1: $(benchmarks/python/summary.py on-time "$scratch/run.json"). $(cat "$scratch/outcome")"
 }
 
 start_and_load

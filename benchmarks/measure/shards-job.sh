@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# What the number of shards costs the main job: the servers' CPU for a render, at one rate. The numbers take turns.
+# What the number of shards costs the main job: the servers' CPU for a render, at one rate. The runs alternate.
 #
 #   SHARDS   the numbers to try                       20 255 1024 4096
 #   RATE     renders a second, in all five regions    40000
@@ -13,7 +13,6 @@ for _ in $(seq "${RUNS:-3}"); do
         DEV_FLAGS="--shards $shards $flags"
         start_and_load
         offer 100 15 --warm-up 10 | grep '^all\|^answers\|^fan-out'
-        stop_server
-        rm -rf "$scratch/dev"
+        delete_cluster
     done
 done

@@ -10,7 +10,6 @@ port=${PORT:-8000}
 for shards in ${SHARDS:-20 256 1024 4096}; do
     start_server dev --dir "$scratch/dev" --port "$port" --followers 1 --shards "$shards" \
         --threads 2 --follower-memory 256MiB --leader-memory 512MiB >/dev/null
-    python3 -B benchmarks/python/shards.py "$shards" "$port" "$scratch/dev"
-    stop_server
-    rm -rf "$scratch/dev"
+    python3 benchmarks/python/shards.py "$shards" "$port" "$scratch/dev"
+    delete_cluster
 done

@@ -10,7 +10,7 @@ for nodes in ${NODES:-100 300 1000}; do
     benchmarks/python/tiers.py idle "$scratch/dev/cluster.toml"
 done
 
-# Feed renders reach every follower, while `liana verify` judges four in each region.
+# Feed renders reach every follower, while `liana verify` checks four followers in each region.
 graph=("${address[@]}" --users 2000 --route --connections 1)
 ulimit -n "$(ulimit -Hn)"
 "$liana" bench load "${graph[@]}"

@@ -6,8 +6,7 @@
 . "$(dirname "$0")/../lib/measure.sh"
 
 start_empty() {
-    stop_server
-    rm -rf "$scratch/dev"
+    delete_cluster
     start_cluster >/dev/null
 }
 

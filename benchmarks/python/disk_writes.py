@@ -7,13 +7,11 @@ import time
 from collections import Counter
 from pathlib import Path
 
+from probes import cpu_seconds, proc_field
+
 MIB = 1 << 20
 KINDS = {"rocksdb:high": "flushes", "rocksdb:low": "compactions"}
 OTHER = "write-ahead log"
-
-
-def field(path, name):
-    return int(re.search(rf"^{name}:\s+(\d+)", path.read_text(), re.MULTILINE)[1])
 
 
 def leaders_under(pid):
@@ -26,7 +24,7 @@ def written(leaders):
     """Bytes sent to the block layer, by the kind of thread that wrote them."""
     kinds = Counter()
     for thread in (thread for leader in leaders for thread in (leader / "task").iterdir()):
-        kinds[KINDS.get((thread / "comm").read_text().strip(), OTHER)] += field(thread / "io", "write_bytes")
+        kinds[KINDS.get((thread / "comm").read_text().strip(), OTHER)] += proc_field(thread / "io", "write_bytes")
     return kinds
 
 
@@ -39,18 +37,13 @@ def once_compactions_end(leaders):
     return now
 
 
-def cpu_seconds(leader):
-    fields = (leader / "stat").read_text().rsplit(")", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / 100
-
-
 def main(pid, graph_bytes, rate):
     leaders = leaders_under(pid)
     regions = len({re.search(r"([a-z]+)-leader-", (leader / "cmdline").read_text())[1] for leader in leaders})
     kinds = once_compactions_end(leaders)
     print("MiB for one region:", ", ".join(f"{kind} {size / regions / MIB:.0f}" for kind, size in kinds.items()))
-    print(f"Leaders' CPU for one region: {sum(map(cpu_seconds, leaders)) / regions:.1f} s")
-    print(f"A leader's peak memory: {max(field(leader / 'status', 'VmHWM') for leader in leaders) / 1024:.0f} MiB")
+    print(f"Leaders' CPU for one region: {sum(cpu_seconds(leader.name) for leader in leaders) / regions:.1f} s")
+    print(f"A leader's peak memory: {max(proc_field(leader / 'status', 'VmHWM') for leader in leaders) / 1024:.0f} MiB")
     print(f"{rate}; {kinds.total() / regions / int(graph_bytes):.2f} bytes written for each byte of the graph")
 
 

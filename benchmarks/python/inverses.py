@@ -6,7 +6,8 @@ import random
 import sys
 import time
 
-from open_loop import cpu_seconds, has_result, offer, offer_together
+from open_loop import has_result, offer, offer_together
+from probes import cpu_seconds
 
 port, leaders = int(sys.argv[1]), [int(pid) for pid in sys.argv[2:]]
 RATE, SECONDS = int(os.environ.get("RATE", 10_000)), int(os.environ.get("SECONDS_EACH", 6))
@@ -18,20 +19,20 @@ def leaders_cpu():
 
 
 def cost_of_a_link(kind, rate, idle):
-    """In µs, beyond what the idle leaders would have used. The links are new, and popular users get more of them."""
+    """Returns the CPU time in µs, beyond what the idle leaders would have used. Popular users get more links."""
     pairs = set()
     while len(pairs) < rate * SECONDS:
         pairs.add((random.randrange(USERS), USERS + int(USERS * random.random() ** 3)))
     commands = [b"LINK.ADD %d %s %d\r\n" % (id1, kind, id2) for id1, id2 in pairs]
     streams = [("links", port, commands[n::WRITERS], rate / WRITERS, has_result(1)) for n in range(WRITERS)]
     began, cpu = time.monotonic(), leaders_cpu()
-    tally = offer_together(streams)["links"]
+    result = offer_together(streams)["links"]
     # The outboxes are emptied a moment after the last answer.
     time.sleep(1)
     used = leaders_cpu() - cpu - idle * (time.monotonic() - began)
-    saved = len(tally.latencies)
-    print(f"{kind.decode()}: {saved / tally.offered:.1%} saved, p50 {tally.quantile(0.5):.1f} ms", file=sys.stderr)
-    assert saved >= 0.99 * tally.offered, "the cluster did not keep up; try a lower RATE"
+    saved = len(result.latencies)
+    print(f"{kind.decode()}: {saved / result.offered:.1%} saved, p50 {result.quantile(0.5):.1f} ms", file=sys.stderr)
+    assert saved >= 0.99 * result.offered, "the cluster did not keep up; try a lower RATE"
     return 1e6 * used / saved
 
 

@@ -1,17 +1,18 @@
 #!/usr/bin/env python3
 """Reports a long run minute by minute. It reads the nodes' metrics, so they may be on other machines.
 
-  minutes.py settle CLUSTER_FILE                              waits until no leader has compactions to catch up on
-  minutes.py watch CLUSTER_FILE FIRST_SECOND MINUTES >NOTES   notes every node's metrics; FIRST_SECOND is a Unix time
-  minutes.py tell NOTES REPORT                                sets them beside the generator's report
+  minutes.py await-compactions CLUSTER_FILE                      waits until no leader has a compaction backlog
+  minutes.py record CLUSTER_FILE FIRST_SECOND MINUTES >SAMPLES   samples every node's metrics; FIRST_SECOND is a Unix time
+  minutes.py report SAMPLES REPORT                               prints the samples beside the load generator's report
 """
 import json
 import re
 import sys
 import time
-import urllib.request
 from collections import Counter
 from pathlib import Path
+
+from probes import metrics, nodes_in
 
 MIB = 1 << 20
 WRITE_BUCKET = re.compile(r'liana_write_duration_seconds_bucket\{le="(.*)"\}')
@@ -20,32 +21,21 @@ HEADINGS = (
 )  # fmt: skip
 
 
-def metrics(address):
-    with urllib.request.urlopen(f"http://{address}/metrics", timeout=10) as reply:
-        lines = [line.rsplit(" ", 1) for line in reply.read().decode().splitlines() if not line.startswith("#")]
-    return {name: float(value) for name, value in lines}
-
-
-def nodes_in(cluster_file):
-    """The role and the HTTP address of each."""
-    return re.findall(r'^role = "(\w+)".*?^http = "(.*?)"', Path(cluster_file).read_text(), re.MULTILINE | re.DOTALL)
-
-
-def settle(cluster_file):
+def await_compactions(cluster_file):
     while any(metrics(address)["liana_store_compaction_backlog_bytes"] for _, address in nodes_in(cluster_file)):
         time.sleep(2)
 
 
-def watch(cluster_file, first_second, minutes):
+def record(cluster_file, first_second, minutes):
     nodes = nodes_in(cluster_file)
     for minute in range(int(minutes) + 1):
         time.sleep(max(0, int(first_second) + 60 * minute - time.time()))
         print(json.dumps([(role, metrics(address)) for role, address in nodes]), flush=True)
 
 
-def total(note):
+def total(sample):
     sums = Counter()
-    for _, figures in note:
+    for _, figures in sample:
         sums.update(figures)
     return sums
 
@@ -62,7 +52,7 @@ def on_time(seconds):
 
 def row(minute, before, after, seconds):
     def largest_mib(role):
-        return int(max(figures["process_resident_memory_bytes"] for its, figures in after if its == role) / MIB)
+        return int(max(figures["process_resident_memory_bytes"] for node_role, figures in after if node_role == role) / MIB)
 
     change = total(after)
     change.subtract(total(before))
@@ -78,11 +68,11 @@ def row(minute, before, after, seconds):
     )
 
 
-def tell(notes_file, report_file):
-    notes = [json.loads(line) for line in Path(notes_file).read_text().splitlines()]
+def report(samples_file, report_file):
+    samples = [json.loads(line) for line in Path(samples_file).read_text().splitlines()]
     regions = [tally["seconds"] for tally in json.loads(Path(report_file).read_text())["regions"].values()]
     rows = [HEADINGS]
-    for minute, (before, after) in enumerate(zip(notes, notes[1:])):
+    for minute, (before, after) in enumerate(zip(samples, samples[1:])):
         seconds = [second for region in regions for second in region[60 * minute : 60 * minute + 60]]
         rows.append(row(minute + 1, before, after, seconds))
     for cells in rows:
@@ -92,4 +82,4 @@ def tell(notes_file, report_file):
 
 
 action, *arguments = sys.argv[1:]
-{"settle": settle, "watch": watch, "tell": tell}[action](*arguments)
+{"await-compactions": await_compactions, "record": record, "report": report}[action](*arguments)

@@ -2,20 +2,21 @@
 
 import collections
 import multiprocessing
-import os
 import selectors
 import socket
 import time
 from dataclasses import dataclass, field
 
-STEP = 0.002
+POLL_SECONDS = 0.002
 # A reply that has not come this long after the end counts as failed.
-PATIENCE = 7
+REPLY_TIMEOUT_SECONDS = 7
+# The first byte of three kinds of RESP reply.
+BULK_STRING, ARRAY, ERROR = b"$*-"
 
 
 @dataclass
-class Tally:
-    """`latencies` has a time in ms for each right answer, from when its command was due."""
+class Results:
+    """The outcome of one load. `latencies` has a time in ms for each right answer, from when its command was due."""
 
     offered: int = 0
     wrong: int = 0
@@ -37,8 +38,8 @@ def split_replies(lines):
         end, wanted = start, 1
         while wanted and end < len(lines):
             line = lines[end]
-            end += 2 if line[0] == 36 and line != b"$-1" else 1
-            wanted += max(int(line[1:]), 0) - 1 if line[0] == 42 else -1
+            end += 2 if line[0] == BULK_STRING and line != b"$-1" else 1
+            wanted += max(int(line[1:]), 0) - 1 if line[0] == ARRAY else -1
         if wanted or end > len(lines):
             break
         replies.append(lines[start:end])
@@ -54,12 +55,12 @@ def offer(port, commands, rate, is_right):
     server.setblocking(False)
     selector = selectors.DefaultSelector()
     selector.register(server, selectors.EVENT_READ)
-    tally, unsent, partial, lines = Tally(offered=len(commands)), bytearray(), b"", []
+    result, unsent, partial, lines = Results(offered=len(commands)), bytearray(), b"", []
     sent = answered = 0
     began = last_heard = time.monotonic()
     while answered < len(commands):
         now = time.monotonic()
-        if now > (began + len(commands) / rate if rate else last_heard) + PATIENCE:
+        if now > (began + len(commands) / rate if rate else last_heard) + REPLY_TIMEOUT_SECONDS:
             break
         due = min(len(commands), int((now - began) * rate) + 1 if rate else answered + 4000)
         unsent += b"".join(commands[sent:due])
@@ -68,44 +69,38 @@ def offer(port, commands, rate, is_right):
             del unsent[: server.send(unsent) if unsent else 0]
         except BlockingIOError:
             pass
-        if not selector.select(STEP):
+        if not selector.select(POLL_SECONDS):
             continue
         *whole, partial = (partial + server.recv(1 << 18)).split(b"\r\n")
         lines += whole
         last_heard = time.monotonic()
         for reply in split_replies(lines):
-            if reply[0][0] == 45:
+            if reply[0][0] == ERROR:
                 pass
             elif is_right(commands[answered], reply):
-                tally.latencies.append(1000 * (last_heard - began - answered / rate) if rate else 0)
+                result.latencies.append(1000 * (last_heard - began - answered / rate) if rate else 0)
             else:
-                tally.wrong += 1
+                result.wrong += 1
             answered += 1
-    return tally
+    return result
 
 
 def offer_together(streams):
-    """Runs each (name, port, commands, rate, is_right) in a process of its own. Returns a tally for each name."""
+    """Runs each (name, port, commands, rate, is_right) in a process of its own. Returns the Results for each name."""
     context = multiprocessing.get_context("fork")
-    results = context.Queue()
-    run = lambda name, *arguments: results.put((name, offer(*arguments)))
+    queue = context.Queue()
+    run = lambda name, *arguments: queue.put((name, offer(*arguments)))
     for stream in streams:
         context.Process(target=run, args=stream, daemon=True).start()
-    tallies = collections.defaultdict(Tally)
+    totals = collections.defaultdict(Results)
     for _ in streams:
-        name, tally = results.get(timeout=300)
-        tallies[name].offered += tally.offered
-        tallies[name].wrong += tally.wrong
-        tallies[name].latencies += tally.latencies
-    assert not any(tally.wrong for tally in tallies.values()), "some answers were wrong"
-    return tallies
+        name, result = queue.get(timeout=300)
+        totals[name].offered += result.offered
+        totals[name].wrong += result.wrong
+        totals[name].latencies += result.latencies
+    assert not any(result.wrong for result in totals.values()), "some answers were wrong"
+    return totals
 
 
 def has_result(number):
     return lambda _, reply: reply[1] == b":%d" % number
-
-
-def cpu_seconds(pid):
-    with open(f"/proc/{pid}/stat") as file:
-        fields = file.read().rsplit(")", 1)[1].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")

@@ -8,9 +8,9 @@ import signal
 import sys
 import time
 import tomllib
-import urllib.request
 
-from open_loop import cpu_seconds, has_result, offer, offer_together
+from open_loop import has_result, offer, offer_together
+from probes import cpu_seconds, metrics, proc_field, sum_of
 
 shards, port, folder = int(sys.argv[1]), int(sys.argv[2]), pathlib.Path(sys.argv[3])
 WRITES, READS, SECONDS = 200, 2000, 20
@@ -20,13 +20,11 @@ pids = {node["name"]: int((folder / node["name"] / "pid").read_text()) for node 
 
 
 def field(node, file, name):
-    lines = pathlib.Path(f"/proc/{pids[node['name']]}/{file}").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith(name))
+    return proc_field(f"/proc/{pids[node['name']]}/{file}", name)
 
 
 def bytes_sent(node):
-    lines = urllib.request.urlopen(f"http://{node['http']}/metrics").read().decode().splitlines()
-    return sum(float(line.split()[-1]) for line in lines if line.startswith("liana_peer_sent_bytes_total"))
+    return sum_of(metrics(node["http"]), "liana_peer_sent_bytes_total")
 
 
 def counters():
@@ -58,16 +56,16 @@ def new_ids(count):
 def light_load():
     commands = [b"LINK.COUNT %d likes\r\n" % new_ids(1) for _ in range(READS * SECONDS)]
     reads = ("reads", port, commands, READS, lambda _, reply: b":0" in reply)
-    for name, tally in offer_together([writes(SECONDS), reads]).items():
-        assert len(tally.latencies) == tally.offered, f"some {name} failed"
+    for name, result in offer_together([writes(SECONDS), reads]).items():
+        assert len(result.latencies) == result.offered, f"some {name} failed"
 
 
 def failover():
     """Kills a far region's leader, and at once sends writes to random shards."""
     commands = [b"LINK.ADD %d likes %d\r\n" % new_ids(2) for _ in range(1000)]
     os.kill(pids[leaders[1]["name"]], signal.SIGKILL)
-    tally = offer(port, commands, 10_000, has_result(1))
-    saved, slowest = len(tally.latencies) / tally.offered, max(tally.latencies) / 1000
+    result = offer(port, commands, 10_000, has_result(1))
+    saved, slowest = len(result.latencies) / result.offered, max(result.latencies) / 1000
     print(f"{shards} shards, a leader is killed: {saved:.1%} of the next writes are saved, the last after {slowest:.1f} s")
 
 

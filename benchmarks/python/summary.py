@@ -1,8 +1,12 @@
 #!/usr/bin/env python3
-"""Prints one figure from a report of `liana bench --json`."""
+"""summary.py FIGURE REPORT [ARGUMENTS...] prints one figure from a report of `liana bench --json`.
+
+The figures are listed at the end of this file.
+"""
 import json
 import sys
 
+# The length, in seconds, of the sliding window in which the worst share on time is looked for.
 WINDOW = 5
 
 

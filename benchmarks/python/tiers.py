@@ -2,33 +2,32 @@
 """What the average follower and leader cost: `idle CLUSTER_FILE`, or `fan-out REPORT`."""
 
 import json
-import re
 import sys
 import time
-import urllib.request
 from pathlib import Path
 from statistics import mean
+
+from probes import metrics, nodes_in, sum_of
 
 IDLE_SECONDS = 8
 METRICS = ("process_cpu_seconds_total", "process_resident_memory_bytes", "liana_peer_connections")
 
 
 def scrape(address):
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    text = opener.open(f"http://{address}/metrics", timeout=10).read().decode()
-    return [time.monotonic(), *(float(re.search(rf"^{name}\S* (\S+)", text, re.M)[1]) for name in METRICS)]
+    page = metrics(address)
+    return [time.monotonic(), *(sum_of(page, name) for name in METRICS)]
 
 
 def idle(cluster_file):
-    nodes = re.findall(r'role = "(\w+)".*?http = "(.*?)"', Path(cluster_file).read_text(), re.S)
+    nodes = nodes_in(cluster_file)
     before = [scrape(address) for _, address in nodes]
     time.sleep(IDLE_SECONDS)
     after = [scrape(address) for _, address in nodes]
     for role in ("follower", "leader"):
         tier = [(was, now) for node, was, now in zip(nodes, before, after, strict=True) if node[0] == role]
         cores = mean((now[1] - was[1]) / (now[0] - was[0]) for was, now in tier)
-        memory, links = mean(now[2] for _, now in tier) / 2**20, mean(now[3] for _, now in tier)
-        print(f"{len(tier)} {role}s, each: {100 * cores:.2f}% of a core, {memory:.0f} MiB, {links:.1f} links")
+        memory, connections = mean(now[2] for _, now in tier) / 2**20, mean(now[3] for _, now in tier)
+        print(f"{len(tier)} {role}s, each: {100 * cores:.2f}% of a core, {memory:.0f} MiB, {connections:.1f} connections")
 
 
 def fan_out(report_file):
@@ -52,7 +51,7 @@ def fan_out(report_file):
         f"{100 * each('hits') / (each('hits') + each('misses')):.1f}% hits,",
         f"{micros('follower'):.0f}+{micros('leader'):.0f} us a render,",
         f"{100 * summary['on_time_worst_region']:.2f}% on time,",
-        f"{max(server['links'] for server in tier('leader')):.0f} links at a leader",
+        f"{max(server['links'] for server in tier('leader')):.0f} connections at a leader",
     )
 
 

@@ -6,7 +6,8 @@ import random
 import struct
 import sys
 
-from open_loop import cpu_seconds, has_result, offer_together
+from open_loop import has_result, offer_together
+from probes import cpu_seconds
 
 port, leader, count_file = int(sys.argv[1]), int(sys.argv[2]), sys.argv[3]
 OBJECTS, SECONDS = int(os.environ.get("OBJECTS", 2_000_000)), int(os.environ.get("SECONDS_EACH", 8))
@@ -15,7 +16,7 @@ WRITERS, MISSES_PER_SECOND = 4, 2000
 
 
 def data(id):
-    """It names its object, so that a read can be checked, and it does not compress."""
+    """Returns data that does not compress, and that starts with its object's id so that a read can be checked."""
     return b"%d:%0160x" % (id, random.getrandbits(640))
 
 
@@ -32,8 +33,8 @@ def load():
     def puts(first):
         return [b"OBJ.PUT %d post %s\r\n" % (id, data(id)) for id in range(first, OBJECTS, WRITERS)]
 
-    tally = offer_together([("puts", port, puts(n), None, has_result(1)) for n in range(WRITERS)])["puts"]
-    assert len(tally.latencies) == OBJECTS, "the load failed"
+    result = offer_together([("puts", port, puts(n), None, has_result(1)) for n in range(WRITERS)])["puts"]
+    assert len(result.latencies) == OBJECTS, "the load failed"
 
 
 def is_sustained(rate):
@@ -42,8 +43,8 @@ def is_sustained(rate):
     gets = [b"OBJ.GET %d\r\n" % id for id in ids(MISSES_PER_SECOND * SECONDS)]
     streams = [("updates", port, updates(), rate / WRITERS, has_result(1)) for _ in range(WRITERS)]
     cpu, reads = cpu_seconds(leader), disk_reads()
-    tallies = offer_together([*streams, ("misses", port, gets, MISSES_PER_SECOND, is_own_data)])
-    writes, misses = tallies["updates"], tallies["misses"]
+    totals = offer_together([*streams, ("misses", port, gets, MISSES_PER_SECOND, is_own_data)])
+    writes, misses = totals["updates"], totals["misses"]
     print(
         f"{rate}/s: {len(writes.latencies) / writes.offered:.1%} saved,",
         f"p50 {writes.quantile(0.5):.1f} ms, p99.9 {writes.quantile(0.999):.0f} ms;",

@@ -4,6 +4,7 @@
 liana=${LIANA:-${CARGO_TARGET_DIR:-target}/release/liana}
 scratch=$(mktemp -d)
 server=
+export PYTHONDONTWRITEBYTECODE=1
 
 # start_server ARGUMENTS... runs `liana ARGUMENTS...`, and returns once it has printed its ready line.
 start_server() {
@@ -25,6 +26,12 @@ stop_server() {
     kill "$server" 2>/dev/null || true
     wait "$server" || true
     server=
+}
+
+# delete_cluster stops the `liana dev` that keeps its data in $scratch/dev, and removes that data.
+delete_cluster() {
+    stop_server
+    rm -rf "$scratch/dev"
 }
 
 trap 'trap "" INT TERM; stop_server; rm -rf "$scratch"' EXIT

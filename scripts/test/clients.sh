@@ -8,7 +8,7 @@ cd "$(dirname "$0")/../.."
 
 suites=${*:-python typescript go threadleaf tutorial cluster}
 port=${PORT:-14000}
-export LIANA_BIN LIANA_ADDR=127.0.0.1:$port LIANA_DIR=$scratch/dev PYTHONDONTWRITEBYTECODE=1
+export LIANA_BIN LIANA_ADDR=127.0.0.1:$port LIANA_DIR=$scratch/dev
 LIANA_BIN=$(realpath "$liana")
 
 need_cluster() {
@@ -46,7 +46,7 @@ test_threadleaf() {
     check_python examples/threadleaf examples/threadleaf/app.py
 }
 
-# It starts a cluster of its own, as the reader would.
+# The tutorial starts a cluster of its own, as its reader would.
 test_tutorial() {
     use_venv clients scripts/test/requirements.txt
     stop_server

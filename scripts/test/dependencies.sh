@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Checks the Rust dependencies' licences, sources and advisories against deny.toml. What cannot run here
-# is skipped aloud.
+# Checks the Rust dependencies' licences, sources and advisories against deny.toml. A check that cannot run
+# here is skipped, with a message.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
@@ -13,8 +13,8 @@ if ! cargo deny --version >/dev/null 2>&1; then
 fi
 
 cargo deny --locked check licenses sources
-if complaint=$(cargo deny fetch db 2>&1); then
+if error=$(cargo deny fetch db 2>&1); then
     cargo deny --locked check advisories
 else
-    echo "SKIPPED: advisories, since their database cannot be fetched here: $(tail -n 1 <<<"$complaint")"
+    echo "SKIPPED: advisories, since their database cannot be fetched here: $(tail -n 1 <<<"$error")"
 fi

@@ -30,7 +30,7 @@ try_defect() {
     export LIANA_PLANTED_DEFECT=$1
     caught=$("$stories" --test-threads 1 2>&1 | grep -m1 '^test .*FAILED$') ||
         caught=$("$CARGO_TARGET_DIR/release/liana-sim" "${seeds[@]}" --threads 1 --failures 1 2>&1 | grep -m1 '^seed ') || true
-    printf '%-26s %.150s\n' "$1" "${caught:-NOT CAUGHT}"
+    printf '%-34s %.150s\n' "$1" "${caught:-NOT CAUGHT}"
     [ -n "$caught" ]
 }
 export -f try_defect

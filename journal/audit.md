@@ -322,7 +322,7 @@ A reviewer who wrote none of the changes read every difference in the existing t
 | A forked shard's replica need not reach the end of the abandoned log to count as caught up | As strict. The old comparison passed only because empty entries made every fork longer. |
 | The witness holds a term that was won again to its new winner, and reads the term of a truncated entry | As strict. Both matter only where a scenario allows a fork, and a second primary still fails at once anywhere else. |
 | The story of a leader that loses power in a cut repeats its cut | As strict. It repeats only until the leader has lost something, fails if that never happens, and still catches *no-reminder*. |
-| `shim.c` records a log's write position instead of its length | As strict. The length would count the padding as synced, and so keep unsynced writes. |
+| `fault_injection.c` records a log's write position instead of its length | As strict. The length would count the padding as synced, and so keep unsynced writes. |
 | After a fallback, a story and a process test expect the newer cached value instead of a refusal | Stricter. The story still demands the refusal of a deleted object, and catches *hit-ignores-seen-versions*. |
 | The story of a shed refill has a vast window, and that of large replays breaks every connection | As strict. The first still catches *shed-miss-not-resent*, and the second no longer depends on dice. |
 | The unit tests of shedding, the client's window, memory and routing, and the clients' own tests | They follow new interfaces and the new slots, with the same limits. The test of the memory's parts starts at 256 MiB instead of 200. |

@@ -125,7 +125,7 @@ The rest came from a review of the whole repository. Each of those has a test th
 - **Symptom.** Seconds after the network had healed, a connection between nodes broke, and a write ended in `UNKNOWN`.
 - **Cause.** A node that gives up on dialling a peer closes the socket, but TCP goes on trying to deliver the handshake line. The other end waits 4.8 s for a handshake, and it took any handshake as proof that the peer had dialled again. So the simulator's delay of 5.6 s was more than a real node can meet,
   but our cap of 3 s was less.
-- **Fix.** A handshake cannot displace a connection that was opened after the handshake's own connection. `cli/tests/processes/links.rs` shows that on real sockets.
+- **Fix.** A handshake cannot displace a connection that was opened after the handshake's own connection. `cli/tests/processes/peer_connections.rs` shows that on real sockets.
 
 ## A stream that opened on demand could serve stale data long after a fault healed
 

@@ -81,7 +81,7 @@ The load went from 74,000 links a second to 77,700 and 80,600. With two leaders 
 | The graph without a write-ahead log | Not built. A replica's applied index stands in for its commit index after a restart, and a snapshot or a move changes the log and the graph in one batch. All that would need another proof. |
 | The Raft log in a store of its own | Not built, for the same reason. It would save the log's flushes and compaction, a quarter of the bytes. |
 
-No test had cut the power under RocksDB itself, so there is now [one that cuts every file back to its last sync](../cli/tests/processes/disks.rs).
+No test had cut the power under RocksDB itself, so there is now [one that cuts every file back to its last sync](../cli/tests/processes/disk_failures.rs).
 It fails if the write-ahead log's syncs are not counted.
 
 ## A lone write

@@ -5,39 +5,40 @@ use std::net::TcpListener;
 
 use rustix::process::Signal;
 
-use crate::harness::{Client, Dev, Site};
+use crate::harness::{Client, DevCluster, TestEnv};
 
-/// The command fails with one error, which mentions `clue`.
+/// Asserts that the command fails with exactly one error, which mentions `expected`.
 #[track_caller]
-fn fails(site: &Site, command: &str, clue: &str) {
-    let mut process = site.spawn(command);
-    assert!(matches!(process.wait().code(), Some(1 | 2)), "it did not fail as bad input does");
+fn assert_fails(env: &TestEnv, command: &str, expected: &str) {
+    let mut process = env.spawn(command);
+    assert!(matches!(process.wait().code(), Some(1 | 2)), "the exit code is not that of bad input");
     let message = process.output();
     assert!(message.starts_with("error: ") && message.matches("error: ").count() == 1, "not one error");
-    assert!(message.contains(clue), "no word of {clue}");
+    assert!(message.contains(expected), "the error does not mention {expected}");
 }
 
-/// It fails, and every file of the site is as it was.
+/// Asserts that the command fails, and that it changes no file in the test's folder.
 #[track_caller]
-fn refused(site: &Site, command: &str, clue: &str) {
-    let before = site.contents("");
-    fails(site, command, clue);
-    assert!(site.contents("") == before, "liana {command} changed some file");
+fn assert_refused(env: &TestEnv, command: &str, expected: &str) {
+    let before = env.contents("");
+    assert_fails(env, command, expected);
+    assert!(env.contents("") == before, "liana {command} changed some file");
 }
 
-/// Writes the file of a cluster with one leader and one follower, on the site's ports.
-fn init(site: &Site, file: &str) {
-    let (follower, leader) = (site.port, site.port + 2);
+/// Writes the file of a cluster with one leader and one follower, on the test's ports.
+fn init(env: &TestEnv, file: &str) {
+    let follower = env.port;
+    let leader = env.port + 2;
     let nodes = format!("--follower a=127.0.0.1:{follower} --leader a=127.0.0.1:{leader}");
-    site.run(&format!("init --cluster {file} --survive nothing {nodes}"));
+    env.run(&format!("init --cluster {file} --survive nothing {nodes}"));
 }
 
 #[test]
-fn a_wrong_command_or_flag() {
-    let site = Site::new();
-    fs::write(site.path("words.json"), "near and far").unwrap();
-    fs::write(site.path("ragged.json"), "[[0, 1], [1]]").unwrap();
-    for (command, clue) in [
+fn a_wrong_command_or_flag_is_refused() {
+    let env = TestEnv::new();
+    fs::write(env.path("words.json"), "near and far").unwrap();
+    fs::write(env.path("ragged.json"), "[[0, 1], [1]]").unwrap();
+    for (command, expected) in [
         ("launch", "launch"),
         ("serve --colour red", "--colour"),
         ("serve --data d --port many", "--port"),
@@ -68,94 +69,95 @@ fn a_wrong_command_or_flag() {
         ("init --leader a=db1 --leader a=db1 --follower a=db2 --survive nothing", "twice"),
         ("init --leader a=db1 --follower a=db2 --survive nothing --cluster words.json", "exists"),
     ] {
-        refused(&site, command, clue);
+        assert_refused(&env, command, expected);
     }
 }
 
 #[test]
-fn a_wrong_cluster_file() {
-    let site = Site::new();
-    init(&site, "good.toml");
-    refused(&site, "serve --data d --cluster absent.toml --node a-leader-1", "absent.toml");
-    refused(&site, "serve --data d --cluster good.toml --node a-leader-9", "a-leader-9");
+fn a_wrong_cluster_file_is_refused() {
+    let env = TestEnv::new();
+    init(&env, "good.toml");
+    assert_refused(&env, "serve --data d --cluster absent.toml --node a-leader-1", "absent.toml");
+    assert_refused(&env, "serve --data d --cluster good.toml --node a-leader-9", "a-leader-9");
 
-    let good = fs::read_to_string(site.path("good.toml")).unwrap();
-    for (right, wrong, clue) in [
+    let good = fs::read_to_string(env.path("good.toml")).unwrap();
+    for (right, wrong, expected) in [
         ("copies = 1", "copies = ", "bad.toml"),
         ("copies = 1", "copies = 1\ncolour = 2", "colour"),
         ("copies = 1", "copies = 9", "copies"),
         ("region = \"a\"", "region = \"mars\"", "mars"),
     ] {
-        fs::write(site.path("bad.toml"), good.replace(right, wrong)).unwrap();
-        refused(&site, "serve --data d --cluster bad.toml --node a-leader-1", clue);
+        fs::write(env.path("bad.toml"), good.replace(right, wrong)).unwrap();
+        assert_refused(&env, "serve --data d --cluster bad.toml --node a-leader-1", expected);
     }
 }
 
 #[test]
-fn a_port_in_use() {
-    let site = Site::new();
-    init(&site, "cluster.toml");
-    let (first, third) = (site.port, site.port + 2);
-    let _squatters = [first, third].map(|port| TcpListener::bind(("127.0.0.1", port)).unwrap());
+fn a_port_in_use_is_refused() {
+    let env = TestEnv::new();
+    init(&env, "cluster.toml");
+    let first = env.port;
+    let third = env.port + 2;
+    let _listeners = [first, third].map(|port| TcpListener::bind(("127.0.0.1", port)).unwrap());
     for (command, port) in [
         (format!("serve --data d --port {first}"), first),
         ("serve --data d --cluster cluster.toml --node a-follower-1".into(), first),
         ("serve --data d --cluster cluster.toml --node a-leader-1".into(), third),
         (format!("dev --dir d --port {}", first + 1), third),
     ] {
-        refused(&site, &command, &port.to_string());
+        assert_refused(&env, &command, &port.to_string());
     }
 }
 
 #[test]
-fn a_data_folder_of_another_node_or_cluster() {
-    let site = Site::new();
-    init(&site, "ours.toml");
-    init(&site, "theirs.toml");
-    let mut leader = site.spawn("serve --data d --cluster ours.toml --node a-leader-1");
-    let mut follower = site.spawn("serve --data f --cluster ours.toml --node a-follower-1");
-    site.run("bootstrap --cluster ours.toml");
-    Client::connect(&site.address()).insist("OBJ.PUT 1 post kept");
+fn a_data_folder_of_another_node_or_cluster_is_refused() {
+    let env = TestEnv::new();
+    init(&env, "ours.toml");
+    init(&env, "theirs.toml");
+    let mut leader = env.spawn("serve --data d --cluster ours.toml --node a-leader-1");
+    let mut follower = env.spawn("serve --data f --cluster ours.toml --node a-follower-1");
+    env.run("bootstrap --cluster ours.toml");
+    Client::connect(&env.address()).write_with_retries("OBJ.PUT 1 post kept");
     assert!(follower.stop(Signal::TERM).success() && leader.stop(Signal::TERM).success());
 
-    refused(&site, "serve --data d --cluster ours.toml --node a-follower-1", "a-leader-1");
-    refused(&site, "serve --data d --cluster theirs.toml --node a-leader-1", "cluster");
-    refused(&site, &format!("serve --data d --port {}", site.port), "a-leader-1");
+    assert_refused(&env, "serve --data d --cluster ours.toml --node a-follower-1", "a-leader-1");
+    assert_refused(&env, "serve --data d --cluster theirs.toml --node a-leader-1", "cluster");
+    assert_refused(&env, &format!("serve --data d --port {}", env.port), "a-leader-1");
 }
 
 #[test]
-fn a_data_folder_that_a_running_server_holds() {
-    let site = Site::new();
-    let _server = site.serve("");
-    fails(&site, &format!("serve --data data --port {}", site.port + 10), "data");
-    Client::connect(&site.address()).write("OBJ.PUT 1 post unharmed");
+fn a_data_folder_that_a_running_server_holds_is_refused() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    assert_fails(&env, &format!("serve --data data --port {}", env.port + 10), "data");
+    Client::connect(&env.address()).write("OBJ.PUT 1 post unharmed");
 }
 
 #[test]
-fn a_dev_folder_that_is_in_use_or_was_made_with_other_flags() {
-    let site = Site::new();
-    let mut dev = Dev::start(&site, &["a"], 0, "--survive nothing");
-    let again = format!("dev --dir {} --port {} --regions a --survive nothing", Dev::DIR, site.port);
-    fails(&site, &again, "running");
-    fails(&site, &format!("fault --dir {} kill a-leader-9", Dev::DIR), "a-leader-9");
+fn a_dev_folder_that_is_in_use_or_was_made_with_other_flags_is_refused() {
+    let env = TestEnv::new();
+    let mut dev = DevCluster::start(&env, &["a"], 0, "--survive nothing");
+    let again = format!("dev --dir {} --port {} --regions a --survive nothing", DevCluster::DIR, env.port);
+    assert_fails(&env, &again, "running");
+    assert_fails(&env, &format!("fault --dir {} kill a-leader-9", DevCluster::DIR), "a-leader-9");
     dev.client("a").write("OBJ.PUT 1 post unharmed");
     dev.process.stop(Signal::INT);
 
-    refused(&site, &format!("{again} --followers 3"), "--followers 2");
-    refused(&site, &format!("fault --dir {} heal", Dev::DIR), "no liana dev");
+    assert_refused(&env, &format!("{again} --followers 3"), "--followers 2");
+    assert_refused(&env, &format!("fault --dir {} heal", DevCluster::DIR), "no liana dev");
 }
 
 #[test]
-fn a_node_that_cannot_start_ends_dev_with_its_reason() {
-    let site = Site::new();
-    let mut dev = Dev::start(&site, &["a"], 0, "--survive nothing --leaders 2");
+fn a_node_that_cannot_start_makes_liana_dev_exit_with_the_reason() {
+    let env = TestEnv::new();
+    let mut dev = DevCluster::start(&env, &["a"], 0, "--survive nothing --leaders 2");
     dev.process.stop(Signal::INT);
-    let data = |node: &str| site.path(Dev::DIR).join(node).join("data");
+    let data = |node: &str| env.path(DevCluster::DIR).join(node).join("data");
     fs::remove_dir_all(data("a-leader-2")).unwrap();
     fs::rename(data("a-leader-1"), data("a-leader-2")).unwrap();
 
     let flags = "--regions a --survive nothing --leaders 2";
-    let mut again = site.spawn(&format!("dev --dir {} --port {} {flags}", Dev::DIR, site.port));
+    let mut again = env.spawn(&format!("dev --dir {} --port {} {flags}", DevCluster::DIR, env.port));
     assert!(!again.wait().success());
     let message = again.output();
     assert!(message.starts_with("error: a-leader-2 is down") && message.contains("a-leader-1"));

@@ -8,161 +8,170 @@ use std::time::Duration;
 use liana_security::{Credentials, Identity, KeyFolder};
 use rustix::process::Signal;
 
-use crate::harness::{Client, Dev, Process, Site, eventually, obtain};
-use crate::limits::last_words;
+use crate::harness::{Client, DevCluster, Process, TestEnv, eventually, read_until_closed, wait_for};
 
 const LEADER: &str = "a-leader-1";
 const FOLLOWER: &str = "a-follower-1";
 
 /// Makes a cluster of one leader and one follower, and returns what `liana init` printed.
-fn init(site: &Site, flags: &str) -> String {
-    let nodes = format!("--follower a={} --leader a=127.0.0.1:{}", site.address(), site.port + 2);
-    site.run(&format!("init --survive nothing {nodes} {flags}"))
+fn init(env: &TestEnv, flags: &str) -> String {
+    let nodes = format!("--follower a={} --leader a=127.0.0.1:{}", env.address(), env.port + 2);
+    env.run(&format!("init --survive nothing {nodes} {flags}"))
 }
 
-fn serve(site: &Site, node: &str, flags: &str) -> Process {
-    site.spawn(&format!("serve --cluster cluster.toml --node {node} --data {node} {flags}"))
+fn serve(env: &TestEnv, node: &str, flags: &str) -> Process {
+    env.spawn(&format!("serve --cluster cluster.toml --node {node} --data {node} {flags}"))
 }
 
 #[track_caller]
-fn comes_to_say(process: &Process, words: &str) {
-    eventually(words, || process.output().contains(words));
+fn await_output(process: &Process, text: &str) {
+    eventually(text, || process.output().contains(text));
 }
 
 #[test]
 fn new_nodes_serve_nothing_until_the_bootstrap_which_waits_for_all_of_them_and_works_once() {
-    let site = Site::new();
-    assert!(init(&site, "--insecure").contains("liana bootstrap --cluster cluster.toml"));
-    let (leader, follower) = (serve(&site, LEADER, ""), serve(&site, FOLLOWER, ""));
-    comes_to_say(&leader, "run `liana bootstrap");
-    assert_eq!(Client::connect(&site.address()).refusal("OBJ.GET 1"), "UNAVAILABLE");
-    let status = site.fail(&format!("status --connect {}", site.address()));
+    let env = TestEnv::new();
+    assert!(init(&env, "--insecure").contains("liana bootstrap --cluster cluster.toml"));
+    let leader = serve(&env, LEADER, "");
+    let follower = serve(&env, FOLLOWER, "");
+    await_output(&leader, "run `liana bootstrap");
+    assert_eq!(Client::connect(&env.address()).error_code("OBJ.GET 1"), "UNAVAILABLE");
+    let status = env.run_failing(&format!("status --connect {}", env.address()));
     assert!(
         status.contains("run `liana bootstrap` if the cluster is new") && !status.contains("liana recover")
     );
 
     drop(follower);
-    let mut bootstrap = site.spawn("bootstrap --cluster cluster.toml");
-    comes_to_say(&bootstrap, "Waiting for a-follower-1");
-    let _follower = serve(&site, FOLLOWER, "");
+    let mut bootstrap = env.spawn("bootstrap --cluster cluster.toml");
+    await_output(&bootstrap, "Waiting for a-follower-1");
+    let _follower = serve(&env, FOLLOWER, "");
     assert!(bootstrap.wait().success());
-    Client::connect(&site.address()).write("OBJ.PUT 1 post first");
+    Client::connect(&env.address()).write("OBJ.PUT 1 post first");
 
-    assert!(site.fail("bootstrap --cluster cluster.toml").contains("already has a history"));
-    assert_eq!(Client::connect(&site.address()).data("1 FRESH").unwrap(), "first");
+    assert!(env.run_failing("bootstrap --cluster cluster.toml").contains("already has a history"));
+    assert_eq!(Client::connect(&env.address()).data("1 FRESH").unwrap(), "first");
 }
 
 #[test]
 fn a_follower_that_remembers_a_history_stops_a_second_bootstrap() {
-    let site = Site::new();
-    init(&site, "--insecure");
-    let (leader, _follower) = (serve(&site, LEADER, ""), serve(&site, FOLLOWER, ""));
-    site.run("bootstrap");
-    Client::connect(&site.address()).write("OBJ.PUT 1 post first");
+    let env = TestEnv::new();
+    init(&env, "--insecure");
+    let leader = serve(&env, LEADER, "");
+    let _follower = serve(&env, FOLLOWER, "");
+    env.run("bootstrap");
+    Client::connect(&env.address()).write("OBJ.PUT 1 post first");
 
     drop(leader);
-    fs::remove_dir_all(site.path(LEADER)).unwrap();
-    let _leader = serve(&site, LEADER, "");
-    assert!(site.fail("bootstrap").contains("a-follower-1 already has a history"));
+    fs::remove_dir_all(env.path(LEADER)).unwrap();
+    let _leader = serve(&env, LEADER, "");
+    assert!(env.run_failing("bootstrap").contains("a-follower-1 already has a history"));
     eventually("status names the loss", || {
-        site.fail(&format!("status --connect {}", site.address())).contains("shards 0-256: lost")
+        env.run_failing(&format!("status --connect {}", env.address())).contains("shards 0-256: lost")
     });
 }
 
 /// Posts an order to bootstrap to the leader, and returns the whole response.
-fn order_bootstrap(site: &Site, pass: &Credentials, boot_nonce: u64) -> String {
+fn order_bootstrap(env: &TestEnv, credentials: &Credentials, boot_nonce: u64) -> String {
     let body = format!(r#"{{"boot_nonce":{boot_nonce},"action":{{"bootstrap":7}}}}"#);
-    let login = pass.bearer().map_or(String::new(), |bearer| format!("Authorization: {bearer}\r\n"));
+    let login = credentials.bearer().map_or(String::new(), |bearer| format!("Authorization: {bearer}\r\n"));
     let head = format!("{login}Content-Type: application/json\r\nContent-Length: {}\r\n", body.len());
-    let mut stream = pass.wrap(TcpStream::connect(("127.0.0.1", site.port + 3)).unwrap()).unwrap();
+    let mut stream = credentials.wrap(TcpStream::connect(("127.0.0.1", env.port + 3)).unwrap()).unwrap();
     write!(stream, "POST /v1/admin/orders HTTP/1.0\r\n{head}\r\n{body}").unwrap();
-    last_words(stream)
+    read_until_closed(stream)
 }
 
-fn boot_nonce(site: &Site, pass: &Credentials) -> Option<u64> {
+/// Returns the random number that identifies this run of the leader's process, if the credentials may read it.
+fn boot_nonce(env: &TestEnv, credentials: &Credentials) -> Option<u64> {
     let inventory =
-        pass.get(TcpStream::connect(("127.0.0.1", site.port + 3)).ok()?, "/v1/admin/inventory").ok()?;
+        credentials.get(TcpStream::connect(("127.0.0.1", env.port + 3)).ok()?, "/v1/admin/inventory").ok()?;
     inventory.split_once("\"boot_nonce\":")?.1.split(',').next()?.parse().ok()
 }
 
 #[test]
 fn an_order_needs_the_admin_role_and_the_nonce_of_the_running_process() {
-    let site = Site::new();
-    let (advice, keys) = (init(&site, ""), KeyFolder(site.path("cluster.keys")));
-    let pass = |role: &str| {
-        let password = advice.lines().find_map(|line| line.strip_prefix("  ")?.strip_prefix(role)).unwrap();
+    let env = TestEnv::new();
+    let instructions = init(&env, "");
+    let keys = KeyFolder(env.path("cluster.keys"));
+    let credentials_of = |role: &str| {
+        let password =
+            instructions.lines().find_map(|line| line.strip_prefix("  ")?.strip_prefix(role)).unwrap();
         Credentials::new(Some(&keys.authority()), Some(password.trim().into())).unwrap()
     };
-    let (admin, leader) = (pass("admin"), serve(&site, LEADER, "--keys cluster.keys"));
-    let nonce = obtain("an inventory", || boot_nonce(&site, &admin));
-    for lesser in [pass("read"), pass("write"), Identity::load(&keys, FOLLOWER).unwrap().credentials()] {
-        assert!(order_bootstrap(&site, &lesser, nonce).contains("NOPERM"));
-        assert_eq!(boot_nonce(&site, &lesser), None);
+    let admin = credentials_of("admin");
+    let leader = serve(&env, LEADER, "--keys cluster.keys");
+    let nonce = wait_for("an inventory", || boot_nonce(&env, &admin));
+    for not_admin in [
+        credentials_of("read"),
+        credentials_of("write"),
+        Identity::load(&keys, FOLLOWER).unwrap().credentials(),
+    ] {
+        assert!(order_bootstrap(&env, &not_admin, nonce).contains("NOPERM"));
+        assert_eq!(boot_nonce(&env, &not_admin), None);
     }
 
     drop(leader);
-    let _nodes = [LEADER, FOLLOWER].map(|node| serve(&site, node, "--keys cluster.keys"));
-    eventually("it is back", || boot_nonce(&site, &admin).is_some());
-    assert!(order_bootstrap(&site, &admin, nonce).ends_with("\"restarted\""));
+    let _nodes = [LEADER, FOLLOWER].map(|node| serve(&env, node, "--keys cluster.keys"));
+    eventually("the leader has restarted", || boot_nonce(&env, &admin).is_some());
+    assert!(order_bootstrap(&env, &admin, nonce).ends_with("\"restarted\""));
     // No order has taken effect, so the cluster is still new.
-    site.run("bootstrap");
+    env.run("bootstrap");
 }
 
 #[test]
 fn a_bootstrap_that_reached_one_voter_of_three_is_finished_by_running_it_again() {
-    let site = Site::new();
+    let env = TestEnv::new();
     let leaders: String =
-        [2, 4, 6].map(|offset| format!(" --leader a=127.0.0.1:{}", site.port + offset)).concat();
-    site.run(&format!("init --insecure --follower a={} {leaders}", site.address()));
-    let _nodes = [LEADER, "a-leader-2", "a-leader-3", FOLLOWER].map(|node| serve(&site, node, ""));
-    let nonce = obtain("an inventory", || boot_nonce(&site, &Credentials::default()));
-    assert!(order_bootstrap(&site, &Credentials::default(), nonce).ends_with("\"done\""));
-    assert_eq!(Client::connect(&site.address()).refusal("OBJ.GET 1"), "UNAVAILABLE");
+        [2, 4, 6].map(|offset| format!(" --leader a=127.0.0.1:{}", env.port + offset)).concat();
+    env.run(&format!("init --insecure --follower a={} {leaders}", env.address()));
+    let _nodes = [LEADER, "a-leader-2", "a-leader-3", FOLLOWER].map(|node| serve(&env, node, ""));
+    let nonce = wait_for("an inventory", || boot_nonce(&env, &Credentials::default()));
+    assert!(order_bootstrap(&env, &Credentials::default(), nonce).ends_with("\"done\""));
+    assert_eq!(Client::connect(&env.address()).error_code("OBJ.GET 1"), "UNAVAILABLE");
 
-    site.run("bootstrap");
-    Client::connect(&site.address()).write("OBJ.PUT 1 post first");
+    env.run("bootstrap");
+    Client::connect(&env.address()).write("OBJ.PUT 1 post first");
 }
 
 #[test]
-fn a_lone_server_bootstraps_itself_in_an_empty_folder_and_never_again() {
-    let site = Site::new();
-    let mut server = site.serve("");
+fn a_standalone_server_bootstraps_itself_in_an_empty_folder_and_never_again() {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
     assert!(server.output().contains("bootstraps a new, empty graph"));
-    Client::connect(&site.address()).write("OBJ.PUT 1 post first");
+    Client::connect(&env.address()).write("OBJ.PUT 1 post first");
     server.stop(Signal::KILL);
-    assert!(!site.serve("").output().contains("bootstraps"));
+    assert!(!env.serve("").output().contains("bootstraps"));
 
-    fs::remove_dir_all(site.path("data/store")).unwrap();
-    let server = site.spawn(&format!("serve --data data --port {}", site.port));
-    comes_to_say(&server, "refusing to serve the lost shards 0-4");
-    assert!(site.fail(&format!("status --connect {}", site.address())).contains("shards 0-4: lost"));
-    assert_eq!(Client::connect(&site.address()).refusal("OBJ.GET 1"), "UNAVAILABLE");
+    fs::remove_dir_all(env.path("data/store")).unwrap();
+    let server = env.spawn(&format!("serve --data data --port {}", env.port));
+    await_output(&server, "refusing to serve the lost shards 0-4");
+    assert!(env.run_failing(&format!("status --connect {}", env.address())).contains("shards 0-4: lost"));
+    assert_eq!(Client::connect(&env.address()).error_code("OBJ.GET 1"), "UNAVAILABLE");
 }
 
 #[test]
 fn a_first_start_that_is_killed_at_any_moment_is_finished_by_the_next() {
-    let site = Site::new();
+    let env = TestEnv::new();
     for milliseconds in [0, 2, 4, 8, 16, 32, 64, 96, 128, 192] {
-        let mut server = site.spawn(&format!("serve --data data --port {}", site.port));
+        let mut server = env.spawn(&format!("serve --data data --port {}", env.port));
         std::thread::sleep(Duration::from_millis(milliseconds));
         server.stop(Signal::KILL);
-        let mut server = site.serve("");
-        Client::connect(&site.address()).write("OBJ.PUT 1 post first");
+        let mut server = env.serve("");
+        Client::connect(&env.address()).write("OBJ.PUT 1 post first");
         server.stop(Signal::KILL);
-        fs::remove_dir_all(site.path("data")).unwrap();
+        fs::remove_dir_all(env.path("data")).unwrap();
     }
 }
 
 #[test]
 fn dev_bootstraps_a_new_folder_but_not_one_whose_disks_were_emptied() {
-    let site = Site::new();
-    let mut dev = Dev::start(&site, &["a"], 0, "--followers 1 --survive nothing");
+    let env = TestEnv::new();
+    let mut dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
     assert!(dev.process.output().contains("being bootstrapped"));
     dev.process.stop(Signal::TERM);
 
-    fs::remove_dir_all(dev.data(LEADER)).unwrap();
-    let flags = format!("--port {} --regions a --rtt rtt.json --followers 1 --survive nothing", site.port);
-    let resumed = site.spawn(&format!("dev --dir {} {flags}", Dev::DIR));
-    comes_to_say(&resumed, "no node has a history");
-    assert_eq!(dev.client("a").refusal("OBJ.GET 1"), "UNAVAILABLE");
+    fs::remove_dir_all(dev.data_folder(LEADER)).unwrap();
+    let flags = format!("--port {} --regions a --rtt rtt.json --followers 1 --survive nothing", env.port);
+    let resumed = env.spawn(&format!("dev --dir {} {flags}", DevCluster::DIR));
+    await_output(&resumed, "no node has a history");
+    assert_eq!(dev.client("a").error_code("OBJ.GET 1"), "UNAVAILABLE");
 }

@@ -6,9 +6,9 @@ use std::time::{Duration, Instant};
 use liana_model::slot::{SLOTS, slot_of};
 use redis::Value;
 
-use crate::harness::{Client, Dev, Site, eventually};
+use crate::harness::{Client, DevCluster, TestEnv, eventually};
 
-/// The address of each slot's owner, by `CLUSTER SLOTS`.
+/// Returns the address of each slot's owner, according to `CLUSTER SLOTS`.
 fn owners(db: &mut Client) -> Vec<String> {
     let mut owners = Vec::new();
     for row in db.call::<Vec<Value>>("CLUSTER SLOTS") {
@@ -25,17 +25,20 @@ fn masters(db: &mut Client) -> BTreeSet<String> {
     owners(db).into_iter().collect()
 }
 
-fn cluster_port(dev: &Dev, number: u8) -> String {
+fn cluster_port(dev: &DevCluster, number: u8) -> String {
     dev.node(&format!("a-follower-{number}")).cluster_client.clone().unwrap()
 }
 
 #[test]
 fn the_cluster_commands_agree_with_each_other_and_name_only_this_regions_followers() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a", "b"], 2, "--survive nothing --followers 2");
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b"], 2, "--survive nothing --followers 2");
     let mut db = dev.client("a");
-    eventually("both work", || masters(&mut db) == [1, 2].map(|it| cluster_port(&dev, it)).into());
-    let (owners, me) = (owners(&mut db), db.call::<String>("CLUSTER MYID"));
+    eventually("both followers own slots", || {
+        masters(&mut db) == [1, 2].map(|it| cluster_port(&dev, it)).into()
+    });
+    let owners = owners(&mut db);
+    let me = db.call::<String>("CLUSTER MYID");
 
     for line in db.call::<String>("CLUSTER NODES").lines() {
         let words: Vec<_> = line.split(' ').collect();
@@ -56,55 +59,59 @@ fn the_cluster_commands_agree_with_each_other_and_name_only_this_regions_followe
 }
 
 #[test]
-fn only_a_cluster_port_redirects_and_only_a_read_of_one_id_and_only_once_a_second() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, "--survive nothing --followers 2");
-    let (mut plain, mut db) = (dev.client("a"), Client::connect(&cluster_port(&dev, 1)));
-    eventually("both work", || masters(&mut plain).len() == 2);
+fn only_single_reads_on_a_cluster_port_are_redirected_and_at_most_once_a_second() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--survive nothing --followers 2");
+    let mut plain = dev.client("a");
+    let mut db = Client::connect(&cluster_port(&dev, 1));
+    eventually("both followers own slots", || masters(&mut plain).len() == 2);
     let owners = owners(&mut plain);
     let id_of =
         |number| (1..).find(|&id| owners[usize::from(slot_of(id))] == cluster_port(&dev, number)).unwrap();
-    let (own, other) = (id_of(1), id_of(2));
+    let own = id_of(1);
+    let other = id_of(2);
 
-    db.insist(&format!("OBJ.PUT {other} user bo"));
+    db.write_with_retries(&format!("OBJ.PUT {other} user bo"));
     assert_eq!(db.data(own), None);
     db.call::<Value>(&format!("READ OBJ {other} OBJ {own}"));
     db.call::<Value>("MULTI");
     assert_eq!(db.call::<String>(&format!("OBJ.GET {other}")), "QUEUED");
     db.call::<Value>("DISCARD");
-    plain.comes_to_see(other, "bo");
+    plain.await_data(other, "bo");
 
-    let (began, read) = (Instant::now(), format!("OBJ.GET {other}"));
-    let moved = db.attempt::<Value>(&read).unwrap_err();
+    let began = Instant::now();
+    let read = format!("OBJ.GET {other}");
+    let moved = db.try_call::<Value>(&read).unwrap_err();
     assert_eq!(moved.redirect_node(), Some((cluster_port(&dev, 2).as_str(), slot_of(other))));
-    eventually("it is redirected again", || db.attempt::<Value>(&read).is_err());
+    eventually("the read is redirected again", || db.try_call::<Value>(&read).is_err());
     assert!(began.elapsed() >= Duration::from_secs(1));
 }
 
 #[test]
-fn a_follower_that_dies_or_freezes_lends_its_slots_to_the_rest_until_it_is_back() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, "--survive nothing --followers 3");
+fn the_slots_of_a_dead_or_paused_follower_move_to_the_others_until_it_is_back() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--survive nothing --followers 3");
     let mut db = dev.client("a");
-    eventually("all work", || masters(&mut db).len() == 3);
-    let (before, third) = (owners(&mut db), cluster_port(&dev, 3));
+    eventually("all three followers own slots", || masters(&mut db).len() == 3);
+    let before = owners(&mut db);
+    let third = cluster_port(&dev, 3);
 
     for (fault, repair) in [("kill", "start"), ("pause", "resume")] {
         dev.fault(&format!("{fault} a-follower-3"));
-        eventually("it is left out", || !masters(&mut db).contains(&third));
+        eventually("the third follower owns no slots", || !masters(&mut db).contains(&third));
         assert!(before.iter().zip(owners(&mut db)).all(|(before, now)| *before == now || *before == third));
         dev.fault(&format!("{repair} a-follower-3"));
-        eventually("it has its own slots again", || owners(&mut db) == before);
+        eventually("the third follower has its slots again", || owners(&mut db) == before);
     }
 }
 
 #[test]
-fn a_lone_server_has_a_cluster_port_that_serves_every_id() {
-    let site = Site::new();
-    let _server = site.serve("");
-    let address = masters(&mut Client::connect(&site.address())).pop_first().unwrap();
-    assert_ne!(address, site.address());
+fn a_standalone_server_has_a_cluster_port_that_serves_every_id() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let address = masters(&mut Client::connect(&env.address())).pop_first().unwrap();
+    assert_ne!(address, env.address());
     let mut db = Client::connect(&address);
-    db.insist("OBJ.PUT 1 user ada");
+    db.write_with_retries("OBJ.PUT 1 user ada");
     assert_eq!(db.data(1).unwrap(), "ada");
 }

@@ -1,9 +1,10 @@
-//! A region is cut off while its follower streams from another, so the follower falls back on its own region's replica.
+//! A region is isolated while its follower streams from another region. The follower then falls back on its own region's
+//! replica, which is behind. No client may see an item go back in time.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
-use crate::harness::{Dev, Site, eventually, scrape};
+use crate::harness::{DevCluster, TestEnv, eventually, scrape};
 
 const FOLLOWER: &str = "c-follower-1";
 
@@ -11,11 +12,11 @@ const FOLLOWER: &str = "c-follower-1";
 struct Http(BufReader<TcpStream>);
 
 impl Http {
-    fn connect(dev: &Dev) -> Http {
+    fn connect(dev: &DevCluster) -> Http {
         Http(BufReader::new(TcpStream::connect(&dev.node(FOLLOWER).http).unwrap()))
     }
 
-    /// The object's data, or the error's code.
+    /// Returns the object's data, or the error's code.
     fn get(&mut self, id: u64) -> String {
         write!(self.0.get_mut(), "GET /v1/objects/{id} HTTP/1.1\r\nhost: localhost\r\n\r\n").unwrap();
         let head = (&mut self.0).lines().map(Result::unwrap).take_while(|line| !line.is_empty());
@@ -27,37 +28,45 @@ impl Http {
     }
 }
 
+/// HTTP connections share the follower's record of its writes, so a new one is also refused what the follower wrote.
 #[test]
-fn each_connection_is_refused_only_what_it_saw_newer_and_http_also_what_the_follower_wrote() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a", "b", "c"], 20, "--shards 3 --followers 1");
+fn after_a_fallback_a_connection_is_refused_only_the_items_of_which_it_saw_a_newer_version() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 20, "--shards 3 --followers 1");
     let [unchanged, seen, written] = [1, 2, 3];
     for id in [unchanged, seen, written] {
-        dev.client("c").insist(&format!("OBJ.PUT {id} post before"));
+        dev.client("c").write_with_retries(&format!("OBJ.PUT {id} post before"));
     }
     dev.fault("cut a c-leader-1");
     dev.fault("cut b c-leader-1");
-    let (mut writer, mut reader) = (dev.client("c"), Http::connect(&dev));
-    dev.client("a").insist(&format!("OBJ.PUT {seen} post during"));
-    writer.insist(&format!("OBJ.PUT {written} post during"));
-    eventually("the follower streams from afar", || reader.get(seen) == "during");
+    let mut writer = dev.client("c");
+    let mut reader = Http::connect(&dev);
+    dev.client("a").write_with_retries(&format!("OBJ.PUT {seen} post during"));
+    writer.write_with_retries(&format!("OBJ.PUT {written} post during"));
+    eventually("the follower streams from another region", || reader.get(seen) == "during");
 
     dev.fault("isolate c");
-    let mut stranger = dev.client("c");
+    let mut new_client = dev.client("c");
     for id in [seen, written] {
-        eventually("it falls back", || {
-            let answer = dev.client("c").attempt(&format!("OBJ.GET {id}"));
+        eventually("the follower falls back", || {
+            let answer = dev.client("c").try_call(&format!("OBJ.GET {id}"));
             answer.is_ok_and(|(_, _, data): (u64, String, String)| data == "before")
         });
     }
-    assert_eq!(stranger.data(written).unwrap(), "before");
-    assert_eq!(writer.refusal(&format!("OBJ.GET {written}")), "UNAVAILABLE");
+    assert_eq!(new_client.data(written).unwrap(), "before");
+    assert_eq!(writer.error_code(&format!("OBJ.GET {written}")), "UNAVAILABLE");
     assert_eq!(writer.data(seen).unwrap(), "before");
-    assert_eq!([unchanged, seen].map(|id| reader.get(id)), ["before", "during"], "its entry is still cached");
+    assert_eq!(
+        [unchanged, seen].map(|id| reader.get(id)),
+        ["before", "during"],
+        "the newer entry is still cached"
+    );
     assert_eq!([seen, written].map(|id| Http::connect(&dev).get(id)), ["before", "UNAVAILABLE"]);
-    eventually("it is counted", || scrape(&dev.node(FOLLOWER).http, "liana_fallbacks_total") > 0);
+    eventually("the fallback is counted", || scrape(&dev.node(FOLLOWER).http, "liana_fallbacks_total") > 0);
     assert!(dev.log(FOLLOWER).contains("fell back on an older one"));
 
     dev.fault("heal");
-    eventually("it is current again", || reader.get(seen) == "during" && reader.get(written) == "during");
+    eventually("the follower is current again", || {
+        reader.get(seen) == "during" && reader.get(written) == "during"
+    });
 }

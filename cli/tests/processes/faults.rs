@@ -1,53 +1,55 @@
-//! Each action of `liana fault` does what it says, and the cluster comes through it.
+//! Each action of `liana fault` has its documented effect, and the cluster recovers from it.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use crate::harness::{Dev, Site, eventually, exists, timed};
+use crate::harness::{DevCluster, TestEnv, eventually, exists, timed};
 
-/// Three regions, and an object whose home is `a`, which every follower has cached.
-fn cluster_with_a_post(site: &Site) -> (Dev<'_>, u64) {
+/// Starts three regions, and adds a post whose home is `a`. Every follower has cached the post when this returns.
+fn cluster_with_a_post(env: &TestEnv) -> (DevCluster<'_>, u64) {
     let regions = ["a", "b", "c"];
-    let dev = Dev::start(site, &regions, 20, "--followers 1");
+    let dev = DevCluster::start(env, &regions, 20, "--followers 1");
     let (post, _, _) = dev.client("a").write("OBJ.ADD post first");
-    regions.iter().for_each(|region| dev.client(region).comes_to_see(post, "first"));
+    for region in regions.iter() {
+        dev.client(region).await_data(post, "first");
+    }
     (dev, post)
 }
 
 #[test]
 fn a_killed_region_stays_down_until_it_is_started_and_then_catches_up() {
-    let site = Site::new();
-    let (dev, post) = cluster_with_a_post(&site);
+    let env = TestEnv::new();
+    let (dev, post) = cluster_with_a_post(&env);
     dev.fault("kill a");
     assert!(!exists(dev.pid("a-leader-1")) && !exists(dev.pid("a-follower-1")));
 
-    dev.client("b").insist(&format!("OBJ.UPDATE {post} second"));
+    dev.client("b").write_with_retries(&format!("OBJ.UPDATE {post} second"));
     assert!(!exists(dev.pid("a-leader-1")));
 
     dev.fault("start a");
     assert!(exists(dev.pid("a-leader-1")));
-    dev.client("a").comes_to_see(post, "second");
-    dev.client("a").insist(&format!("OBJ.UPDATE {post} third"));
+    dev.client("a").await_data(post, "second");
+    dev.client("a").write_with_retries(&format!("OBJ.UPDATE {post} third"));
 }
 
 #[test]
-fn a_home_with_three_voters_takes_writes_while_the_one_that_ordered_them_is_dead() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, "--followers 1");
+fn a_home_with_three_voters_takes_writes_after_its_primary_is_killed() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1");
     let mut db = dev.client("a");
     let (post, _, _) = db.write("OBJ.ADD post first");
-    let (_, _, orderer): (u64, String, String) = db.call(&format!("LOCATE {post}"));
-    dev.fault(&format!("kill {orderer}"));
-    db.insist(&format!("OBJ.UPDATE {post} second"));
-    dev.client("a").comes_to_see(post, "second");
+    let (_, _, primary): (u64, String, String) = db.call(&format!("LOCATE {post}"));
+    dev.fault(&format!("kill {primary}"));
+    db.write_with_retries(&format!("OBJ.UPDATE {post} second"));
+    dev.client("a").await_data(post, "second");
 }
 
 #[test]
 fn a_paused_follower_answers_only_once_it_is_resumed() {
-    let site = Site::new();
-    let (dev, post) = cluster_with_a_post(&site);
+    let env = TestEnv::new();
+    let (dev, post) = cluster_with_a_post(&env);
     dev.fault("pause b-follower-1");
     let mut socket = TcpStream::connect(dev.node("b-follower-1").client.as_ref().unwrap()).unwrap();
     socket.write_all(b"*1\r\n$4\r\nPING\r\n").unwrap();
@@ -60,70 +62,71 @@ fn a_paused_follower_answers_only_once_it_is_resumed() {
     socket.set_read_timeout(Some(Duration::from_secs(30))).unwrap();
     socket.read_exact(&mut answer).unwrap();
     assert_eq!(&answer, b"+PONG\r\n");
-    dev.client("b").comes_to_see(post, "second");
+    dev.client("b").await_data(post, "second");
 }
 
 #[test]
-fn an_isolated_region_serves_what_it_has_and_refuses_to_pass_it_off_as_fresh() {
-    let site = Site::new();
-    let (dev, post) = cluster_with_a_post(&site);
+fn an_isolated_region_serves_stale_data_and_refuses_fresh_and_session_reads() {
+    let env = TestEnv::new();
+    let (dev, post) = cluster_with_a_post(&env);
     dev.fault("isolate c");
     let (_, _, token) = dev.client("a").write(&format!("OBJ.UPDATE {post} second"));
 
     let mut cut_off = dev.client("c");
-    assert_eq!(cut_off.refusal(&format!("OBJ.GET {post} SESSION {token}")), "UNAVAILABLE");
-    assert_eq!(cut_off.refusal(&format!("OBJ.GET {post} FRESH")), "UNAVAILABLE");
+    assert_eq!(cut_off.error_code(&format!("OBJ.GET {post} SESSION {token}")), "UNAVAILABLE");
+    assert_eq!(cut_off.error_code(&format!("OBJ.GET {post} FRESH")), "UNAVAILABLE");
     assert_eq!(cut_off.data(post).unwrap(), "first");
 
     dev.fault("heal");
-    cut_off.comes_to_see(post, "second");
+    cut_off.await_data(post, "second");
 }
 
 #[test]
-fn a_cut_one_way_lets_a_write_reach_its_home_but_not_the_answer_come_back() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a", "b"], 20, "--followers 1 --survive nothing");
+fn a_write_whose_reply_is_lost_in_a_one_way_partition_is_applied_and_reported_as_unknown() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b"], 20, "--followers 1 --survive nothing");
     let mut away = dev.client("b");
     let (post, _, _) = away.write("OBJ.ADD post first HOME a");
     dev.fault("cut a b");
-    assert_eq!(away.refusal(&format!("OBJ.UPDATE {post} second")), "UNKNOWN");
+    assert_eq!(away.error_code(&format!("OBJ.UPDATE {post} second")), "UNKNOWN");
     assert_eq!(dev.client("a").data(format!("{post} FRESH")).unwrap(), "second");
 
     dev.fault("heal");
-    away.comes_to_see(post, "second");
+    away.await_data(post, "second");
 }
 
 #[test]
-fn degraded_links_slow_writes_between_regions_until_they_are_healed() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a", "b"], 2, "--followers 1 --survive nothing");
+fn a_degraded_network_slows_writes_between_regions_until_it_is_healed() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b"], 2, "--followers 1 --survive nothing");
     let mut away = dev.client("b");
     let (post, _, _) = away.write("OBJ.ADD post 0 HOME a");
     let mut ten_writes =
-        || timed(|| (1..=10).for_each(|n| _ = away.insist(&format!("OBJ.UPDATE {post} {n}"))));
+        || timed(|| (1..=10).for_each(|n| _ = away.write_with_retries(&format!("OBJ.UPDATE {post} {n}"))));
 
-    // Twenty crossings, of 200 ms or more on average.
+    // Ten writes cross between the regions twenty times, and each crossing takes 200 ms or more on average.
     dev.fault("degrade --jitter-ms 400 --loss 0.01");
     assert!(ten_writes() > Duration::from_secs(2));
     dev.fault("heal");
     eventually("writes are quick again", || ten_writes() < Duration::from_secs(2));
-    dev.client("a").comes_to_see(post, "10");
+    dev.client("a").await_data(post, "10");
 }
 
-/// The longest of the round trips to a follower during one second.
-fn slowest_ping(dev: &Dev, follower: &str) -> Duration {
-    let (mut client, began) = (dev.client_of(follower), Instant::now());
+/// Returns the longest of the round trips to a follower during one second.
+fn slowest_ping(dev: &DevCluster, follower: &str) -> Duration {
+    let mut client = dev.client_of(follower);
+    let began = Instant::now();
     let pings = std::iter::repeat_with(|| timed(|| _ = client.call::<String>("PING")));
     pings.take_while(|_| began.elapsed() < Duration::from_secs(1)).max().unwrap_or(began.elapsed())
 }
 
 #[test]
-fn stalls_a_quota_and_a_recording_each_hold_up_a_follower_until_it_is_healed() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, "--followers 1 --survive nothing");
+fn periodic_stalls_a_cpu_quota_and_a_replayed_trace_each_delay_a_follower_until_it_is_healed() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
     let rows = (0..100).map(|n| format!("follower-1,{},300\n", 400 * n));
     std::fs::write(
-        site.path("stalls.csv"),
+        env.path("stalls.csv"),
         format!("machine,start_ms,length_ms\n{}", rows.collect::<String>()),
     )
     .unwrap();
@@ -136,16 +139,16 @@ fn stalls_a_quota_and_a_recording_each_hold_up_a_follower_until_it_is_healed() {
         dev.fault(fault);
         eventually(fault, held_up);
         dev.fault("heal");
-        eventually("it answers promptly again", || !held_up());
+        eventually("the follower answers promptly again", || !held_up());
     }
 }
 
 #[test]
 fn a_slow_disk_delays_each_write_until_it_is_healed() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, "--followers 1 --survive nothing --disk-faults");
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --disk-faults");
     let mut db = dev.client("a");
-    let mut write = || timed(|| _ = db.insist("OBJ.PUT 1 post text"));
+    let mut write = || timed(|| _ = db.write_with_retries("OBJ.PUT 1 post text"));
     dev.fault("slow-disk a --ms 300");
     assert!(write() >= Duration::from_millis(300));
     dev.fault("heal");
@@ -154,21 +157,22 @@ fn a_slow_disk_delays_each_write_until_it_is_healed() {
 
 #[test]
 fn a_miss_that_waits_for_a_slow_disk_holds_up_no_other_miss() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, "--followers 1 --survive nothing --disk-faults");
-    dev.client("a").insist("OBJ.PUT 1 post in-a-table");
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --disk-faults");
+    dev.client("a").write_with_retries("OBJ.PUT 1 post in-a-table");
     // The restart moves the post into a table, and empties every cache.
     dev.fault("kill a");
     dev.fault("start a");
     dev.await_ready("a-follower-1");
-    let (mut db, mut other) = (dev.client("a"), dev.client("a"));
+    let mut db = dev.client("a");
+    let mut other = dev.client("a");
     // The table's Bloom filter answers for absent objects, so these misses never wait for the disk.
     let mut miss_absent_objects = |ids: Range<u64>| ids.for_each(|id| assert_eq!(db.data(id), None));
     miss_absent_objects(1000..1200);
 
     dev.fault("slow-disk a --ms 3000");
     std::thread::scope(|scope| {
-        let slow_read = scope.spawn(|| other.attempt::<redis::Value>("OBJ.GET 1"));
+        let slow_read = scope.spawn(|| other.try_call::<redis::Value>("OBJ.GET 1"));
         std::thread::sleep(Duration::from_millis(200));
         let took = timed(|| miss_absent_objects(2000..2003));
         assert!(!slow_read.is_finished(), "the post did not come from the slow disk");

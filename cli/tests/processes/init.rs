@@ -1,30 +1,31 @@
 //! A cluster from `liana init`, started as an operator would start it.
 
-use crate::harness::{Client, Site, obtain};
+use crate::harness::{Client, TestEnv, wait_for};
 
 #[test]
 fn the_commands_that_init_prints_start_a_cluster_that_works() {
-    let site = Site::new();
-    let address = |node: u16| format!("127.0.0.1:{}", site.port + 2 * node);
+    let env = TestEnv::new();
+    let address = |node: u16| format!("127.0.0.1:{}", env.port + 2 * node);
     let leaders = ["us", "eu", "asia"].iter().zip(2..);
     let leaders: String =
         leaders.map(|(region, node)| format!(" --leader {region}={}", address(node))).collect();
-    let advice = site.run(&format!(
+    let instructions = env.run(&format!(
         "init --insecure --follower us={} --follower eu={} {leaders}",
         address(0),
         address(1)
     ));
 
-    let commands = advice.lines().filter_map(|line| line.strip_prefix("liana ")?.split('#').next());
-    let mut nodes: Vec<_> = commands.map(|command| site.spawn(command)).collect();
+    let commands = instructions.lines().filter_map(|line| line.strip_prefix("liana ")?.split('#').next());
+    let mut nodes: Vec<_> = commands.map(|command| env.spawn(command)).collect();
     let mut bootstrap = nodes.pop().unwrap();
     assert!(bootstrap.wait().success() && bootstrap.output().contains("Bootstrapped"));
     assert_eq!(nodes.len(), 5);
 
-    let (mut us, mut eu) = (Client::connect(&address(0)), Client::connect(&address(1)));
-    let (id, _, token) = us.insist("OBJ.ADD post hello HOME asia ONCE first");
+    let mut us = Client::connect(&address(0));
+    let mut eu = Client::connect(&address(1));
+    let (id, _, token) = us.write_with_retries("OBJ.ADD post hello HOME asia ONCE first");
     let read = format!("OBJ.GET {id} SESSION {token}");
-    let post: Option<(u64, String, String)> = obtain("eu answers", || eu.attempt(&read).ok());
+    let post: Option<(u64, String, String)> = wait_for("eu answers", || eu.try_call(&read).ok());
     assert_eq!(post.unwrap().2, "hello");
     let (_, home, _): (u64, String, Option<String>) = eu.call(&format!("LOCATE {id}"));
     assert_eq!(home, "asia");

@@ -1,6 +1,8 @@
-//! The program as its users meet it: real processes, sockets and disks, and a stock Redis client.
+//! End-to-end tests of the `liana` binary, with real processes, sockets and disks, and a stock Redis client.
+//!
+//! They cover what the simulator cannot reach: the command line, the network code, threads, RocksDB and memory limits.
+//! Each module tests one command or one kind of fault. [`harness`] explains how a test is put together.
 
-mod alone;
 mod backup;
 mod bad_input;
 mod bench;
@@ -9,20 +11,22 @@ mod check;
 mod clocks;
 mod cluster_clients;
 mod dev;
-mod disks;
+mod disk_damage;
+mod disk_failures;
 mod fallback;
 mod faults;
 mod harness;
 mod import;
 mod init;
 mod limits;
-mod links;
+mod lost_majority;
 mod neighbours;
+mod peer_connections;
 mod promises;
 mod reconfigure;
 mod recover;
-mod rescue;
 mod rust_client;
 mod security;
+mod standalone;
 mod tickets;
 mod tools_under_faults;

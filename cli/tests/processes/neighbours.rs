@@ -1,40 +1,41 @@
-//! One client cannot spoil another's reads, nor take a node far past its memory. `make measure-neighbours` times the same.
+//! One client cannot spoil another's reads, nor take a node far past its memory.
+//! `make measure-neighbours` measures latency in the same situations.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::time::{Duration, Instant};
 
-use crate::harness::{Client, Dev, List, Site};
-use crate::limits::{last_words, peak_mebibytes, put_a_megabyte};
+use crate::harness::{Client, DevCluster, List, TestEnv, peak_mebibytes, read_until_closed};
 
-/// Longer than a follower puts up with a queue before it sheds.
+/// How long a flood lasts. This is longer than a follower lets a queue stand before it sheds.
 const FLOOD: Duration = Duration::from_secs(5);
 const SMALL_CLUSTER: &str =
     "--survive nothing --followers 1 --threads 1 --follower-memory 32MiB --leader-memory 32MiB";
-/// What its nodes may take, by `docs/memory.md`.
+/// The most memory that this cluster's nodes may use, according to `docs/memory.md`.
 const FOLLOWER_MIB: u64 = 32 + 64 + 3 * 128;
 const LEADER_MIB: u64 = 190 + 300;
 
 /// A connection that sends the same commands again and again, and drops the replies. It ends when it is dropped.
-struct Greedy(TcpStream);
+struct GreedyClient(TcpStream);
 
-impl Greedy {
-    fn start(address: &str, commands: String) -> Greedy {
+impl GreedyClient {
+    fn start(address: &str, commands: String) -> GreedyClient {
         let socket = TcpStream::connect(address).unwrap();
-        let (mut sending, mut receiving) = (socket.try_clone().unwrap(), socket.try_clone().unwrap());
+        let mut sending = socket.try_clone().unwrap();
+        let mut receiving = socket.try_clone().unwrap();
         std::thread::spawn(move || while sending.write_all(commands.as_bytes()).is_ok() {});
         std::thread::spawn(move || std::io::copy(&mut receiving, &mut std::io::sink()));
-        Greedy(socket)
+        GreedyClient(socket)
     }
 }
 
-impl Drop for Greedy {
+impl Drop for GreedyClient {
     fn drop(&mut self) {
         _ = self.0.shutdown(Shutdown::Both);
     }
 }
 
-/// Any error fails the test.
+/// Sends hits, misses and writes for the length of a flood. Any error fails the test.
 fn use_as_an_ordinary_client(db: &mut Client) {
     db.write("OBJ.PUT 1 small x");
     let began = Instant::now();
@@ -46,52 +47,59 @@ fn use_as_an_ordinary_client(db: &mut Client) {
 }
 
 #[test]
-fn endless_deep_pages_cost_a_neighbour_no_command() {
-    let site = Site::new();
-    let (_server, mut db) = (site.serve("--threads 1"), Client::connect(&site.address()));
+fn endless_deep_pages_fail_none_of_a_neighbours_commands() {
+    let env = TestEnv::new();
+    let _server = env.serve("--threads 1");
+    let mut db = Client::connect(&env.address());
     db.call::<()>("LINK.DEFINE likes");
-    db.load((0..60_000).map(|n| format!("LINK.ADD 5 likes {n} TIME {n}")));
-    let _greedy = Greedy::start(&site.address(), "LINK.RANGE 5 likes 50000 10\r\n".repeat(100));
+    db.write_all((0..60_000).map(|n| format!("LINK.ADD 5 likes {n} TIME {n}")));
+    let _greedy = GreedyClient::start(&env.address(), "LINK.RANGE 5 likes 50000 10\r\n".repeat(100));
     use_as_an_ordinary_client(&mut db);
-    assert_eq!(db.call::<List>("LINK.RANGE 5 likes 50000 1").2[0].0, 9999, "not even a deep page of its own");
+    assert_eq!(
+        db.call::<List>("LINK.RANGE 5 likes 50000 1").2[0].0,
+        9999,
+        "the neighbour's own deep page is answered too"
+    );
 }
 
 #[test]
-fn crawlers_cost_a_neighbour_no_command_whatever_priority_they_name() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+fn crawlers_fail_none_of_a_neighbours_commands_whatever_priority_they_name() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, SMALL_CLUSTER);
     let crawl = |options: &str| (0..400_000).map(|n| format!("OBJ.GET {} {options}\r\n", 1000 + n)).collect();
-    let _greedy = ["", "", "PRIORITY 99"].map(|options| Greedy::start(&site.address(), crawl(options)));
+    let _greedy = ["", "", "PRIORITY 99"].map(|options| GreedyClient::start(&env.address(), crawl(options)));
     use_as_an_ordinary_client(&mut dev.client("a"));
     assert!(peak_mebibytes(dev.pid("a-follower-1")) < FOLLOWER_MIB);
 }
 
 #[test]
-fn endless_large_reads_writes_and_merges_cost_a_neighbour_no_command() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+fn endless_large_reads_writes_and_merges_fail_none_of_a_neighbours_commands() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, SMALL_CLUSTER);
     let mut db = dev.client("a");
-    (100..160).for_each(|id| put_a_megabyte(&mut db, id, "x"));
+    for id in 100..160 {
+        db.put_a_megabyte(id, "x");
+    }
     db.write(&format!(r#"OBJ.PUT 7 large {{"text":"{}"}}"#, "x".repeat(1_000_000)));
     let read = format!("READ{}\r\n", (100..160).map(|id| format!(" OBJ {id}")).collect::<String>());
     let write =
         format!("*4\r\n$7\r\nOBJ.PUT\r\n$1\r\n8\r\n$1\r\nt\r\n$1000000\r\n{}\r\n", "y".repeat(1_000_000));
-    let _greedy =
-        [read, write, "OBJ.MERGE 7 {\"n\":1}\r\n".repeat(100)].map(|it| Greedy::start(&site.address(), it));
+    let _greedy = [read, write, "OBJ.MERGE 7 {\"n\":1}\r\n".repeat(100)]
+        .map(|it| GreedyClient::start(&env.address(), it));
     use_as_an_ordinary_client(&mut db);
     assert!(peak_mebibytes(dev.pid("a-follower-1")) < FOLLOWER_MIB);
 }
 
 #[test]
 fn floods_of_writes_on_many_connections_keep_both_nodes_within_their_margins() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, SMALL_CLUSTER);
     let large = |id| {
         format!("*4\r\n$7\r\nOBJ.PUT\r\n$3\r\n{id}\r\n$1\r\nt\r\n$1000000\r\n{}\r\n", "y".repeat(1_000_000))
     };
     let small = |id: u64| (0..20_000).map(|n| format!("OBJ.PUT {} t x\r\n", id * 20_000 + n)).collect();
     let floods = (100..140).map(large).chain((1..40).map(small));
-    let _greedy: Vec<_> = floods.map(|commands| Greedy::start(&site.address(), commands)).collect();
+    let _greedy: Vec<_> = floods.map(|commands| GreedyClient::start(&env.address(), commands)).collect();
     std::thread::sleep(FLOOD);
     let peaks = ["a-follower-1", "a-leader-1"].map(|node| peak_mebibytes(dev.pid(node)));
     assert!(peaks[0] < FOLLOWER_MIB && peaks[1] < LEADER_MIB, "{peaks:?} MiB");
@@ -100,11 +108,14 @@ fn floods_of_writes_on_many_connections_keep_both_nodes_within_their_margins() {
 #[test]
 fn a_large_answer_is_whole_and_of_one_version_while_its_list_changes() {
     const LINKS: u64 = 200;
-    let site = Site::new();
-    let (_server, mut db) = (site.serve(""), Client::connect(&site.address()));
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
     db.call::<()>("LINK.DEFINE fat");
     let data = |n: u64| format!("{n:060000}");
-    (0..LINKS).for_each(|n| _ = db.write(&format!("LINK.ADD 1 fat {n} TIME {n} DATA {}", data(n))));
+    for n in 0..LINKS {
+        db.write(&format!("LINK.ADD 1 fat {n} TIME {n} DATA {}", data(n)));
+    }
     let ids: String = (0..LINKS).map(|n| format!(" {n}")).collect();
     let is_right = |links: &[(u64, u64, String)], newest: u64| {
         links.iter().zip((0..=newest).rev()).all(|(link, n)| *link == (n, n, data(n)))
@@ -119,8 +130,8 @@ fn a_large_answer_is_whole_and_of_one_version_while_its_list_changes() {
     assert_eq!([(first.0, first.1), (second.0, second.1)], [count; 2]);
 
     // The newest link comes and goes, so pages of different versions would not add up to the count.
-    let _changing = Greedy::start(
-        &site.address(),
+    let _changing = GreedyClient::start(
+        &env.address(),
         "LINK.ADD 1 fat 999 TIME 999\r\nLINK.DEL 1 fat 999\r\nLINK.DEFINE fat\r\n".into(),
     );
     for _ in 0..10 {
@@ -130,41 +141,45 @@ fn a_large_answer_is_whole_and_of_one_version_while_its_list_changes() {
 }
 
 /// Sends the commands and a `QUIT`, and returns all that comes back.
-fn converse(address: &str, commands: String) -> String {
+fn send_and_read_all(address: &str, commands: String) -> String {
     let socket = TcpStream::connect(address).unwrap();
     let mut sending = socket.try_clone().unwrap();
     std::thread::spawn(move || sending.write_all((commands + "QUIT\r\n").as_bytes()));
-    last_words(socket)
+    read_until_closed(socket)
 }
 
 #[test]
 fn a_pipeline_that_takes_many_time_slices_is_answered_whole_and_in_order() {
     const SEARCHES: usize = 5000;
-    let site = Site::new();
-    let (_server, mut db) = (site.serve("--threads 1"), Client::connect(&site.address()));
+    let env = TestEnv::new();
+    let _server = env.serve("--threads 1");
+    let mut db = Client::connect(&env.address());
     db.call::<()>("LINK.DEFINE likes");
-    db.load((0..1200).map(|n| format!("LINK.ADD 5 likes {n} TIME {n}")));
+    db.write_all((0..1200).map(|n| format!("LINK.ADD 5 likes {n} TIME {n}")));
     db.call::<List>("LINK.RANGE 5 likes 0 1200");
-    let found = converse(&site.address(), "LINK.GET 5 likes 7 9999\r\n".into());
+    let found = send_and_read_all(&env.address(), "LINK.GET 5 likes 7 9999\r\n".into());
     let found = found.strip_suffix("+OK\r\n").unwrap();
 
     let numbers = || (0..SEARCHES).map(|n| format!("{n:04}"));
     let pipeline = numbers().map(|n| format!("LINK.GET 5 likes 7 9999\r\nECHO {n}\r\n")).collect();
     let expected: String = numbers().map(|n| format!("{found}$4\r\n{n}\r\n")).collect();
-    assert!(converse(&site.address(), pipeline) == expected + "+OK\r\n");
+    assert!(send_and_read_all(&env.address(), pipeline) == expected + "+OK\r\n");
 }
 
 #[test]
 fn replies_in_pieces_and_shared_replies_come_whole_with_and_without_tickets() {
-    let site = Site::new();
-    let (_server, mut db) = (site.serve(""), Client::connect(&site.address()));
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
     db.call::<()>("LINK.DEFINE fat");
-    put_a_megabyte(&mut db, 1, "x");
+    db.put_a_megabyte(1, "x");
     let data = |n: u64| format!("{n:060000}");
-    (0..50).for_each(|n| _ = db.write(&format!("LINK.ADD 2 fat {n} TIME {n} DATA {}", data(n))));
+    for n in 0..50 {
+        db.write(&format!("LINK.ADD 2 fat {n} TIME {n} DATA {}", data(n)));
+    }
     for handshake in ["", "HELLO 3\r\nCLIENT TICKETS\r\n"] {
         let commands = format!("{handshake}READ{}\r\nLINK.RANGE 2 fat 0 50\r\n", " OBJ 1".repeat(5));
-        let replies = converse(&site.address(), commands);
+        let replies = send_and_read_all(&env.address(), commands);
         let long_lines = replies.lines().filter(|line| line.len() > 1000);
         let (objects, links): (Vec<_>, Vec<_>) = long_lines.partition(|line| line.starts_with('x'));
         assert!(objects == vec!["x".repeat(1 << 20); 5]);
@@ -174,14 +189,14 @@ fn replies_in_pieces_and_shared_replies_come_whole_with_and_without_tickets() {
 
 /// Sends `handshake`, reads a cached megabyte, and then cuts the follower off. Returns the connection and its further lines.
 fn cut_off_after_a_large_reply(
-    site: &Site,
-    dev: &Dev,
+    env: &TestEnv,
+    dev: &DevCluster,
     handshake: &str,
 ) -> (TcpStream, impl Iterator<Item = String> + use<>) {
     let mut db = dev.client("a");
-    put_a_megabyte(&mut db, 1, "x");
+    db.put_a_megabyte(1, "x");
     db.data(1);
-    let mut socket = TcpStream::connect(site.address()).unwrap();
+    let mut socket = TcpStream::connect(env.address()).unwrap();
     let mut lines = BufReader::new(socket.try_clone().unwrap()).lines().map(Result::unwrap);
     write!(socket, "{handshake}OBJ.GET 1\r\n").unwrap();
     lines.find(|line| line.len() >= 1_000_000).unwrap();
@@ -189,13 +204,13 @@ fn cut_off_after_a_large_reply(
     (socket, lines)
 }
 
-/// If the rest of the pipeline stayed in the socket, its five seconds would begin only after the first reads had failed.
+/// If the rest of the pipeline stayed in the socket, its five-second deadline would begin only after the first reads had failed.
 #[test]
 fn a_large_reply_does_not_make_a_later_pipeline_wait_twice_for_its_errors() {
     const READS: usize = 10_000;
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
-    let (mut socket, lines) = cut_off_after_a_large_reply(&site, &dev, "");
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, SMALL_CLUSTER);
+    let (mut socket, lines) = cut_off_after_a_large_reply(&env, &dev, "");
     let began = Instant::now();
     socket.write_all("OBJ.GET 2 FRESH\r\n".repeat(READS).as_bytes()).unwrap();
     assert_eq!(lines.take(READS).filter(|line| line.starts_with("-UNAVAILABLE")).count(), READS);
@@ -204,33 +219,37 @@ fn a_large_reply_does_not_make_a_later_pipeline_wait_twice_for_its_errors() {
 
 #[test]
 fn with_tickets_a_large_reply_does_not_make_later_commands_wait_for_each_other() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
-    let (mut socket, mut lines) = cut_off_after_a_large_reply(&site, &dev, "HELLO 3\r\nCLIENT TICKETS\r\n");
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, SMALL_CLUSTER);
+    let (mut socket, mut lines) = cut_off_after_a_large_reply(&env, &dev, "HELLO 3\r\nCLIENT TICKETS\r\n");
     socket.write_all(("OBJ.GET 2 FRESH\r\n".repeat(100) + "PING\r\n").as_bytes()).unwrap();
     assert_eq!(lines.find(|line| line.starts_with(['+', '-'])).unwrap(), "+PONG");
 }
 
 #[test]
 fn idle_connections_do_not_keep_the_buffers_of_their_large_replies() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, SMALL_CLUSTER);
     let mut db = dev.client("a");
-    put_a_megabyte(&mut db, 1, "x");
+    db.put_a_megabyte(1, "x");
     db.data(1);
-    let mut idle: Vec<_> = (0..700).map(|_| Client::connect(&site.address())).collect();
-    idle.iter_mut().for_each(|client| _ = client.data(1));
+    let mut idle: Vec<_> = (0..700).map(|_| Client::connect(&env.address())).collect();
+    for client in idle.iter_mut() {
+        client.data(1);
+    }
     assert!(peak_mebibytes(dev.pid("a-follower-1")) < FOLLOWER_MIB);
-    idle.iter_mut().for_each(|client| client.call::<()>("PING"));
+    for client in idle.iter_mut() {
+        client.call::<()>("PING");
+    }
 }
 
 #[test]
 fn large_http_reads_take_bounded_memory_before_they_become_json() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, SMALL_CLUSTER);
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, SMALL_CLUSTER);
     let mut db = dev.client("a");
-    put_a_megabyte(&mut db, 1, "x");
-    let http = db.http_of("follower").remove(0);
+    db.put_a_megabyte(1, "x");
+    let http = db.http_addresses("follower").remove(0);
     let body = format!(r#"{{"items":[{}]}}"#, [r#"{"read":"object","id":"1"}"#; 30].join(","));
     let head = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
     let ask = |_| {
@@ -239,15 +258,17 @@ fn large_http_reads_take_bounded_memory_before_they_become_json() {
         socket
     };
     let unread: Vec<_> = (0..60).map(ask).collect();
-    unread.iter().for_each(|mut socket| socket.read_exact(&mut [0; 12]).unwrap());
+    for mut socket in unread.iter() {
+        socket.read_exact(&mut [0; 12]).unwrap();
+    }
     let peak = peak_mebibytes(dev.pid("a-follower-1"));
     assert!(peak < FOLLOWER_MIB, "{peak} MiB");
 }
 
 #[test]
 fn the_table_of_open_files_is_large_before_any_client_connects() {
-    let site = Site::new();
-    let server = site.serve("--max-clients 900");
+    let env = TestEnv::new();
+    let server = env.serve("--max-clients 900");
     let status = std::fs::read_to_string(format!("/proc/{}/status", server.pid().as_raw_nonzero())).unwrap();
     let size = status.lines().find_map(|line| line.strip_prefix("FDSize:")).unwrap();
     assert!(size.trim().parse::<u32>().unwrap() > 900);

@@ -7,17 +7,17 @@ use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use liana_client::{Client, Config, Error, Result, Session, item};
 
-use crate::harness::{Dev, Site};
+use crate::harness::{DevCluster, TestEnv};
 
-async fn connect(dev: &Dev<'_>, follower: &str) -> Result<Client> {
+async fn connect(dev: &DevCluster<'_>, follower: &str) -> Result<Client> {
     Client::connect(dev.node(follower).client.as_ref().unwrap()).await
 }
 
 #[tokio::test]
 async fn every_command_gives_its_typed_answer_or_error() -> Result<()> {
-    let site = Site::new();
-    let _server = site.serve("");
-    let db = Client::connect(&site.address()).await?;
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let db = Client::connect(&env.address()).await?;
     db.define("likes", Some("fans")).await?;
     db.define("loves", Some("lovers")).await?;
     assert_eq!(db.link_types().await?.len(), 4);
@@ -52,8 +52,8 @@ async fn every_command_gives_its_typed_answer_or_error() -> Result<()> {
 
 #[tokio::test]
 async fn a_long_list_and_a_large_batch_come_whole_and_in_order() -> Result<()> {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, "--followers 3 --survive nothing");
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 3 --survive nothing");
     let db = connect(&dev, "a-follower-1").await?;
     db.define("follows", Some("fans")).await?;
     try_join_all((0..4000).map(|fan| db.add_link(fan, "follows", 1).time(fan / 7).into_future())).await?;
@@ -67,10 +67,11 @@ async fn a_long_list_and_a_large_batch_come_whole_and_in_order() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_cookie_shows_a_user_their_write_in_a_far_region() -> Result<()> {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a", "b"], 300, "--followers 1 --survive nothing");
-    let (near, far) = (connect(&dev, "a-follower-1").await?, connect(&dev, "b-follower-1").await?);
+async fn a_session_restored_from_a_cookie_reads_its_writes_in_a_distant_region() -> Result<()> {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b"], 300, "--followers 1 --survive nothing");
+    let near = connect(&dev, "a-follower-1").await?;
+    let far = connect(&dev, "b-follower-1").await?;
     let mut session = Session::new();
     let post = near.add_object("post", "first").session(&mut session).await?.result;
     for text in ["second", "third"] {
@@ -83,7 +84,8 @@ async fn a_cookie_shows_a_user_their_write_in_a_far_region() -> Result<()> {
 
 /// Makes posts, and reads each back. Returns their ids.
 async fn post(db: Client, count: usize) -> Result<Vec<u64>> {
-    let (mut session, mut ids) = (Session::new(), Vec::new());
+    let mut session = Session::new();
+    let mut ids = Vec::new();
     for _ in 0..count {
         let written = db.add_object("post", "text").session(&mut session).await?;
         let read = db.read(item::object(written.result)).session(&session).await?;
@@ -94,12 +96,13 @@ async fn post(db: Client, count: usize) -> Result<Vec<u64>> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn followers_die_and_freeze_under_load_and_no_write_is_lost_or_made_twice() -> Result<()> {
-    let site = Site::new();
-    // Far enough apart that writes are always on their way when a fault strikes.
-    let dev = Dev::start(&site, &["a", "b", "c"], 40, "--followers 2");
-    let (db, mut ids) = (connect(&dev, "a-follower-1").await?, BTreeSet::new());
-    for (fault, cure) in
+async fn followers_die_and_pause_under_load_and_no_write_is_lost_or_made_twice() -> Result<()> {
+    let env = TestEnv::new();
+    // The regions are far enough apart that some writes are always in flight when a fault is injected.
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 40, "--followers 2");
+    let db = connect(&dev, "a-follower-1").await?;
+    let mut ids = BTreeSet::new();
+    for (fault, repair) in
         [("kill a-follower-1", "start a-follower-1"), ("pause a-follower-2", "resume a-follower-2")]
     {
         let users: Vec<_> = (0..30).map(|_| tokio::spawn(post(db.clone(), 25))).collect();
@@ -108,9 +111,9 @@ async fn followers_die_and_freeze_under_load_and_no_write_is_lost_or_made_twice(
         for user in users {
             ids.extend(user.await.unwrap()?);
         }
-        dev.fault(cure);
+        dev.fault(repair);
     }
-    let posts = site.run(&format!("export --connect {} --objects post", site.address()));
+    let posts = env.run(&format!("export --connect {} --objects post", env.address()));
     let stored: Vec<u64> =
         posts.lines().filter_map(|line| line.strip_suffix(",text")?.parse().ok()).collect();
     assert_eq!((stored.len(), stored.into_iter().collect()), (1500, ids));
@@ -119,19 +122,19 @@ async fn followers_die_and_freeze_under_load_and_no_write_is_lost_or_made_twice(
 
 #[tokio::test]
 async fn a_write_is_unknown_only_if_it_may_have_arrived() -> Result<()> {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, "--followers 1 --survive nothing");
-    let config = Config::new(&site.address()).retry_for(Duration::from_millis(100));
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
+    let config = Config::new(&env.address()).retry_for(Duration::from_millis(100));
     let db = Client::connect(config.clone()).await?;
     db.put_object(1, "user", "Ada").await?;
 
     dev.fault("pause a-follower-1");
     let Err(Error::Unknown { once, .. }) = db.add_object("post", "text").await else {
-        panic!("it was answered")
+        panic!("the write's outcome should be unknown")
     };
     dev.fault("resume a-follower-1");
     db.add_object("post", "text").once(once).await?;
-    let posts = site.run(&format!("export --connect {} --objects post", site.address()));
+    let posts = env.run(&format!("export --connect {} --objects post", env.address()));
     assert_eq!(posts.matches(",text").count(), 1);
 
     let db = Client::connect(config).await?;
@@ -141,25 +144,26 @@ async fn a_write_is_unknown_only_if_it_may_have_arrived() -> Result<()> {
     Ok(())
 }
 
-/// Replies that are too large to keep are the one refusal for overload that can be had on cue.
+/// The test asks for too large a reply, because that is the only way to get `OVERLOADED` reliably.
 #[tokio::test]
 async fn a_shed_read_is_tried_again_unless_it_has_a_priority() -> Result<()> {
-    let site = Site::new();
-    let (_server, patience) = (site.serve("--max-replies 1MiB"), Duration::from_secs(4));
-    let db = Client::connect(Config::new(&site.address()).retry_for(patience)).await?;
+    let env = TestEnv::new();
+    let _server = env.serve("--max-replies 1MiB");
+    let retry_for = Duration::from_secs(4);
+    let db = Client::connect(Config::new(&env.address()).retry_for(retry_for)).await?;
     db.put_object(1, "photo", vec![0; 600_000]).await?;
     let too_much = || db.read(vec![item::object(1); 8]);
 
     let began = Instant::now();
     assert!(matches!(too_much().priority(50).await, Err(Error::Overloaded(_))));
     assert!(matches!(too_much().session(&Session::new()).await, Err(Error::Overloaded(_))));
-    assert!(began.elapsed() < patience);
+    assert!(began.elapsed() < retry_for);
     assert!(matches!(too_much().await, Err(Error::Overloaded(_))));
-    assert!(began.elapsed() > patience);
+    assert!(began.elapsed() > retry_for);
     assert!(matches!(
         too_much().session(&Session::new()).without_priority().await,
         Err(Error::Overloaded(_))
     ));
-    assert!(began.elapsed() > 2 * patience);
+    assert!(began.elapsed() > 2 * retry_for);
     Ok(())
 }

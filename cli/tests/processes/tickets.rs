@@ -1,30 +1,31 @@
-//! `CLIENT TICKETS`, byte for byte.
+//! The exact bytes that a connection gets after `CLIENT TICKETS`.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use crate::harness::{Dev, PATIENCE, Site};
+use crate::harness::{DevCluster, TIMEOUT, TestEnv};
 
 /// Sends the commands, and returns what comes up to `end`.
 fn exchange(socket: &mut TcpStream, commands: &str, end: &str) -> String {
     socket.write_all(commands.as_bytes()).unwrap();
-    let (mut heard, mut byte) = (String::new(), [0]);
-    while !heard.ends_with(end) {
-        socket.read_exact(&mut byte).unwrap_or_else(|error| panic!("{error} after {heard:?}"));
-        heard.push(byte[0].into());
+    let mut received = String::new();
+    let mut byte = [0];
+    while !received.ends_with(end) {
+        socket.read_exact(&mut byte).unwrap_or_else(|error| panic!("{error} after {received:?}"));
+        received.push(byte[0].into());
     }
-    heard
+    received
 }
 
 #[test]
-fn a_hit_passes_a_miss_whose_answer_is_pushed_even_after_quit() {
-    let site = Site::new();
-    let dev = Dev::start(&site, &["a"], 0, "--survive nothing");
+fn a_hit_overtakes_a_miss_whose_answer_is_pushed_even_after_quit() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--survive nothing");
     let mut db = dev.client("a");
-    db.insist("OBJ.PUT 1 user alice");
-    db.comes_to_see(1, "alice");
-    let socket = &mut TcpStream::connect(site.address()).unwrap();
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    db.write_with_retries("OBJ.PUT 1 user alice");
+    db.await_data(1, "alice");
+    let socket = &mut TcpStream::connect(env.address()).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
 
     assert!(exchange(socket, "CLIENT TICKETS\r\n", "\r\n").contains("need HELLO 3"));
     exchange(socket, "HELLO 3\r\nCLIENT TICKETS\r\n", "+OK\r\n");

@@ -1,29 +1,30 @@
-//! Counters from `/metrics`. A node may count after it answers, so each is read until it stands still.
+//! Counters from `/metrics`. A node may count after it answers, so a counter is read until it stops changing.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
-use super::obtain;
+use super::wait_for;
 
-/// Items that a follower has read, where `result` is hit or miss. It counts them at the end of the turn.
+/// Returns a follower's count of reads, where `result` is `hit` or `miss`. It counts them at the end of an iteration.
 pub fn reads(http: &str, result: &str) -> u64 {
-    settled(http, &format!("liana_reads_total{{result=\"{result}\"}}"), Duration::from_millis(100))
+    stable_value(http, &format!("liana_reads_total{{result=\"{result}\"}}"), Duration::from_millis(100))
 }
 
-/// A leader counts at its next tick.
+/// Returns a leader's count of store reads. It publishes the count at its next tick, so the pause is longer.
 pub fn store_reads(http: &str) -> u64 {
-    settled(http, "liana_store_reads_total", Duration::from_millis(500))
+    stable_value(http, "liana_store_reads_total", Duration::from_millis(500))
 }
 
-fn settled(http: &str, series: &str, pause: Duration) -> u64 {
-    obtain(series, || {
+fn stable_value(http: &str, series: &str, pause: Duration) -> u64 {
+    wait_for(series, || {
         let before = scrape(http, series);
         std::thread::sleep(pause);
         (scrape(http, series) == before).then_some(before)
     })
 }
 
+/// Returns the current value of one series.
 pub fn scrape(http: &str, series: &str) -> u64 {
     let mut node = TcpStream::connect(http).unwrap();
     node.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();

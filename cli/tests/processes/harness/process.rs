@@ -1,4 +1,4 @@
-//! One run of the program.
+//! One run of the `liana` binary.
 
 use std::fs;
 use std::path::Path;
@@ -8,9 +8,9 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use tempfile::NamedTempFile;
 
-use super::{PATIENCE, eventually, obtain_within, shim};
+use super::{TIMEOUT, eventually, fault_injection, wait_with_timeout};
 
-/// It is killed when dropped, and shows what it said if the test has failed.
+/// A child process. Dropping it kills it, and prints its output if the test has failed.
 pub struct Process {
     arguments: String,
     child: Child,
@@ -22,7 +22,7 @@ impl Process {
         Process::run(Command::new(env!("CARGO_BIN_EXE_liana")), folder, arguments, environment)
     }
 
-    /// The process can have no more than this many files open.
+    /// Starts a process that can have no more than `limit` files open.
     pub fn spawn_with_file_limit(folder: &Path, arguments: &str, limit: u32) -> Process {
         let mut shell = Command::new("sh");
         shell.args(["-c", &format!("ulimit -n {limit} && exec \"$0\" \"$@\""), env!("CARGO_BIN_EXE_liana")]);
@@ -33,15 +33,19 @@ impl Process {
         let output = NamedTempFile::new().unwrap();
         let share = || output.as_file().try_clone().unwrap();
         command.args(arguments.split_whitespace()).current_dir(folder).envs(environment.iter().copied());
-        command.envs(Some(("LD_PRELOAD", folder.join(shim::LIBRARY))).filter(|(_, path)| path.exists()));
+        let library = folder.join(fault_injection::LIBRARY);
+        if library.exists() {
+            command.env("LD_PRELOAD", library);
+        }
         let child = command.stdin(Stdio::null()).stdout(share()).stderr(share()).spawn().unwrap();
         Process { arguments: arguments.to_owned(), child, output }
     }
 
+    /// Waits until the process prints its ready line.
     #[track_caller]
-    pub fn ready(mut self) -> Process {
+    pub fn await_ready(mut self) -> Process {
         eventually("a ready line", || {
-            assert_eq!(self.child.try_wait().unwrap(), None, "it ended before it was ready");
+            assert_eq!(self.child.try_wait().unwrap(), None, "the process ended before it was ready");
             self.output().lines().any(|line| line.starts_with("ready"))
         });
         self
@@ -51,21 +55,22 @@ impl Process {
         Pid::from_child(&self.child)
     }
 
-    /// Standard output and standard error, so far.
+    /// Returns the standard output and standard error so far.
     pub fn output(&self) -> String {
         String::from_utf8_lossy(&fs::read(self.output.path()).unwrap()).into_owned()
     }
 
     #[track_caller]
     pub fn wait(&mut self) -> ExitStatus {
-        self.wait_up_to(PATIENCE)
+        self.wait_up_to(TIMEOUT)
     }
 
     #[track_caller]
-    pub fn wait_up_to(&mut self, patience: Duration) -> ExitStatus {
-        obtain_within(patience, "the process ends", || self.child.try_wait().unwrap())
+    pub fn wait_up_to(&mut self, timeout: Duration) -> ExitStatus {
+        wait_with_timeout(timeout, "the process ends", || self.child.try_wait().unwrap())
     }
 
+    /// Sends the signal, and waits for the process to end.
     #[track_caller]
     pub fn stop(&mut self, signal: Signal) -> ExitStatus {
         kill_process(self.pid(), signal).unwrap();
@@ -78,12 +83,19 @@ impl Drop for Process {
         let _ = self.child.kill();
         let _ = self.child.wait();
         if std::thread::panicking() {
-            eprintln!("liana {} said:\n{}", self.arguments, self.output());
+            eprintln!("liana {} printed:\n{}", self.arguments, self.output());
         }
     }
 }
 
-/// Whether there is such a process, even one that has ended and is not yet reaped.
+/// Returns the most resident memory that the process has ever had.
+pub fn peak_mebibytes(pid: Pid) -> u64 {
+    let status = fs::read_to_string(format!("/proc/{}/status", pid.as_raw_nonzero())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")?.strip_suffix("kB"));
+    peak.unwrap().trim().parse::<u64>().unwrap() >> 10
+}
+
+/// Returns whether the process exists. A zombie, which has ended but is not yet reaped, still does.
 pub fn exists(pid: Pid) -> bool {
     test_kill_process(pid).is_ok()
 }

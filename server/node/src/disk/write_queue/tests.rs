@@ -14,7 +14,7 @@ fn batch(keys: usize, round: u8) -> Arc<Batch> {
     Arc::new(Batch { cleared: vec![(Space::Graph, key(keys)..key(1000))], values: values.collect() })
 }
 
-fn everything(view: &dyn Read) -> Vec<u8> {
+fn all_values(view: &dyn Read) -> Vec<u8> {
     let mut values = Vec::new();
     let mut visit = |_: &[u8], value: &[u8]| {
         values.extend(value);
@@ -26,17 +26,20 @@ fn everything(view: &dyn Read) -> Vec<u8> {
 #[test]
 fn a_batch_is_visible_at_once_but_not_in_earlier_snapshots() {
     let engine = Arc::new(MemoryEngine::default());
-    let (queue, mut snapshots) = (WriteQueue::start(engine.clone()), Vec::new());
+    let queue = WriteQueue::start(engine.clone());
+    let mut snapshots = Vec::new();
     for (round, keys) in (0..=200).zip([900, 3, 500, 400, 1].into_iter().cycle()) {
         queue.write(batch(keys, round)).unwrap();
         assert_eq!(queue.get(Space::Graph, &key(keys - 1)).unwrap(), Some(vec![round].into()));
         assert_eq!(queue.get(Space::Graph, &key(keys)).unwrap(), None);
         snapshots.push((queue.snapshot(), vec![round; keys]));
     }
-    snapshots.iter().for_each(|(snapshot, expected)| assert_eq!(&everything(&**snapshot), expected));
+    for (snapshot, expected) in snapshots.iter() {
+        assert_eq!(&all_values(&**snapshot), expected);
+    }
     queue.write(batch(700, 201)).unwrap();
     drop(queue);
-    assert_eq!(everything(&*engine), [201; 700]);
+    assert_eq!(all_values(&*engine), [201; 700]);
 }
 
 /// Takes no write while the test holds `stall_lock`.
@@ -80,7 +83,9 @@ fn while_the_engine_stalls_the_queue_backs_up_and_snapshots_still_answer_gets() 
     queue.write(batch(5, 0)).unwrap();
 
     let stall = engine.stall_lock.lock();
-    (1..=8).for_each(|round| queue.write(batch(2, round)).unwrap());
+    for round in 1..=8 {
+        queue.write(batch(2, round)).unwrap();
+    }
     assert!(queue.is_backed_up());
     let snapshot = queue.snapshot();
     queue.write(batch(2, 9)).unwrap();
@@ -88,7 +93,7 @@ fn while_the_engine_stalls_the_queue_backs_up_and_snapshots_still_answer_gets() 
     assert_eq!(found, [Some(vec![8].into()), Some(vec![99].into()), None, None]);
 
     drop(stall);
-    assert_eq!(everything(&*snapshot), [8, 8]);
+    assert_eq!(all_values(&*snapshot), [8, 8]);
 }
 
 #[test]
@@ -103,5 +108,5 @@ fn after_a_batch_has_failed_every_write_and_read_fails() {
     assert!(queue.write(batch(1, 2)).is_err() && queue.catch_up().is_err());
     assert!(queue.get(Space::Graph, &key(0)).is_err());
     assert!(queue.snapshot().get(Space::Graph, &key(0)).is_err());
-    assert!(everything(&*engine).is_empty());
+    assert!(all_values(&*engine).is_empty());
 }

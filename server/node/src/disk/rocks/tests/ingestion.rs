@@ -3,9 +3,9 @@
 use super::*;
 use crate::disk::synced_position::FILES;
 
-/// A store with version 1 of shard 0 in its write-ahead log, and then version 1 of shard 1 in an ingested table.
-fn with_ingested_table() -> (Disk, Arc<RocksEngine>) {
-    let mut disk = Disk::new();
+/// Returns a store with version 1 of shard 0 in its write-ahead log, and then version 1 of shard 1 in an ingested table.
+fn with_ingested_table() -> (TestDisk, Arc<RocksEngine>) {
+    let mut disk = TestDisk::new();
     let rocks = disk.open();
     disk.write_shard(&rocks, 0, 1);
     disk.ingest(&rocks, 1, 0..ROWS, 1);
@@ -32,17 +32,20 @@ fn a_gap_that_a_table_leaves_in_the_write_ahead_log_is_no_loss() {
 
 #[test]
 fn a_power_cut_straight_after_an_ingestion_loses_nothing() {
-    let mut disk = Disk::new();
+    let mut disk = TestDisk::new();
     let rocks = disk.open();
     disk.write_shard(&rocks, 0, 1);
-    let (wal, records) = (disk.newest(".log"), FILES.map(|name| fs::read(disk.path(name)).unwrap()));
+    let wal = disk.newest_file(".log");
+    let records = FILES.map(|name| fs::read(disk.path(name)).unwrap());
     let wal_before = fs::read(&wal).unwrap();
     disk.ingest(&rocks, 1, 0..ROWS, 1);
     drop(rocks);
 
     // The table has reached the MANIFEST, and the batch after it has not reached the disk.
     fs::write(&wal, wal_before).unwrap();
-    FILES.iter().zip(records).for_each(|(name, record)| fs::write(disk.path(name), record).unwrap());
+    for (name, record) in FILES.iter().zip(records) {
+        fs::write(disk.path(name), record).unwrap();
+    }
     disk.assert_intact(&disk.open());
 }
 
@@ -51,11 +54,11 @@ fn a_manifest_that_has_lost_the_ingestion_is_noticed_and_the_table_is_salvaged()
     let (mut disk, rocks) = with_ingested_table();
     disk.write(&rocks, Batch { cleared: vec![(Space::Graph, key(1, 5)..key(1, 9))], ..Batch::default() });
     drop(rocks);
-    let manifest = disk.newest("MANIFEST");
-    edit(&manifest).set_len(length(&manifest) - 1).unwrap();
+    let manifest = disk.newest_file("MANIFEST");
+    open_for_writing(&manifest).set_len(file_length(&manifest) - 1).unwrap();
 
     let rocks = disk.open();
-    assert_eq!(reported(&rocks), Some(StoreDamage::Salvaged));
+    assert_eq!(reported_damage(&rocks), Some(StoreDamage::Salvaged));
     disk.assert_right_or_refused(&rocks);
 }
 
@@ -63,30 +66,31 @@ fn a_manifest_that_has_lost_the_ingestion_is_noticed_and_the_table_is_salvaged()
 fn a_write_ahead_log_that_has_lost_the_batches_before_a_table_is_noticed() {
     let (disk, rocks) = with_ingested_table();
     drop(rocks);
-    edit(&disk.newest(".log")).set_len(100).unwrap();
-    assert_eq!(reported(&disk.open()), Some(StoreDamage::Salvaged));
+    open_for_writing(&disk.newest_file(".log")).set_len(100).unwrap();
+    assert_eq!(reported_damage(&disk.open()), Some(StoreDamage::Salvaged));
 }
 
 #[test]
 fn a_bad_block_in_an_ingested_table_costs_only_its_rows() {
     let (disk, rocks) = with_ingested_table();
     drop(rocks);
-    let (table, offset) = disk.find(".sst", Space::Graph, &key(1, ROWS / 2), 1);
-    flip(&table, offset, 0);
+    let (table, offset) = disk.find_row(".sst", Space::Graph, &key(1, ROWS / 2), 1);
+    flip_bit(&table, offset, 0);
 
     let rocks = disk.open();
     scrub(&rocks);
-    assert_eq!((reported(&rocks), affected(&rocks)), (None, vec![(Space::Graph, 1)]));
+    assert_eq!((reported_damage(&rocks), unreadable_shards(&rocks)), (None, vec![(Space::Graph, 1)]));
     assert!(rocks.get(Space::Graph, &key(1, 0)).unwrap().is_some());
     compact(&rocks);
     disk.assert_right_or_refused(&rocks);
 }
 
 #[test]
-fn a_table_that_waits_in_a_write_queue_already_shows() {
-    let disk = Disk::new();
+fn a_table_that_waits_in_a_write_queue_is_already_visible() {
+    let disk = TestDisk::new();
     let rocks = disk.open();
-    let (queue, row) = (crate::disk::WriteQueue::start(rocks.clone()), key(1, 7));
+    let queue = crate::disk::WriteQueue::start(rocks.clone());
+    let row = key(1, 7);
     let stall = rocks.lock_out_writes().unwrap();
     queue.ingest(table(&rocks, 1, 0..ROWS, 1)).unwrap();
     let snapshot = queue.snapshot();
@@ -100,10 +104,11 @@ fn a_table_that_waits_in_a_write_queue_already_shows() {
 
 #[test]
 fn a_table_that_is_dropped_leaves_no_file() {
-    let disk = Disk::new();
+    let disk = TestDisk::new();
     let rocks = disk.open();
     let entries = || fs::read_dir(disk.folder.path()).unwrap().count();
-    let (before, table) = (entries(), table(&rocks, 1, 0..ROWS, 1));
+    let before = entries();
+    let table = table(&rocks, 1, 0..ROWS, 1);
     assert_eq!(entries(), before + 1);
     drop(table);
     assert_eq!(entries(), before);

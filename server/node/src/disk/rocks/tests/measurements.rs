@@ -23,8 +23,9 @@ fn write_random_rows(rocks: &RocksEngine) {
 #[test]
 #[ignore = "a measurement"]
 fn cost_of_recording_the_synced_position() {
-    let disk = Disk::new();
-    let (rocks, eager) = (disk.open(), File::create(disk.path("eager")).unwrap());
+    let disk = TestDisk::new();
+    let rocks = disk.open();
+    let eager = File::create(disk.path("eager")).unwrap();
     let plain = || rocks.view().instance.sync().unwrap();
     let ways: [(&str, &dyn Fn()); 4] = [
         ("no record", &plain),
@@ -45,8 +46,10 @@ fn cost_of_recording_the_synced_position() {
         times.sort();
         println!("{name}: median {:?}, p99 {:?}", times[times.len() / 2], times[times.len() * 99 / 100]);
     }
-    (0..200).for_each(|_| write_random_rows(&rocks));
-    let bytes: u64 = disk.files(".log").iter().map(|wal| length(wal)).sum();
+    for _ in 0..200 {
+        write_random_rows(&rocks);
+    }
+    let bytes: u64 = disk.files(".log").iter().map(|wal| file_length(wal)).sum();
     let took = timed(|| drop(recovery::inspect::inspect(&disk.path(STORE), SyncedPosition::Through(0))));
     println!("inspecting {} MiB of write-ahead log: {took:?}", bytes >> 20);
 }
@@ -54,9 +57,10 @@ fn cost_of_recording_the_synced_position() {
 #[test]
 #[ignore = "a measurement"]
 fn cost_of_a_get_with_no_damage() {
-    let disk = Disk::with_two_versions();
+    let disk = TestDisk::with_two_versions();
     let rocks = disk.open();
-    let (instance, keys) = (&rocks.view().instance, (0..500_000).map(|n| key(n as u16 % SHARDS, n % ROWS)));
+    let instance = &rocks.view().instance;
+    let keys = (0..500_000).map(|n| key(n as u16 % SHARDS, n % ROWS));
     let bare = |key: RawKey| {
         let options = database::view::with_sampled_caching(ReadOptions::default());
         let found = instance.db.get_pinned_cf_opt(instance.family(Space::Graph), key, &options);
@@ -72,17 +76,21 @@ fn cost_of_a_get_with_no_damage() {
 #[test]
 #[ignore = "a measurement"]
 fn cost_of_a_repair_and_of_a_copy() {
-    let (disk, other) = (Disk::new(), Disk::new());
+    let disk = TestDisk::new();
+    let other = TestDisk::new();
     let rocks = disk.open();
-    (0..10_000).for_each(|_| write_random_rows(&rocks));
+    for _ in 0..10_000 {
+        write_random_rows(&rocks);
+    }
     rocks.view().instance.db.wait_for_compact(&Default::default()).unwrap();
-    let bytes: u64 = disk.files(".sst").iter().map(|table| length(table)).sum();
+    let bytes: u64 = disk.files(".sst").iter().map(|table| file_length(table)).sum();
     println!("{} MiB in {} tables", bytes >> 20, disk.files(".sst").len());
     let cpu = crate::metrics::cpu_seconds();
     let took = timed(|| scrub(&rocks));
     println!("a scrub with no throttle: {took:?}, {:.1} s of CPU", crate::metrics::cpu_seconds() - cpu);
 
-    let (copy, mut batch) = (other.open(), Batch::default());
+    let copy = other.open();
+    let mut batch = Batch::default();
     let mut copy_row = |key: &[u8], value: &[u8]| {
         batch.values.insert((Space::Graph, key.into()), Some(Bytes::copy_from_slice(value)));
         batch.values.len() < 1000 || copy.write(std::mem::take(&mut batch).into()).is_ok()
@@ -90,17 +98,22 @@ fn cost_of_a_repair_and_of_a_copy() {
     let took = timed(|| rocks.scan(Space::Graph, &[][..]..&[0xff][..], &mut copy_row).unwrap());
     println!("copying every row to a new store: {took:?}");
 
-    let largest = disk.files(".sst").into_iter().max_by_key(|table| length(table)).unwrap();
-    flip(&largest, length(&largest) / 2, 0);
+    let largest = disk.files(".sst").into_iter().max_by_key(|table| file_length(table)).unwrap();
+    flip_bit(&largest, file_length(&largest) / 2, 0);
     let took = timed(|| rocks.repair(&rocks.view().instance, &largest.to_string_lossy()).unwrap());
-    println!("repairing a table of {} MiB: {took:?}, {:02x?}", length(&largest) >> 20, rocks.unreadable());
+    println!(
+        "repairing a table of {} MiB: {took:?}, {:02x?}",
+        file_length(&largest) >> 20,
+        rocks.unreadable()
+    );
 }
 
 #[test]
 #[ignore = "a measurement"]
 fn cost_of_a_column_family_for_each_shard() {
     for families in [1, 20, 4096] {
-        let (folder, mut options) = (TempDir::new().unwrap(), Options::default());
+        let folder = TempDir::new().unwrap();
+        let mut options = Options::default();
         options.create_if_missing(true);
         options.create_missing_column_families(true);
         options.set_db_write_buffer_size(96 << 20);
@@ -109,11 +122,14 @@ fn cost_of_a_column_family_for_each_shard() {
         options.set_max_open_files(1000);
         let mut family = Options::default();
         family.set_arena_block_size(4 << 10);
-        let (names, began) = ((0..families).map(|n| n.to_string()), Instant::now());
+        let names = (0..families).map(|n| n.to_string());
+        let began = Instant::now();
         let db =
             DB::open_cf_with_opts(&options, &folder, names.clone().map(|it| (it, family.clone()))).unwrap();
         let handles: Vec<_> = names.map(|name| db.cf_handle(&name).unwrap()).collect();
-        let (opened, began, mut rows) = (began.elapsed(), Instant::now(), 0);
+        let opened = began.elapsed();
+        let began = Instant::now();
+        let mut rows = 0;
         while began.elapsed() < Duration::from_secs(15) {
             let mut batch = WriteBatch::default();
             for shard in (0..1000).map(|_| rand::random_range(0..4096)) {
@@ -126,7 +142,8 @@ fn cost_of_a_column_family_for_each_shard() {
         let tables = db.live_files().unwrap();
         let flushed: Vec<_> =
             tables.iter().filter(|table| table.level == 0).map(|table| table.size).collect();
-        let (rate, mean) = (rows / 15, flushed.iter().sum::<usize>() / flushed.len().max(1) / 1024);
+        let rate = rows / 15;
+        let mean = flushed.iter().sum::<usize>() / flushed.len().max(1) / 1024;
         let tables = tables.len();
         println!("{families}: created in {opened:?}, {rate} rows/s, {tables} tables, flushes of {mean} KiB");
     }

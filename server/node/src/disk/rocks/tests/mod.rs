@@ -1,4 +1,7 @@
 //! Tests that damage real files under real RocksDB, and the fixtures that they share.
+//!
+//! A [`TestDisk`] applies each write both to the store and to an in-memory model. A test writes, damages a file, reopens
+//! the store, and compares it with the model. Every row must then be right, or be refused and listed as unreadable.
 
 mod ingestion;
 mod measurements;
@@ -27,11 +30,12 @@ const ROWS: u32 = 400;
 type Rows = BTreeMap<(Space, RawKey), Bytes>;
 
 /// A data folder, and what its store should hold.
-struct Disk {
+struct TestDisk {
     folder: TempDir,
     expected: Rows,
 }
 
+/// Returns a key in the range of a shard's replica.
 fn key(shard: u16, row: u32) -> RawKey {
     [&shard.to_be_bytes()[..], &[0, 0], &row.to_be_bytes()].concat().into()
 }
@@ -55,16 +59,16 @@ fn table(rocks: &RocksEngine, shard: u16, rows: Range<u32>, version: u32) -> Tab
     writer.finish().unwrap()
 }
 
-impl Disk {
-    fn new() -> Disk {
+impl TestDisk {
+    fn new() -> TestDisk {
         let folder = TempDir::new().unwrap();
         SyncedPosition::NoStore.reset(folder.path()).unwrap();
-        Disk { folder, expected: Rows::new() }
+        TestDisk { folder, expected: Rows::new() }
     }
 
     /// Returns a store that has version 1 of every row in one table for each space, and version 2 in a second table.
-    fn with_two_versions() -> Disk {
-        let mut disk = Disk::new();
+    fn with_two_versions() -> TestDisk {
+        let mut disk = TestDisk::new();
         let rocks = disk.open();
         for version in [1, 2] {
             disk.write_all(&rocks, version);
@@ -117,7 +121,9 @@ impl Disk {
     }
 
     fn write_all(&mut self, rocks: &RocksEngine, version: u32) {
-        (0..SHARDS).for_each(|shard| self.write_shard(rocks, shard, version));
+        for shard in 0..SHARDS {
+            self.write_shard(rocks, shard, version);
+        }
         rocks.sync().unwrap();
     }
 
@@ -130,13 +136,13 @@ impl Disk {
         paths
     }
 
-    fn newest(&self, part: &str) -> PathBuf {
+    fn newest_file(&self, part: &str) -> PathBuf {
         self.files(part).pop().unwrap()
     }
 
     /// Returns the file that holds this version of a row, among those whose names contain `part`, and the row's
     /// offset.
-    fn find(&self, part: &str, space: Space, key: &[u8], version: u32) -> (PathBuf, u64) {
+    fn find_row(&self, part: &str, space: Space, key: &[u8], version: u32) -> (PathBuf, u64) {
         let wanted = &value(space, key, version)[40..56];
         let found_in = |path: PathBuf| {
             let offset = fs::read(&path).unwrap().windows(wanted.len()).position(|bytes| bytes == wanted)?;
@@ -146,7 +152,7 @@ impl Disk {
     }
 
     /// Returns the contents of every file in the `damaged-*` folders.
-    fn kept(&self) -> Vec<Vec<u8>> {
+    fn quarantined_files(&self) -> Vec<Vec<u8>> {
         let entries = fs::read_dir(self.folder.path()).unwrap().map(Result::unwrap);
         let folders = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with(DAMAGED_PREFIX));
         let files = folders.flat_map(|folder| fs::read_dir(folder.path()).unwrap());
@@ -166,7 +172,8 @@ impl Disk {
                     found => assert_eq!(found.unwrap().as_ref(), self.expected.get(&(space, key))),
                 }
             }
-            let (Range { start, end }, (scanned, outcome)) = (keys_of(shard), scan(rocks, space, shard));
+            let Range { start, end } = keys_of(shard);
+            let (scanned, outcome) = scan(rocks, space, shard);
             let expected = self.expected.range((space, start)..(space, end));
             let expected = expected.map(|((_, key), value)| (key.clone(), value.clone()));
             assert!(
@@ -175,21 +182,24 @@ impl Disk {
                     .eq(scanned.clone())
             );
             let is_refused = matches!(outcome, Err(DiskError::Damaged(_)));
-            assert_eq!(is_refused, affected(rocks).contains(&(space, shard)), "{outcome:?}");
+            assert_eq!(is_refused, unreadable_shards(rocks).contains(&(space, shard)), "{outcome:?}");
         }
     }
 
+    /// Checks that every row is right, and that the engine reports no damage.
     #[track_caller]
     fn assert_intact(&self, rocks: &RocksEngine) {
         self.assert_right_or_refused(rocks);
-        assert_eq!((reported(rocks), rocks.unreadable()), (None, Vec::new()));
+        assert_eq!((reported_damage(rocks), rocks.unreadable()), (None, Vec::new()));
     }
 }
 
 type Result<T, E = DiskError> = std::result::Result<T, E>;
 
+/// Scans a shard. Returns the rows up to the first error, and that error.
 fn scan(view: &dyn Read, space: Space, shard: u16) -> (Vec<(RawKey, Bytes)>, Result<()>) {
-    let (keys, mut rows) = (keys_of(shard), Vec::new());
+    let keys = keys_of(shard);
+    let mut rows = Vec::new();
     let outcome = view.scan(space, &keys.start[..]..&keys.end[..], &mut |key, value| {
         rows.push((key.into(), Bytes::copy_from_slice(value)));
         true
@@ -198,7 +208,7 @@ fn scan(view: &dyn Read, space: Space, shard: u16) -> (Vec<(RawKey, Bytes)>, Res
 }
 
 /// Returns the spaces and shards that have unreadable rows.
-fn affected(rocks: &RocksEngine) -> Vec<(Space, u16)> {
+fn unreadable_shards(rocks: &RocksEngine) -> Vec<(Space, u16)> {
     let touches = |(space, shard): &(Space, u16)| {
         let keys = keys_of(*shard);
         rocks
@@ -214,13 +224,14 @@ fn affected(rocks: &RocksEngine) -> Vec<(Space, u16)> {
 }
 
 /// Returns the worst damage to the whole store that the engine has reported.
-fn reported(rocks: &RocksEngine) -> Option<StoreDamage> {
+fn reported_damage(rocks: &RocksEngine) -> Option<StoreDamage> {
     [StoreDamage::Salvaged, StoreDamage::RolledBack].into_iter().find(|damage| {
         let (space, key) = damage.row();
         matches!(rocks.get(space, &key), Ok(Some(_)))
     })
 }
 
+/// Runs one whole scrub, with no throttle.
 fn scrub(rocks: &RocksEngine) {
     let (_running, stopped) = crossbeam_channel::bounded(0);
     scrub::pass(rocks, &mut scrub::Throttle::new(u64::MAX, stopped)).unwrap();
@@ -230,24 +241,24 @@ fn compact(rocks: &RocksEngine) {
     rocks.compact(all_store_keys());
 }
 
-fn edit(path: &Path) -> File {
+fn open_for_writing(path: &Path) -> File {
     File::options().read(true).write(true).open(path).unwrap()
 }
 
-fn length(path: &Path) -> u64 {
+fn file_length(path: &Path) -> u64 {
     fs::metadata(path).unwrap().len()
 }
 
-fn flip(path: &Path, offset: u64, bit: u8) {
-    flip_in(&edit(path), offset, bit);
+fn flip_bit(path: &Path, offset: u64, bit: u8) {
+    flip_bit_in(&open_for_writing(path), offset, bit);
 }
 
-fn flip_in(file: &File, offset: u64, bit: u8) {
+fn flip_bit_in(file: &File, offset: u64, bit: u8) {
     let mut byte = [0];
     file.read_exact_at(&mut byte, offset).unwrap();
     file.write_all_at(&[byte[0] ^ 1 << bit], offset).unwrap();
 }
 
 fn append(path: &Path, bytes: &[u8]) {
-    edit(path).write_all_at(bytes, length(path)).unwrap();
+    open_for_writing(path).write_all_at(bytes, file_length(path)).unwrap();
 }

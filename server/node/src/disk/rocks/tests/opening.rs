@@ -4,9 +4,9 @@ use super::*;
 use crate::disk::data_folder::NEXT_STORE;
 use crate::disk::synced_position::FILES;
 
-/// Version 1 of every row is in tables, and version 2 is synced in the write-ahead log.
-fn disk_with_a_log() -> Disk {
-    let mut disk = Disk::new();
+/// Returns a store that has version 1 of every row in tables, and version 2 synced in the write-ahead log.
+fn disk_with_a_log() -> TestDisk {
+    let mut disk = TestDisk::new();
     let rocks = disk.open();
     disk.write_all(&rocks, 1);
     rocks.flush();
@@ -15,21 +15,21 @@ fn disk_with_a_log() -> Disk {
 }
 
 #[test]
-fn garbage_or_zeros_after_the_synced_end_of_either_log_are_dropped_and_mark_nothing() {
+fn garbage_or_zeros_after_the_synced_end_of_either_log_are_dropped_and_are_not_reported_as_damage() {
     let garbage = value(Space::Log, b"garbage", 0).repeat(500);
     for tail in [&[0; 3][..], &[0; 70_000], &garbage[..5], &garbage] {
         for file in [".log", "MANIFEST"] {
             let disk = disk_with_a_log();
-            append(&disk.newest(file), tail);
+            append(&disk.newest_file(file), tail);
             disk.assert_intact(&disk.open());
-            assert!(disk.kept().is_empty());
+            assert!(disk.quarantined_files().is_empty());
         }
     }
 }
 
 /// Leaves two write-ahead logs that are both needed, each with the padding that an open one has.
-fn disk_with_padded_logs() -> Disk {
-    let mut disk = Disk::new();
+fn disk_with_padded_logs() -> TestDisk {
+    let mut disk = TestDisk::new();
     let rocks = disk.open();
     disk.write_all(&rocks, 1);
     let instance = rocks.view().instance.clone();
@@ -38,25 +38,27 @@ fn disk_with_padded_logs() -> Disk {
     drop((rocks, instance));
     assert_eq!(disk.files(".log").len(), 2);
     for wal in disk.files(".log") {
-        edit(&wal).set_len(length(&wal).next_multiple_of(32 << 10)).unwrap();
+        open_for_writing(&wal).set_len(file_length(&wal).next_multiple_of(32 << 10)).unwrap();
     }
     disk
 }
 
 #[test]
 fn small_writes_pad_the_log_and_a_crash_then_loses_none_of_them() {
-    let (mut disk, mut lengths) = (Disk::new(), Vec::new());
+    let mut disk = TestDisk::new();
+    let mut lengths = Vec::new();
     let rocks = disk.open();
     for row in 0..ROWS {
         let values = [((Space::Graph, key(0, row)), Some(value(Space::Graph, &key(0, row), 1)))];
         disk.write(&rocks, Batch { values: values.into_iter().collect(), cleared: Vec::new() });
         rocks.sync().unwrap();
-        lengths.push(length(&disk.newest(".log")));
+        lengths.push(file_length(&disk.newest_file(".log")));
     }
     lengths.dedup();
     assert!(!cfg!(target_os = "linux") || lengths == [32 << 10, 64 << 10], "{lengths:?}");
 
-    let (wal, at_crash) = (disk.newest(".log"), fs::read(disk.newest(".log")).unwrap());
+    let wal = disk.newest_file(".log");
+    let at_crash = fs::read(disk.newest_file(".log")).unwrap();
     drop(rocks);
     fs::write(wal, at_crash).unwrap();
     disk.assert_intact(&disk.try_open(true).unwrap());
@@ -67,17 +69,18 @@ fn small_writes_pad_the_log_and_a_crash_then_loses_none_of_them() {
 fn the_padding_of_an_earlier_log_does_not_cut_off_the_later_one() {
     let disk = disk_with_padded_logs();
     disk.assert_intact(&disk.open());
-    assert!(disk.kept().is_empty());
+    assert!(disk.quarantined_files().is_empty());
 }
 
 #[test]
 fn synced_batches_that_have_turned_to_zeros_are_not_taken_for_padding() {
     for file in 0..2 {
-        let mut disk = Disk::new();
-        let (rocks, mut ends) = (disk.open(), Vec::new());
+        let mut disk = TestDisk::new();
+        let rocks = disk.open();
+        let mut ends = Vec::new();
         for version in [1, 2] {
             disk.write_all(&rocks, version);
-            ends.push((disk.newest(".log"), length(&disk.newest(".log"))));
+            ends.push((disk.newest_file(".log"), file_length(&disk.newest_file(".log"))));
             let values = [((Space::Graph, key(0, 0)), None)].into_iter().collect();
             disk.write(&rocks, Batch { values, cleared: Vec::new() });
             rocks.sync().unwrap();
@@ -88,9 +91,9 @@ fn synced_batches_that_have_turned_to_zeros_are_not_taken_for_padding() {
         }
         drop(rocks);
         let (wal, end) = &ends[file];
-        edit(wal).set_len(*end).unwrap();
-        edit(wal).set_len(end.next_multiple_of(32 << 10)).unwrap();
-        assert!(reported(&disk.open()).is_some());
+        open_for_writing(wal).set_len(*end).unwrap();
+        open_for_writing(wal).set_len(end.next_multiple_of(32 << 10)).unwrap();
+        assert!(reported_damage(&disk.open()).is_some());
     }
 }
 
@@ -99,11 +102,14 @@ fn unsynced_batches_after_a_gap_in_the_log_are_dropped() {
     let mut disk = disk_with_a_log();
     let rocks = disk.open();
     disk.write_all(&rocks, 3);
-    let (wal, synced) = (disk.newest(".log"), disk.expected.clone());
-    let end = length(&wal);
-    (0..SHARDS).for_each(|shard| disk.write_shard(&rocks, shard, 4));
+    let wal = disk.newest_file(".log");
+    let synced = disk.expected.clone();
+    let end = file_length(&wal);
+    for shard in 0..SHARDS {
+        disk.write_shard(&rocks, shard, 4);
+    }
     drop(rocks);
-    edit(&wal).write_all_at(&[0; 4096], end).unwrap();
+    open_for_writing(&wal).write_all_at(&[0; 4096], end).unwrap();
 
     disk.expected = synced;
     disk.assert_intact(&disk.open());
@@ -112,43 +118,45 @@ fn unsynced_batches_after_a_gap_in_the_log_are_dropped() {
 #[test]
 fn a_synced_batch_that_is_damaged_rolls_the_store_back_to_the_batch_before_it() {
     let mut disk = disk_with_a_log();
-    let (wal, offset) = disk.find(".log", Space::Graph, &key(5, 7), 2);
-    flip(&wal, offset, 0);
+    let (wal, offset) = disk.find_row(".log", Space::Graph, &key(5, 7), 2);
+    flip_bit(&wal, offset, 0);
     let original = fs::read(&wal).unwrap();
     for ((space, key), row) in disk.expected.iter_mut().filter(|((_, it), _)| *it >= key(5, 0)) {
         *row = value(*space, key, 1);
     }
     for _start in 0..2 {
         let rocks = disk.open();
-        assert_eq!(reported(&rocks), Some(StoreDamage::RolledBack));
+        assert_eq!(reported_damage(&rocks), Some(StoreDamage::RolledBack));
         disk.assert_right_or_refused(&rocks);
     }
-    assert!(disk.kept().contains(&original));
+    assert!(disk.quarantined_files().contains(&original));
 }
 
 #[test]
 fn a_deleted_log_is_noticed_even_if_one_record_of_the_synced_position_is_lost_too() {
     for record in FILES {
         let disk = disk_with_a_log();
-        fs::remove_file(disk.newest(".log")).unwrap();
+        fs::remove_file(disk.newest_file(".log")).unwrap();
         fs::remove_file(disk.path(record)).unwrap();
-        assert_eq!(reported(&disk.open()), Some(StoreDamage::RolledBack));
+        assert_eq!(reported_damage(&disk.open()), Some(StoreDamage::RolledBack));
     }
 }
 
 #[test]
 fn losing_both_records_of_the_synced_position_is_reported_and_costs_no_row() {
     let disk = disk_with_a_log();
-    FILES.into_iter().for_each(|record| fs::remove_file(disk.path(record)).unwrap());
+    for record in FILES {
+        fs::remove_file(disk.path(record)).unwrap();
+    }
     let rocks = disk.open();
-    assert_eq!(reported(&rocks), Some(StoreDamage::RolledBack));
+    assert_eq!(reported_damage(&rocks), Some(StoreDamage::RolledBack));
     disk.assert_right_or_refused(&rocks);
 }
 
 #[test]
 fn the_loss_of_a_log_that_only_one_space_still_needs_is_noticed() {
     for (missing, is_emptied) in [0, 1].into_iter().flat_map(|file| [(file, false), (file, true)]) {
-        let mut disk = Disk::new();
+        let mut disk = TestDisk::new();
         let rocks = disk.open();
         for shard in 0..3 {
             disk.write_shard(&rocks, shard, 1);
@@ -157,27 +165,29 @@ fn the_loss_of_a_log_that_only_one_space_still_needs_is_noticed() {
         }
         drop(rocks);
         let wal = &disk.files(".log")[missing];
-        if is_emptied { edit(wal).set_len(0) } else { fs::remove_file(wal) }.unwrap();
-        assert_eq!(reported(&disk.open()), Some(StoreDamage::Salvaged));
+        if is_emptied { open_for_writing(wal).set_len(0) } else { fs::remove_file(wal) }.unwrap();
+        assert_eq!(reported_damage(&disk.open()), Some(StoreDamage::Salvaged));
     }
 }
 
 #[test]
 fn losing_a_log_that_has_no_batches_yet_is_no_loss() {
-    let mut disk = Disk::new();
+    let mut disk = TestDisk::new();
     let rocks = disk.open();
     disk.write_all(&rocks, 1);
     rocks.view().instance.db.flush().unwrap();
     drop(rocks);
-    fs::remove_file(disk.newest(".log")).unwrap();
-    (0..2).for_each(|_start| disk.assert_intact(&disk.open()));
+    fs::remove_file(disk.newest_file(".log")).unwrap();
+    for _start in 0..2 {
+        disk.assert_intact(&disk.open());
+    }
 }
 
 #[test]
 fn losing_or_garbling_an_auxiliary_file_loses_no_data() {
     for name in ["store/CURRENT", "store/IDENTITY", "store/LOCK", "OPTIONS", FILES[0], FILES[1]] {
         let disk = disk_with_a_log();
-        let path = || if name == "OPTIONS" { disk.newest(name) } else { disk.path(name) };
+        let path = || if name == "OPTIONS" { disk.newest_file(name) } else { disk.path(name) };
         fs::remove_file(path()).unwrap();
         disk.assert_intact(&disk.open());
         fs::write(path(), b"MANIFEST-000999\n\xff\0").unwrap();
@@ -189,26 +199,29 @@ fn losing_or_garbling_an_auxiliary_file_loses_no_data() {
 fn a_store_without_a_usable_manifest_is_salvaged_whole_and_its_files_are_kept() {
     let faults: [fn(&Path); 3] = [
         |manifest| fs::remove_file(manifest).unwrap(),
-        |manifest| flip(manifest, 20, 3),
-        |manifest| flip(manifest, length(manifest) - 20, 3),
+        |manifest| flip_bit(manifest, 20, 3),
+        |manifest| flip_bit(manifest, file_length(manifest) - 20, 3),
     ];
     for fault in faults {
         let disk = disk_with_a_log();
-        fault(&disk.newest("MANIFEST"));
-        let originals = [".sst", ".log"].map(|kind| fs::read(disk.newest(kind)).unwrap());
+        fault(&disk.newest_file("MANIFEST"));
+        let originals = [".sst", ".log"].map(|kind| fs::read(disk.newest_file(kind)).unwrap());
         for _start in 0..2 {
             let rocks = disk.open();
-            assert_eq!((reported(&rocks), rocks.unreadable()), (Some(StoreDamage::Salvaged), Vec::new()));
+            assert_eq!(
+                (reported_damage(&rocks), rocks.unreadable()),
+                (Some(StoreDamage::Salvaged), Vec::new())
+            );
             disk.assert_right_or_refused(&rocks);
         }
-        assert!(originals.iter().all(|file| disk.kept().contains(file)));
+        assert!(originals.iter().all(|file| disk.quarantined_files().contains(file)));
     }
 }
 
 #[test]
 fn a_manifest_cut_short_among_the_edits_of_a_start_loses_no_table() {
     for bytes_cut in (1..240).step_by(13) {
-        let mut disk = Disk::new();
+        let mut disk = TestDisk::new();
         let rocks = disk.open();
         disk.write_shard(&rocks, 1, 1);
         // The graph has the last write, so its table alone seems to reach the start of the next log.
@@ -220,19 +233,19 @@ fn a_manifest_cut_short_among_the_edits_of_a_start_loses_no_table() {
         disk.write_shard(&rocks, 0, 2);
         rocks.sync().unwrap();
         drop(rocks);
-        let manifest = disk.newest("MANIFEST");
-        edit(&manifest).set_len(length(&manifest).saturating_sub(bytes_cut)).unwrap();
+        let manifest = disk.newest_file("MANIFEST");
+        open_for_writing(&manifest).set_len(file_length(&manifest).saturating_sub(bytes_cut)).unwrap();
         disk.assert_right_or_refused(&disk.open());
     }
 }
 
 #[test]
 fn a_store_that_has_only_a_log_is_salvaged_too() {
-    let mut disk = Disk::new();
+    let mut disk = TestDisk::new();
     disk.write_all(&disk.open(), 1);
-    fs::remove_file(disk.newest("MANIFEST")).unwrap();
+    fs::remove_file(disk.newest_file("MANIFEST")).unwrap();
     let rocks = disk.open();
-    assert_eq!(reported(&rocks), Some(StoreDamage::Salvaged));
+    assert_eq!(reported_damage(&rocks), Some(StoreDamage::Salvaged));
     disk.assert_right_or_refused(&rocks);
 }
 
@@ -244,17 +257,17 @@ fn a_table_whose_only_block_is_bad_does_not_stop_a_salvage() {
     rocks.write(Batch { values, cleared: Vec::new() }.into()).unwrap();
     rocks.flush();
     drop(rocks);
-    flip(&disk.newest(".sst"), 3, 0);
-    fs::remove_file(disk.newest("MANIFEST")).unwrap();
+    flip_bit(&disk.newest_file(".sst"), 3, 0);
+    fs::remove_file(disk.newest_file("MANIFEST")).unwrap();
     disk.assert_right_or_refused(&disk.open());
 }
 
 #[test]
 fn a_store_that_has_vanished_does_not_look_new() {
-    let disk = Disk::new();
+    let disk = TestDisk::new();
     disk.assert_intact(&disk.open());
     fs::remove_dir_all(disk.path(STORE)).unwrap();
-    assert_eq!(reported(&disk.open()), Some(StoreDamage::Salvaged));
+    assert_eq!(reported_damage(&disk.open()), Some(StoreDamage::Salvaged));
 }
 
 #[test]
@@ -271,15 +284,15 @@ fn a_crash_between_the_renames_of_a_repair_is_finished_by_the_next_start() {
 #[test]
 fn a_read_only_start_accepts_a_record_cut_short_but_not_garbage_or_a_loss_and_changes_nothing() {
     let disk = disk_with_a_log();
-    let wal = disk.newest(".log");
-    let end = length(&wal);
+    let wal = disk.newest_file(".log");
+    let end = file_length(&wal);
     append(&wal, &[1; 100]);
     disk.assert_intact(&disk.try_open(true).unwrap());
 
-    edit(&wal).write_all_at(&[7; 100], end).unwrap();
+    open_for_writing(&wal).write_all_at(&[7; 100], end).unwrap();
     assert!(matches!(disk.try_open(true), Err(DiskError::Damaged(_))));
 
-    edit(&wal).set_len(1000).unwrap();
+    open_for_writing(&wal).set_len(1000).unwrap();
     let before = disk.files("");
     assert!(matches!(disk.try_open(true), Err(DiskError::Damaged(_))));
     assert_eq!(disk.files(""), before);
@@ -288,7 +301,8 @@ fn a_read_only_start_accepts_a_record_cut_short_but_not_garbage_or_a_loss_and_ch
 #[test]
 fn a_manifest_from_a_later_release_stops_the_start_and_changes_nothing() {
     let disk = disk_with_a_log();
-    let (path, before) = (disk.newest("MANIFEST"), disk.files(""));
+    let path = disk.newest_file("MANIFEST");
+    let before = disk.files("");
     let mut manifest = fs::read(&path).unwrap();
     records::append(&mut manifest, &[99, 1]);
     fs::write(&path, manifest).unwrap();

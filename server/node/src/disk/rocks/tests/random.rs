@@ -11,8 +11,9 @@ use crate::disk::synced_position::FILES;
 
 const ROUNDS: usize = 3;
 
+/// One seed's run: rounds of random writes, each followed by random damage and a restart.
 struct Trial {
-    disk: Disk,
+    disk: TestDisk,
     random: StdRng,
     ingests: bool,
     /// What the store held after each batch since the start of the round.
@@ -21,10 +22,12 @@ struct Trial {
 
 impl Trial {
     fn random_batch(&mut self) -> Batch {
-        let (random, mut batch) = (&mut self.random, Batch::default());
+        let random = &mut self.random;
+        let mut batch = Batch::default();
         let version = random.random();
         for space in SPACES {
-            let (shard, first) = (random.random_range(0..SHARDS), random.random_range(0..ROWS));
+            let shard = random.random_range(0..SHARDS);
+            let first = random.random_range(0..ROWS);
             if random.random_ratio(1, 5) {
                 batch.cleared.push((space, key(shard, first / 2)..key(shard, first)));
             }
@@ -37,7 +40,8 @@ impl Trial {
     }
 
     fn ingest(&mut self, rocks: &RocksEngine) {
-        let (shard, first) = (self.random.random_range(0..SHARDS), self.random.random_range(0..ROWS));
+        let shard = self.random.random_range(0..SHARDS);
+        let first = self.random.random_range(0..ROWS);
         self.disk.ingest(rocks, shard, first..ROWS, self.random.random());
     }
 
@@ -63,10 +67,11 @@ impl Trial {
     }
 
     fn damage_a_file(&mut self, files: &[PathBuf]) {
-        // A compaction may delete a table at any moment, so the file is opened once and for all.
+        // A compaction may delete a table at any moment, so the file is opened only once.
         let Some(path) = files.choose(&mut self.random) else { return };
         let Ok(file) = File::options().read(true).write(true).open(path) else { return };
-        let (size, how) = (file.metadata().unwrap().len(), self.random.random_range(0..8));
+        let size = file.metadata().unwrap().len();
+        let how = self.random.random_range(0..8);
         // The end of a file is where its metadata and its last records are.
         let window = if self.random.random() { size } else { size.min(2000) };
         let offset = size - self.random.random_range(window.min(1)..=window);
@@ -75,7 +80,7 @@ impl Trial {
             0 => _ = fs::remove_file(path),
             1 => file.set_len(offset).unwrap(),
             2 => file.write_all_at(&[0; 4096], offset).unwrap(),
-            _ if size > 0 => flip_in(&file, offset, self.random.random_range(0..8)),
+            _ if size > 0 => flip_bit_in(&file, offset, self.random.random_range(0..8)),
             _ => {}
         }
     }
@@ -83,11 +88,12 @@ impl Trial {
     /// Checks that the store has the right rows, or has reported in what way it does not.
     fn check_after_start(&mut self, rocks: &RocksEngine) {
         scrub(rocks);
-        match reported(rocks) {
+        match reported_damage(rocks) {
             None => {}
             Some(StoreDamage::RolledBack) => {
                 let earlier = self.history.iter().rfind(|rows| has_rows(rocks, rows));
-                self.disk.expected = earlier.expect("it is the state after some batch").clone();
+                self.disk.expected =
+                    earlier.expect("a rollback must end at the state after some batch").clone();
             }
             Some(StoreDamage::Salvaged) => {
                 let cleared = SPACES.map(|space| (space, all_store_keys()));
@@ -112,14 +118,16 @@ impl Trial {
             drop(rocks);
             let mut files = self.disk.files("");
             files.extend(FILES.map(|name| self.disk.path(name)));
-            (0..self.random.random_range(0..4)).for_each(|_| self.damage_a_file(&files));
+            for _ in 0..self.random.random_range(0..4) {
+                self.damage_a_file(&files);
+            }
             rocks = self.disk.open();
             self.check_after_start(&rocks);
         }
     }
 }
 
-/// Whether every readable row is as it is in `rows`.
+/// Returns whether every readable row is as it is in `rows`.
 fn has_rows(rocks: &RocksEngine, rows: &Rows) -> bool {
     let keys = (0..SHARDS).flat_map(|shard| (0..ROWS).map(move |row| key(shard, row)));
     keys.flat_map(|key| SPACES.map(|space| (space, key.clone())))
@@ -132,7 +140,7 @@ fn whatever_is_damaged_every_row_is_right_or_refused_or_the_loss_is_reported() {
 }
 
 #[test]
-fn whatever_is_damaged_after_tables_were_ingested_the_same_holds() {
+fn whatever_is_damaged_after_ingestions_every_row_is_right_or_refused_or_the_loss_is_reported() {
     run_trials(true);
 }
 
@@ -141,6 +149,7 @@ fn run_trials(ingests: bool) {
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         println!("seed {seed}");
-        Trial { disk: Disk::new(), random: StdRng::seed_from_u64(seed), ingests, history: Vec::new() }.run();
+        Trial { disk: TestDisk::new(), random: StdRng::seed_from_u64(seed), ingests, history: Vec::new() }
+            .run();
     }
 }

@@ -8,15 +8,16 @@ use crate::disk::synced_position::FILES;
 const SHARD: u16 = 3;
 
 /// Flips a bit in the newer version of one row, in the middle of a shard. Returns the table.
-fn damage_a_block(disk: &Disk, space: Space) -> PathBuf {
-    let (table, offset) = disk.find(".sst", space, &key(SHARD, 200), 2);
-    flip(&table, offset, 5);
+fn damage_a_block(disk: &TestDisk, space: Space) -> PathBuf {
+    let (table, offset) = disk.find_row(".sst", space, &key(SHARD, 200), 2);
+    flip_bit(&table, offset, 5);
     table
 }
 
-/// Writes, syncs and compactions work, and a restart changes nothing. Clearing the shards ends the refusals.
+/// Asserts that writes, syncs and compactions still work, that a restart changes nothing, and that clearing the damaged
+/// shards ends the refusals.
 #[track_caller]
-fn assert_recovers(disk: &mut Disk, rocks: Arc<RocksEngine>) {
+fn assert_recovers(disk: &mut TestDisk, rocks: Arc<RocksEngine>) {
     let unreadable = rocks.unreadable();
     disk.assert_right_or_refused(&rocks);
     disk.write_shard(&rocks, 0, 3);
@@ -30,7 +31,7 @@ fn assert_recovers(disk: &mut Disk, rocks: Arc<RocksEngine>) {
     assert_eq!(rocks.unreadable(), unreadable);
     disk.assert_right_or_refused(&rocks);
     let cleared =
-        affected(&rocks).into_iter().map(|(space, shard)| (space, key(shard, 0)..key(shard + 1, 0)));
+        unreadable_shards(&rocks).into_iter().map(|(space, shard)| (space, key(shard, 0)..key(shard + 1, 0)));
     disk.write(&rocks, Batch { cleared: cleared.collect(), ..Batch::default() });
     disk.assert_intact(&rocks);
     drop(rocks);
@@ -50,51 +51,51 @@ fn a_bad_block_costs_only_its_own_rows_whoever_finds_it() {
         },
     ];
     for (space, find) in SPACES.into_iter().flat_map(|space| finders.map(|find| (space, find))) {
-        let mut disk = Disk::with_two_versions();
+        let mut disk = TestDisk::with_two_versions();
         let original = fs::read(damage_a_block(&disk, space)).unwrap();
         let rocks = disk.open();
         find(&rocks, space);
-        assert_eq!(affected(&rocks), [(space, SHARD)]);
+        assert_eq!(unreadable_shards(&rocks), [(space, SHARD)]);
         let refused = (0..ROWS).filter(|&row| rocks.get(space, &key(SHARD, row)).is_err()).count();
         assert!(refused < 50, "{refused} rows are more than a block holds");
-        assert_eq!(disk.kept(), [original]);
+        assert_eq!(disk.quarantined_files(), [original]);
         assert_recovers(&mut disk, rocks);
     }
 }
 
 #[test]
-fn a_scan_that_meets_the_first_block_of_a_table_from_outside_its_range_goes_on() {
-    let mut disk = Disk::with_two_versions();
+fn a_scan_continues_past_a_bad_first_block_of_a_table_outside_its_range() {
+    let mut disk = TestDisk::with_two_versions();
     let rocks = disk.open();
     disk.write_shard(&rocks, SHARD, 3);
     rocks.flush();
     drop(rocks);
-    flip(&disk.find(".sst", Space::Graph, &key(SHARD, 0), 3).0, 50, 0);
+    flip_bit(&disk.find_row(".sst", Space::Graph, &key(SHARD, 0), 3).0, 50, 0);
 
     let rocks = disk.open();
     let (rows, outcome) = scan(&*rocks, Space::Graph, 0);
     assert!(rows.len() == ROWS as usize && outcome.is_ok());
-    assert_eq!(affected(&rocks), [(Space::Graph, SHARD)]);
+    assert_eq!(unreadable_shards(&rocks), [(Space::Graph, SHARD)]);
 }
 
 #[test]
 fn a_table_that_is_missing_truncated_or_has_a_bad_footer_costs_its_range_of_keys() {
     let faults: [fn(&Path); 3] = [
         |table| fs::remove_file(table).unwrap(),
-        |table| edit(table).set_len(length(table) / 2).unwrap(),
-        |table| flip(table, length(table) - 3, 0),
+        |table| open_for_writing(table).set_len(file_length(table) / 2).unwrap(),
+        |table| flip_bit(table, file_length(table) - 3, 0),
     ];
     for (space, fault) in SPACES.into_iter().flat_map(|space| faults.map(|fault| (space, fault))) {
         for is_running in [false, true] {
-            let mut disk = Disk::with_two_versions();
+            let mut disk = TestDisk::with_two_versions();
             let rocks = disk.open();
             disk.write_shard(&rocks, SHARD, 3);
             rocks.flush();
             let running = is_running.then_some(rocks);
-            fault(&disk.find(".sst", space, &key(SHARD, 0), 3).0);
+            fault(&disk.find_row(".sst", space, &key(SHARD, 0), 3).0);
             let rocks = running.unwrap_or_else(|| disk.open());
             scrub(&rocks);
-            assert_eq!(affected(&rocks), [(space, SHARD)]);
+            assert_eq!(unreadable_shards(&rocks), [(space, SHARD)]);
             assert_recovers(&mut disk, rocks);
         }
     }
@@ -106,7 +107,7 @@ fn no_flip_in_the_end_of_a_table_gives_a_wrong_answer_and_a_bad_filter_costs_no_
     let mut repairs_without_loss = 0;
     for is_index_whole in [false, true] {
         for from_end in (1..12).map(|step| step * 5).chain((1..20).map(|step| step * step * 20)) {
-            let mut disk = Disk::new();
+            let mut disk = TestDisk::new();
             let rocks = disk.open();
             if is_index_whole {
                 rocks.fit_to_memory();
@@ -117,14 +118,15 @@ fn no_flip_in_the_end_of_a_table_gives_a_wrong_answer_and_a_bad_filter_costs_no_
             disk.write(&rocks, Batch { cleared: vec![(Space::Graph, keys_of(1))], ..Batch::default() });
             rocks.flush();
             drop(rocks);
-            let table = disk.find(".sst", Space::Graph, &key(0, 0), 2).0;
-            flip(&table, length(&table) - from_end, 1);
+            let table = disk.find_row(".sst", Space::Graph, &key(0, 0), 2).0;
+            flip_bit(&table, file_length(&table) - from_end, 1);
 
             let rocks = disk.open();
             disk.assert_right_or_refused(&rocks);
             scrub(&rocks);
-            repairs_without_loss +=
-                u32::from(rocks.metrics.repairs.get() > 0 && rocks.unreadable().is_empty());
+            if rocks.metrics.repairs.get() > 0 && rocks.unreadable().is_empty() {
+                repairs_without_loss += 1;
+            }
             compact(&rocks);
             disk.write_shard(&rocks, 0, 3);
             disk.assert_right_or_refused(&rocks);
@@ -135,11 +137,12 @@ fn no_flip_in_the_end_of_a_table_gives_a_wrong_answer_and_a_bad_filter_costs_no_
 
 #[test]
 fn a_snapshot_outlives_a_repair_and_its_closing_leaves_the_store_alone() {
-    let mut disk = Disk::with_two_versions();
+    let mut disk = TestDisk::with_two_versions();
     damage_a_block(&disk, Space::Graph);
     let rocks = disk.open();
     disk.write_shard(&rocks, 0, 3);
-    let (snapshot, before) = (rocks.snapshot(), scan(&*rocks, Space::Graph, 0).0);
+    let snapshot = rocks.snapshot();
+    let before = scan(&*rocks, Space::Graph, 0).0;
     scrub(&rocks);
     disk.write_all(&rocks, 4);
     compact(&rocks);
@@ -154,8 +157,10 @@ fn a_snapshot_outlives_a_repair_and_its_closing_leaves_the_store_alone() {
 
 #[test]
 fn writes_and_syncs_that_run_during_repairs_are_all_kept() {
-    let mut disk = Disk::with_two_versions();
-    SPACES.into_iter().for_each(|space| _ = damage_a_block(&disk, space));
+    let mut disk = TestDisk::with_two_versions();
+    for space in SPACES {
+        damage_a_block(&disk, space);
+    }
     let rocks = disk.open();
     std::thread::scope(|scope| {
         let scrubbing = scope.spawn(|| scrub(&rocks));
@@ -164,13 +169,13 @@ fn writes_and_syncs_that_run_during_repairs_are_all_kept() {
             rocks.sync().unwrap();
         }
     });
-    assert_eq!(affected(&rocks), SPACES.map(|space| (space, SHARD)));
+    assert_eq!(unreadable_shards(&rocks), SPACES.map(|space| (space, SHARD)));
     assert_recovers(&mut disk, rocks);
 }
 
 #[test]
-fn the_scrub_finds_a_block_that_no_read_would_meet() {
-    let mut disk = Disk::with_two_versions();
+fn the_scrub_finds_a_block_that_no_read_would_touch() {
+    let mut disk = TestDisk::with_two_versions();
     let rocks = disk.open();
     let snapshot = rocks.snapshot();
     disk.write(&rocks, Batch { cleared: vec![(Space::Graph, keys_of(SHARD))], ..Batch::default() });
@@ -178,14 +183,15 @@ fn the_scrub_finds_a_block_that_no_read_would_meet() {
     drop(snapshot);
     damage_a_block(&disk, Space::Graph);
     scrub(&rocks);
-    assert_eq!(affected(&rocks), [(Space::Graph, SHARD)]);
+    assert_eq!(unreadable_shards(&rocks), [(Space::Graph, SHARD)]);
 }
 
 #[test]
 fn the_scrub_keeps_to_its_rate_and_says_when_it_has_read_everything() {
-    let disk = Disk::with_two_versions();
-    let (rocks, began) = (disk.open(), Instant::now());
-    let bytes: u64 = disk.files(".sst").iter().map(|table| length(table)).sum();
+    let disk = TestDisk::with_two_versions();
+    let rocks = disk.open();
+    let began = Instant::now();
+    let bytes: u64 = disk.files(".sst").iter().map(|table| file_length(table)).sum();
     let _scrub = Scrub::start(rocks.clone(), bytes);
     while rocks.metrics.scrub_completed.get() == 0 {
         assert!(began.elapsed() < Duration::from_secs(60));
@@ -197,29 +203,31 @@ fn the_scrub_keeps_to_its_rate_and_says_when_it_has_read_everything() {
 
 #[test]
 fn losing_the_list_of_unreadable_ranges_makes_every_row_suspect() {
-    let disk = Disk::with_two_versions();
+    let disk = TestDisk::with_two_versions();
     damage_a_block(&disk, Space::Graph);
     let rocks = disk.open();
     scrub(&rocks);
     rocks.flush();
     drop(rocks);
-    flip(&disk.newest(".sst"), 40, 0);
-    assert_eq!(reported(&disk.open()), Some(StoreDamage::Salvaged));
+    flip_bit(&disk.newest_file(".sst"), 40, 0);
+    assert_eq!(reported_damage(&disk.open()), Some(StoreDamage::Salvaged));
 }
 
 /// A worker that opens after the repair must still learn of the rollback. The bad block holds keys on both sides of the
-/// report's, as a config and the list of unreadable ranges are.
+/// report's key, as it would in a real store, which has its config and its list of unreadable ranges there.
 #[test]
 fn a_repair_of_a_running_store_neither_hides_a_report_nor_brings_a_deleted_one_back() {
     for (is_deleted, read_only) in [(false, false), (false, true), (true, false)] {
-        let mut disk = Disk::with_two_versions();
+        let mut disk = TestDisk::with_two_versions();
         let neighbours = [RawKey::from_slice(&[0xff, 0xff, 0]), RawKey::from_slice(&[0xff, 0xff, 9])];
         let row = |key: &RawKey| ((Space::Log, key.clone()), Some(value(Space::Log, key, 1)));
         let rocks = disk.open();
         disk.write(&rocks, Batch { values: neighbours.iter().map(row).collect(), ..Batch::default() });
         rocks.flush();
         drop(rocks);
-        FILES.into_iter().for_each(|record| fs::remove_file(disk.path(record)).unwrap());
+        for record in FILES {
+            fs::remove_file(disk.path(record)).unwrap();
+        }
         drop(disk.open());
 
         let rocks = disk.try_open(read_only).unwrap();
@@ -227,23 +235,26 @@ fn a_repair_of_a_running_store_neither_hides_a_report_nor_brings_a_deleted_one_b
             let values = [(StoreDamage::RolledBack.row(), None)].into_iter().collect();
             rocks.write(Batch { values, ..Batch::default() }.into()).unwrap();
         }
-        let (table, offset) = disk.find(".sst", Space::Log, &neighbours[0], 1);
-        flip(&table, offset, 0);
+        let (table, offset) = disk.find_row(".sst", Space::Log, &neighbours[0], 1);
+        flip_bit(&table, offset, 0);
         scrub(&rocks);
         assert!(rocks.get(Space::Log, &neighbours[0]).is_err());
 
         let expected = (!is_deleted).then_some(StoreDamage::RolledBack);
-        assert_eq!(reported(&rocks), expected);
+        assert_eq!(reported_damage(&rocks), expected);
         drop(rocks);
-        assert!(read_only || reported(&disk.open()) == expected);
+        assert!(read_only || reported_damage(&disk.open()) == expected);
     }
 }
 
 #[test]
 fn a_read_only_store_refuses_the_range_of_a_damaged_table() {
-    let disk = Disk::with_two_versions();
+    let disk = TestDisk::with_two_versions();
     damage_a_block(&disk, Space::Graph);
     let rocks = disk.try_open(true).unwrap();
     disk.assert_right_or_refused(&rocks);
-    assert!(affected(&rocks).iter().all(|(space, _)| *space == Space::Graph) && disk.kept().is_empty());
+    assert!(
+        unreadable_shards(&rocks).iter().all(|(space, _)| *space == Space::Graph)
+            && disk.quarantined_files().is_empty()
+    );
 }

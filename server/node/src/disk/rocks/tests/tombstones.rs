@@ -4,7 +4,7 @@ use super::*;
 
 #[test]
 fn a_scan_crosses_gaps_of_deleted_rows_and_has_them_compacted_away() {
-    let mut disk = Disk::new();
+    let mut disk = TestDisk::new();
     let rocks = disk.open();
     let mut set = |rows: Vec<u32>, value: Option<Bytes>| {
         let values = rows.into_iter().map(|row| ((Space::Graph, key(0, row)), value.clone())).collect();
@@ -15,7 +15,8 @@ fn a_scan_crosses_gaps_of_deleted_rows_and_has_them_compacted_away() {
     rocks.flush();
     set((0..100_000).filter(|row| !survives(row)).collect(), None);
     let scan = || {
-        let (range, mut found) = (keys_of(0), Vec::new());
+        let range = keys_of(0);
+        let mut found = Vec::new();
         let mut note = |key: &[u8], _: &[u8]| {
             found.push(RawKey::from_slice(key));
             true

@@ -1,20 +1,21 @@
-//! Writes that keep links and their inverses apart for as much of the time as can be.
+//! A background load of link writes, so that at any moment some inverse writes are still in an outbox.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
-use super::{Client, PATIENCE};
+use super::{Client, TIMEOUT, scramble};
 
-/// Does the work while each follower adds, moves and deletes `friend` and `foe` links among the ids below 20.
-pub fn with_churn<T>(followers: Vec<Client>, work: impl FnOnce() -> T) -> T {
-    let (done, began) = (&AtomicBool::new(false), Instant::now());
+/// Runs `work` while each client adds, retypes and deletes `friend` and `foe` links among the ids below 20.
+pub fn with_link_writes<T>(followers: Vec<Client>, work: impl FnOnce() -> T) -> T {
+    let done = &AtomicBool::new(false);
+    let began = Instant::now();
     std::thread::scope(|scope| {
         for (mut step, mut db) in (0u64..).step_by(1000).zip(followers) {
             db.call::<()>("LINK.DEFINE friend INVERSE friend");
             db.call::<()>("LINK.DEFINE foe INVERSE foe");
             scope.spawn(move || {
-                while !done.load(Relaxed) && began.elapsed() < PATIENCE {
-                    db.load((step..step + 200).map(write));
+                while !done.load(Relaxed) && began.elapsed() < TIMEOUT {
+                    db.write_all((step..step + 200).map(random_write));
                     step += 200;
                 }
             });
@@ -25,10 +26,11 @@ pub fn with_churn<T>(followers: Vec<Client>, work: impl FnOnce() -> T) -> T {
     })
 }
 
-fn write(step: u64) -> String {
-    let lot = step.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-    let (id1, id2) = (lot % 20, lot / 20 % 20);
-    match lot / 400 % 5 {
+fn random_write(step: u64) -> String {
+    let random = scramble(step) >> 32;
+    let id1 = random % 20;
+    let id2 = random / 20 % 20;
+    match random / 400 % 5 {
         0 => format!("LINK.DEL {id1} friend {id2}"),
         1 => format!("LINK.DEL {id1} foe {id2}"),
         2 => format!("LINK.RETYPE {id1} friend {id2} foe"),

@@ -1,18 +1,17 @@
-//! `liana serve`, with every tier in one process.
+//! A standalone `liana serve`, which runs a leader and a follower in one process.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
 use rustix::process::Signal;
 
-use crate::harness::{Client, Ledger, Link, List, Site, reads, store_reads};
-use crate::limits::last_words;
+use crate::harness::{Client, Link, List, RecordedWrites, TestEnv, read_until_closed, reads, store_reads};
 
 #[test]
-fn what_was_acknowledged_is_there_after_a_kill_and_after_a_clean_stop() {
-    let site = Site::new();
-    let mut server = site.serve("");
-    let mut db = Client::connect(&site.address());
+fn acknowledged_writes_survive_a_kill_and_a_clean_stop() {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let mut db = Client::connect(&env.address());
     db.call::<()>("LINK.DEFINE follows INVERSE fans");
     let (alice, _, _) = db.write("OBJ.ADD user alice");
     let (bob, _, _) = db.write("OBJ.ADD user bob");
@@ -20,8 +19,8 @@ fn what_was_acknowledged_is_there_after_a_kill_and_after_a_clean_stop() {
 
     for signal in [Signal::KILL, Signal::TERM] {
         assert_eq!(server.stop(signal).success(), signal == Signal::TERM);
-        server = site.serve("");
-        let mut db = Client::connect(&site.address());
+        server = env.serve("");
+        let mut db = Client::connect(&env.address());
         assert_eq!(db.data(alice).unwrap(), "alice");
         let follows: List = db.call(&format!("LINK.RANGE {alice} follows 0 10 SESSION {token}"));
         assert_eq!(follows, (version, 1, vec![(bob, 5, "hello".into())]));
@@ -33,11 +32,11 @@ fn what_was_acknowledged_is_there_after_a_kill_and_after_a_clean_stop() {
 }
 
 #[test]
-fn links_and_their_inverses_outlast_restarts_with_other_numbers_of_threads() {
-    let site = Site::new();
+fn links_and_their_inverses_survive_restarts_with_other_numbers_of_threads() {
+    let env = TestEnv::new();
     for (round, threads) in (0..).zip([4, 1, 3, 2]) {
-        let mut server = site.serve(&format!("--threads {threads}"));
-        let mut db = Client::connect(&site.address());
+        let mut server = env.serve(&format!("--threads {threads}"));
+        let mut db = Client::connect(&env.address());
         db.call::<()>("LINK.DEFINE follows INVERSE fans");
         for fan in 50 * round..50 * (round + 1) {
             db.write(&format!("LINK.ADD {} follows 1", 100 + fan));
@@ -52,13 +51,15 @@ fn links_and_their_inverses_outlast_restarts_with_other_numbers_of_threads() {
 fn a_list_far_larger_than_the_caches_is_counted_and_read_at_any_depth() {
     const LINKS: u64 = 200_000;
     let link = |n: u64| (n, 10 * n, format!("{n:0100}"));
-    let site = Site::new();
-    let _server = site.serve("--memory 4MiB");
-    let mut db = Client::connect(&site.address());
+    let env = TestEnv::new();
+    let _server = env.serve("--memory 4MiB");
+    let mut db = Client::connect(&env.address());
     db.call::<()>("LINK.DEFINE likes");
-    // Each once, in a scattered order.
+    // 7919 is prime, so this adds each link once, in a scattered order.
     let scattered = (0..LINKS).map(|n| link(n * 7919 % LINKS));
-    db.load(scattered.map(|(id2, time, data)| format!("LINK.ADD 1 likes {id2} TIME {time} DATA {data}")));
+    db.write_all(
+        scattered.map(|(id2, time, data)| format!("LINK.ADD 1 likes {id2} TIME {time} DATA {data}")),
+    );
 
     let mut read = |command: &str| -> Vec<Link> {
         let (_, count, links): List = db.call(command);
@@ -77,11 +78,12 @@ fn a_list_far_larger_than_the_caches_is_counted_and_read_at_any_depth() {
 
 #[test]
 fn metrics_count_each_item_as_a_hit_or_a_miss_and_only_misses_reach_the_store() {
-    let site = Site::new();
-    let _server = site.serve("");
-    let mut db = Client::connect(&site.address());
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
     db.call::<()>("LINK.DEFINE likes");
-    let (follower, leader) = (db.http_of("follower").remove(0), db.http_of("leader").remove(0));
+    let follower = db.http_addresses("follower").remove(0);
+    let leader = db.http_addresses("leader").remove(0);
     let counts = || [reads(&follower, "hit"), reads(&follower, "miss"), store_reads(&leader)];
     let [hits, misses, stored] = counts();
 
@@ -92,53 +94,54 @@ fn metrics_count_each_item_as_a_hit_or_a_miss_and_only_misses_reach_the_store() 
 }
 
 #[test]
-fn a_multi_block_is_refused_whole_and_the_connection_goes_on() {
-    let site = Site::new();
-    let _server = site.serve("");
-    let mut db = Client::connect(&site.address());
-    assert_eq!(db.refusal("WATCH 1"), "ERR");
-    assert_eq!(db.refusal("EXEC"), "ERR");
+fn a_multi_block_is_refused_as_a_whole_and_the_connection_stays_usable() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    assert_eq!(db.error_code("WATCH 1"), "ERR");
+    assert_eq!(db.error_code("EXEC"), "ERR");
 
     db.call::<()>("MULTI");
     assert_eq!(db.call::<String>("OBJ.PUT 1 note first"), "QUEUED");
-    assert_eq!(db.refusal("MULTI"), "ERR");
+    assert_eq!(db.error_code("MULTI"), "ERR");
     assert_eq!(db.call::<String>("LINK.DEFINE likes"), "QUEUED");
-    assert_eq!(db.refusal("EXEC"), "EXECABORT");
+    assert_eq!(db.error_code("EXEC"), "EXECABORT");
 
     db.pipeline::<String>(["multi", "OBJ.PUT 2 note second", "discard"].map(String::from));
     db.write("OBJ.PUT 3 note third");
     assert_eq!([1, 2, 3].map(|id| db.data(format!("{id} FRESH"))), [None, None, Some("third".into())]);
-    assert_eq!(db.refusal("LINK.COUNT 1 likes"), "ERR");
+    assert_eq!(db.error_code("LINK.COUNT 1 likes"), "ERR");
 }
 
 #[test]
-fn ctrl_c_and_sigterm_both_answer_the_writes_that_the_server_has_taken() {
+fn ctrl_c_and_sigterm_both_answer_the_writes_that_the_server_has_received() {
     const WRITES: usize = 500;
-    let site = Site::new();
+    let env = TestEnv::new();
     for signal in [Signal::INT, Signal::TERM] {
-        let mut server = site.serve("");
-        let mut socket = TcpStream::connect(site.address()).unwrap();
-        // One small segment is read in one piece, so the first reply shows that the server has taken all of it.
+        let mut server = env.serve("");
+        let mut socket = TcpStream::connect(env.address()).unwrap();
+        // One small segment is read in one piece, so the first reply shows that the server has received all of it.
         socket.write_all(format!("PING\r\n{}", "OBJ.PUT 1 note x\r\n".repeat(WRITES)).as_bytes()).unwrap();
         socket.read_exact(&mut [0; 7]).unwrap();
         assert!(server.stop(signal).success());
-        assert_eq!(last_words(socket).matches("*3\r\n").count(), WRITES);
+        assert_eq!(read_until_closed(socket).matches("*3\r\n").count(), WRITES);
         assert!(server.output().contains("stopping"));
     }
 }
 
 #[test]
 #[cfg(target_os = "linux")]
-fn where_io_uring_and_direct_io_are_forbidden_a_server_says_so_and_reads_its_tables_all_the_same() {
-    let (site, mut ledger) = (Site::in_strict_container(), Ledger::default());
+fn where_io_uring_and_direct_io_are_forbidden_a_server_logs_that_and_still_reads_its_tables() {
+    let env = TestEnv::in_strict_container();
+    let mut writes = RecordedWrites::default();
     // A setting above the machine's memory leaves none for the page cache, so the server wants direct I/O.
     let flags = "--memory 1TiB";
-    let mut server = site.serve(flags);
-    ledger.add(&mut Client::connect(&site.address()), 300);
+    let mut server = env.serve(flags);
+    writes.write_objects(&mut Client::connect(&env.address()), 300);
     assert!(server.stop(Signal::TERM).success());
 
-    let server = site.serve(flags);
-    ledger.audit(&mut Client::connect(&site.address())).expect("every object is read from the tables");
+    let server = env.serve(flags);
+    writes.verify(&mut Client::connect(&env.address())).expect("every object is read from the tables");
     let log = server.output();
     assert!(
         log.contains("io_uring is not available") && log.contains("direct I/O is not available"),

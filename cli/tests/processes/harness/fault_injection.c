@@ -1,4 +1,4 @@
-// Preloaded into nodes, to make the system misbehave while one of these files lies beside a node's --data DIR:
+// Preloaded into nodes, to make the system misbehave while one of these control files exists beside a node's --data DIR:
 //   DIR.full    writes to files in DIR fail with ENOSPC
 //   DIR.nosync  syncs of those files fail with EIO
 //   DIR.synced  each sync adds a line to it: how much of the file was written when the sync began, and its path
@@ -23,7 +23,7 @@ __attribute__((constructor)) static void find_data(int count, char **words) {
         if (!strcmp(words[i - 1], "--data") && !realpath(words[i], data)) data[0] = 0;
 }
 
-static int open_switch(const char *name, int mode) {
+static int open_control_file(const char *name, int mode) {
     char path[4200];
     snprintf(path, sizeof path, "%s.%s", data, name);
     return data[0] ? open(path, mode | O_CLOEXEC) : -1;
@@ -36,9 +36,9 @@ static int is_in_data(int file, char path[4096]) {
 }
 
 static int fails(int file, const char *name, int error) {
-    int on = open_switch(name, O_RDONLY);
-    if (on < 0) return 0;
-    close(on);
+    int control = open_control_file(name, O_RDONLY);
+    if (control < 0) return 0;
+    close(control);
     char path[4096] = "";
     if (!is_in_data(file, path)) return 0;
     errno = error;
@@ -53,13 +53,13 @@ static int sync_with(int (*real)(int), int file) {
     struct stat before;
     off_t position = lseek(file, 0, SEEK_CUR);
     if (fails(file, "nosync", EIO) || fstat(file, &before) || real(file)) return -1;
-    int notes = open_switch("synced", O_WRONLY | O_APPEND);
-    if (notes < 0) return 0;
+    int record = open_control_file("synced", O_WRONLY | O_APPEND);
+    if (record < 0) return 0;
     char path[4096] = "";
     // A write-ahead log is padded, so it is longer than what has been written to it.
     if (is_in_data(file, path))
-        dprintf(notes, "%lld %s\n", (long long)(strstr(path, ".log") ? position : before.st_size), path);
-    close(notes);
+        dprintf(record, "%lld %s\n", (long long)(strstr(path, ".log") ? position : before.st_size), path);
+    close(record);
     return 0;
 }
 
@@ -68,10 +68,10 @@ int fsync(int file) { return sync_with(REAL(fsync), file); }
 int fdatasync(int file) { return sync_with(REAL(fdatasync), file); }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = REAL(clock_gettime)(clock, time), on = clock == CLOCK_REALTIME ? open_switch("clock", O_RDONLY) : -1;
-    if (on < 0) return result;
+    int result = REAL(clock_gettime)(clock, time), control = clock == CLOCK_REALTIME ? open_control_file("clock", O_RDONLY) : -1;
+    if (control < 0) return result;
     char text[32] = "";
-    if (read(on, text, sizeof text - 1) > 0) time->tv_sec += atol(text);
-    close(on);
+    if (read(control, text, sizeof text - 1) > 0) time->tv_sec += atol(text);
+    close(control);
     return result;
 }

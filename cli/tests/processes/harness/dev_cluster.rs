@@ -1,4 +1,4 @@
-//! A running `liana dev`.
+//! A whole cluster on this machine, run by `liana dev`.
 
 use std::fs;
 use std::net::TcpStream;
@@ -8,42 +8,46 @@ use liana_model::cluster::{ClusterSpec, NodeSpec};
 use rustix::process::Pid;
 
 use super::metrics::scrape;
-use super::{Client, Process, Site, eventually};
+use super::{Client, Process, TestEnv, eventually};
 
-pub struct Dev<'a> {
+/// A running `liana dev`. The nodes stop when it is dropped.
+pub struct DevCluster<'a> {
     pub process: Process,
     pub cluster: ClusterSpec,
-    site: &'a Site,
+    env: &'a TestEnv,
 }
 
-impl<'a> Dev<'a> {
-    /// Its DIR, within the site. The path is longer than a Unix socket's may be.
+impl<'a> DevCluster<'a> {
+    /// The cluster's folder, inside the test's folder. The path is deliberately longer than a Unix socket's may be.
     pub const DIR: &'static str =
         "a-folder-with-a-long-name/inside-another-folder-with-a-long-name/and-yet-one-more-of-that-kind/dev";
 
     /// Starts, or resumes, regions that are all `rtt_ms` apart, and waits until they are ready.
     #[track_caller]
-    pub fn start(site: &'a Site, regions: &[&str], rtt_ms: u32, flags: &str) -> Dev<'a> {
+    pub fn start(env: &'a TestEnv, regions: &[&str], rtt_ms: u32, flags: &str) -> DevCluster<'a> {
         let row = |a| regions.iter().map(|b| if a == b { 0 } else { rtt_ms }).collect::<Vec<_>>();
-        fs::write(site.path("rtt.json"), format!("{:?}", regions.iter().map(row).collect::<Vec<_>>()))
+        fs::write(env.path("rtt.json"), format!("{:?}", regions.iter().map(row).collect::<Vec<_>>()))
             .unwrap();
-        let (dir, port, regions) = (Self::DIR, site.port, regions.join(","));
+        let dir = Self::DIR;
+        let port = env.port;
+        let regions = regions.join(",");
         let command = format!("dev --dir {dir} --port {port} --regions {regions} --rtt rtt.json {flags}");
-        let process = site.spawn(&command).ready();
-        let cluster = toml::from_str(&fs::read_to_string(site.path(dir).join("cluster.toml")).unwrap());
-        Dev { process, cluster: cluster.unwrap(), site }
+        let process = env.spawn(&command).await_ready();
+        let cluster = toml::from_str(&fs::read_to_string(env.path(dir).join("cluster.toml")).unwrap());
+        DevCluster { process, cluster: cluster.unwrap(), env }
     }
 
+    /// Runs `liana fault ACTION`, which must succeed.
     #[track_caller]
     pub fn fault(&self, action: &str) {
-        self.site.run(&format!("fault --dir {} {action}", Self::DIR));
+        self.env.run(&format!("fault --dir {} {action}", Self::DIR));
     }
 
     pub fn node(&self, name: &str) -> &NodeSpec {
         self.cluster.nodes.iter().find(|node| node.name == name).expect(name)
     }
 
-    /// A new connection to the region's first follower.
+    /// Opens a new connection to the region's first follower.
     #[track_caller]
     pub fn client(&self, region: &str) -> Client {
         self.client_of(&format!("{region}-follower-1"))
@@ -55,16 +59,18 @@ impl<'a> Dev<'a> {
     }
 
     pub fn pid(&self, node: &str) -> Pid {
-        let text = fs::read_to_string(self.site.path(Self::DIR).join(node).join("pid")).unwrap();
+        let text = fs::read_to_string(self.env.path(Self::DIR).join(node).join("pid")).unwrap();
         Pid::from_raw(text.trim().parse().unwrap()).unwrap()
     }
 
-    pub fn data(&self, node: &str) -> PathBuf {
-        self.site.path(Self::DIR).join(node).join("data")
+    /// Returns the node's data folder.
+    pub fn data_folder(&self, node: &str) -> PathBuf {
+        self.env.path(Self::DIR).join(node).join("data")
     }
 
+    /// Returns all that the node has logged, over all of its restarts.
     pub fn log(&self, node: &str) -> String {
-        fs::read_to_string(self.data(node).with_file_name("log")).unwrap()
+        fs::read_to_string(self.data_folder(node).with_file_name("log")).unwrap()
     }
 
     /// Waits until all of a leader's replicas are current, or a follower has the best source for each shard.
@@ -72,7 +78,7 @@ impl<'a> Dev<'a> {
     pub fn await_ready(&self, name: &str) {
         let NodeSpec { http, role, .. } = self.node(name);
         let series = format!("liana_ready{{tier=\"{}\"}}", role.as_str());
-        eventually("it is ready", || TcpStream::connect(http).is_ok() && scrape(http, &series) == 1);
+        eventually("the node is ready", || TcpStream::connect(http).is_ok() && scrape(http, &series) == 1);
     }
 
     pub fn pids(&self) -> Vec<Pid> {

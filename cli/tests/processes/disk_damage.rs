@@ -1,0 +1,191 @@
+//! Files that are corrupted or deleted. A standalone server refuses what it has lost, and a voter is rebuilt.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use rustix::process::Signal;
+
+use crate::harness::{
+    Client, DevCluster, RecordedWrites, TestEnv, eventually, holds_graph, quarantine_folders, scrape,
+};
+
+/// Zeroes 4 KiB in the middle of each of the store's files with this extension, except for small ones.
+/// The Raft log's tables are spared: every start reads them, so the test could not show that damage to the graph is found.
+fn corrupt(data: &Path, extension: &str) {
+    let files = fs::read_dir(data.join("store")).unwrap().map(|entry| entry.unwrap().path());
+    let files = files.filter(|path| path.extension().is_some_and(|found| found == extension));
+    let files = files.filter(|path| extension == "log" || holds_graph(path));
+    let large = files.map(|path| (path.metadata().unwrap().len(), path)).filter(|file| file.0 > 100_000);
+    let large: Vec<_> = large.collect();
+    assert!(!large.is_empty(), "there is no {extension} file to damage");
+    for (length, path) in large {
+        fs::File::options().write(true).open(path).unwrap().write_all_at(&[0; 4096], length / 2).unwrap();
+    }
+}
+
+/// Damages a standalone server's files of one kind, and starts it again. The server must report the damage,
+/// quarantine the files, and fail `liana status`. Returns how many of its 300 objects it refuses. It must serve the others.
+fn objects_refused_by_a_standalone_server_after_damage(extension: &str, restarts: usize) -> usize {
+    let env = TestEnv::new();
+    let mut writes = RecordedWrites::default();
+    let mut server = env.serve("");
+    writes.write_objects(&mut Client::connect(&env.address()), 300);
+    server.stop(Signal::KILL);
+    // Each start turns the write-ahead log that it finds into tables.
+    for _ in 0..restarts {
+        env.serve("").stop(Signal::KILL);
+    }
+    corrupt(&env.path("data"), extension);
+
+    let mut refused = Vec::new();
+    for start in 0..2 {
+        let mut server = env.spawn(&format!("serve --data data --port {}", env.port));
+        eventually("the log names the remedy", || server.output().contains("liana recover"));
+        assert!(start > 0 || server.output().contains("the store is damaged"));
+        assert!(env.run_failing(&format!("status --connect {}", env.address())).contains("not healthy"));
+        refused.push(writes.count_refused(&mut Client::connect(&env.address())));
+        server.stop(Signal::KILL);
+    }
+    assert!(!quarantine_folders(&env.path("data")).is_empty());
+    assert_eq!(refused[0], refused[1], "a restart hides nothing");
+    refused[0]
+}
+
+#[test]
+fn a_standalone_server_with_damage_in_its_write_ahead_log_refuses_every_shard() {
+    assert_eq!(objects_refused_by_a_standalone_server_after_damage("log", 0), 300);
+}
+
+#[test]
+fn a_standalone_server_with_damage_in_a_table_refuses_the_shards_that_it_touches_and_serves_the_others() {
+    let refused = objects_refused_by_a_standalone_server_after_damage("sst", 1);
+    assert!((1..200).contains(&refused), "{refused} objects are not one or two shards of the four");
+}
+
+#[test]
+fn a_standalone_server_loses_no_data_when_its_auxiliary_files_are_garbled_or_deleted() {
+    let env = TestEnv::new();
+    let mut writes = RecordedWrites::default();
+    let groups = [
+        &["identity.toml", "synced-1", "store/CURRENT"][..],
+        &["identity-copy.toml", "synced-2", "store/IDENTITY", "store/LOCK"],
+        &["identity.toml", "identity-copy.toml", "shape.toml"],
+    ];
+    for (files, is_deleted) in groups.into_iter().flat_map(|files| [(files, false), (files, true)]) {
+        let mut server = env.serve("");
+        let mut db = Client::connect(&env.address());
+        writes.verify(&mut db).unwrap();
+        writes.write_objects(&mut db, 10);
+        server.stop(Signal::KILL);
+        for path in files.iter().map(|name| env.path("data").join(name)) {
+            if is_deleted { fs::remove_file(path) } else { fs::write(path, [0xa5; 100]) }.unwrap();
+        }
+    }
+    let _server = env.serve("");
+    writes.verify(&mut Client::connect(&env.address())).unwrap();
+    assert!(quarantine_folders(&env.path("data")).is_empty());
+}
+
+#[test]
+fn the_scrub_finds_damage_that_nobody_reads_and_only_the_shards_that_it_touches_are_rebuilt() {
+    let env = TestEnv::new();
+    let mut writes = RecordedWrites::default();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1");
+    let victim = "a-leader-1";
+    writes.write_objects(&mut dev.client("a"), 600);
+    dev.fault(&format!("kill {victim}"));
+    dev.fault(&format!("start {victim}"));
+    dev.await_ready(victim);
+    corrupt(&dev.data_folder(victim), "sst");
+
+    eventually("a replica is repaired", || dev.log(victim).contains("has been repaired"));
+    dev.await_ready(victim);
+    let metric = |name| scrape(&dev.node(victim).http, name);
+    eventually("the scrub finishes", || metric("liana_scrub_completed_timestamp_seconds") > 0);
+    assert!(metric("liana_store_repairs_total") == 1 && metric("liana_scrub_bytes_total") > 0);
+    assert!(dev.log(victim).matches("the replica is damaged").count() <= 2);
+    writes.verify(&mut dev.client("a")).unwrap();
+}
+
+/// Damages the disk of one voter of three, after the log has been truncated. In the end that voter alone
+/// must be able to answer for every write, and its log file must contain `expected`.
+fn a_voter_is_rebuilt_by_snapshot(expected: &str, damage: impl Fn(&DevCluster, &Path)) {
+    let env = TestEnv::new();
+    let mut writes = RecordedWrites::default();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --shards 1");
+    let mut db = dev.client("a");
+    let victim = "a-leader-1";
+    let megabyte = "x".repeat(1 << 20);
+    for _ in 0..50 {
+        db.write_with_retries(&format!("OBJ.PUT 1000000 filler {megabyte}"));
+    }
+    writes.write_objects(&mut db, 1000);
+
+    dev.fault(&format!("kill {victim}"));
+    damage(&dev, &dev.data_folder(victim));
+    dev.fault(&format!("start {victim}"));
+    writes.write_objects(&mut db, 50);
+    // Damage in a table is found when it is read, and a follower that starts afresh reads everything.
+    let read_from_victim = || {
+        dev.await_ready(victim);
+        for action in ["pause a-leader-2", "pause a-leader-3", "kill a-follower-1", "start a-follower-1"] {
+            dev.fault(action);
+        }
+        let verified = writes.verify(&mut dev.client("a"));
+        dev.fault("resume a");
+        verified.is_ok()
+    };
+    eventually("the rebuilt voter has every write", read_from_victim);
+    assert!(dev.log(victim).contains("installed a snapshot") && dev.log(victim).contains(expected));
+}
+
+#[test]
+fn an_empty_disk_is_rebuilt() {
+    a_voter_is_rebuilt_by_snapshot("", |_, data| fs::remove_dir_all(data).unwrap());
+}
+
+/// Leaves the voter stopped, soon after it has ingested a snapshot.
+fn rebuild_and_kill(dev: &DevCluster, data: &Path) {
+    fs::remove_dir_all(data).unwrap();
+    dev.fault("start a-leader-1");
+    dev.await_ready("a-leader-1");
+    dev.fault("kill a-leader-1");
+}
+
+#[test]
+fn a_voter_that_is_killed_after_a_rebuild_finds_no_damage() {
+    a_voter_is_rebuilt_by_snapshot("", |dev, data| {
+        rebuild_and_kill(dev, data);
+        dev.fault("start a-leader-1");
+        dev.await_ready("a-leader-1");
+        assert!(!dev.log("a-leader-1").contains("damaged"));
+        dev.fault("kill a-leader-1");
+    });
+}
+
+#[test]
+fn a_voter_that_loses_its_manifest_after_a_rebuild_is_salvaged_and_rebuilt_again() {
+    a_voter_is_rebuilt_by_snapshot("has been salvaged", |dev, data| {
+        rebuild_and_kill(dev, data);
+        let files = fs::read_dir(data.join("store")).unwrap().map(|entry| entry.unwrap().path());
+        for path in files.filter(|path| path.to_string_lossy().contains("MANIFEST")) {
+            fs::remove_file(path).unwrap();
+        }
+    });
+}
+
+#[test]
+fn damage_in_the_middle_of_the_write_ahead_log_is_noticed_and_rebuilt() {
+    a_voter_is_rebuilt_by_snapshot("the store is damaged", |_, data| corrupt(data, "log"));
+}
+
+#[test]
+fn damage_in_a_table_is_noticed_and_rebuilt() {
+    a_voter_is_rebuilt_by_snapshot("the store is damaged", |dev, data| {
+        dev.fault("start a-leader-1");
+        dev.await_ready("a-leader-1");
+        dev.fault("kill a-leader-1");
+        corrupt(data, "sst");
+    });
+}

@@ -1,0 +1,177 @@
+//! Disks that fill up, fail to sync or lose power.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use crate::harness::{
+    Client, DevCluster, RecordedWrites, TestEnv, break_disk, eventually, lose_unsynced, quarantine_folders,
+    record_syncs, repair_disk, wait_for,
+};
+
+/// Writes until five refusals have named the disk as their reason. No write may be acknowledged meanwhile.
+#[track_caller]
+fn await_refusals(writes: &mut RecordedWrites, db: &mut Client) {
+    let mut names_the_disk =
+        || writes.try_write(db).expect("a false acknowledgment").contains("cannot write to its disk");
+    for _ in 0..5 {
+        eventually("a clear refusal", &mut names_the_disk);
+    }
+}
+
+fn a_standalone_server_refuses_writes_until_the_disk_is_repaired(fault: &str) {
+    let env = TestEnv::with_fault_injection();
+    let mut writes = RecordedWrites::default();
+    fs::create_dir(env.path("data")).unwrap();
+    let mut server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    writes.write_objects(&mut db, 50);
+
+    break_disk(&env.path("data"), fault);
+    await_refusals(&mut writes, &mut db);
+    writes.verify(&mut db).expect("reads go on");
+    assert!(server.output().contains("takes no writes until"));
+
+    repair_disk(&env.path("data"), fault);
+    writes.write_objects(&mut db, 50);
+    server.stop(Signal::KILL);
+    let _server = env.serve("");
+    writes.verify(&mut Client::connect(&env.address())).unwrap();
+}
+
+#[test]
+fn a_full_disk_ends_in_clear_refusals() {
+    a_standalone_server_refuses_writes_until_the_disk_is_repaired("full");
+}
+
+#[test]
+fn a_failed_sync_ends_in_clear_refusals() {
+    a_standalone_server_refuses_writes_until_the_disk_is_repaired("nosync");
+}
+
+/// Each round writes more than the Raft log's buffer holds. The large writes at its end leave a flush or a compaction
+/// running when the power is cut.
+#[test]
+fn a_standalone_server_keeps_every_acknowledged_write_through_power_cuts() {
+    let env = TestEnv::with_fault_injection();
+    let mut writes = RecordedWrites::default();
+    let data = env.path("data");
+    let filler = format!("OBJ.PUT 1000000 filler {}", "x".repeat(1 << 20));
+    fs::create_dir(&data).unwrap();
+    record_syncs(&data);
+    for megabytes in [0, 4, 45, 300] {
+        let mut server = env.serve("");
+        let mut db = Client::connect(&env.address());
+        writes.verify(&mut db).unwrap();
+        writes.write_objects(&mut db, 1200);
+        for _ in 0..megabytes {
+            db.write_with_retries(&filler);
+        }
+        writes.write_objects(&mut db, 1);
+        server.stop(Signal::KILL);
+        lose_unsynced(&data);
+    }
+    let _server = env.serve("");
+    writes.verify(&mut Client::connect(&env.address())).unwrap();
+}
+
+/// A small file system that is unmounted when dropped.
+struct Volume(PathBuf);
+
+impl Volume {
+    fn mount(&self, options: &str) -> bool {
+        let mount = Command::new("mount").args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(&self.0).output();
+        mount.is_ok_and(|mount| mount.status.success())
+    }
+}
+
+impl Drop for Volume {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(&self.0).output();
+    }
+}
+
+/// Unlike an injected fault, a real disk fills in the middle of a write, and the node's log file cannot grow either.
+#[test]
+fn a_real_file_system_that_fills_up_loses_nothing_and_is_used_again_once_it_has_grown() {
+    let env = TestEnv::new();
+    let mut writes = RecordedWrites::default();
+    let volume = Volume(env.path(DevCluster::DIR).join("a-leader-1"));
+    fs::create_dir_all(&volume.0).unwrap();
+    if !volume.mount("size=8m") {
+        return eprintln!("skipped: this user may not mount a tmpfs");
+    }
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
+    let mut db = dev.client("a");
+    // The next line of the log will need a new page.
+    let log = fs::File::options().write(true).open(volume.0.join("log")).unwrap();
+    log.set_len(64 << 10).unwrap();
+    while writes.try_write(&mut db).is_none() {}
+    await_refusals(&mut writes, &mut db);
+
+    dev.fault("kill a");
+    assert!(volume.mount("remount,size=9m"));
+    dev.fault("start a");
+    let mut db = dev.client("a");
+    wait_for("reads go on", || writes.verify(&mut db).ok());
+    assert!(volume.mount("remount,size=400m"));
+    writes.write_objects(&mut db, 500);
+    writes.verify(&mut db).unwrap();
+}
+
+#[test]
+fn writes_succeed_with_one_failed_disk_of_three_and_are_refused_with_two() {
+    let env = TestEnv::with_fault_injection();
+    let mut writes = RecordedWrites::default();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1");
+    let mut db = dev.client("a");
+    let [one, two] = ["a-leader-1", "a-leader-2"].map(|node| dev.data_folder(node));
+    writes.write_objects(&mut db, 50);
+    break_disk(&one, "nosync");
+    writes.write_objects(&mut db, 50);
+    break_disk(&two, "full");
+    await_refusals(&mut writes, &mut db);
+
+    repair_disk(&one, "nosync");
+    repair_disk(&two, "full");
+    writes.write_objects(&mut db, 50);
+    writes.verify(&mut db).unwrap();
+}
+
+#[test]
+fn a_leader_waits_for_a_new_disk_that_is_full_and_does_not_call_it_damaged() {
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1");
+    let data = dev.data_folder("a-leader-1");
+    dev.fault("kill a-leader-1");
+    fs::remove_dir_all(data.join("store")).unwrap();
+    break_disk(&data, "full");
+    dev.fault("start a-leader-1");
+    eventually("the leader logs the failure", || dev.log("a-leader-1").contains("takes no writes until"));
+    RecordedWrites::default().write_objects(&mut dev.client("a"), 50);
+
+    repair_disk(&data, "full");
+    dev.await_ready("a-leader-1");
+    let log = dev.log("a-leader-1");
+    assert!(log.contains("the store is missing") && !log.contains("the store is damaged"));
+    assert!(quarantine_folders(&data).is_empty());
+}
+
+#[test]
+fn overwritten_data_does_not_accumulate_on_disk() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    let write = format!("OBJ.PUT 1 filler {}", "x".repeat(1 << 20));
+    for _ in 0..1500 {
+        db.write_with_retries(&write);
+    }
+    let megabytes = || {
+        let files = fs::read_dir(env.path("data/store")).unwrap();
+        files.filter_map(|file| Some(file.ok()?.metadata().ok()?.blocks() * 512)).sum::<u64>() >> 20
+    };
+    eventually("1,500 MiB of writes take less than 600", || megabytes() < 600);
+}

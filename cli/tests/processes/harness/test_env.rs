@@ -1,0 +1,119 @@
+//! A test's own folder and ports.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::net::TcpListener;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::{Condvar, Mutex};
+
+use tempfile::TempDir;
+
+use super::Process;
+
+/// These are below the ports that the kernel hands to outgoing connections.
+const PORTS: Range<u16> = 11_000..14_000;
+const PORTS_PER_TEST: u16 = 50;
+/// Limits how many tests run at once, since each starts many processes.
+const CORES_PER_TEST: usize = 4;
+
+static RUNNING_TESTS: Mutex<usize> = Mutex::new(0);
+static TEST_ENDED: Condvar = Condvar::new();
+
+/// A temporary folder and a block of free ports, in which a test runs `liana` commands.
+pub struct TestEnv {
+    /// The first of a block of free ports.
+    pub port: u16,
+    folder: TempDir,
+    /// Holding the port before the block reserves the block against other tests, even those of another checkout.
+    _reservation: TcpListener,
+}
+
+impl TestEnv {
+    /// Waits until the machine has room for one more cluster.
+    pub fn new() -> TestEnv {
+        let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+        let limit = std::thread::available_parallelism().unwrap().get().div_ceil(CORES_PER_TEST);
+        *TEST_ENDED.wait_while(RUNNING_TESTS.lock().unwrap(), |running| *running >= limit).unwrap() += 1;
+        let reserve = |first| {
+            let reservation = bind(first)?;
+            if (first + 1..first + PORTS_PER_TEST).all(is_free) {
+                Some((first + 1, reservation))
+            } else {
+                None
+            }
+        };
+        let (port, _reservation) =
+            PORTS.step_by(PORTS_PER_TEST.into()).find_map(reserve).expect("no block of ports is free");
+        TestEnv { port, folder: TempDir::new().unwrap(), _reservation }
+    }
+
+    pub fn path(&self, name: &str) -> PathBuf {
+        self.folder.path().join(name)
+    }
+
+    /// Starts `liana ARGUMENTS` in the test's folder.
+    pub fn spawn(&self, arguments: &str) -> Process {
+        self.spawn_with(arguments, &[])
+    }
+
+    pub fn spawn_with(&self, arguments: &str, environment: &[(&str, &str)]) -> Process {
+        Process::spawn(self.folder.path(), arguments, environment)
+    }
+
+    /// Runs a command that must succeed, and returns what it printed.
+    #[track_caller]
+    pub fn run(&self, arguments: &str) -> String {
+        let mut process = self.spawn(arguments);
+        assert!(process.wait().success(), "liana {arguments} failed");
+        process.output()
+    }
+
+    /// Runs a command that must fail, and returns what it printed.
+    #[track_caller]
+    pub fn run_failing(&self, arguments: &str) -> String {
+        let mut process = self.spawn(arguments);
+        assert_eq!(process.wait().code(), Some(1), "liana {arguments} did not fail cleanly");
+        process.output()
+    }
+
+    /// Starts a standalone server on the first port, and waits until it is ready.
+    pub fn serve(&self, flags: &str) -> Process {
+        self.spawn(&format!("serve --data data --port {} {flags}", self.port)).await_ready()
+    }
+
+    /// Returns the address of the first port, where the standalone server or the first follower listens.
+    pub fn address(&self) -> String {
+        format!("127.0.0.1:{}", self.port)
+    }
+
+    /// Returns every file and folder under `name`, with its bytes.
+    pub fn contents(&self, name: &str) -> BTreeMap<PathBuf, Vec<u8>> {
+        tree(&self.path(name))
+            .into_iter()
+            .map(|path| (path.clone(), fs::read(path).unwrap_or_default()))
+            .collect()
+    }
+}
+
+impl Drop for TestEnv {
+    fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.folder.disable_cleanup(true);
+            eprintln!("Data and logs are kept in {}", self.folder.path().display());
+        }
+        *RUNNING_TESTS.lock().unwrap() -= 1;
+        TEST_ENDED.notify_one();
+    }
+}
+
+/// Tests a port by connecting to it. Binding would be unsafe: a child that another test is forking could inherit the
+/// listener, and keep the port busy.
+fn is_free(port: u16) -> bool {
+    std::net::TcpStream::connect(("127.0.0.1", port)).is_err()
+}
+
+fn tree(root: &Path) -> Vec<PathBuf> {
+    let children = fs::read_dir(root).into_iter().flatten().map(|entry| entry.unwrap().path());
+    children.flat_map(|path| tree(&path).into_iter().chain([path])).collect()
+}

@@ -1,0 +1,148 @@
+//! What clients may do with each role, and with no role, over RESP and HTTP.
+
+use std::fs;
+use std::io::Write;
+
+use super::{CLIENT_PORT, Cluster, HTTP_PORT, LEADER_HTTP_PORT};
+use crate::harness::{TestEnv, eventually, read_until_closed};
+
+#[test]
+fn each_role_may_run_its_own_commands_and_those_of_lower_roles() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let commands = ["OBJ.GET 1", "OBJ.PUT 2 post x", "LINK.DEFINE likes"];
+    for (rank, password) in cluster.passwords.iter().enumerate() {
+        let mut db = cluster.client(password);
+        for command in commands[..=rank].iter() {
+            db.call::<()>(command);
+        }
+        for command in commands[rank + 1..].iter() {
+            assert_eq!(db.error_code(command), "NOPERM");
+        }
+        assert_eq!(db.data("2 FRESH").is_some(), rank > 0);
+    }
+}
+
+#[test]
+fn an_anonymous_client_can_only_log_in_and_no_password_reaches_a_file_or_a_log() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let mut db = cluster.anonymous_client();
+    let [read, _, admin] = &cluster.passwords;
+    for wrong in ["AUTH guess", &format!("AUTH admin {read}"), "HELLO 3 AUTH default guess"] {
+        assert_eq!(db.error_code(wrong), "WRONGPASS");
+    }
+    for command in
+        ["OBJ.GET 1", "OBJ.DEL 1", "LINK.COUNT 1 secret", "TOPOLOGY", "INFO", "PING", "HELLO 3", "WHAT"]
+    {
+        assert_eq!(db.error_code(command), "NOAUTH");
+    }
+    db.call::<()>(&format!("HELLO 2 AUTH default {read}"));
+    assert_eq!(db.data(1).unwrap(), "hello");
+    db.call::<()>(&format!("AUTH admin {admin}"));
+    db.call::<()>("LINK.DEFINE likes");
+
+    let mut written: Vec<_> = env.contents("").into_values().collect();
+    written.extend(cluster.nodes.iter().map(|node| node.output().into_bytes()));
+    for text in written.iter().map(|bytes| String::from_utf8_lossy(bytes)) {
+        assert!(!cluster.passwords.iter().any(|password| text.contains(password)));
+    }
+}
+
+#[test]
+fn an_anonymous_client_must_use_tls_keep_its_commands_small_and_log_in_soon() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let mut plain = cluster.socket(CLIENT_PORT);
+    plain.write_all(b"PING\r\n").unwrap();
+    assert!(read_until_closed(plain).starts_with("-ERR this port takes only TLS"));
+    assert!(cluster.exchange(CLIENT_PORT, "*2\r\n$4\r\nAUTH\r\n$20000\r\n").contains("at most 16384 bytes"));
+    assert_eq!(read_until_closed(cluster.socket(CLIENT_PORT)).trim_matches(|c: char| c.is_control()), "");
+}
+
+#[test]
+fn a_large_reply_comes_whole_through_tls_before_the_connection_ends() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    cluster.client(&cluster.passwords[1]).write(&format!("OBJ.PUT 1 large {}", "x".repeat(1 << 20)));
+    let commands = format!("AUTH {}\r\n{}QUIT\r\n", cluster.passwords[0], "OBJ.GET 1\r\n".repeat(50));
+    let replies = cluster.exchange(CLIENT_PORT, &commands);
+    assert!(replies.matches('x').count() == 50 << 20 && replies.ends_with("x\r\n+OK\r\n"));
+}
+
+#[test]
+fn the_same_roles_guard_http_on_every_node() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let [read, write, admin] = cluster.passwords.each_ref().map(|password| format!("Bearer {password}"));
+    for (offset, request) in [
+        (HTTP_PORT, "GET /"),
+        (HTTP_PORT, "GET /v1/objects/1"),
+        (HTTP_PORT, "GET /metrics"),
+        (LEADER_HTTP_PORT, "GET /metrics"),
+    ] {
+        assert_eq!(cluster.status(offset, request, ""), 401);
+        assert_eq!(cluster.status(offset, request, "Bearer guess"), 401);
+        assert!(![401, 403].contains(&cluster.status(offset, request, &read)), "{request}");
+    }
+    assert_ne!(cluster.status(HTTP_PORT, "GET /ready", ""), 401);
+    assert_eq!(cluster.status(HTTP_PORT, "DELETE /v1/objects/1", &read), 403);
+    assert_eq!(cluster.status(HTTP_PORT, "DELETE /v1/objects/1", &write), 200);
+    assert_eq!(cluster.status(HTTP_PORT, "PUT /v1/link-types/likes", &write), 403);
+    assert!(![401, 403].contains(&cluster.status(HTTP_PORT, "PUT /v1/link-types/likes", &admin)));
+
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    let basic =
+        |user| format!("Basic {}", BASE64_STANDARD.encode(format!("{user}:{}", cluster.passwords[0])));
+    assert_eq!(
+        ["read", "admin"].map(|user| cluster.status(HTTP_PORT, "GET /metrics", &basic(user))),
+        [200, 401]
+    );
+}
+
+#[test]
+fn the_tools_log_in_with_a_password_and_the_console_reaches_other_nodes_with_its_certificate() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let succeeds = |command: &str, role: usize| {
+        let credentials = [("LIANA_CA", "cluster.keys/ca.pem"), ("LIANA_PASSWORD", &cluster.passwords[role])];
+        env.spawn_with(&command.replace('@', &env.address()), &credentials).wait().success()
+    };
+    eventually("the cluster is healthy", || succeeds("status --connect @", 0));
+    assert!(!succeeds("backup --connect @ refused", 1));
+    for command in [
+        "backup --connect @ copy",
+        "bench load --address @ --users 200",
+        "bench run --address @ --users 200 --rate 200 --warm-up 0 --seconds 1",
+    ] {
+        assert!(succeeds(command, 2), "{command}");
+    }
+    let request =
+        format!("GET /v1/status HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", cluster.passwords[0]);
+    eventually("the console reaches every node", || {
+        cluster.exchange(HTTP_PORT, &request).contains(r#""problems":[]"#)
+    });
+}
+
+#[tokio::test]
+async fn the_rust_client_logs_in_over_tls_and_tells_each_refusal_apart() {
+    use liana_client::{Client, Config, Error, item};
+
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let authority = fs::read(env.path("cluster.keys/ca.pem")).unwrap();
+    let connect = |seed: &str| Client::connect(Config::new(seed).authority(authority.clone()));
+    let url = |password: &str| format!("rediss://read:{password}@{}", env.address());
+    assert!(matches!(connect(&env.address()).await, Err(Error::NoAuth(_))));
+    assert!(matches!(connect(&url("guess")).await, Err(Error::WrongPassword(_))));
+    assert!(matches!(Client::connect(&url(&cluster.passwords[0])).await, Err(Error::Unavailable(_))));
+
+    let reader = connect(&url(&cluster.passwords[0])).await.unwrap();
+    assert!(reader.read(item::object(1)).await.unwrap().is_some());
+    assert!(matches!(reader.delete_object(1).await, Err(Error::NoPermission(_))));
+    for command in
+        ["SHARD.READVIEW 0", "SHARD.SCAN 0 1 0", "SHARD.RESERVE 0 0", "OUTBOX.DRAIN 0 1", "SHARD.REPLICAS 0"]
+    {
+        assert_eq!(cluster.client(&cluster.passwords[1]).error_code(command), "NOPERM");
+    }
+}

@@ -490,3 +490,9 @@ winner, which was still the primary. The story had passed only as long as its ti
 - **Fix.** If a snapshot has passed a replica's index in the log without reaching the replica's version, that now proves a divergence, as the same condition already did for a committed entry.
 
 Seeds 402359 and 416739 gave the same message, but in them the check was wrong. The copy had moved on into a later term before its damage was found. The bad block covered its failover log, which the check used in order to compare the copy with the best known position. In that one case, the check now consults the true history.
+
+## A node deleted its replica while a recovery still needed its vote
+
+- **Symptom.** In damage seed 600917, one of 10,000, a recovered shard never elected a primary again. No data was lost, and no answer was wrong.
+- **Cause.** The operator recovered the shard on a node that the recovered catalog no longer named for it. That node was protected while it was the only voter, but not in the next step, the joint configuration with the proper voters. A new cluster config arrived during that step, and the node deleted its replica. The others could not leave the joint configuration without it.
+- **Fix.** A replica is kept while it is a voter and its log is later than the shard's last move. This replaced an exception for voters that only one of the two paths to a deletion had.

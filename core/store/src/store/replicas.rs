@@ -66,11 +66,9 @@ impl Store {
     }
 
     /// Whether adopting the same config again would delete a replica that was kept when the config arrived, for example
-    /// for a quarantined copy that has been deleted since. A replica that still votes may be needed to finish a
-    /// recovery.
+    /// for a quarantined copy that has been deleted since.
     pub fn has_replica_to_delete(&self) -> bool {
-        self.replicas()
-            .any(|replica| replica.should_be_deleted() && !replica.members().is_voter(self.node.id))
+        self.replicas().any(Replica::should_be_deleted)
     }
 
     /// The shards of the replicas that have been deleted since the last call. The engine frees their space sooner if it

@@ -134,7 +134,14 @@ impl Replica {
         !is_holder
             && !self.keeps_quarantined_copy()
             && !self.is_sole_voter_of_new_history()
+            && !self.is_voter_since_last_move()
             && !self.config_is_older_than_log()
+    }
+
+    /// A recovery can make a voter of a node that the cluster config does not name. The group needs that node's vote
+    /// until it has left the joint configuration in which the proper voters take over.
+    fn is_voter_since_last_move(&self) -> bool {
+        self.members().is_voter(self.node.id) && self.includes_last_move(self.applied())
     }
 
     /// No cluster config may delete a quarantined copy, because the same damage may have taken the node back to an old

@@ -13,5 +13,7 @@ struct Arguments {
 }
 
 fn main() -> anyhow::Result<()> {
+    // Otherwise `liana-sim --trace | head` would end in a panic.
+    sigpipe::reset();
     liana_sim::run(Arguments::parse().sim)
 }

@@ -41,7 +41,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} serves data that is {{ $value | humanizeDuration }} old."
-          action: The console's lag table shows from which home. If nothing else is wrong, check the clocks.
+          action: The console's lag table shows which home region's data is late. If nothing else is wrong, check the clocks.
 
       - alert: LianaUnderReplicated
         expr: liana_replicas - liana_replicas_current > 0
@@ -78,7 +78,7 @@ groups:
           summary: "{{ $value }} damaged replicas on {{ $labels.instance }} have not been repaired for an hour."
           action: Run `liana status`. The repair needs a working majority of each shard, and room on this disk.
 
-      # The scrub rests for at most a day between two passes.
+      # The scrub pauses for at most a day between two passes.
       - alert: LianaScrubStopped
         expr: |
           rate(liana_scrub_bytes_total[1h]) == 0
@@ -98,11 +98,11 @@ groups:
           summary: "{{ $labels.instance }} cannot write to its disk."
           action: Make room, or replace the disk. The node tries again by itself.
 
-      - alert: LianaWrongEntry
+      - alert: LianaCacheMismatch
         expr: increase(liana_audit_mismatches_total[1h]) > 0
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} held an entry that differed from its leader's."
+          summary: "{{ $labels.instance }} had a cached item that differed from its leader's store."
           action: That is a bug or bad memory, and there may be more. Keep its log, and restart it.
 
       - alert: LianaRequestsFailing
@@ -116,7 +116,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of reads or of writes fail."
-          action: OVERLOADED asks for more nodes. Any other code means that something is down.
+          action: OVERLOADED means that the cluster needs more nodes. Any other code means that something is down.
 
       # A render is ten reads, so this is about one render in a thousand.
       - alert: LianaReadsSlow

@@ -68,8 +68,8 @@ class Cluster:
 
     def reads(self, ports):
         """How many items each of the followers with these cluster ports has read."""
-        shape = self.db.execute_command("CONFIG.GET")
-        nodes = re.findall(r'"cluster_client":"[^"]*:(\d+)","http":"([^"]*)"', shape)
+        config = self.db.execute_command("CONFIG.GET")
+        nodes = re.findall(r'"cluster_client":"[^"]*:(\d+)","http":"([^"]*)"', config)
         return Counter({int(port): self._reads_at(http) for port, http in nodes if int(port) in ports})
 
     def _reads_at(self, http):
@@ -110,7 +110,7 @@ def example(request, cluster):
 
 
 def is_routed(example, cluster, followers):
-    """Has the example read 200 objects. Says whether all were answered, each by its owner among that many."""
+    """Makes the example read 200 objects. Returns whether each read reached its slot's owner."""
     ids, owners = random.sample(STORED_IDS, 200), cluster.owners()
     before = cluster.reads(set(owners))
     print(*ids, sep="\n", file=example.stdin, flush=True)
@@ -123,7 +123,7 @@ def is_routed(example, cluster, followers):
 
 
 def seconds_to_follow(example, cluster, followers):
-    """Counts alone could agree by chance, so it waits for three batches in a row."""
+    """Returns how long the client takes to reroute. One batch could match by chance, so three must match."""
     began, in_a_row = time.monotonic(), 0
     while in_a_row < 3:
         try:
@@ -136,7 +136,7 @@ def seconds_to_follow(example, cluster, followers):
     return round(seconds, 1)
 
 
-def test_it_reads_from_the_owners_while_followers_die_return_and_are_added(example, cluster):
+def test_a_client_reads_from_the_owners_while_followers_die_return_and_are_added(example, cluster):
     assert is_routed(example, cluster, followers=3)
     seconds = {}
     for *fault, followers in [

@@ -19,7 +19,7 @@ RETRY_SECONDS = 120
 
 
 def create_app(graphs: dict[str, liana.Client], people: list[int], fault: list[str] | None) -> Flask:
-    """A real app has one client, for the region that it runs in. This one plays two regions."""
+    """A real app has one client, for the region that it runs in. This one has two, for two regions."""
     app = Flask(__name__)
     app.config.update(TRUSTED_HOSTS=["localhost", "127.0.0.1"], MAX_CONTENT_LENGTH=4096)
     home = next(iter(graphs))
@@ -64,7 +64,7 @@ def create_app(graphs: dict[str, liana.Client], people: list[int], fault: list[s
         # Only for show: an app need not know where its posts live.
         for post in page["posts"]:
             place = graphs[region].locate(int(post["id"]))
-            post.update(home=place.home, ledFrom=region_of.get(place.leader or ""))
+            post.update(home=place.home, primaryRegion=region_of.get(place.leader or ""))
         return page
 
     @app.post("/api/<region>/<int:me>/posts")
@@ -117,7 +117,7 @@ def main() -> None:
     try:
         with liana.Client(args.connect, region=args.regions[0]) as graph:
             feed.define_links(graph)
-            people = args.people or sample.plant(graph)
+            people = args.people or sample.load(graph)
     except liana.LianaError as error:
         sys.exit(f"error: {error}\nIs a cluster running, with both regions? docs/tutorial.md starts one.")
     fault = [args.liana, "fault", "--dir", args.dir] if args.dir else None

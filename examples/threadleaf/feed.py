@@ -26,7 +26,7 @@ def define_links(graph: Client) -> None:
 
 
 def render(session: Session, me: int) -> Json:
-    """A whole page in four round trips, however many posts it has."""
+    """Reads a whole page in four round trips, however many posts it has."""
     viewer, follows = session.read(query.obj(me), query.newest(me, "follows", FOLLOWED))
 
     authors = list({me, *(link.id2 for link in follows.links)})
@@ -55,13 +55,13 @@ def render(session: Session, me: int) -> Json:
 
     # A comment's link carries its author, so that both come in the same round.
     links = [link for *_, comments in details for link in comments.links]
-    said = _read_rows(session, [[query.obj(link.id2), query.obj(int(link.data))] for link in links])
-    shown = {link.id2: _words(link.id2, *row) for link, row in zip(links, said, strict=True)}
+    comment_rows = _read_rows(session, [[query.obj(link.id2), query.obj(int(link.data))] for link in links])
+    shown = {link.id2: _summary(link.id2, *row) for link, row in zip(links, comment_rows, strict=True)}
 
     return {
         "name": _field(viewer, "name") or f"Person {me}",
         "posts": [
-            _words(post, body, author)
+            _summary(post, body, author)
             | {
                 "time": posts[post][0],
                 "likes": likes.count,
@@ -93,12 +93,12 @@ def like(session: Session, me: int, post: int, liked: bool = True) -> None:
 
 
 def _read_rows(session: Session, rows: list[list[query.Query[Any]]]) -> list[list[Any]]:
-    """Reads all the rows as one batch, and gives the answers in the same rows."""
+    """Reads all the rows as one batch, and returns the answers in the same rows."""
     answers = iter(session.read(*(item for row in rows for item in row)))
     return [[next(answers) for _ in row] for row in rows]
 
 
-def _words(id: int, body: Object | None, author: Object | None) -> Json:
+def _summary(id: int, body: Object | None, author: Object | None) -> Json:
     # As a JSON number, a 63-bit id would be rounded by the browser.
     return {"id": str(id), "author": _field(author, "name") or "Someone", "text": _field(body, "text") or "…"}
 

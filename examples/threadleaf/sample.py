@@ -36,8 +36,8 @@ POSTS = [
 ]
 
 
-def plant(graph: Client) -> list[int]:
-    """Gives two people whose feeds to show. It writes nothing if any of the sample's ids is taken."""
+def load(graph: Client) -> list[int]:
+    """Writes the sample, unless one of its ids is taken. Returns two people whose feeds to show."""
     if not any(graph.session().read(*map(query.obj, PEOPLE), fresh=True)):
         with ThreadPoolExecutor(len(PEOPLE) + len(POSTS)) as threads:
             jobs = [threads.submit(_add_person, graph, id) for id in PEOPLE]

@@ -1,6 +1,6 @@
 """Threadleaf in a real browser, on the `liana dev` that scripts/test/clients.sh starts.
 
-SCREENSHOT=FILE saves a picture of the page during the cut.
+SCREENSHOT=FILE saves a picture of the page while the home region is cut off.
 CHROMIUM names the browser, if it is not on the PATH.
 """
 

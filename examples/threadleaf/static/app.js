@@ -15,7 +15,7 @@ function showNetwork({ canCut, cut }) {
   button.onclick = () =>
     api(cut ? "DELETE" : "PUT", "cut").then(showNetwork, (error) => (story.textContent = error.message));
   story.textContent = cut
-    ? `${home} reads from its own copy, and its writes wait. ${other}'s writes resume under a new leader.`
+    ? `${home} reads from its own copy, and its writes wait. ${other}'s writes resume under a new primary.`
     : invitation;
 }
 

@@ -64,23 +64,23 @@ export class Pane {
     };
   }
 
-  /** One at a time, so that each carries the cookie that the last one set. */
+  /** Sends writes one at a time, so that each carries the cookie that the last one set. */
   #write(what, method, path, body) {
     return (this.#lastWrite = this.#lastWrite.then(async () => {
       const started = performance.now();
-      this.#tell("waiting", `${what} is waiting for a majority…`);
+      this.#showStatus("waiting", `${what} is waiting for a majority…`);
       await api(method, `${this.path}/${path}`, body).then(
         () =>
-          this.#tell(
+          this.#showStatus(
             "saved",
             `${what} saved in ${Math.round(performance.now() - started).toLocaleString("en")} ms`,
           ),
-        (error) => this.#tell("failed", error.message),
+        (error) => this.#showStatus("failed", error.message),
       );
     }));
   }
 
-  #tell(state, text) {
+  #showStatus(state, text) {
     Object.assign(this.#find(".status"), { className: `status ${state}`, textContent: text, title: text });
   }
 

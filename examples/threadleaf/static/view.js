@@ -24,24 +24,24 @@ export function showPost(card, post) {
   if (card.shown === shown) return;
   card.shown = shown;
 
-  showWords(card, post);
+  showAuthorAndText(card, post);
   card.querySelector("time").textContent = ago(post.time);
   card.querySelector(".like").ariaPressed = post.liked;
   showCount(card.querySelector(".like"), post.likes);
   showCount(card.querySelector(".replies"), post.commentCount);
   card
     .querySelector(".comments")
-    .replaceChildren(...post.comments.map((said) => showWords(create("comment"), said)));
+    .replaceChildren(...post.comments.map((comment) => showAuthorAndText(create("comment"), comment)));
 
-  const moved = post.ledFrom && post.ledFrom !== post.home;
+  const moved = post.primaryRegion && post.primaryRegion !== post.home;
   const home = card.querySelector(".home");
   home.textContent = moved
-    ? `${title(post.ledFrom)} stands in for ${title(post.home)}`
+    ? `${title(post.primaryRegion)} stands in for ${title(post.home)}`
     : `Home: ${title(post.home)}`;
   home.classList.toggle("moved", Boolean(moved));
 }
 
-function showWords(element, { author, text }) {
+function showAuthorAndText(element, { author, text }) {
   showAvatar(element.querySelector(".avatar"), author);
   element.querySelector(".author").textContent = author;
   element.querySelector(".text").textContent = text;

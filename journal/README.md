@@ -51,6 +51,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [Hits that do not wait for misses](tickets.md): replies in any order, and what clients need not do.
 - [Which changes a follower hears](fan-out.md): routing, filters, subscriptions, who owns a slot, and why many followers cost packets.
 - [Speaking Redis Cluster](redis-cluster.md): slots from tables, who is working, five stock clients, and what they cost.
+- [What a stock cluster client costs](stock-client-cost.md): a profile on an idle machine, and three attempts that were not kept.
 - [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.
 - [When to shed](overload.md): telling a burst from a flood, and refusing whole pages.
 - [Fair shares for connections](fair-shares.md): a short window at each leader, and shedding for whoever causes the wait.

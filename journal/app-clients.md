@@ -49,3 +49,22 @@ three (blocking, asyncio and TypeScript), each on a write that met its own earli
 
 Retries, routing and discovery are generators that yield what to send. A blocking runner and an asyncio one, of
 about fifty lines each, do the sending, and the tests of the graph and of faults run on both.
+
+## The cost of one call
+
+With one call at a time, nothing is batched, so every microsecond of the client's own work shows. The aim is 90% of the rate of raw commands.
+
+We first had to fix the benchmark. It ran each side for three seconds, and a machine's speed drifts more quickly than that: with runs of one second, one build scored from 72% to 115%.
+The two sides now alternate every 100 ms. These figures are from an idle virtual machine, with three runs before and six after.
+
+| Share of the raw rate, one call at a time | Before | After 08cef21 |
+|---|---|---|
+| Python asyncio | 80%, 80%, 87% | 92% to 95% |
+| Python, blocking | 73%, 73%, 73% | **83% to 87%** |
+| TypeScript | 96%, 91%, 98% | 95% to 100% |
+
+- **Python** makes `Link` and `Object` as named tuples, since a frozen dataclass sets each field through a call. A read passes through fewer nested generators, routes and groups its ids in
+  one pass, and skips the records of failed followers while none has failed. We made these changes together, and did not measure each.
+- **TypeScript** met the aim already, once it was measured steadily. Its sockets now read into one shared buffer, without a stream, and that gain is within the noise.
+
+The blocking client still misses the aim. Its profile is flat, and it routes: a render takes it 4.5 packets to two followers, where the raw commands take three to one.

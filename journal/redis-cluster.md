@@ -97,3 +97,5 @@ A trace showed one `recv` and one `send` for each command, so no call is wasted.
   The gain must shrink as followers are added, since fewer of a round's ids share an owner.
 
 Not tried: io_uring for clients' sockets. It would save the entry to each call, but not TCP's work, which is most of the table.
+
+[A later entry](stock-client-cost.md) repeats these measurements on an idle machine.

@@ -60,6 +60,29 @@ The followers used the same CPU in both, so pairing has removed their part of th
 logs, prefetches and applies every write. The searches show more than 12% because these 8 cores also run the generators, so the extra work lowers the highest rate, and every render costs more at a lower rate.
 To cut the cost further, a replica would have to apply a write without evaluating it, which [we have compared before](applying-writes.md).
 
+### With the servers on their own cores
+
+The script now gives the servers four cores and the load generators the other four, and also offers every cluster the same rate. The figures compare two copies with one copy on two leaders.
+
+| Three rounds each | 812c4c0 | 799006f |
+|---|---|---|
+| Renders a second for each core, with one copy | 45,330, 41,583, 43,669 | 47,119, 50,490, 44,038 |
+| With two copies | 33,751, 37,132, 29,592 | 38,532, 41,498, 42,141 |
+| The cost at the highest rate | **26%**, 11%, **32%** | **18%, 18%**, 4% |
+| The cost at 64,000 renders a second | 7%, 10%, 6% | 2%, 1%, 1% |
+| The leaders' extra µs for a render at that rate | 6.7, 9.7, 8.4 | 8.3, 5.2, 6.7 |
+
+Nothing between these commits was meant to change the cost, so the spread is that of the search. The last row is the figure to trust: about 7 µs for a render, which is over 100 µs for each write at each new replica.
+The total at an equal rate flatters two copies, because followers on busier cores make larger batches and so use less CPU.
+
+A profile of leaders under 2,400 writes a second shows no single cause: writing to RocksDB takes 18%, reading it 11%, sending 9%, polling 6%, applying 5%, preparing prefetches 5%, and receiving Raft messages 4%.
+We tried two things, once each, at 100,000 renders a second:
+
+- **Spacing the packets between a region's two leaders** by 20 ms, as between regions. We had guessed that those small packets were the cost. The leaders took 23 µs for a render either way.
+- **Running prefetches and reads on the worker's thread** saved about 2 µs with two copies, but as much with one. [A safe form of it](stock-client-cost.md#what-we-tried) was built and removed.
+
+So the aim is still missed at the highest rate. The cost is in proportion to the writes, and only a replica that does less for each write would lower it.
+
 ## What the simulator found
 
 Seeds catch both planted defects: an answer that is ahead of the stream, and a copy that is behind the follower. They also found [a diverted miss that was never sent](bugs-found.md#a-diverted-miss-was-never-sent-to-its-source).

@@ -18,7 +18,7 @@ import liana.asyncio
 from liana import query
 
 USERS, FRIENDS, TASKS, RUNS = 2000, 10, 32, 3
-# Within a run the two sides alternate in short slices, because a machine's speed drifts from second to second.
+# The two sides alternate in short slices, because a machine's speed drifts from second to second.
 SLICES, SLICE_SECONDS = 30, 0.1
 
 

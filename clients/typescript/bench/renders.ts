@@ -7,7 +7,7 @@ import { Redis } from "ioredis";
 import { Client, query } from "../src/index.js";
 
 const [USERS, FRIENDS, RUNS] = [2000, 10, 3];
-// Within a run the two sides alternate in short slices, because a machine's speed drifts from second to second.
+// The two sides alternate in short slices, because a machine's speed drifts from second to second.
 const [SLICES, SLICE_MS] = [30, 100];
 const address = process.argv[2]!;
 const [client, raw] = [new Client(address), new Redis(`redis://${address}`, { stringNumbers: true })];

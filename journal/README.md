@@ -27,7 +27,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 
 ## What makes it fast
 
-- [One encoding for the store, the wire and both caches](one-state-everywhere.md): most fills are one lookup.
+- [One encoding for the store, the wire and both caches](one-encoding.md): most fills are one lookup.
 - [The cost of a hit](hit-path.md): fetching many entries from memory at once.
 - [A follower on many cores](follower-partitions.md): partitions whose readers never wait, and replays that fit a link.
 - [What a read of the store costs](store-reads.md): most of a get was finding its index.
@@ -41,12 +41,12 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, against replicating effects.
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs, and an aim that was missed.
 - [Idle shards share their heartbeats](idle-shards.md): three steps with no entry, and how many shards a new cluster gets.
-- [Long runs of deleted links, and of taken ids](long-runs.md): tombstones after a purge, and `OBJ.ADD` after an import.
+- [Long runs of deleted links, and of taken ids](tombstones-and-taken-ids.md): tombstones after a purge, and `OBJ.ADD` after an import.
 - [Resting between turns](pacing.md): batching on threads that are not saturated.
-- [The leader sets the pace](leaders-pace.md): why a small leader was as busy at half the load, and what fewer packets cost.
+- [The leader sets the pace](packet-pacing.md): why a small leader was as busy at half the load, and what fewer packets cost.
 - [Batching by load](batching-by-load.md): what replaced those two, and the two waits that still pay.
 - [What waking a thread costs](waking-threads.md): the pool of readers, spaced turns, huge pages, and a wrong guess about level 0.
-- [Wake-ups, and a lone write](lone-write.md): turns on the thread that has the work, a padded log, and why PostgreSQL is still ahead.
+- [Wake-ups, and a lone write](single-write-latency.md): turns on the thread that has the work, a padded log, and why PostgreSQL is still ahead.
 - [A leader on many cores](leader-workers.md): workers that share only the engine, and what happens when it stalls.
 - [Hits that do not wait for misses](tickets.md): replies in any order, and what clients need not do.
 - [Which changes a follower hears](fan-out.md): routing, filters, subscriptions, who owns a slot, and why many followers cost packets.
@@ -72,7 +72,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [A cluster on one machine](local-cluster.md): where `liana dev` gets its delays and cuts.
 - [Real machines](real-machines.md): why 100 nodes carried less than 25, and what power cuts and wrong clocks found.
 - [What a feed render is](benchmark-workload.md): the benchmark's graph and traffic.
-- [Giving Redis and PostgreSQL their best chance](benchmark-peers.md): how the comparison is kept fair.
+- [Giving Redis and PostgreSQL their best chance](benchmark-baselines.md): how the comparison is kept fair.
 
 ## Using it and running it
 
@@ -83,5 +83,5 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [Importing through the front door](import.md): ordinary writes, and no bulk path.
 - [Four defects at the edges](four-small-defects.md): `MULTI`, imports with clashing ids, the file limit, and Ctrl-C.
 - [Copying and checking a cluster that keeps changing](backup-and-check.md): one place in the log, on every replica.
-- [Watching without slowing a hit](watching-for-free.md): latencies and hot items, from samples.
+- [Watching without slowing a hit](sampled-metrics.md): latencies and hot items, from samples.
 - [An auditor with no excuses](auditor.md): comparing a cache with its source, with no race.

@@ -153,7 +153,7 @@ Every read that named a priority was shed because of another connection's backlo
 
 ## Adding or removing one follower moved up to 26 followers' shares of the slots
 
-Its test had only a single shard, and so could not show this. See [the entry on fan-out](fan-out.md#moving-only-one-followers-share).
+Its test had only a single shard, and so could not show this. See [the entry on fan-out](fan-out.md#moving-only-one-followers-slots).
 
 # Bugs that bad input, bad disks and bad clients found
 

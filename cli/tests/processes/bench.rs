@@ -20,7 +20,7 @@ fn two_load_generators_load_a_graph_survive_the_death_of_a_follower_and_merge_th
     let mut generators = both("run --rate 600 --warm-up 0 --seconds 5 --json #.json");
     std::thread::sleep(Duration::from_secs(2));
     dev.fault("kill b-follower-2");
-    for generator in generators.iter_mut() {
+    for generator in &mut generators {
         assert!(generator.wait().success());
     }
 

@@ -16,7 +16,7 @@ fn tamper(env: &TestEnv, region: &str, edit: impl Fn(&[u8]) -> Option<Vec<u8>>) 
     let rows = store.iterator(rocksdb::IteratorMode::Start).map(Result::unwrap);
     let edits: Vec<_> = rows.filter_map(|(key, value)| Some((key, edit(&value)?))).collect();
     assert_eq!(edits.len(), 1);
-    for (key, value) in edits.iter() {
+    for (key, value) in &edits {
         store.put(key, value).unwrap();
     }
 }

@@ -28,7 +28,7 @@ fn versions_rise_and_sessions_retries_and_failover_work_whatever_the_clocks_say(
         let written = round.to_string();
         assert_eq!(dbs[(round + 1) % 3].data(format!("{post} SESSION {token}")).unwrap(), written);
         assert_eq!(dbs[(round + 2) % 3].data(format!("{post} FRESH")).unwrap(), written);
-        for db in dbs.iter_mut() {
+        for db in &mut dbs {
             db.await_data(post, &written);
         }
 

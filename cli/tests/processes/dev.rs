@@ -27,7 +27,7 @@ fn keeps_what_it_acknowledged(regions: &[&str], flags: &str) {
     let celebrity = users[0].0;
     dev.client("b").write_all((0..1000).map(|fan| format!("LINK.ADD {fan} follows {celebrity} TIME {fan}")));
 
-    for region in regions.iter() {
+    for region in regions {
         dev.fault(&format!("kill {region}"));
     }
     dev.process.stop(Signal::KILL);
@@ -35,7 +35,7 @@ fn keeps_what_it_acknowledged(regions: &[&str], flags: &str) {
 
     for region in regions {
         let mut db = dev.client(region);
-        for (id, name) in users.iter() {
+        for (id, name) in &users {
             assert_eq!(db.data(id).as_ref(), Some(name));
         }
         let (_, count, fans): List = db.call(&format!("LINK.RANGE {celebrity} fans 0 2000 FRESH"));
@@ -88,7 +88,7 @@ fn a_miss_is_answered_inside_its_region_whether_or_not_the_wan_is_up() {
     };
 
     all_miss_locally(0..30);
-    for region in THREE_REGIONS.iter() {
+    for region in THREE_REGIONS {
         dev.fault(&format!("isolate {region}"));
     }
     all_miss_locally(30..60);

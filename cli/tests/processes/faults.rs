@@ -12,7 +12,7 @@ fn cluster_with_a_post(env: &TestEnv) -> (DevCluster<'_>, u64) {
     let regions = ["a", "b", "c"];
     let dev = DevCluster::start(env, &regions, 20, "--followers 1");
     let (post, _, _) = dev.client("a").write("OBJ.ADD post first");
-    for region in regions.iter() {
+    for region in regions {
         dev.client(region).await_data(post, "first");
     }
     (dev, post)

@@ -23,7 +23,7 @@ fn a_connection_over_the_limit_is_refused_until_another_closes() {
     let env = TestEnv::new();
     let _server = env.serve("--max-clients 2");
     let mut clients = [(); 2].map(|()| Client::connect(&env.address()));
-    for client in clients.iter_mut() {
+    for client in &mut clients {
         client.call::<()>("PING");
     }
     assert!(read_until_closed(connect(&env.address())).starts_with("-OVERLOADED"));

@@ -40,7 +40,7 @@ fn assert_recovered(env: &TestEnv, dev: &DevCluster, writes: &RecordedWrites) {
     eventually("the cluster is healthy", || {
         env.spawn(&format!("status --connect {}", env.address())).wait().success()
     });
-    for region in REGIONS.iter() {
+    for region in REGIONS {
         writes.verify(&mut dev.client(region)).unwrap();
     }
     env.run(&format!("check --connect {}", env.address()));
@@ -69,10 +69,10 @@ fn a_cluster_that_restarts_with_a_region_down_answers_nothing_and_says_what_ends
     let mut writes = RecordedWrites::default();
     let dev = DevCluster::start(&env, &REGIONS, 20, "--shards 3 --followers 1");
     writes.write_objects(&mut dev.client("a"), 40);
-    for region in REGIONS.iter() {
+    for region in REGIONS {
         dev.fault(&format!("kill {region}"));
     }
-    for region in ["a", "b"].iter() {
+    for region in ["a", "b"] {
         dev.fault(&format!("start {region}"));
     }
 

@@ -234,11 +234,11 @@ fn idle_connections_do_not_keep_the_buffers_of_their_large_replies() {
     db.put_a_megabyte(1, "x");
     db.data(1);
     let mut idle: Vec<_> = (0..700).map(|_| Client::connect(&env.address())).collect();
-    for client in idle.iter_mut() {
+    for client in &mut idle {
         client.data(1);
     }
     assert!(peak_mebibytes(dev.pid("a-follower-1")) < FOLLOWER_MIB);
-    for client in idle.iter_mut() {
+    for client in &mut idle {
         client.call::<()>("PING");
     }
 }
@@ -258,7 +258,7 @@ fn large_http_reads_take_bounded_memory_before_they_become_json() {
         socket
     };
     let unread: Vec<_> = (0..60).map(ask).collect();
-    for mut socket in unread.iter() {
+    for mut socket in &unread {
         socket.read_exact(&mut [0; 12]).unwrap();
     }
     let peak = peak_mebibytes(dev.pid("a-follower-1"));

@@ -54,13 +54,13 @@ fn assessment(env: &TestEnv) -> Value {
 
 /// Stops all the nodes, changes their data folders, and starts them again.
 fn replace_disks(dev: &DevCluster, nodes: &[&str], change: impl Fn(&Path)) {
-    for node in nodes.iter() {
+    for node in nodes {
         dev.fault(&format!("kill {node}"));
     }
-    for node in nodes.iter() {
+    for node in nodes {
         change(&dev.data_folder(node));
     }
-    for node in nodes.iter() {
+    for node in nodes {
         dev.fault(&format!("start {node}"));
     }
 }
@@ -250,7 +250,7 @@ fn a_recovery_that_loses_writes_reports_that_and_quarantines_the_other_copies_an
         );
     }
     await_status(&env, "The cluster is healthy");
-    for region in ["a", "b"].iter() {
+    for region in ["a", "b"] {
         assert_eq!(dev.client(region).data(fan), None);
     }
     assert!(

@@ -52,7 +52,7 @@ fn tools_finish_while_their_replica_restarts_or_moves_and_the_backup_can_be_rest
         let commands = [format!("backup {name}"), format!("export --links fans {name}.csv"), "check".into()];
         let tools = commands.map(|command| pause_midway(env.spawn(&format!("{command} {connect}"))));
         inject_fault();
-        for tool in tools.iter() {
+        for tool in &tools {
             kill_process(tool.pid(), Signal::CONT).unwrap();
         }
         with_link_writes(vec![dev.client("c")], || tools.into_iter().for_each(succeeds));

@@ -102,7 +102,7 @@ impl Client {
             eventually("no command is shed", || {
                 let mut pipeline = redis::pipe();
                 let unanswered: Vec<_> = batch.iter_mut().filter(|(_, answer)| answer.is_none()).collect();
-                for (text, _) in unanswered.iter() {
+                for (text, _) in &unanswered {
                     pipeline.add_command(command(text));
                 }
                 let replies: Vec<RedisResult<T>> = pipeline.ignore_errors().query(&mut self.0).unwrap();

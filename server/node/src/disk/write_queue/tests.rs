@@ -34,7 +34,7 @@ fn a_batch_is_visible_at_once_but_not_in_earlier_snapshots() {
         assert_eq!(queue.get(Space::Graph, &key(keys)).unwrap(), None);
         snapshots.push((queue.snapshot(), vec![round; keys]));
     }
-    for (snapshot, expected) in snapshots.iter() {
+    for (snapshot, expected) in &snapshots {
         assert_eq!(&all_values(&**snapshot), expected);
     }
     queue.write(batch(700, 201)).unwrap();

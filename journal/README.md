@@ -54,6 +54,7 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [What a stock cluster client costs](stock-client-cost.md): a profile on an idle machine, and three attempts that were not kept.
 - [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.
 - [When to shed](overload.md): telling a burst from a flood, and refusing whole pages.
+- [Why the overload trial kept only 7%](overload-trial.md): the queue was in the load generators, which now have their own cores and send as the Rust client does.
 - [Fair shares for connections](fair-shares.md): a short window at each leader, and shedding for whoever causes the wait.
 - [Changes under a flood of reads](changes-under-a-flood.md): why misses starved the log, and two wrong guesses.
 - [Hedged reads in the clients](hedging.md): stalls on one machine, asking a second follower, and never going back.

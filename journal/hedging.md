@@ -50,6 +50,7 @@ So "no hedges under overload" is not exact: a few are sent before the signs of o
 
 **That rule may have a price, and it is still open.** Afterwards, one run in six with a starved follower was only 98.9% on time; none of five before had been under 99.9%. We did not diagnose it. Our guess is that the
 other three followers, which carry a third more, counted as busy when the starved one's penalty ended, so it kept its traffic for a while. If so, a follower with a long penalty should be ejected again even when the others are busy.
+[A later entry](overload-trial.md#the-starved-follower) has the diagnosis.
 
 ## Never going back
 
@@ -76,8 +77,8 @@ of replies first, so that the misses overlap, brought it to under 5%.
 |---|---|
 | Gathered reads for 0.1 ms for each follower, which the client did only on request | Both do so by default, while 64 or more batches are in flight. A bulk job with exactly that many is slowed, and can opt out. |
 | Had up to eight connections for writes to each follower, with replies in order | It has one, with tickets. The median write fell from 690 to 400 ms. Loading the graph keeps its several connections. |
-| Sends once in each turn of 0.5 ms | It still does. A busy client gathers for at least as long, but a lightly loaded one does not. |
-| Gives each page a priority | It still does. That is an argument of each read in the client too, and no default can tell which reads belong to one page. |
+| Sends once in each turn of 0.5 ms | It [now sends when the client would](overload-trial.md#the-generator-now-sends-as-the-rust-client-does). |
+| Gives each page a priority | The client now does too, for the reads of one session. |
 
 The generator also does less than the client in one way: once it has hedged a read, it ignores the first follower's answer.
 

@@ -1,0 +1,81 @@
+# Why the overload trial kept only 7%
+
+**Problem.** At twice the highest rate, three regions on one machine of 8 cores finished only 7% of that rate on time. One region on cores of its own
+had kept 72% to 135%. Either the followers collapse when there are more of them, or the trial was measuring something else.
+
+## The queue was in the load generators
+
+A render costs a load generator about 20 µs, since it plans the reads and checks every answer. It costs the servers about 45. At twice the highest
+rate the generators therefore need four of the eight cores, and they do not get them. They go on starting renders on schedule, while replies
+lie unread in their sockets. The followers see short waits, so they rightly refuse little.
+
+Each row has two floods of 12 s, on three regions of two leaders and four followers. The first three ran at 1341b4e, and the last at 4728bbf.
+
+| The servers' cores | Highest rate | On time in the flood, against that rate | Generators' cores, used of available | Median render |
+|---|---|---|---|---|
+| All 8, shared | 93,000 | 5%, 2% | 3.4 and 3.6, shared | over 2 s |
+| 4 | 85,000 | 11%, 16% | 3.9 of 4 | 1.8 s |
+| 3 | 45,000 | 170%, 178% | 2.5 of 5 | 9 ms |
+| 3, on another machine | 54,000 | 146%, 134% | 2.5 of 5 | 18 ms, 39 ms |
+
+In the first row a follower used 0.15 cores, which is no more than at the highest rate, and the first error was the generator's own: "too many renders were in flight".
+**So the followers did not collapse, and we changed nothing in them.** `make bench-stalls` now gives the servers three eighths of the cores in this row.
+
+## Keeping the trial hard
+
+A share above 100% means that the highest rate, at which 99.9% are on time, is far below the most that the servers can do. Twice that rate is then a mild
+overload. [An earlier check](overload.md#a-bar-and-priorities) made this objection, and it holds. So there is also a row at three times the rate, which is about twice the most that the
+servers finish, and both rows print the share of renders that failed. A flood in which none failed has tested nothing.
+
+Three attempts went wrong.
+
+- **Twice the generator threads for the flood, and for the calm after it.** Six clients at 70% are each too idle to gather their reads. They cost the servers more than
+  three clients at 100%, so the calm was not calm. The deep overload still has this flaw, because of the next point.
+- **The usual threads for the deep overload.** They saturated, and the trial kept 42% and 105%.
+- **Twice the threads for the search too.** The highest rate fell to 14,000, and twice that was no overload at all.
+
+**Not built:** shedding in the client. An application that is itself short of CPU makes all of its pages late, and no follower can see that. The client could refuse low
+priorities when its own reads are slow. But it would have to tell a queue from a distant cluster, and the application has already paid for a page by the time that it reads.
+The place to refuse such a page is where the application accepts it.
+
+## The generator now sends as the Rust client does
+
+It had two advantages over that client's defaults.
+
+**A priority for each page.** We had thought that no default could tell which reads belong to one page. But an application parses a `Session` from the cookie once for each
+request. So a session now draws a priority, and the reads that are given it share that.
+
+| Option | Verdict |
+|---|---|
+| No priorities in the benchmark | Honest, but real users would still lose an overload's first three seconds, and then whole connections. |
+| A priority for each Tokio task | It needs no session. But a bulk job is one task too, and wants every answer. |
+| **A priority for each session** | A read with no session, a stream, and a read `without_priority` are as patient as before. |
+
+The price is that a read with a session can now fail with `Overloaded` at once, where it used to be retried for ten seconds. It is retried at another follower only while no
+other is shedding, so a follower that refuses alone costs no page. The generator does not make that retry. Its writes no longer name a priority, since the client's do not.
+
+**Turns of 0.5 ms.** The generator slept between turns at any load. The client sends at once until 64 batches are in flight, and then on Tokio's millisecond. With `--route`
+the generator now does the same, from the same function. Stock clients and the look-aside cache keep their turns, so that no rival gets worse.
+
+`make bench PEAK_FLAGS="--warm-up 15 --seconds 5 --budget 68"`, alternating, on 8 cores:
+
+| Renders/s for each core | | | |
+|---|---|---|---|
+| With turns | 27,900 | 30,500 | 31,300 |
+| As the client sends | 31,800 | 32,200 | 25,300 |
+
+That is no difference beyond the noise. The median render at the highest rate rose from 4 or 5 ms to between 6 and 9, since each round waits for a whole millisecond.
+The turns had also been hiding a real cost: six clients at 2,300 renders/s each cost the servers 190 µs a render, because nearly every command is a packet and a wake-up.
+A lower threshold than 64 would cut that, but would hold a closed loop of that many tasks to one batch each in a millisecond. We did not try it.
+
+## The starved follower
+
+It had once given 98.9%. In 35 more runs of 15 s, with up to ten on one cluster, half were under 99.9%. Each run now ends with [what the machine did](../benchmarks/python/witness.py) in its late seconds, and that showed three causes.
+
+- **The host took up to two of the machine's eight cores.** Every region was then late, with a fault or without. That accounts for the worst runs, all on one machine.
+- **The runs' own writes grow the graph.** After seven runs, misses were 7.4% of reads, against 3.3% in the search. The load was no longer 70% of the highest rate.
+- **A generator was short of a core.** Virginia's renders took 0.7 s for four seconds, while no follower had a queue to shed. The generators now have their own cores in these rows too.
+
+[Our guess](hedging.md#the-policy) had been that the starved follower got its traffic back while the others counted as busy. The share of reads kept off it hardly differed between good runs and most bad ones,
+so that was not the main cause. The sequence is possible, though, and a test now shows it. So a follower that has been ejected five times in a row is ejected again even
+if the others are busy. We have no measurement that shows a gain from this.

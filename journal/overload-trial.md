@@ -57,25 +57,49 @@ other is shedding, so a follower that refuses alone costs no page. The generator
 **Turns of 0.5 ms.** The generator slept between turns at any load. The client sends at once until 64 batches are in flight, and then on Tokio's millisecond. With `--route`
 the generator now does the same, from the same function. Stock clients and the look-aside cache keep their turns, so that no rival gets worse.
 
-`make bench PEAK_FLAGS="--warm-up 15 --seconds 5 --budget 68"`, alternating, on 8 cores:
+`make bench PEAK_FLAGS="--warm-up 15 --seconds 5 --budget 68"`, alternating, on two machines of 8 cores:
 
-| Renders/s for each core | | | |
-|---|---|---|---|
-| With turns | 27,900 | 30,500 | 31,300 |
-| As the client sends | 31,800 | 32,200 | 25,300 |
+| Renders/s for each core | One machine | The other |
+|---|---|---|
+| With turns | 27,900, 30,500, 31,300 | 29,600, 27,900, 27,200 |
+| As the client sends | 31,800, 32,200, 25,300 | 30,300, 30,900, 33,300 |
 
-That is no difference beyond the noise. The median render at the highest rate rose from 4 or 5 ms to between 6 and 9, since each round waits for a whole millisecond.
+The ratios run from 0.81 to 1.23, and their median is 1.08, so the figure is no worse. The median render at the highest rate rose from about 5 ms to about 8, since each round waits for a whole millisecond.
 The turns had also been hiding a real cost: six clients at 2,300 renders/s each cost the servers 190 µs a render, because nearly every command is a packet and a wake-up.
 A lower threshold than 64 would cut that, but would hold a closed loop of that many tasks to one batch each in a millisecond. We did not try it.
 
 ## The starved follower
 
-It had once given 98.9%. In 35 more runs of 15 s, with up to ten on one cluster, half were under 99.9%. Each run now ends with [what the machine did](../benchmarks/python/witness.py) in its late seconds, and that showed three causes.
+It had once given 98.9%. In 35 more runs of 15 s, with up to ten on one cluster, 18 were under 99.9%. Each run now ends with [what the machine did](../benchmarks/python/witness.py) in its late seconds, and that showed three causes.
 
 - **The host took up to two of the machine's eight cores.** Every region was then late, with a fault or without. That accounts for the worst runs, all on one machine.
-- **The runs' own writes grow the graph.** After seven runs, misses were 7.4% of reads, against 3.3% in the search. The load was no longer 70% of the highest rate.
-- **A generator was short of a core.** Virginia's renders took 0.7 s for four seconds, while no follower had a queue to shed. The generators now have their own cores in these rows too.
+- **The runs' own writes grow the graph.** After seven runs, misses were 7.4% of reads, against 3.3% in the search. The load was no longer 70% of the highest rate, and a compaction was enough to make it late.
+- **A generator was probably short of a core.** Virginia's renders took 0.7 s for four seconds, while no follower had a queue to shed. The generators now have their own cores in these rows too.
 
 [Our guess](hedging.md#the-policy) had been that the starved follower got its traffic back while the others counted as busy. The share of reads kept off it hardly differed between good runs and most bad ones,
 so that was not the main cause. The sequence is possible, though, and a test now shows it. So a follower that has been ejected five times in a row is ejected again even
 if the others are busy. We have no measurement that shows a gain from this.
+
+## The table before these changes
+
+These ran at fec3985 with all 8 cores shared, at 62,000 renders/s, and the replay at 27,000. The last column is one run each at e8d6e74, with twice the followers' cache (sixteen times in the replay).
+[The present table](../docs/benchmarks.md#when-a-machine-is-slow) runs at 85,000 on five cores, because the search finds a higher rate when the generators have their own. It is a harder trial, and has more misses.
+
+| Fault | Each run | Before hedging |
+|---|---|---|
+| A follower stalls | 99.998%, 99.999%, 99.997% | 93.8% |
+| A follower is starved | 100%, 98.9%, 99.999% | 53.0% |
+| The recorded stalls | 100%, 100%, 100% | 89.9% |
+| A leader stalls | 99.998% | 99.7% |
+| A leader's disk is slow | 100% | 98.0% |
+| A leader is killed | 100% | 100% |
+| A cold restart | within 1 s | within 1 s |
+| Twice the highest rate | 7% | 22% |
+
+Two other series ran the followers' rows three times each. At fe6d8c5 their worst runs were 99.98% and 99.91%, and on a busy host at fec3985, 99.87% and 100%.
+With no fault, `make bench` at fe6d8c5 gave 0.95, 0.96 and 0.99 times the renders for each core of the commit before hedging, and one pair at fec3985 gave 0.97 times the figure with `--no-hedging`.
+
+Eight more cold restarts, at 60,000 renders/s on shared cores, were all 99% on time within 1 s. The restart that once took 7 s was of a single region with a larger graph, which we did not run again.
+
+**Still open:** the slow disk. At 85,000 renders/s its region is late for up to four seconds after the fault begins, in seven runs of nine. Our guess is that a follower has
+too many misses waiting to hedge them, and so is slow to learn that the second copy is faster. We have not tested that.

@@ -31,7 +31,7 @@ A render is three rounds of reads, and each round depends on the answers to the 
 
 The two ranges that lead to the next round are fixed. The other eight reads are drawn so that all ten together have TAO's mix, which a test checks to within 1%. A read that repeats another in its round is drawn again, since it would be a free hit. Ranges
 ask for 10 links, or in 12% of cases for one. TAO's clients mostly ask for 1,000, and `--workload big-limits` does that.
-The query "did I like this?" names the viewer, so it differs for each viewer. Half the time it asks the post's list, and otherwise the viewer's.
+The query "did I like this?" names the viewer, so it differs for each viewer. Half the time it asks the post's list of likers.
 
 Pages are drawn from a Zipf distribution with exponent 0.99. Five times a second, a cold page becomes the most popular, and all the others move down one rank.
 

@@ -24,7 +24,7 @@ In the first row a follower used 0.15 cores, which is no more than at the highes
 ## Keeping the trial hard
 
 A share above 100% means that the highest rate, at which 99.9% are on time, is far below the most that the servers can do. Twice that rate is then a mild
-overload. [An earlier check](overload.md#a-bar-and-priorities) made this objection, and it holds. So there is also a row at three times the rate, which is about twice the most that the
+overload. [An earlier check](overload.md#the-second-design-priorities-and-a-threshold) made this objection, and it holds. So there is also a row at three times the rate, which is about twice the most that the
 servers finish, and both rows print the share of renders that failed. A flood in which none failed has tested nothing.
 
 Three attempts went wrong.

@@ -1,52 +1,52 @@
-# A second copy for slow misses
+# Using a region's second copy when a leader is slow
 
 ## The problem
 
-Each miss had one path. With one leader at a time stopped for 200 ms every 2 s, 98.4% of a region's renders were on time, with one copy of each shard or with two:
-a follower left its source only after 1.5 s of silence. An earlier trial, in which the load generator hedged misses with no budget, had made a loaded cluster ten times worse.
-The second copy also cost 30% of the renders for each core, partly because followers chose between the two copies by a hash, and so ignored their pairing with leaders.
+Each miss had only one path, to the follower's source. We stopped one leader at a time for 200 ms in every 2 s, and 98.4% of a region's renders were on time, whether it had one copy of each shard or two.
+The second copy did not help because a follower left its source only after 1.5 s of silence. An earlier trial, in which the load generator hedged misses with no budget, had made a loaded cluster ten times worse.
 
-## Options
+The second copy also cost 30% of the renders for each core. That was partly because followers chose between the two copies by a hash, and so ignored their pairing with leaders.
 
-None of the rejected options was built; the reasons are from the design.
+## The options
+
+We built none of the rejected options. The reasons against them follow from the design.
 
 | Option | Result |
 |---|---|
-| Move the stream after 20 ms | A move sends the shard's subscriptions and a replay, for every shard, twice for each stall. It is kept for a leader that stays slow. |
+| Move the stream to the other copy after 20 ms | A move sends the shard's subscriptions and a replay. That would happen for every shard, twice for each stall. We keep it for a leader that stays slow. |
 | Keep a stream from both copies | Each change would be sent twice, all the time, to hide a rare stall. |
-| Hedge each fetch, and cache the answer | The second copy does not know what the follower holds, so nothing would keep the entry up to date. |
-| Hedge each read after 20 ms, and nothing more | Two leaders that take turns to stall for 200 ms in every 2 s would need hedges for 4.5% of the misses, which is the whole budget. |
-| Hedge, and divert new misses while the source is silent | Chosen. A stall costs only the hedges of its first 20 ms, and later misses do not wait at all. |
+| Hedge each request for a fill, and cache the answer | The second copy does not know what the follower holds, so nothing would keep the entry up to date. |
+| Hedge each read after 20 ms, and nothing more | Two leaders that stall alternately, for 200 ms in every 2 s, would need hedges for 4.5% of the misses, which is the whole budget. |
+| **Hedge, and also divert new misses to the second copy while the source is silent** | Chosen. A stall costs only the hedges of its first 20 ms, and later misses do not wait at all. |
 
-[The page on failover](../docs/failover.md#the-second-copy) states the result. Three choices were not obvious.
+[The page on failover](../docs/failover.md#the-second-copy) describes the result. Three choices were not obvious.
 
-**The budget is a share of the misses, not of the reads.** With 97% hits, 5% of the reads would be more than all of the misses, and would protect no leader.
+**The budget for hedges is a share of the misses, and not of the reads.** With 97% hits, 5% of the reads would be more than all of the misses, so such a budget would protect no leader.
 
-**A hedge carries one read's queries, not a fetch.** Readers join a fetch at different watermarks, and a second copy that is new enough for the first may be too old for
-the last. One question for each read needs no such care, and it covers links that lie too deep to cache in the same way.
+**A hedge carries the queries of one read, and not a shared request for a fill.** Several reads may wait for one fill, and they join it at different watermarks. A second copy that is new enough for the first read may be too old for
+the last. A separate query for each read has no such problem, and it also covers links that lie too deep in a list to be cached.
 
-**An answer that is newer than the stream is dropped.** Using it would need a record for the connection and a check on every hit, as after a fallback.
+**An answer that is newer than the follower's stream is dropped.** To use it, the connection would have to record that version and check it on every hit, as it does after a fallback.
 
 ## Results
 
-`ROWS="leader-stall leader-disk leader-kill" LENGTH=20 RATE=72000 make bench-stalls`, alone on a virtual machine of 8 cores: three regions of two leaders and four followers,
-at 50,400 renders a second, which is 70% of the highest rate. The figures are the share on time in the worst region, and in brackets in its worst 5 s.
+We ran `ROWS="leader-stall leader-disk leader-kill" LENGTH=20 RATE=72000 make bench-stalls`, alone on a virtual machine of 8 cores. It has three regions, each of two leaders and four followers,
+at 50,400 renders a second, which is 70% of the highest rate. The figures are the share on time in the worst region, and in brackets the share in its worst 5 s.
 
-| Fault | Aim | Before (db90fe0), one run | After (7b82fe4), the worst of three |
+| Fault | Target | Before (db90fe0), one run | After (7b82fe4), the worst of three |
 |---|---|---|---|
 | One leader at a time stops for 200 ms, every 2 s | 99.9% | 99.26% (99.03%) | 99.998% (99.993%) |
 | One leader's disk takes 50 ms | 99.9% | 97.86% (91.5%) | 100% |
 | A leader is killed, and returns | 99.9% (99%) | 100% | 100% |
 
-The last row shows only that nothing became worse: this small trial did not reproduce the earlier 96.5%. Writes are not helped. With the slow disk their median was 1.7 s, and 38 of 20,000 failed.
+The last row shows only that nothing became worse, since this small trial did not reproduce the 96.5% of an earlier run. The second copy does not help writes. With the slow disk their median was 1.7 s, and 38 of 20,000 failed.
 
-In a run with stalls, a follower sent about 150 hedges and diverted about 1,100 misses in twenty seconds, and nothing went over the budget. Under the slow disk each follower
-that was paired with that leader moved its streams once. Most hedges came while caches were cold, and the source won five of six of those races.
+In a run with stalls, a follower sent about 150 hedges and diverted about 1,100 misses in twenty seconds, and never exceeded its budget. With the slow disk, each follower
+that was paired with that leader moved its streams once. Most hedges were sent while the caches were cold, and the source still answered first in five of six of those cases.
 
 ## What a second copy costs
 
-The aim was at most 15% of the renders for each core, and **we missed it at the highest rate**. `make measure-second-copy`, with `PEAK_FLAGS="--budget 50 --warm-up 10 --seconds 4"`,
-on the same machine, with three regions of two followers:
+Our target was a cost of at most 15% of the renders for each core, and **we missed it at the highest rate**. We ran `make measure-second-copy` with `PEAK_FLAGS="--budget 50 --warm-up 10 --seconds 4"`, on the same machine, with three regions of two followers.
 
 | Renders a second for each core | Run 1 | Run 2 | Run 3 |
 |---|---|---|---|
@@ -55,14 +55,14 @@ on the same machine, with three regions of two followers:
 | Two leaders with a copy each | 48,162 | 44,962 | 40,203 |
 | The cost, against the row above | 34% | 23% | 23% |
 
-At the same rate of 180,000 renders a second, in one run each, the servers used 3.38 cores with one copy and 3.85 with two, which is 12% fewer renders for each core.
-The followers used the same CPU in both, so pairing has removed their part of the cost. All of the rest was on the leaders: 0.43 cores in the workers and 0.17 in the readers, because each replica
-logs, prefetches and applies every write. The searches show more than 12% because these 8 cores also run the generators, so the extra work lowers the highest rate, and every render costs more at a lower rate.
+At an equal rate of 180,000 renders a second, in one run each, the servers used 3.38 cores with one copy and 3.85 with two, which is 12% fewer renders for each core.
+The followers used the same CPU in both, so pairing has removed their part of the cost. All of the rest was on the leaders, with 0.43 cores in the workers and 0.17 in the readers, because each replica
+logs, prefetches and applies every write. The searches show more than 12% because these 8 cores also run the load generators. The extra work therefore lowers the highest rate, and every render costs more at a lower rate.
 To cut the cost further, a replica would have to apply a write without evaluating it, which [we have compared before](applying-writes.md).
 
 ### With the servers on their own cores
 
-The script now gives the servers four cores and the load generators the other four, and also offers every cluster the same rate. The figures compare two copies with one copy on two leaders.
+The script now gives four cores to the servers and the other four to the load generators, and it also offers every cluster the same rate. The figures compare two copies with one copy that is divided between two leaders.
 
 | Three rounds each | 812c4c0 | 799006f |
 |---|---|---|
@@ -72,17 +72,17 @@ The script now gives the servers four cores and the load generators the other fo
 | The cost at 64,000 renders a second | 7%, 10%, 6% | 2%, 1%, 1% |
 | The leaders' extra µs for a render at that rate | 6.7, 9.7, 8.4 | 8.3, 5.2, 6.7 |
 
-Nothing between these commits was meant to change the cost, so the spread is that of the search. The last row is the figure to trust: about 7 µs for a render, which is over 100 µs for each write at each new replica.
-The total at an equal rate flatters two copies, because followers on busier cores make larger batches and so use less CPU.
+No change between these commits was meant to affect the cost, so the spread is the noise of the search. The last row is the figure to trust: about 7 µs for a render, which is over 100 µs for each write at each new replica.
+The total at an equal rate understates the cost of two copies, because followers on busier cores form larger batches and so use less CPU.
 
-A profile of leaders under 2,400 writes a second shows no single cause: writing to RocksDB takes 18%, reading it 11%, sending 9%, polling 6%, applying 5%, preparing prefetches 5%, and receiving Raft messages 4%.
+A profile of leaders under 2,400 writes a second shows no single cause. Writing to RocksDB takes 18%, reading it 11%, sending 9%, polling 6%, applying 5%, preparing prefetches 5%, and receiving Raft messages 4%.
 We tried two things, once each, at 100,000 renders a second:
 
-- **Spacing the packets between a region's two leaders** by 20 ms, as between regions. We had guessed that those small packets were the cost. The leaders took 23 µs for a render either way.
-- **Running prefetches and reads on the worker's thread** saved about 2 µs with two copies, but as much with one. [A safe form of it](stock-client-cost.md#what-we-tried) was built and removed.
+- **We spaced the packets between a region's two leaders** by 20 ms, as between regions, because we guessed that those small packets were the cost. The leaders took 23 µs for a render either way.
+- **We ran prefetches and reads on the worker's thread.** That saved about 2 µs with two copies, but as much with one. We built [a safe form of it](stock-client-cost.md#what-we-tried), and removed it.
 
-So the aim is still missed at the highest rate. The cost is in proportion to the writes, and only a replica that does less for each write would lower it.
+So we still miss the target at the highest rate. The cost is proportional to the writes, and only a replica that does less for each write would lower it.
 
 ## What the simulator found
 
-Seeds catch both planted defects: an answer that is ahead of the stream, and a copy that is behind the follower. They also found [a diverted miss that was never sent](bugs-found.md#a-diverted-miss-was-never-sent-to-its-source).
+Random seeds catch both planted defects: using an answer that is ahead of the stream, and using a copy that is behind the follower. They also found a real bug, [a diverted miss that was never sent](bugs-found.md#a-diverted-miss-was-never-sent-to-its-source).

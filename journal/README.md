@@ -1,10 +1,39 @@
 # The journal
 
-Each entry is one decision: the problem, what was tried, and why one way was chosen. Wrong guesses are left in, and
-figures and settings are those of the time; [the documents](../README.md#documents) describe the present. The *contract* is
-[the promises](../docs/promises.md) and [the protocol](../docs/protocol.md), and an *aim* is a target that we were set.
+This journal records how Liana came to be built as it is. Each entry is about one decision. It gives the problem and how we knew of it, each option that we tried with its numbers,
+what failed, and why we chose as we did. We have left in our wrong guesses and the targets that we missed.
 
-## How the promises are kept
+An entry's figures and settings are those of its time, and an entry whose mechanism has been replaced says so at the top. [The documents](../README.md#documents) describe Liana as it is now.
+
+The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *leader* and a *follower* are kinds of node, and what Raft calls the leader is the *primary*. "Promise 4" and the like refer to
+[the numbered promises](../docs/promises.md). The *feed benchmark* is `make bench`, in which a *render* is ten graph reads that must finish within 100 ms. Its result is renders a second for each server core.
+
+## The ten decisions that matter most
+
+1. **[The core logic is state machines that do no I/O.](state-machines-without-io.md)** Liana's promises are about races, and we could trust them only if [a simulator](simulator.md) ran the real code through millions of orderings.
+   The same design lets one fsync and one packet serve many requests.
+2. **[A restarted voter does not count until it has caught up.](recovering-voters.md)** Raft assumes that a disk never goes back in time, but a restored volume snapshot does.
+   With one voter of three rolled back, we saw a committed entry be overwritten.
+3. **[A shard that has lost data refuses to serve until an operator decides.](histories.md)** One flipped bit on each of three leaders once removed 4,000 of 4,000 objects, and the cluster reported itself healthy.
+   Now damage is repaired shard by shard, and only an operator can start a new history.
+4. **[One rule chooses the replica that a follower streams from.](source-selection-rule.md)** A follower must stop serving stale data soon after a fault, and yet keep serving during a network partition.
+   Our first design grew to 24 timers and still failed at both, so we replaced it, and let a follower's watermark fall while each connection remembers what it has seen.
+5. **[A list's count and newest links are one row, with the same bytes in the store and in both caches.](one-encoding.md)** A render costs about one cache miss, so the cost of a miss largely sets the cost of the system.
+   Most misses are now one lookup, and a write patches the caches in place with the same function that patches the store.
+6. **[Clients route each id to one follower, and a follower receives changes only for what it holds.](fan-out.md)** At first every follower received every change, so eight times the followers meant 7.8 times the changes at each.
+   Our third design brought that to 1.13 times, and [stock Redis Cluster clients](redis-cluster.md) can do the routing.
+7. **[A hit does not wait behind a miss.](tickets.md)** With replies in order, the median render took 14 ms where its own reads needed 4, and a region whose leader was down had no render on time.
+   A follower now answers a slow read with a ticket, and pushes the reply later.
+8. **[Event loops batch by load, and not by sleeping.](batching-by-load.md)** Sleeping between iterations saved a sixth of the CPU, but it made a miss take 6 to 9 ms on an idle server, and halved the throughput of a few blocking clients.
+   We removed the sleeps, accepted a [lower benchmark figure](waking-threads.md#the-result), and now delay only on a busy follower whose clients mostly use tickets.
+9. **[Disk reads are batched beneath RocksDB, with io_uring.](disk-reads.md)** On a graph four times the memory, Liana served about 17,000 renders a second while most cores idled.
+   Running each get twice over our own file system, together with [one memory budget for each node](memory-budget.md), raised that more than fourfold.
+10. **[Under overload, followers refuse whole pages, by priority.](overload.md)** If a follower refuses commands at random, almost no render completes. At twice the highest rate, our first design kept 2% of that rate on time.
+    Each page now carries one priority, so followers refuse the same pages without coordinating.
+
+## All entries
+
+### How the promises are kept
 
 - [The core logic is state machines that do no I/O](state-machines-without-io.md): why leaders and followers are state machines in an event loop, and not async tasks.
 - [A restarted voter does not count until it has caught up](recovering-voters.md): how a node whose disk may be old is kept from breaking Raft.
@@ -25,64 +54,76 @@ figures and settings are those of the time; [the documents](../README.md#documen
 - [Adding, removing and replacing nodes while the cluster serves](reconfiguration.md): joint consensus with restarted voters, and what a move costs the renders.
 - [TLS, passwords and limits on clients](security.md): securing the ports without slowing a cache hit, and what TLS costs.
 
-## What makes it fast
+### Reads and caches
 
-- [One encoding for the store, the wire and both caches](one-encoding.md): most fills are one lookup.
-- [The cost of a hit](hit-path.md): fetching many entries from memory at once.
-- [A follower on many cores](follower-partitions.md): partitions whose readers never wait, and replays that fit a link.
-- [What a read of the store costs](store-reads.md): most of a get was finding its index.
+- [One encoding for the store, the network and both caches](one-encoding.md): how a list is stored, so that most fills are one lookup.
+- [Making a cache hit cheap](hit-path.md): overlapping the waits for memory, and a gain that hardly showed in the feed benchmark.
+- [Choosing what to evict from a cache](eviction.md): why an entry's size matters more than resistance to scans.
+- [Tickets: hits that do not wait behind misses](tickets.md): replies out of order, and two client features that we removed.
+- [Making a read of the store cheaper](store-reads.md): over half of a RocksDB get went to finding its index.
 - [Reading a graph that is far larger than memory](disk-reads.md): batches of direct reads beneath RocksDB.
-- [One memory budget for each node](memory-budget.md): most of the excess was the allocator's.
-- [A graph ten times the memory](big-graph.md): 30 GB for half an hour, and indexes that outgrew their share.
-- [What to evict](eviction.md): why an entry's size matters more than its age.
-- [What a write costs](commit-path.md): three windows, one thread and one disk.
-- [What limits a bulk load](loading.md): replies in order, Bloom filters at level 0, and a window that gathered on the slowest shard.
-- [How often a byte is written](write-volume.md): what saved a sixth, and why half needs another design.
-- [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, against replicating effects.
-- [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs, and an aim that was missed.
-- [Idle shards share their heartbeats](idle-shards.md): three steps with no entry, and how many shards a new cluster gets.
-- [Long runs of deleted links, and of taken ids](tombstones-and-taken-ids.md): tombstones after a purge, and `OBJ.ADD` after an import.
-- [Resting between turns](pacing.md): batching on threads that are not saturated.
-- [The leader sets the pace](packet-pacing.md): why a small leader was as busy at half the load, and what fewer packets cost.
-- [Batching by load](batching-by-load.md): what replaced those two, and the two waits that still pay.
-- [What waking a thread costs](waking-threads.md): the pool of readers, spaced turns, huge pages, and a wrong guess about level 0.
-- [Wake-ups, and a lone write](single-write-latency.md): turns on the thread that has the work, a padded log, and why PostgreSQL is still ahead.
-- [A leader on many cores](leader-workers.md): workers that share only the engine, and what happens when it stalls.
-- [Hits that do not wait for misses](tickets.md): replies in any order, and what clients need not do.
-- [Which changes a follower hears](fan-out.md): routing, filters, subscriptions, who owns a slot, and why many followers cost packets.
-- [Speaking Redis Cluster](redis-cluster.md): slots from tables, who is working, five stock clients, and what they cost.
-- [What a stock cluster client costs](stock-client-cost.md): a profile on an idle machine, and three attempts that were not kept.
-- [One post that everyone reads and likes](celebrity-posts.md): merged changes, and a filter of who liked it.
-- [When to shed](overload.md): telling a burst from a flood, and refusing whole pages.
-- [Why the overload trial kept only 7%](overload-trial.md): the queue was in the load generators, which now have their own cores and send as the Rust client does.
-- [Fair shares for connections](fair-shares.md): a short window at each leader, and shedding for whoever causes the wait.
-- [Changes under a flood of reads](changes-under-a-flood.md): why misses starved the log, and two wrong guesses.
-- [Hedged reads in the clients](hedging.md): stalls on one machine, asking a second follower, and never going back.
-- [A second copy for slow misses](second-copy.md): hedging, diverting, and leaving a leader that stays slow.
-- [On time through faults](on-time-through-faults.md): it is the return that costs, and not the loss.
+- [One memory budget for each node](memory-budget.md): most of the excess was freed memory that the allocator kept.
+- [A graph ten times as large as the memory](big-graph.md): 30 GB for half an hour, indexes that outgrew their memory, and a missed target.
+- [One post that everyone reads and likes](celebrity-posts.md): merging its changes, and a Bloom filter of who liked it.
+- [Skipping long runs of tombstones and of taken ids](tombstones-and-taken-ids.md): reading a list after a mass deletion, and `OBJ.ADD` after an import.
 
-## How we know
+### Writes
+
+- [What a write costs](commit-path.md): we blamed RocksDB, but writes were waiting in flow-control windows, on one thread and on one disk.
+- [What limits a bulk load](loading.md): replies in order, Bloom filters at level 0, and a window that filled with writes for the slowest shard.
+- [Write amplification: how often a byte is written to disk](write-volume.md): what saved a sixth, and why saving half needs another design.
+- [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, compared with replicating each write's effects.
+- [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs of shards, and a missed target.
+- [The latency of a single write, compared with PostgreSQL](single-write-latency.md): fewer wake-ups, a padded log, and why PostgreSQL is still ahead.
+
+### Threads and batching
+
+- [Sleeping between iterations to form larger batches](pacing.md): our first way to save CPU on threads that are not saturated. Superseded.
+- [Pacing a follower's packets by its leader's replies](packet-pacing.md): why a small leader was just as busy under less load. Superseded.
+- [Batching by load, and not by sleeping](batching-by-load.md): what replaced the two entries above, and the two delays that are still worth their cost.
+- [What waking threads costs the feed benchmark](waking-threads.md): the pool of readers, huge pages, and a wrong guess about level 0.
+- [Scaling a follower across cores](follower-partitions.md): cache partitions whose readers never wait, and a missed target.
+- [Scaling a leader across cores](leader-workers.md): workers that share only the storage engine, and what happens when it stalls.
+
+### Large clusters
+
+- [Sending each follower only the changes that it needs](fan-out.md): three designs, how slots are assigned to followers, and why many followers cost many packets.
+- [Idle shards share their heartbeats](idle-shards.md): staying current without log entries, and how many shards a new cluster gets.
+- [Speaking the Redis Cluster protocol](redis-cluster.md): computing slots cheaply, knowing which followers work, and what five stock clients needed.
+- [What a stock cluster client costs the servers](stock-client-cost.md): the kernel's work for each packet, and three attempts that did not cut it.
+
+### Overload and slow machines
+
+- [When to shed load, and what to shed](overload.md): telling a burst from an overload, and refusing whole pages by priority.
+- [Why the overload trial kept only 7% of its rate on time](overload-trial.md): the queue was in the load generators, which now have their own cores and send as the Rust client does.
+- [Fair shares for connections](fair-shares.md): a short window for each leader, and shedding the connection that causes the wait.
+- [Keeping writes visible under a flood of reads](changes-under-a-flood.md): why misses starved the log, and two wrong guesses.
+- [Hedged reads in the clients](hedging.md): asking a second follower, without ever returning an older version.
+- [Using a region's second copy when a leader is slow](second-copy.md): hedging and diverting misses, and what the copy costs.
+- [Keeping renders on time through faults](on-time-through-faults.md): renders were late when a node returned, and not when it failed. Also the soak test.
+
+### Testing and measuring
 
 - [The deterministic simulator](simulator.md): running the real logic in virtual time, planting defects in it, and the results of the long runs.
 - [Simulating disk damage and data loss](simulated-damage.md): how to check a cluster that has lost data, and the bugs that this found.
 - [Trials of file damage and power cuts on real processes](damage-trials.md): a checker that knows no file format, what it found, and why the earlier tests missed so much.
 - [Model checking our changes to Raft](model-checking.md): a model of one shard, the bugs that it found, and what fails without each rule.
 - [`liana verify`: checking the promises from the clients' side](history-checker.md): how it checks every read, and the planted defects that it caught and missed.
-- [An audit from outside](audit.md): each promise attacked with no allowance, and the limits that remain.
+- [Independent audits of the promises](audit.md): each promise attacked by someone who had not written the code, and reviews of the tests that changed.
 - [Bugs that were found, with their causes and fixes](bugs-found.md): what found each bug, and the failures for which we changed a test.
-- [A cluster on one machine](local-cluster.md): where `liana dev` gets its delays and cuts.
-- [Real machines](real-machines.md): why 100 nodes carried less than 25, and what power cuts and wrong clocks found.
-- [What a feed render is](benchmark-workload.md): the benchmark's graph and traffic.
-- [Giving Redis and PostgreSQL their best chance](benchmark-baselines.md): how the comparison is kept fair.
+- [Running a cluster on one machine: `liana dev`](local-cluster.md): how a TCP relay injects delays and network partitions.
+- [Running on real machines](real-machines.md): why 100 nodes carried less than 25, and what power cuts and wrong clocks found.
+- [The feed benchmark's graph and traffic](benchmark-workload.md): what a render is, and how every answer is checked.
+- [Making the comparison with Redis and PostgreSQL fair](benchmark-baselines.md): how the baseline is configured, and what the load generator costs.
 
-## Using it and running it
+### Clients and operations
 
-- [What an operator sees of a lost shard](bootstrap-and-recover.md): `liana bootstrap`, `liana recover`, and why the newest copy is not the best.
-- [The Python and TypeScript clients](app-clients.md): connections, retries, and followers that are cut off.
-- [The Rust client](rust-client.md): two connections to each follower.
-- [HTTP is one more client](http-as-a-client.md): a second door with no rules of its own.
-- [Importing through the front door](import.md): ordinary writes, and no bulk path.
-- [Four defects at the edges](four-small-defects.md): `MULTI`, imports with clashing ids, the file limit, and Ctrl-C.
-- [Copying and checking a cluster that keeps changing](backup-and-check.md): one place in the log, on every replica.
-- [Watching without slowing a hit](sampled-metrics.md): latencies and hot items, from samples.
-- [An auditor with no excuses](auditor.md): comparing a cache with its source, with no race.
+- [`liana bootstrap` and `liana recover`: what an operator sees of a lost shard](bootstrap-and-recover.md): why a command makes the decision, and why the copy with the highest version is not the best.
+- [The Python and TypeScript clients](app-clients.md): connections, retries, partitioned followers, and the cost of one call.
+- [The Rust client](rust-client.md): two connections to each follower, and how it reports an unknown outcome.
+- [The HTTP interface is a client of the follower](http-as-a-client.md): a second interface with no rules of its own.
+- [Importing with ordinary writes](import.md): why there is no bulk path, and how no row is dropped silently.
+- [Four defects in ordinary use: `MULTI`, clashing ids, the file limit and Ctrl-C](four-small-defects.md): each fix, and why the tests had missed the defect.
+- [Backing up and checking a cluster while writes go on](backup-and-check.md): reading every replica at the same position in the log.
+- [Collecting metrics without slowing a hit](sampled-metrics.md): latencies and hot items, from samples.
+- [The auditor: comparing a cache with its source, without a race](auditor.md): how a follower finds a wrong entry in its own cache.

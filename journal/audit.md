@@ -278,7 +278,7 @@ A second reviewer, who had also written none of them, read the later changes up 
 | Each seed picks the workers, the log's limits and the prefetch settings | The new settings have a random number generator of their own, so each seed keeps its cluster and its earlier settings. The course of a run differs, so a seed that once failed no longer replays its failure. |
 | `stories/damage.rs` sums its counters over workers | One story is as strict, and the other now also requires that exactly one replica was found damaged. |
 | The simulated storage engine salvages the store when a bad block covers its report of damage | **This is true of the real engine only at startup.** It reads its reports then, and salvages if it cannot. Its test damages the list of unreadable ranges, which the same code reads. A repair while it is running does not salvage. See below. |
-| The damage trials' scripted operator recovers again if a shard is lost during its writes | Unchanged where a majority was undamaged, except that a lost shard now fails the trial at once. Elsewhere it is **laxer, because the old requirement was wrong**: the scrub may find damage at any time. `liana status` must name each loss, each recovery may lose only what it announced, and the writes must succeed within ten reports of loss. Nothing checks that new damage caused the further loss. An interrupted write may be visible or not. |
+| The damage trials' scripted operator recovers again if a shard is lost during its writes | Unchanged where a majority was undamaged, except that a lost shard now fails the trial at once. Elsewhere it is **laxer, because the old requirement was wrong**: the scrub may find damage at any time. `liana status` must name each loss, each recovery may lose only what it announced, and the writes must succeed within ten rounds of checking the cluster and recovering it. Nothing checks that new damage caused the further loss. An interrupted write may be visible or not. |
 | That operator waits for a leader that is repairing its store | As strict. It repeats only a command that changed nothing, for a limited time, and never passes `--ignore-unreachable`. |
 | *ack-without-majority*, *unanimity-of-empty-voters*, *seen-versions-pruned-early*, *ignored-token*, *inherited-outbox-not-sent*, *write-not-recorded* | Each plants the same defect in the new code. |
 | The unit tests of the pacer and of a follower's spacing are gone | They were obsolete. The coalescer's tests cover what remains: a follower whose clients mostly block holds nothing, and nothing is held for long. |

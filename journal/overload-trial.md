@@ -1,11 +1,13 @@
-# Why the overload trial kept only 7%
+# Why the overload trial kept only 7% of its rate on time
 
-**Problem.** At twice the highest rate, three regions on one machine of 8 cores finished only 7% of that rate on time. One region on cores of its own
+## The problem
+
+At twice the highest rate, three regions on one machine of 8 cores finished only 7% of that rate on time. One region on cores of its own
 had kept 72% to 135%. Either the followers collapse when there are more of them, or the trial was measuring something else.
 
 ## The queue was in the load generators
 
-A render costs a load generator about 20 µs, since it plans the reads and checks every answer. It costs the servers about 45. At twice the highest
+A render costs a load generator about 20 µs, since it plans the reads and checks every answer. A render costs the servers about 45. At twice the highest
 rate the generators therefore need four of the eight cores, and they do not get them. They go on starting renders on schedule, while replies
 lie unread in their sockets. The followers see short waits, so they rightly refuse little.
 
@@ -29,9 +31,9 @@ servers finish, and both rows print the share of renders that failed. A flood in
 
 Three attempts went wrong.
 
-- **Twice the generator threads for the flood, and for the calm after it.** Six clients at 70% are each too idle to gather their reads. They cost the servers more than
-  three clients at 100%, so the calm was not calm. The deep overload still has this flaw, because of the next point.
-- **The usual threads for the deep overload.** They saturated, and the trial kept 42% and 105%.
+- **Twice the generator threads for the flood, and for the normal load after it.** Six clients at 70% are each too idle to batch their reads. They cost the servers more than
+  three clients at 100%, so the load that was meant to be normal was too heavy. The trial at three times the rate still has this flaw, because of the next point.
+- **The usual number of threads, at three times the rate.** Those threads saturated, and the trial kept 42% and 105%.
 - **Twice the threads for the search too.** The highest rate fell to 14,000, and twice that was no overload at all.
 
 **Not built:** shedding in the client. An application that is itself short of CPU makes all of its pages late, and no follower can see that. The client could refuse low
@@ -40,37 +42,37 @@ The place to refuse such a page is where the application accepts it.
 
 ## The generator now sends as the Rust client does
 
-It had two advantages over that client's defaults.
+The load generator had two advantages over that client's defaults.
 
 **A priority for each page.** We had thought that no default could tell which reads belong to one page. But an application parses a `Session` from the cookie once for each
 request. So a session now draws a priority, and the reads that are given it share that.
 
 | Option | Verdict |
 |---|---|
-| No priorities in the benchmark | Honest, but real users would still lose an overload's first three seconds, and then whole connections. |
+| No priorities in the benchmark | That would be honest, but real users would still lose the first three seconds of an overload, and then all the reads of some connections. |
 | A priority for each Tokio task | It needs no session. But a bulk job is one task too, and wants every answer. |
-| **A priority for each session** | A read with no session, a stream, and a read `without_priority` are as patient as before. |
+| **A priority for each session** | A read with no session, a stream, and a read `without_priority` are retried as before. |
 
 The price is that a read with a session can now fail with `Overloaded` at once, where it used to be retried for ten seconds. It is retried at another follower only while no
 other is shedding, so a follower that refuses alone costs no page. The generator does not make that retry. Its writes no longer name a priority, since the client's do not.
 
-**Turns of 0.5 ms.** The generator slept between turns at any load. The client sends at once until 64 batches are in flight, and then on Tokio's millisecond. With `--route`
-the generator now does the same, from the same function. Stock clients and the look-aside cache keep their turns, so that no rival gets worse.
+**Iterations 0.5 ms apart.** The generator slept between iterations at any load. The client sends at once until 64 batches are in flight, and then on each tick of Tokio's millisecond timer. With `--route`
+the generator now does the same, from the same function. Stock clients and the look-aside cache keep the sleeps, so that no baseline gets worse.
 
 `make bench PEAK_FLAGS="--warm-up 15 --seconds 5 --budget 68"`, alternating, on two machines of 8 cores:
 
 | Renders/s for each core | One machine | The other |
 |---|---|---|
-| With turns | 27,900, 30,500, 31,300 | 29,600, 27,900, 27,200 |
+| With sleeps of 0.5 ms | 27,900, 30,500, 31,300 | 29,600, 27,900, 27,200 |
 | As the client sends | 31,800, 32,200, 25,300 | 30,300, 30,900, 33,300 |
 
 The ratios run from 0.81 to 1.23, and their median is 1.08, so the figure is no worse. The median render at the highest rate rose from about 5 ms to about 8, since each round waits for a whole millisecond.
-The turns had also been hiding a real cost: six clients at 2,300 renders/s each cost the servers 190 µs a render, because nearly every command is a packet and a wake-up.
+The sleeps had also been hiding a real cost: six clients at 2,300 renders/s each cost the servers 190 µs a render, because nearly every command is a packet and a wake-up.
 A lower threshold than 64 would cut that, but would hold a closed loop of that many tasks to one batch each in a millisecond. We did not try it.
 
 ## The starved follower
 
-It had once given 98.9%. In 35 more runs of 15 s, with up to ten on one cluster, 18 were under 99.9%. Each run now ends with [what the machine did](../benchmarks/python/witness.py) in its late seconds, and that showed three causes.
+The trial with a follower that is starved of CPU had once been only 98.9% on time. In 35 more runs of 15 s, with up to ten on one cluster, 18 were under 99.9%. Each run now ends with [what the machine did](../benchmarks/python/witness.py) in its late seconds, and that showed three causes.
 
 - **The host took up to two of the machine's eight cores.** Every region was then late, with a fault or without. That accounts for the worst runs, all on one machine.
 - **The runs' own writes grow the graph.** After seven runs, misses were 7.4% of reads, against 3.3% in the search. The load was no longer 70% of the highest rate, and a compaction was enough to make it late.

@@ -1,10 +1,14 @@
 # What a stock cluster client costs the servers
 
-**Problem.** A driver with one request at a time on each connection cost the servers 130 to 270 µs for a render, and the main job costs about 22.
+## The problem
+
+A client library with one request at a time on each connection cost the servers 130 to 270 µs for a render, and the feed benchmark costs about 22.
 Our [first measurements](redis-cluster.md#what-such-a-client-costs) were made on a busy machine, where most runs were late.
 
-**Method.** All figures here are from idle virtual machines of 8 cores, with the servers and the load generators on separate cores, and without link-time optimization.
-One machine's speed drifted by a third within minutes. So we ran two clusters side by side where we could, and otherwise used the followers' CPU as the yardstick for the leader's.
+## How we measured
+
+All figures here are from idle virtual machines of 8 cores, with the servers and the load generators on separate cores, and without link-time optimization.
+One machine's speed drifted by a third within minutes. So we ran two clusters side by side where we could, and otherwise used the followers' CPU as the reference for the leader's.
 
 ## Where the time goes
 
@@ -31,7 +35,7 @@ The first two were trial builds, with one run each in one region. The figures ar
 
 | | Followers, µs | Leader, µs | p99, ms |
 |---|---|---|---|
-| As it is | 67 | 38 | 2.8 |
+| Unchanged | 67 | 38 | 2.8 |
 | A follower's iterations at least 250 µs apart | 68 | 34 | 4.2 |
 | A follower holds misses and writes for up to 2 ms | 75 | 28 | 5.9 |
 
@@ -52,9 +56,9 @@ wait for the disk, a standby thread took over the sockets, as in the leader/foll
 That is about 2% of the servers' CPU. In `make measure-miss`, eight blocking clients were 4% to 11% slower in five pairs of six, perhaps because reads no longer overlapped with the sockets' work.
 Requiring a longer sleep first did not remove that loss. So we removed the change, which was 300 lines of concurrent code. Its test remains: a miss that waits for a slow disk holds up no other miss.
 
-## Against 6fd6d29
+## Compared with the older build that slept (6fd6d29)
 
-That commit slept between iterations. It does not speak Redis Cluster, so a patched load generator divided the slots between its followers. It ran beside 812c4c0, with three regions each, of which one had the load.
+That commit slept between iterations. It also does not speak Redis Cluster, so a patched load generator divided the slots between its followers. It ran beside 812c4c0, with three regions each, of which one had the load.
 
 | µs for a render in that region, three pairs | 6fd6d29 | 812c4c0 | p99 of each, ms |
 |---|---|---|---|

@@ -58,7 +58,7 @@ A follower used a quarter more CPU than at 6fd6d29, although a hit took about th
 
 ¹ The sync thread did the same work in every run, so it measures the machine's speed at the time.
 
-A follower [spaces its iterations](../server/node/src/follower/turn_spacing.rs) only above 300,000 hits a second for each thread, and only if most misses use tickets. A lightly loaded follower never waits. The cost is that a closed loop with tickets and few requests in flight cannot go much beyond that rate.
+A follower [spaces its iterations](../server/node/src/follower/interrupt_moderation.rs) only above 300,000 hits a second for each thread, and only if most misses use tickets. A lightly loaded follower never waits. The cost is that a closed loop with tickets and few requests in flight cannot go much beyond that rate.
 Spacing the leader's iterations as well gained nothing that we could see.
 
 Huge pages saved 3% to 4% of all CPU, but took a tenth more memory in a follower and a third more in a leader. A follower now uses them when its memory limit leaves room.

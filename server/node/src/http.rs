@@ -15,7 +15,7 @@ use liana_model::cluster::Role;
 
 use crate::admin;
 use crate::context::NodeContext;
-use crate::follower::Door;
+use crate::follower::LocalAcceptor;
 use crate::reporter::Reporter;
 
 /// A tier that has published no report for this long fails the liveness probe, so that it is restarted.
@@ -27,7 +27,7 @@ type Node = State<Arc<Reporter>>;
 pub async fn serve(
     listener: TcpListener,
     context: &NodeContext,
-    acceptor: Option<Arc<Door>>,
+    acceptor: Option<Arc<LocalAcceptor>>,
 ) -> std::io::Result<()> {
     let address = context.topology.node(context.me).http.clone();
     let endpoint = Endpoint { address, loopback: listener.local_addr()?.ip().is_loopback() };

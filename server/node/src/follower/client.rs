@@ -1,36 +1,43 @@
-//! One client of a worker.
+//! One client connection: its socket, its session, and the input that waits between the two.
 
+use std::io::{self, IoSlice};
 use std::time::Duration;
 
-use liana_follower::{ClientId, Session};
+use liana_follower::{ClientId, NodeView, Session, ThreadState};
 use liana_model::{Millis, Now};
+use smallvec::SmallVec;
 
-use super::intake::Intake;
+use super::input::InputQueue;
+use super::quota::Quota;
+use super::timeouts::LOG_IN_WITHIN;
 use crate::net::Socket;
 
-/// A connection that has not logged in by then is closed, however much it says.
-const LOG_IN_WITHIN: Millis = 10_000;
-/// No client has this id.
-const NOBODY: ClientId = 0;
+/// The id of a disconnected client. No answer is addressed to it, because serial numbers start at 1.
+const NO_CLIENT: ClientId = 0;
+/// The most buffers that one vectored write takes (`IOV_MAX`).
+const MAX_IO_SLICES: usize = 1024;
 
+/// A connection that a worker serves.
 pub struct Client {
     pub id: ClientId,
     pub socket: Socket,
     pub session: Session,
-    pub stirred: bool,
-    pub intake: Intake,
-    /// It serves an HTTP connection, which has its own limit on idleness.
-    pub is_inside: bool,
+    /// Whether the client is in its worker's ready list.
+    pub is_ready: bool,
+    pub input: InputQueue,
+    /// Whether the client is this process's HTTP server, which has its own idle timeout.
+    pub is_in_process: bool,
     opened_at: Millis,
-    /// When its socket was last ready for anything.
+    /// When the socket last had an event.
     pub active_at: Millis,
-    pub charge: Charge,
+    pub memory: MemoryUsage,
 }
 
-/// What the [memory budget](super::budget) counts for one client.
+/// The memory that the [memory budget](super::memory_budget) has counted for one client.
 #[derive(Default)]
-pub struct Charge {
+pub struct MemoryUsage {
     pub bytes: usize,
+    /// The part of `bytes` that is unused capacity.
     pub spare: usize,
     pub is_large: bool,
 }
@@ -41,18 +48,20 @@ impl Client {
             id,
             socket,
             session,
-            stirred: false,
-            intake: Intake::default(),
-            is_inside: false,
+            is_ready: false,
+            input: InputQueue::default(),
+            is_in_process: false,
             opened_at: now.steady,
             active_at: now.steady,
-            charge: Charge::default(),
+            memory: MemoryUsage::default(),
         }
     }
 
-    pub fn stir(&mut self, place: usize, stirred: &mut Vec<usize>) {
-        if !std::mem::replace(&mut self.stirred, true) {
-            stirred.push(place);
+    /// Adds the client, which has that slab key, to the worker's ready list, unless it is there already.
+    pub fn mark_ready(&mut self, slab_key: usize, ready_clients: &mut Vec<usize>) {
+        if !self.is_ready {
+            self.is_ready = true;
+            ready_clients.push(slab_key);
         }
     }
 
@@ -60,18 +69,65 @@ impl Client {
         self.session.is_finished() && self.socket.is_flushed()
     }
 
-    /// One that waits for an answer is not idle.
-    pub fn has_outstayed(&self, idle: Duration, now: Now) -> bool {
+    /// Whether the client has been idle for too long, or has not logged in in time. A client that waits for an answer
+    /// is not idle.
+    pub fn has_timed_out(&self, idle: Duration, now: Now) -> bool {
         let is_idle =
             u128::from(now.since(self.active_at)) > idle.as_millis() && !self.session.awaits_answers();
-        (is_idle && !self.is_inside)
+        (is_idle && !self.is_in_process)
             || (self.session.is_unauthenticated() && now.since(self.opened_at) > LOG_IN_WITHIN)
     }
 
-    /// Frees its memory at once. It is then finished, and the worker removes it by the next tick.
-    pub fn expel(&mut self) {
-        (self.id, self.session, self.intake) = (NOBODY, Session::new(NOBODY), Intake::default());
+    /// Closes the connection and frees its memory at once. The worker removes the client by its next tick.
+    pub fn disconnect(&mut self) {
+        self.id = NO_CLIENT;
+        self.session = Session::new(NO_CLIENT);
+        self.input = InputQueue::default();
         self.session.end_input();
-        self.socket.shut();
+        self.socket.shut_down();
+    }
+
+    /// Sends replies, and resumes the session if it was paused. Returns whether the client has more work that needs no
+    /// further socket event.
+    pub fn write<'a>(
+        &mut self,
+        open_view: impl Fn() -> NodeView<'a>,
+        quota: &mut Quota,
+        thread_state: &mut ThreadState,
+    ) -> io::Result<bool> {
+        let sent_all = self.send(quota)?;
+        if self.session.is_paused()
+            && !self.input.resume(&mut self.session, quota, &mut open_view(), thread_state)
+        {
+            return Ok(true);
+        }
+        let has_output = sent_all && self.session.sendable().next().is_some();
+        let has_input = self.socket.is_readable() || self.input.bytes() > 0;
+        Ok(has_output || self.session.has_yielded() || (has_input && self.session.wants_input()))
+    }
+
+    /// Sends as much as the quota allows. Returns whether the socket took every byte that it was offered.
+    fn send(&mut self, quota: &mut Quota) -> io::Result<bool> {
+        let mut bytes_left = quota.send_limit();
+        loop {
+            let mut slices = SmallVec::<[_; 16]>::new();
+            let mut offered = 0;
+            for piece in self.session.sendable().take(MAX_IO_SLICES) {
+                let length = piece.len().min(bytes_left);
+                slices.push(IoSlice::new(&piece[..length]));
+                offered += length;
+                bytes_left -= length;
+                if bytes_left == 0 {
+                    break;
+                }
+            }
+            let is_last = slices.len() < MAX_IO_SLICES || bytes_left == 0;
+            let sent = quota.time_send(offered, || self.socket.write_vectored(&mut slices))?;
+            drop(slices);
+            self.session.consume(sent);
+            if is_last || sent < offered {
+                return Ok(sent == offered);
+            }
+        }
     }
 }

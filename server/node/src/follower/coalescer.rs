@@ -1,21 +1,24 @@
-//! Decides when a busy follower's misses and writes may wait for each other.
+//! Decides when a busy follower may delay its misses and writes, in order to send them in fewer packets.
 //!
-//! A packet costs its leader several wake-ups and system calls, however few misses it holds. At a region's full rate,
-//! sending a packet only every few milliseconds saves a fifth of the servers' CPU. But a client that waits for a reply
-//! before it goes on would lose throughput by any delay. So packets are held only if both of these were true of the
-//! previous interval, and otherwise they go at the end of their turn:
+//! A packet costs the leader several wake-ups and system calls, however few misses it holds. At a region's full rate,
+//! sending a packet only every few milliseconds saves a fifth of the servers' CPU. But any delay lowers the
+//! throughput of a client that waits for each reply. So packets are sent at the end of their iteration, unless both
+//! of these conditions held in the previous interval:
 //!
 //! - The follower served many hits, so its clients have work that does not depend on the misses.
-//! - Most of its jobs were answered with tickets, so few replies are queued behind a held one.
+//! - Most jobs were answered with tickets, so few replies are queued behind a delayed job.
 
 use std::ops::AddAssign;
 
 use liana_follower::PartitionJob;
 use liana_model::Millis;
 
-const INTERVAL: Millis = 5;
+use super::timeouts::COALESCING_INTERVAL;
+
+/// A follower that serves at least this many hits a millisecond counts as busy.
 const BUSY_HITS_PER_MS: u64 = 100;
 
+/// How many jobs the partitions took, and how many of those had no ticket.
 #[derive(Clone, Copy, Default)]
 pub struct JobCounts {
     /// The jobs for which a client's later replies must wait.
@@ -46,26 +49,26 @@ impl AddAssign for JobCounts {
 
 #[derive(Default)]
 pub struct Coalescer {
-    /// When the present interval began, and how many hits had been served by then.
+    /// When the current interval began, and how many hits had been served by then.
     began: Millis,
     hits: u64,
-    /// The jobs of the present interval.
+    /// The jobs of the current interval.
     jobs: JobCounts,
     is_holding: bool,
 }
 
 impl Coalescer {
-    /// To be called at the end of each turn. Returns the time until which small packets should be held. `hits` counts
-    /// from the start, and `jobs` are those of this turn.
+    /// Returns the time until which small packets should be held. Call it at the end of each iteration. `hits` counts
+    /// from the node's start, and `jobs` are this iteration's.
     pub fn hold_until(&mut self, hits: u64, jobs: JobCounts, now: Millis) -> Millis {
         self.jobs += jobs;
-        if now >= self.began + INTERVAL {
+        if now >= self.began + COALESCING_INTERVAL {
             let is_busy = hits - self.hits >= BUSY_HITS_PER_MS * (now - self.began);
             let is_holding = is_busy && self.jobs.mostly_have_tickets();
             *self = Coalescer { began: now, hits, jobs: JobCounts::default(), is_holding };
             return now;
         }
-        if self.is_holding { self.began + INTERVAL } else { now }
+        if self.is_holding { self.began + COALESCING_INTERVAL } else { now }
     }
 }
 
@@ -73,7 +76,7 @@ impl Coalescer {
 mod tests {
     use super::*;
 
-    /// Takes a turn of ten jobs every millisecond, and returns the times at which packets went.
+    /// Runs an iteration with ten jobs every millisecond, and returns the times at which packets were sent.
     fn sent(hits_at: impl Fn(Millis) -> u64, blocking: usize) -> Vec<Millis> {
         let (mut coalescer, jobs) = (Coalescer::default(), JobCounts { blocking, all: 10 });
         (5..18).filter(|&now| coalescer.hold_until(hits_at(now), jobs, now) <= now).collect()

@@ -1,18 +1,52 @@
-//! A follower node: several workers, each with its clients and with one partition of the shards. The first is the *hub*, which
-//! also accepts clients and keeps the links. With one worker, nothing ever crosses a thread.
+//! The threads of a follower node.
+//!
+//! A follower runs one *worker* on each thread. A worker owns some client connections and one cache partition. Every
+//! worker can read every partition, so a cache hit never leaves its thread. The first worker is also the *network
+//! worker*, which accepts clients and owns the connections to the leaders. With one worker, nothing crosses a thread.
+//!
+//! ```text
+//!       clients                          clients
+//!         ▲ │                              ▲ │
+//!   ┌─────┴─▼──────┐  jobs (misses   ┌─────┴─▼──────┐
+//!   │ sessions     │──┐ and writes)  │ sessions     │ ◄── new clients, dealt out in rotation
+//!   ├──────────────┤  │  ┌───────────├──────────────┤
+//!   │ partition 0  │◄─┼──┘           │ partition 1  │ ──► answers, to the mailbox of the client's worker
+//!   ├──────────────┤  └─────────────►│              │
+//!   │ listeners and│───── inputs ───►│              │
+//!   │ peer mesh    │◄──── outputs ───│              │
+//!   └─────▲─┬──────┘                 └──────────────┘
+//!         │ ▼   worker 0                 worker 1
+//!       leaders (the network worker)
+//! ```
+//!
+//! Each thread repeats one event-loop iteration ([`scheduler`]):
+//!
+//! 1. It polls its sockets, and admits new clients. The network worker also reads the leaders' messages, and queues
+//!    them as inputs for the partitions.
+//! 2. It applies the inputs of its own partition.
+//! 3. It reads its clients' commands ([`input`]). Sessions answer hits at once, and turn misses and writes into jobs.
+//! 4. It queues each job for the partition of the job's shard, and runs its own partition ([`partitions`]).
+//! 5. It hands the answers in its [`mailbox`] to its sessions. The network worker sends the partitions' outputs.
+//! 6. It writes its clients' replies.
+//!
+//! Under a light load, a thread does a sleeping thread's work itself, which is cheaper than waking it. Under a heavy
+//! load, the follower batches instead: it holds small packets ([`coalescer`]) and paces its iterations
+//! ([`interrupt_moderation`]). [`quota`] keeps iterations short, and [`memory_budget`] bounds the clients' memory.
+//! The threads' timeouts and intervals are in [`timeouts`].
 
-mod budget;
 mod client;
 mod client_id;
 mod coalescer;
-mod door;
-mod hub;
-mod intake;
-mod mail;
+mod input;
+mod interrupt_moderation;
+mod local_acceptor;
+mod mailbox;
+mod memory_budget;
+mod network_worker;
 mod partitions;
 mod quota;
 mod scheduler;
-mod turn_spacing;
+mod timeouts;
 mod worker;
 
 use std::io;
@@ -24,38 +58,42 @@ use anyhow::Result;
 use liana_follower::{HitCounts, PartitionLayout, Settings, Shared, StreamPolicy};
 use mio::Poll;
 
-use self::hub::Hub;
-use self::mail::Mailbox;
-use self::partitions::Runnable;
-use self::scheduler::{Scheduler, Turns};
-use self::turn_spacing::TurnSpacing;
+use self::interrupt_moderation::InterruptModeration;
+use self::mailbox::Mailbox;
+use self::network_worker::NetworkWorker;
+use self::partitions::SharedPartition;
+use self::scheduler::{EventLoop, Scheduler};
 use self::worker::Worker;
 use crate::context::NodeContext;
 use crate::net::Ports;
 
-pub use self::door::Door;
+pub use self::local_acceptor::LocalAcceptor;
 
-const HUB: usize = 0;
-/// With more threads than this, the links are work enough for the hub, and it has no clients and no partition.
-const HUB_SERVES_UP_TO: usize = 8;
+/// The number of the network worker.
+const NETWORK_WORKER: usize = 0;
+/// With more threads than this, the peer connections keep the network worker busy, so it gets no clients and no
+/// partition.
+const MAX_THREADS_WITH_SHARED_NETWORK: usize = 8;
 
-/// What the workers share.
-struct Node<'a> {
+/// The state that all of a follower's workers share.
+struct FollowerNode<'a> {
     context: &'a NodeContext,
     shared: Arc<Shared>,
     /// The workers that have clients.
     serving: Range<usize>,
-    partitions: Vec<Runnable>,
+    partitions: Vec<SharedPartition>,
     mailboxes: Vec<Arc<Mailbox>>,
-    /// What the clients of all workers hold.
+    /// The bytes of memory that the clients of all workers hold.
     client_bytes: AtomicUsize,
-    turn_spacing: TurnSpacing,
+    interrupt_moderation: InterruptModeration,
 }
 
-impl<'a> Node<'a> {
-    fn new(context: &'a NodeContext, polls: &[Poll]) -> io::Result<Node<'a>> {
-        let (topology, cache_bytes, threads) = (&context.topology, context.options.memory, polls.len());
-        let serving = usize::from(threads > HUB_SERVES_UP_TO)..threads;
+impl<'a> FollowerNode<'a> {
+    fn new(context: &'a NodeContext, polls: &[Poll]) -> io::Result<FollowerNode<'a>> {
+        let topology = &context.topology;
+        let cache_bytes = context.options.memory;
+        let threads = polls.len();
+        let serving = if threads > MAX_THREADS_WITH_SHARED_NETWORK { 1..threads } else { 0..threads };
         let layout = PartitionLayout::balanced(topology, serving.len(), cache_bytes);
         let settings = Settings {
             write_bytes: context.options.limits.memory / 2,
@@ -65,14 +103,21 @@ impl<'a> Node<'a> {
         };
         let shared = Shared::new(topology.clone(), context.me, layout, settings);
         let owners = (0..shared.partitions()).zip(serving.clone());
-        let partitions = owners.map(|(number, owner)| Runnable::new(&shared, number, owner)).collect();
+        let partitions = owners.map(|(number, owner)| SharedPartition::new(&shared, number, owner)).collect();
         let mailboxes = polls.iter().map(|poll| Mailbox::new(poll.registry())).collect::<io::Result<_>>()?;
-        let (client_bytes, turn_spacing) = Default::default();
-        Ok(Node { context, shared, serving, partitions, mailboxes, client_bytes, turn_spacing })
+        Ok(FollowerNode {
+            context,
+            shared,
+            serving,
+            partitions,
+            mailboxes,
+            client_bytes: AtomicUsize::new(0),
+            interrupt_moderation: InterruptModeration::default(),
+        })
     }
 
-    fn count(&self, HitCounts { hits, misses }: HitCounts) {
-        // All threads share the counters, so they are touched only when they must be.
+    fn count_reads(&self, HitCounts { hits, misses }: HitCounts) {
+        // All threads share these counters, so even adding zero would contend for their cache line.
         if hits > 0 {
             self.context.metrics.hits.inc_by(hits);
         }
@@ -82,14 +127,16 @@ impl<'a> Node<'a> {
     }
 }
 
-pub fn run(context: &NodeContext, ports: Ports, door: &Door) -> Result<()> {
+/// Runs the follower's threads until the node stops. Returns the error of a thread that failed.
+pub fn run(context: &NodeContext, ports: Ports, local_acceptor: &LocalAcceptor) -> Result<()> {
     let polls = (0..context.options.threads).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
-    let node = &Node::new(context, &polls)?;
+    let node = &FollowerNode::new(context, &polls)?;
     tracing::debug!(threads = polls.len(), partitions = node.partitions.len(), "divided the cache");
-    door.open(node.mailboxes[polls.len() - 1].clone(), context.metrics.clone());
-    let hub: Box<dyn Turns> = Box::new(Hub::new(node, polls[HUB].registry(), ports)?);
+    local_acceptor.open(node.mailboxes[polls.len() - 1].clone(), context.metrics.clone());
+    let network_worker: Box<dyn EventLoop> =
+        Box::new(NetworkWorker::new(node, polls[NETWORK_WORKER].registry(), ports)?);
     let others = (1..polls.len()).map(|number| Box::new(Worker::new(node, number)) as _);
-    let scheduler = Scheduler::new(node, std::iter::once(hub).chain(others));
+    let scheduler = Scheduler::new(node, std::iter::once(network_worker).chain(others));
     // The first thread to end stops the others.
     let run = &|(number, poll)| {
         let result = scheduler.run(number, poll);

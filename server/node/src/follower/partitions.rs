@@ -1,9 +1,9 @@
-//! Carries work to the partitions, and runs their turns.
+//! Carries work to the cache partitions, and runs them.
 //!
-//! Each partition has an owner, which runs it in every turn of its own. Other threads only add to the partition's queues. There
-//! is one exception, for a light load: to wake a sleeping owner costs more than a few jobs do, and delays them, so their sender
-//! runs that turn itself. Work is taken from the queues and passed on under the partition's mutex, so its order is the same
-//! whichever thread runs the turn.
+//! Each partition has an owning thread, which runs it in every iteration. Other threads only add to the partition's
+//! queues. There is one exception, for light loads. Waking a sleeping owner costs more than a few jobs do, and delays
+//! them, so the sender of those jobs runs the partition itself. Work is taken from the queues and passed on under the
+//! partition's mutex, so its order is the same whichever thread runs the partition.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -13,17 +13,18 @@ use liana_model::Now;
 
 use super::client_id::worker_of;
 use super::coalescer::JobCounts;
-use super::mail::{Queue, TurnOutput};
-use super::{HUB, Node};
+use super::mailbox::{PartitionOutput, Queue};
+use super::{FollowerNode, NETWORK_WORKER};
 use crate::clock;
 
-/// This many jobs or inputs take about as long as it takes to wake a thread.
-const FEW: usize = 8;
-/// With this much input waiting for any partition, the hub reads no more, and TCP holds the leaders back.
+/// Handling this many jobs or inputs takes about as long as waking a thread.
+const MAX_INLINE_ITEMS: usize = 8;
+/// While any partition has more input queued than this, the network worker stops reading, and TCP's flow control
+/// slows the leaders down.
 const MAX_INPUT_BYTES: usize = 8 << 20;
 
 /// A partition, and the work that waits for it.
-pub struct Runnable {
+pub struct SharedPartition {
     owner: usize,
     inputs: Queue<Input>,
     input_bytes: AtomicUsize,
@@ -31,11 +32,16 @@ pub struct Runnable {
     partition: Mutex<Partition>,
 }
 
-impl Runnable {
-    pub fn new(shared: &Arc<Shared>, number: usize, owner: usize) -> Runnable {
+impl SharedPartition {
+    pub fn new(shared: &Arc<Shared>, number: usize, owner: usize) -> SharedPartition {
         let partition = Mutex::new(Partition::new(shared, number, rand::random(), clock::now()));
-        let (inputs, input_bytes, jobs) = Default::default();
-        Runnable { owner, inputs, input_bytes, jobs, partition }
+        SharedPartition {
+            owner,
+            inputs: Queue::default(),
+            input_bytes: AtomicUsize::new(0),
+            jobs: Queue::default(),
+            partition,
+        }
     }
 
     pub fn is_full(&self) -> bool {
@@ -47,125 +53,135 @@ impl Runnable {
     }
 }
 
-/// One thread's access to the partitions. The thread must not have a `NodeView` open while it calls this.
-pub struct Runner<'a> {
-    node: &'a Node<'a>,
+/// One thread's access to the partitions. The thread must not have a `NodeView` open while it calls these methods.
+pub struct PartitionRunner<'a> {
+    node: &'a FollowerNode<'a>,
     thread: usize,
-    own: Option<&'a Runnable>,
-    /// This turn's jobs for each partition, and answers for each thread.
+    own: Option<&'a SharedPartition>,
+    /// This iteration's jobs for each partition, and its answers for each thread.
     outgoing_jobs: Vec<Vec<PartitionJob>>,
     outgoing_answers: Vec<Vec<Answer>>,
-    /// Empty buffers.
+    /// Empty buffers, kept for their allocations.
     inputs: Vec<Input>,
     jobs: Vec<PartitionJob>,
-    /// What the partitions that it ran have left for other partitions.
-    left_over: Vec<PartitionJob>,
-    /// Whether this thread may [take a turn](super::scheduler) for a worker that sleeps, and for which one it will.
-    pub may_take_a_turn: bool,
+    /// Jobs for other partitions, produced by the partitions that this thread ran.
+    follow_up_jobs: Vec<PartitionJob>,
+    /// Whether this thread may [run an iteration](super::scheduler) for a sleeping worker.
+    pub may_run_sleeper: bool,
+    /// The sleeping worker for which this thread has decided to run an iteration.
     sleeper: Option<usize>,
 }
 
-impl<'a> Runner<'a> {
-    pub fn new(node: &'a Node<'a>, thread: usize) -> Runner<'a> {
-        Runner {
+impl<'a> PartitionRunner<'a> {
+    pub fn new(node: &'a FollowerNode<'a>, thread: usize) -> PartitionRunner<'a> {
+        PartitionRunner {
             node,
             thread,
-            own: node.partitions.iter().find(|runnable| runnable.owner == thread),
+            own: node.partitions.iter().find(|shared_partition| shared_partition.owner == thread),
             outgoing_jobs: node.partitions.iter().map(|_| Vec::new()).collect(),
             outgoing_answers: node.mailboxes.iter().map(|_| Vec::new()).collect(),
             inputs: Vec::new(),
             jobs: Vec::new(),
-            left_over: Vec::new(),
-            may_take_a_turn: false,
+            follow_up_jobs: Vec::new(),
+            may_run_sleeper: false,
             sleeper: None,
         }
     }
 
     pub fn is_busy(&self) -> bool {
-        !self.left_over.is_empty()
+        !self.follow_up_jobs.is_empty()
     }
 
-    /// Ends the thread's own turn. Returns a worker that has been left mail, and has not been notified.
+    /// Ends the thread's own iteration. Returns the worker, if any, that was sent mail without being notified.
     pub fn take_sleeper(&mut self) -> Option<usize> {
-        self.may_take_a_turn = false;
+        self.may_run_sleeper = false;
         self.sleeper.take()
     }
 
-    /// Leaves `inputs` empty.
+    /// Moves all of `inputs` to that partition's queue.
     pub fn send_inputs(&mut self, partition: usize, inputs: &mut Vec<Input>) {
-        let (runnable, count) = (&self.node.partitions[partition], inputs.len());
+        let shared_partition = &self.node.partitions[partition];
+        let count = inputs.len();
         if count > 0 {
-            runnable.input_bytes.fetch_add(inputs.iter().map(input_size).sum(), Relaxed);
-            runnable.inputs.push_all(inputs);
-            self.have_run(runnable, count);
+            shared_partition.input_bytes.fetch_add(inputs.iter().map(input_size).sum(), Relaxed);
+            shared_partition.inputs.push_all(inputs);
+            self.run_or_wake_owner(shared_partition, count);
         }
     }
 
-    /// Leaves `jobs` empty.
+    /// Moves each of `jobs` to the queue of its partition.
     pub fn send_jobs(&mut self, jobs: &mut Vec<PartitionJob>) {
-        jobs.append(&mut self.left_over);
+        jobs.append(&mut self.follow_up_jobs);
         match &mut self.outgoing_jobs[..] {
             [only] => std::mem::swap(only, jobs),
             outgoing => {
                 jobs.drain(..).for_each(|job| outgoing[self.node.shared.partition_for(&job)].push(job))
             }
         }
-        for (partition, runnable) in self.node.partitions.iter().enumerate() {
+        for (partition, shared_partition) in self.node.partitions.iter().enumerate() {
             let count = self.outgoing_jobs[partition].len();
             if count > 0 {
-                runnable.jobs.push_all(&mut self.outgoing_jobs[partition]);
-                self.have_run(runnable, count);
+                shared_partition.jobs.push_all(&mut self.outgoing_jobs[partition]);
+                self.run_or_wake_owner(shared_partition, count);
             }
         }
     }
 
-    /// Brings the view of the thread's own partition up to date. [`Runner::run_own`] must follow in the same turn.
+    /// Applies the inputs of the thread's own partition, so that hits see them. [`PartitionRunner::run_own`] must follow in
+    /// the same iteration.
     pub fn update_own(&mut self, now: Now) {
-        if let Some(own) = self.own.filter(|own| own.input_bytes.load(Relaxed) > 0) {
+        if let Some(own) = self.own
+            && own.input_bytes.load(Relaxed) > 0
+        {
             self.update(own, &mut own.lock(), now);
         }
     }
 
-    pub fn run_own(&mut self, ticking: bool) {
+    pub fn run_own(&mut self, is_tick: bool) {
         if let Some(own) = self.own {
-            self.run(own, own.lock(), ticking);
+            self.run(own, own.lock(), is_tick);
         }
     }
 
-    /// Ensures that the partition takes a turn, now that `count` items have been queued for it.
-    fn have_run(&mut self, runnable: &Runnable, count: usize) {
-        if runnable.owner == self.thread {
+    /// Runs the partition or wakes its owner, now that `count` items have been queued for it.
+    fn run_or_wake_owner(&mut self, shared_partition: &SharedPartition, count: usize) {
+        if shared_partition.owner == self.thread {
             return;
         }
-        let owner = &self.node.mailboxes[runnable.owner];
-        if count <= FEW
+        let owner = &self.node.mailboxes[shared_partition.owner];
+        if count <= MAX_INLINE_ITEMS
             && owner.is_asleep()
-            && let Ok(partition) = runnable.partition.try_lock()
+            && let Ok(partition) = shared_partition.partition.try_lock()
         {
-            self.run(runnable, partition, false);
+            self.run(shared_partition, partition, false);
         } else {
             owner.notify();
         }
     }
 
-    fn update(&mut self, runnable: &Runnable, partition: &mut Partition, now: Now) {
-        let inputs = runnable.inputs.take_all(&mut self.inputs);
+    fn update(&mut self, shared_partition: &SharedPartition, partition: &mut Partition, now: Now) {
+        let inputs = shared_partition.inputs.take_all(&mut self.inputs);
         if inputs.len() > 0 {
-            runnable.input_bytes.fetch_sub(inputs.as_slice().iter().map(input_size).sum(), Relaxed);
+            shared_partition.input_bytes.fetch_sub(inputs.as_slice().iter().map(input_size).sum(), Relaxed);
             partition.handle(inputs, now);
             partition.publish();
         }
     }
 
-    fn run(&mut self, runnable: &Runnable, mut partition: MutexGuard<Partition>, ticking: bool) {
-        let (now, metrics) = (clock::now(), &self.node.context.metrics);
-        self.update(runnable, &mut partition, now);
-        let jobs = runnable.jobs.take_all(&mut self.jobs);
-        let (counts, job_count) = (JobCounts::of(jobs.as_slice()), jobs.len());
+    fn run(
+        &mut self,
+        shared_partition: &SharedPartition,
+        mut partition: MutexGuard<Partition>,
+        is_tick: bool,
+    ) {
+        let now = clock::now();
+        self.update(shared_partition, &mut partition, now);
+        let jobs = shared_partition.jobs.take_all(&mut self.jobs);
+        let counts = JobCounts::of(jobs.as_slice());
         jobs.for_each(|job| partition.submit(job, now));
-        if ticking {
+        if is_tick {
             partition.tick(now);
-            metrics.requests.add(&partition.take_activity());
+            self.node.context.metrics.requests.add(&partition.take_activity());
         }
         if !partition.needs_flush() {
             return;
@@ -173,16 +189,16 @@ impl<'a> Runner<'a> {
         for answer in partition.flush(now) {
             self.outgoing_answers[worker_of(answer.client)].push(answer);
         }
-        // Counted first, so that a client that has its reply finds the read in the metrics.
-        self.node.count(partition.take_hit_counts());
-        self.left_over.extend(partition.take_jobs());
+        // Count the reads before answering them, so that a client that has its reply finds the read in the metrics.
+        self.node.count_reads(partition.take_hit_counts());
+        self.follow_up_jobs.extend(partition.take_jobs());
         if partition.is_busy() {
-            self.node.mailboxes[runnable.owner].notify();
+            self.node.mailboxes[shared_partition.owner].notify();
         }
         let output = partition.take_output();
         if !output.is_empty() || counts.has_blocking() {
-            self.node.mailboxes[HUB].outputs.push(TurnOutput { output, jobs: counts });
-            self.notify(HUB, job_count);
+            self.node.mailboxes[NETWORK_WORKER].outputs.push(PartitionOutput { output, jobs: counts });
+            self.notify(NETWORK_WORKER, counts.all);
         }
         for thread in 0..self.outgoing_answers.len() {
             let count = self.outgoing_answers[thread].len();
@@ -193,14 +209,15 @@ impl<'a> Runner<'a> {
         }
     }
 
-    /// Ensures that the worker takes a turn, now that it has been sent `count` items.
+    /// Makes sure that the worker gets an iteration, now that it has been sent `count` items.
     fn notify(&mut self, worker: usize, count: usize) {
-        // A thread looks at its own mailbox after the last partition that it runs in a turn.
+        // A thread reads its own mailbox after the last partition that it runs in an iteration.
         if worker == self.thread {
             return;
         }
-        let (mailbox, is_free) = (&self.node.mailboxes[worker], self.sleeper.is_none_or(|it| it == worker));
-        if self.may_take_a_turn && is_free && count <= FEW && mailbox.is_asleep() {
+        let mailbox = &self.node.mailboxes[worker];
+        let is_free = self.sleeper.is_none_or(|sleeper| sleeper == worker);
+        if self.may_run_sleeper && is_free && count <= MAX_INLINE_ITEMS && mailbox.is_asleep() {
             self.sleeper = Some(worker);
         } else {
             mailbox.notify();

@@ -1,39 +1,42 @@
-//! Keeps a worker's turn short, however many clients have a backlog.
+//! Keeps a worker's iterations short, however many of its clients have a backlog.
 //!
-//! Each client has a [share](super::intake) of a turn, and they also have a quota between them, which is spent on their input
-//! and on the replies and jobs that it makes. Once the quota is spent, a client is served only if it has sent very little and its
-//! last replies were small. A second quota is for those that have sent very little, but are new or had large replies. The others come first in the next turn.
+//! Each client's input [is limited](super::input) in every iteration. The clients also share a quota, which pays for
+//! their input and for the replies and jobs that the input causes. Once the quota is spent, only *light* clients are
+//! served: those whose input is small and whose last replies were small too. A second quota pays for small inputs
+//! from clients that are new or had large replies. All other clients wait, and go first in the next iteration.
 //!
-//! Bytes only estimate the cost. So a client that is not known to be light runs in a [time slice](liana_follower::TimeSlice), and is
-//! charged for the time that it took if that comes to more.
+//! Bytes only estimate the cost. So a client that is not known to be light runs in a [time
+//! slice](liana_follower::TimeSlice), and is charged for its time if that costs more than its bytes.
 //!
-//! Reading and writing sockets has limits too, because hundreds of clients can each have megabytes to move.
+//! Socket reads and writes have limits too, because hundreds of clients can each have megabytes to move.
 
 use liana_follower::{Micros, Session, ThreadState};
 
 use crate::clock;
 
-/// About two milliseconds of hits.
-const TURN_BYTES: usize = 256 << 10;
+/// The quota of one iteration, in bytes of input. It is about two milliseconds of hits.
+const ITERATION_BYTES: usize = 256 << 10;
 /// A byte of input takes about as long as this many bytes of replies.
 const REPLY_BYTES: usize = 32;
 /// A miss or a write takes the thread about as long as this many bytes of input that hits.
 const JOB_BYTES: usize = 64;
 /// A microsecond is charged as this many bytes of input, so that four milliseconds spend the quota.
 const MICROSECOND_BYTES: usize = 64;
-/// A light client sends no more than this at a time, and gets no more than the replies that cost as much.
-pub const LITTLE: usize = 2 << 10;
-/// Nor does a light client take longer than this.
-const LITTLE_TIME: Micros = 500;
-/// A turn reads about this much into backlogs, and then only a little from each client that has none.
-const READ_AHEAD_BYTES: usize = 4 * TURN_BYTES;
-/// A client is sent this much in a turn at most, however fast it reads.
-const MOST_SENT: usize = 1 << 20;
-/// Once sends of more than `SMALL_SEND` have taken this long in a turn, no client is sent more than `SMALL_SEND`.
+/// The largest input of a light client. Its replies and jobs may cost about as much again.
+pub const SMALL_INPUT: usize = 2 << 10;
+/// The longest time that a light client's input may take to serve.
+const LIGHT_CLIENT_TIME: Micros = 500;
+/// An iteration reads about this much into backlogs. After that it reads only a small input from each client that has
+/// no backlog.
+const READ_AHEAD_BYTES: usize = 4 * ITERATION_BYTES;
+/// The most that one client is sent in an iteration, however fast it reads.
+const MAX_SEND: usize = 1 << 20;
+/// Once sends larger than `SMALL_SEND` have taken this long in an iteration, no client is sent more than
+/// `SMALL_SEND`.
 const SENDING_TIME: Micros = 4000;
 const SMALL_SEND: usize = 64 << 10;
 
-/// What a session has made so far. Two of these tell what it has cost in between.
+/// The replies and jobs produced so far. The difference between two readings is the cost of the work in between.
 #[derive(Clone, Copy)]
 pub struct Work {
     replies: usize,
@@ -46,27 +49,35 @@ impl Work {
         Work { replies: session.replied_bytes(), jobs: thread_state.jobs.len() }
     }
 
-    /// In bytes of input.
+    /// The cost of the work since an earlier reading, in bytes of input.
     #[inline]
     pub fn since(self, earlier: Work) -> usize {
         self.replies.saturating_sub(earlier.replies) / REPLY_BYTES + (self.jobs - earlier.jobs) * JOB_BYTES
     }
 }
 
+/// What a worker may still spend in the current iteration.
 #[derive(Default)]
 pub struct Quota {
     left: usize,
-    left_for_little: usize,
-    /// The last turn spent it all, so new input must not pass the backlogs.
+    /// The second quota, for small inputs.
+    left_for_small_inputs: usize,
+    /// Whether the previous iteration spent its quota. If so, new input must not overtake the backlogs.
     was_spent: bool,
     read_ahead: usize,
     sending_time: Micros,
 }
 
 impl Quota {
+    /// Starts an iteration.
     pub fn renew(&mut self) {
         let was_spent = self.is_spent();
-        *self = Quota { left: TURN_BYTES, left_for_little: TURN_BYTES, was_spent, ..Quota::default() };
+        *self = Quota {
+            left: ITERATION_BYTES,
+            left_for_small_inputs: ITERATION_BYTES,
+            was_spent,
+            ..Quota::default()
+        };
     }
 
     #[inline]
@@ -80,8 +91,8 @@ impl Quota {
 
     /// How many bytes the next client may be sent.
     #[inline]
-    pub fn room_to_send(&self) -> usize {
-        if self.sending_time < SENDING_TIME { MOST_SENT } else { SMALL_SEND }
+    pub fn send_limit(&self) -> usize {
+        if self.sending_time < SENDING_TIME { MAX_SEND } else { SMALL_SEND }
     }
 
     /// Runs a send of that many bytes, and charges its time if it is large.
@@ -102,18 +113,20 @@ impl Quota {
     /// Returns whether new input of that size may be taken without joining a backlog.
     #[inline]
     pub fn admits(&self, bytes: usize, is_light: bool) -> bool {
-        (bytes <= LITTLE && (is_light || self.left_for_little > 0)) || (!self.was_spent && !self.is_spent())
+        (bytes <= SMALL_INPUT && (is_light || self.left_for_small_inputs > 0))
+            || (!self.was_spent && !self.is_spent())
     }
 
-    /// Returns whether a client that cost this much counts as light. `took` is zero if the client was not timed.
+    /// Charges for serving a client, and returns whether the client counts as light. `took` is zero if the client was
+    /// not timed.
     #[inline]
     pub fn spend(&mut self, input: usize, work: usize, took: Micros) -> bool {
-        let is_light = input + work <= 2 * LITTLE && took <= LITTLE_TIME;
+        let is_light = input + work <= 2 * SMALL_INPUT && took <= LIGHT_CLIENT_TIME;
         let cost = (input + work).max(took as usize * MICROSECOND_BYTES);
         if !is_light {
             self.left = self.left.saturating_sub(cost);
-            if input <= LITTLE {
-                self.left_for_little = self.left_for_little.saturating_sub(cost);
+            if input <= SMALL_INPUT {
+                self.left_for_small_inputs = self.left_for_small_inputs.saturating_sub(cost);
             }
         }
         is_light

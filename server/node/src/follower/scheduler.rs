@@ -1,8 +1,9 @@
-//! The loop of each of a follower's threads, and the turns that one thread takes for another.
+//! The event loop of each of a follower's threads.
 //!
-//! A miss or a write leaves by the hub's links, and its answer leaves by the socket of the client's own worker. To wake
-//! those threads takes several times as long as the work that they would do. So a thread that has had a short turn does
-//! not wake a sleeping worker for which it has left a little mail. It takes that worker's turn itself, after its own.
+//! A miss or a write leaves through the network worker's connections, and its answer leaves through the client's own
+//! worker. Waking those threads takes several times as long as the work that they would do. So when a thread's
+//! iteration was short, and it has sent only a few items to a sleeping worker, it does not wake that worker. It runs
+//! the worker's iteration itself, after its own.
 
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
@@ -11,47 +12,59 @@ use liana_model::Millis;
 use mio::{Events, Poll, Registry};
 use parking_lot::Mutex;
 
-use super::Node;
+use super::FollowerNode;
 use super::worker::Worker;
 use crate::clock;
 use crate::slow_steps::SlowStepTimer;
 
-/// A turn that starts with no more events than this counts as short.
+/// An iteration that starts with no more events than this counts as short.
 const FEW_EVENTS: usize = 2;
+const EVENTS_PER_POLL: usize = 1024;
 
-/// The hub, or a plain worker.
-pub trait Turns<'a>: Send {
+/// The steps of an iteration, for both the network worker and a plain worker.
+pub trait EventLoop<'a>: Send {
     fn worker(&mut self) -> &mut Worker<'a>;
 
-    /// How long the next turn may wait, if no event, mail or tick comes.
-    fn patience(&self) -> Duration;
+    /// How long the thread may sleep if no event, mail or tick comes.
+    fn poll_timeout(&self) -> Duration;
 
-    /// Returns whether the turn is a tick. Only the worker's own thread does this part.
+    /// Starts an iteration, and returns whether a tick is due. Only the worker's own thread runs this step.
     fn take_events(&mut self, events: &Events, registry: &Registry) -> bool;
 
-    fn finish_turn(&mut self, ticking: bool);
+    /// Runs the rest of an iteration. Any thread that holds the worker's lock may run this step.
+    fn finish_iteration(&mut self, is_tick: bool);
 }
 
+/// Holds all workers, so that one thread can run another thread's worker.
 pub struct Scheduler<'a> {
-    node: &'a Node<'a>,
-    /// A thread holds its own lock except while it sleeps. Another thread only ever tries to take it.
-    workers: Vec<Mutex<Slot<'a>>>,
+    node: &'a FollowerNode<'a>,
+    /// A thread locks its own worker for each iteration. Other threads only try the lock, so they cannot deadlock.
+    workers: Vec<Mutex<ScheduledWorker<'a>>>,
 }
 
-struct Slot<'a> {
-    turns: Box<dyn Turns<'a> + 'a>,
-    /// When its own thread's present sleep ends, at the latest.
+struct ScheduledWorker<'a> {
+    event_loop: Box<dyn EventLoop<'a> + 'a>,
+    /// The latest time at which the worker's own thread will wake.
     wakes_at: Millis,
 }
 
 impl<'a> Scheduler<'a> {
-    pub fn new(node: &'a Node<'a>, workers: impl Iterator<Item = Box<dyn Turns<'a> + 'a>>) -> Self {
-        Scheduler { node, workers: workers.map(|turns| Mutex::new(Slot { turns, wakes_at: 0 })).collect() }
+    pub fn new(
+        node: &'a FollowerNode<'a>,
+        workers: impl Iterator<Item = Box<dyn EventLoop<'a> + 'a>>,
+    ) -> Self {
+        Scheduler {
+            node,
+            workers: workers
+                .map(|event_loop| Mutex::new(ScheduledWorker { event_loop, wakes_at: 0 }))
+                .collect(),
+        }
     }
 
     /// Runs a worker on this thread until the node stops.
     pub fn run(&self, number: usize, mut poll: Poll) -> io::Result<()> {
-        let (mut events, mailbox) = (Events::with_capacity(1024), &self.node.mailboxes[number]);
+        let mut events = Events::with_capacity(EVENTS_PER_POLL);
+        let mailbox = &self.node.mailboxes[number];
         let mut timeout = Duration::ZERO;
         while !self.node.context.is_stopping() {
             let sleeps = !timeout.is_zero() && mailbox.fall_asleep();
@@ -62,43 +75,46 @@ impl<'a> Scheduler<'a> {
                 other => other?,
             }
             let began = Instant::now();
-            timeout = self.take_own_turn(number, &events, poll.registry(), sleeps);
+            timeout = self.run_own_iteration(number, &events, poll.registry(), sleeps);
             if !timeout.is_zero() {
-                self.node.turn_spacing.sleep_after_turn(began);
+                self.node.interrupt_moderation.sleep_after_iteration(began);
             }
         }
         Ok(())
     }
 
-    /// Returns how long the next turn may wait.
-    fn take_own_turn(
+    /// Runs one iteration, and returns how long the thread may then sleep.
+    fn run_own_iteration(
         &self,
         number: usize,
         events: &Events,
         registry: &Registry,
         has_slept: bool,
     ) -> Duration {
-        let (mut slot, _timer) = (self.workers[number].lock(), SlowStepTimer::for_reads("a turn"));
-        let own = &mut slot.turns;
-        let ticking = own.take_events(events, registry);
-        own.worker().runner.may_take_a_turn = has_slept && !ticking && events.iter().count() <= FEW_EVENTS;
-        own.finish_turn(ticking);
+        let mut scheduled = self.workers[number].lock();
+        let _timer = SlowStepTimer::for_reads("an iteration of a follower's worker");
+        let own = &mut scheduled.event_loop;
+        let is_tick = own.take_events(events, registry);
+        own.worker().runner.may_run_sleeper = has_slept && !is_tick && events.iter().count() <= FEW_EVENTS;
+        own.finish_iteration(is_tick);
         if let Some(sleeper) = own.worker().runner.take_sleeper() {
             self.run_or_wake(sleeper);
         }
-        let timeout = own.patience().min(own.worker().until_tick());
-        slot.wakes_at = clock::after(timeout);
+        let timeout = own.poll_timeout().min(own.worker().until_tick());
+        scheduled.wakes_at = clock::after(timeout);
         timeout
     }
 
+    /// Runs a sleeping worker's iteration. Wakes its thread if that fails, or if the iteration leaves work that is
+    /// due before the thread would wake.
     fn run_or_wake(&self, number: usize) {
         let mailbox = &self.node.mailboxes[number];
         if mailbox.is_asleep()
             && let Some(mut sleeper) = self.workers[number].try_lock()
         {
-            sleeper.turns.worker().thread_state.now = clock::now();
-            sleeper.turns.finish_turn(false);
-            if clock::after(sleeper.turns.patience()) >= sleeper.wakes_at {
+            sleeper.event_loop.worker().thread_state.now = clock::now();
+            sleeper.event_loop.finish_iteration(false);
+            if clock::after(sleeper.event_loop.poll_timeout()) >= sleeper.wakes_at {
                 return;
             }
         }
@@ -106,21 +122,21 @@ impl<'a> Scheduler<'a> {
     }
 }
 
-impl<'a> Turns<'a> for Worker<'a> {
+impl<'a> EventLoop<'a> for Worker<'a> {
     fn worker(&mut self) -> &mut Worker<'a> {
         self
     }
 
-    fn patience(&self) -> Duration {
+    fn poll_timeout(&self) -> Duration {
         if self.is_busy() { Duration::ZERO } else { Duration::MAX }
     }
 
     fn take_events(&mut self, events: &Events, registry: &Registry) -> bool {
-        self.begin_turn(events, registry, |_, _| false)
+        self.begin_iteration(events, registry, |_, _| false)
     }
 
-    fn finish_turn(&mut self, ticking: bool) {
-        self.work(ticking);
+    fn finish_iteration(&mut self, is_tick: bool) {
+        self.work(is_tick);
         self.write();
     }
 }

@@ -30,7 +30,7 @@ pub struct Network<'a> {
 
 impl<'a> Network<'a> {
     pub fn new(node: &'a LeaderNode, dispatcher: Dispatcher, mut mesh: Mesh) -> Self {
-        mesh.follow(dispatcher.mux.topology());
+        mesh.adopt_config(dispatcher.mux.topology());
         Network { node, dispatcher, mesh, ticker: Ticker::new(TICK), wakes_at: 0 }
     }
 
@@ -45,7 +45,7 @@ impl<'a> Network<'a> {
     /// Handles the result of one poll, and returns how long the thread may sleep.
     pub fn run_iteration(&mut self, events: &Events, workers: &WorkerSet) -> engine::Result<Duration> {
         let now = clock::now();
-        events.iter().for_each(|event| _ = self.mesh.note(event, now));
+        events.iter().for_each(|event| _ = self.mesh.handle_event(event, now));
         // While any mailbox is full, the sockets are not read, so that TCP's flow control slows the senders.
         let may_read = !self.node.mailboxes.iter().any(Mailbox::is_full);
         if may_read {
@@ -101,18 +101,18 @@ impl<'a> Network<'a> {
 
     fn send(&mut self, workers: &WorkerSet, now: Now) {
         workers.take_outputs().for_each(|output| self.dispatcher.collect(output));
-        self.mesh.follow(self.dispatcher.mux.topology());
+        self.mesh.adopt_config(self.dispatcher.mux.topology());
         self.mesh.send(self.dispatcher.mux.connections(), now);
         self.dispatcher.mux.note_sent();
     }
 
     fn time_until_next_send(&self) -> Duration {
-        if self.dispatcher.mux.has_inputs() { Duration::ZERO } else { self.mesh.patience() }
+        if self.dispatcher.mux.has_inputs() { Duration::ZERO } else { self.mesh.poll_timeout() }
     }
 
     fn report(&mut self) {
         let metrics = &self.node.context.metrics;
-        metrics.tier(Role::Leader).peer_connections.set(self.mesh.links() as i64);
+        metrics.tier(Role::Leader).peer_connections.set(self.mesh.established_connections() as i64);
         metrics
             .reports
             .count_sent(&self.dispatcher.mux.topology().clone(), self.dispatcher.mux.connections());

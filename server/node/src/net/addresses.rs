@@ -1,4 +1,4 @@
-//! From `host:port` to sockets.
+//! Turns `host:port` strings into listeners and socket addresses.
 
 use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr, TcpListener, ToSocketAddrs};
@@ -7,17 +7,20 @@ use std::sync::{Arc, Mutex};
 use anyhow::{Context, Result};
 use crossbeam_channel::{Sender, bounded};
 
+/// How many connections may wait to be accepted.
 const BACKLOG: i32 = 4096;
+/// Further lookups are dropped, and requested again by the next dial.
+const MAX_QUEUED_LOOKUPS: usize = 1024;
 
-/// Where one tier listens, apart from HTTP.
+/// The listeners of a leader or a follower, apart from HTTP.
 pub struct Ports {
-    /// For a leader's peers, or for a follower's clients.
+    /// A leader's port for other nodes, or a follower's port for clients.
     pub main: TcpListener,
-    /// A follower's cluster port.
+    /// A follower's port for Redis Cluster clients.
     pub cluster: Option<TcpListener>,
 }
 
-/// `bind` takes the place of the address's host.
+/// Opens a non-blocking listener on `address`. If `bind` is given, it replaces the address's host.
 pub fn listen(address: &str, bind: Option<IpAddr>) -> Result<TcpListener> {
     let open = || -> Result<TcpListener> {
         let listener = match (bind, address.rsplit_once(':')) {
@@ -31,36 +34,39 @@ pub fn listen(address: &str, bind: Option<IpAddr>) -> Result<TcpListener> {
     open().with_context(|| format!("cannot listen on {address}"))
 }
 
-type Known = Arc<Mutex<HashMap<String, SocketAddr>>>;
+type AddressCache = Arc<Mutex<HashMap<String, SocketAddr>>>;
 
-/// Looks names up on a thread of its own, since a slow name server must not hold up a turn.
+/// Resolves host names on its own thread, because a slow name server must not block the event loop.
 #[derive(Default)]
 pub struct Resolver {
-    known: Known,
-    wanted: Option<Sender<String>>,
+    cache: AddressCache,
+    lookups: Option<Sender<String>>,
 }
 
 impl Resolver {
-    /// Returns the last answer, if there was one, and asks again for next time.
+    /// Returns the result of the previous lookup, if there was one, and starts a new lookup for the next call.
     pub fn resolve(&mut self, address: &str) -> Option<SocketAddr> {
         if let Ok(literal) = address.parse() {
             return Some(literal);
         }
-        _ = self.wanted.get_or_insert_with(|| start(self.known.clone())).try_send(address.into());
-        self.known.lock().ok()?.get(address).copied()
+        _ = self
+            .lookups
+            .get_or_insert_with(|| spawn_resolver_thread(self.cache.clone()))
+            .try_send(address.into());
+        self.cache.lock().ok()?.get(address).copied()
     }
 }
 
-fn start(known: Known) -> Sender<String> {
-    let (wanted, names) = bounded::<String>(1024);
+fn spawn_resolver_thread(cache: AddressCache) -> Sender<String> {
+    let (lookups, names) = bounded::<String>(MAX_QUEUED_LOOKUPS);
     std::thread::spawn(move || {
         for name in names {
             let found =
                 name.to_socket_addrs().ok().and_then(|addresses| addresses.min_by_key(SocketAddr::is_ipv6));
-            if let (Some(address), Ok(mut known)) = (found, known.lock()) {
-                known.insert(name, address);
+            if let (Some(address), Ok(mut cache)) = (found, cache.lock()) {
+                cache.insert(name, address);
             }
         }
     });
-    wanted
+    lookups
 }

@@ -1,4 +1,4 @@
-//! Takes HTTP connections: within limits, and over TLS if the node has keys.
+//! Accepts HTTP connections, within the node's limits, and over TLS if the node has keys.
 
 use std::convert::Infallible;
 use std::io;
@@ -21,13 +21,13 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::timeouts::{ACCEPT_RETRY_DELAY, HTTP_CONNECTION_LIFETIME, HTTP_TIMEOUT};
 use crate::context::NodeContext;
 
-/// For a handshake, for the head of the next request, for more of a body, and for the last answer of a connection.
-const PATIENCE: Duration = Duration::from_secs(30);
-/// A connection is then asked to close, so that one which only trickles gives its place back.
-const LIFETIME: Duration = Duration::from_secs(300);
+/// The most that is buffered of a request, which also limits the size of its headers.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
 
+/// Serves `router` for ever. A connection beyond the limit is closed at once.
 pub async fn serve_http(
     listener: std::net::TcpListener,
     router: Router,
@@ -35,26 +35,32 @@ pub async fn serve_http(
 ) -> io::Result<()> {
     let options = &context.options;
     let listener = TcpListener::from_std(listener)?;
-    let places = Arc::new(Semaphore::new(context.connection_limits.http));
+    let permits = Arc::new(Semaphore::new(context.connection_limits.http));
     let tls = options.identity.as_ref().map(|identity| TlsAcceptor::from(identity.for_http.clone()));
-    let patience = options.limits.idle.min(PATIENCE);
-    let router = liana_http::limit_memory(router, options.limits.memory, patience);
+    let io_timeout = options.limits.idle.min(HTTP_TIMEOUT);
+    let router = liana_http::limit_memory(router, options.limits.memory, io_timeout);
     loop {
         let Ok((stream, _)) = listener.accept().await else {
-            // Out of descriptors, most likely. Some will come free.
-            sleep(Duration::from_millis(50)).await;
+            // The process has most likely run out of file descriptors. Some will be freed soon.
+            sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
-        let Ok(place) = places.clone().try_acquire_owned() else { continue };
-        let connection = greet(stream, tls.clone(), router.clone(), patience);
-        tokio::spawn(async move { (connection.await, place) });
+        let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
+        let connection = handshake_and_serve(stream, tls.clone(), router.clone(), io_timeout);
+        tokio::spawn(async move { (connection.await, permit) });
     }
 }
 
-async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, patience: Duration) {
+/// Completes the TLS handshake, if there is one, and gives the requests the role of the client's certificate.
+async fn handshake_and_serve(
+    stream: TcpStream,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    io_timeout: Duration,
+) {
     _ = stream.set_nodelay(true);
-    let Some(tls) = tls else { return converse(stream, router, patience).await };
-    let Ok(Ok(stream)) = timeout(patience, tls.accept(stream)).await else { return };
+    let Some(tls) = tls else { return serve_requests(stream, router, io_timeout).await };
+    let Ok(Ok(stream)) = timeout(io_timeout, tls.accept(stream)).await else { return };
     let router = match stream.get_ref().1.peer_certificates().and_then(<[_]>::first) {
         Some(certificate) if liana_security::is_operator(certificate) => {
             router.layer(Extension(CertificateRole(Access::Admin)))
@@ -62,29 +68,31 @@ async fn greet(stream: TcpStream, tls: Option<TlsAcceptor>, router: Router, pati
         Some(_) => router.layer(Extension(CertificateRole(Access::Read))),
         None => router,
     };
-    converse(stream, router, patience).await;
+    serve_requests(stream, router, io_timeout).await;
 }
 
-async fn converse(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, patience: Duration) {
+async fn serve_requests(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, io_timeout: Duration) {
     let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(patience).max_buf_size(64 << 10);
-    let (router, caller) = (TowerToHyperService::new(router), FollowerSession::default());
-    let service = service_fn(|request| answer(request, &router, &caller));
+    http.timer(TokioTimer::new()).header_read_timeout(io_timeout).max_buf_size(MAX_BUFFER_BYTES);
+    let router = TowerToHyperService::new(router);
+    let session = FollowerSession::default();
+    let service = service_fn(|request| handle_request(request, &router, &session));
     let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
-    if timeout(LIFETIME, connection.as_mut()).await.is_err() {
+    if timeout(HTTP_CONNECTION_LIFETIME, connection.as_mut()).await.is_err() {
         connection.as_mut().graceful_shutdown();
-        _ = timeout(PATIENCE, connection).await;
+        _ = timeout(HTTP_TIMEOUT, connection).await;
     }
 }
 
-async fn answer(
+/// Handles one request. If the follower session behind the connection has broken, the client is told to reconnect.
+async fn handle_request(
     mut request: Request<Incoming>,
     router: &TowerToHyperService<Router>,
-    caller: &FollowerSession,
+    session: &FollowerSession,
 ) -> Result<Response, Infallible> {
-    request.extensions_mut().insert(caller.clone());
+    request.extensions_mut().insert(session.clone());
     let mut response = router.call(request).await?;
-    if caller.is_broken().await {
+    if session.is_broken().await {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     Ok(response)

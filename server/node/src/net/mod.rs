@@ -1,13 +1,17 @@
-//! Sockets.
+//! The node's sockets: listeners, the connections between nodes ([`Mesh`]), and the HTTP server's connections.
+//!
+//! Leaders and followers share this code. Client and peer connections are non-blocking [`Socket`]s on a `mio` event
+//! loop, with optional [`Tls`]. Only HTTP uses an async runtime.
 
 mod addresses;
 mod https;
 mod mesh;
 mod socket;
+pub mod timeouts;
 mod tls;
 
 pub use addresses::{Ports, listen};
 pub use https::serve_http;
 pub use mesh::Mesh;
-pub use socket::{SCRATCH, Socket};
+pub use socket::{READ_BUFFER_BYTES, Socket};
 pub use tls::Tls;

@@ -1,5 +1,5 @@
-//! A non-blocking connection that remembers what it is ready for, and so makes no call in vain. Its users
-//! see the same bytes with TLS as without.
+//! A non-blocking connection that remembers its readiness, and so avoids system calls that would only return
+//! `WouldBlock`. Its users see the same bytes with TLS as without.
 
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::Shutdown;
@@ -11,110 +11,114 @@ use rustix::net::{RecvFlags, SendFlags, recv, send};
 
 use super::tls::Tls;
 
-/// The size of a thread's buffer for reading, and so the most that one socket is read in one turn.
-pub const SCRATCH: usize = 256 << 10;
-/// With TLS, this much of it is for what was read, and the rest for what that turns out to say.
-const SEALED: usize = 96 << 10;
+/// The size of a thread's read buffer, and therefore the most that one read returns.
+pub const READ_BUFFER_BYTES: usize = 256 << 10;
+/// With TLS, this much of the read buffer holds ciphertext, and the rest holds the decrypted bytes.
+const CIPHERTEXT_BYTES: usize = 96 << 10;
 
+/// A TCP stream with edge-triggered readiness and optional TLS.
 pub struct Socket {
-    wire: Wire,
+    raw: RawSocket,
     tls: Option<Box<Tls>>,
 }
 
-/// It calls the kernel itself, since the C library's wrappers add a hundredth to a small request.
-struct Wire {
+/// The stream below TLS. It makes system calls directly, because the C library's wrappers add 1% to the cost of a
+/// small request.
+struct RawSocket {
     stream: TcpStream,
     readable: bool,
     writable: bool,
-    /// The other end has hung up, so a short read is no longer the last.
+    /// Whether the other end has closed. If so, reading must continue after a short read, in order to see the end of
+    /// the stream.
     hung_up: bool,
 }
 
 impl Socket {
+    /// Adds the stream to an event loop. Its events must then be passed to [`Socket::handle_event`].
     pub fn register(
         mut stream: TcpStream,
         tls: Option<Tls>,
         registry: &Registry,
         token: Token,
     ) -> io::Result<Socket> {
-        // It fails on a socket pair, which has no delay to turn off.
+        // The call fails on a socket pair, which has no Nagle delay to turn off.
         _ = stream.set_nodelay(true);
         registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        let wire = Wire { stream, readable: false, writable: false, hung_up: false };
-        Ok(Socket { wire, tls: tls.map(Box::new) })
+        let raw = RawSocket { stream, readable: false, writable: false, hung_up: false };
+        Ok(Socket { raw, tls: tls.map(Box::new) })
     }
 
-    pub fn note(&mut self, event: &Event) {
-        self.wire.hung_up |= event.is_read_closed() || event.is_error();
-        self.wire.readable |= event.is_readable() || self.wire.hung_up;
-        self.wire.writable |= event.is_writable() || event.is_error();
+    pub fn handle_event(&mut self, event: &Event) {
+        self.raw.hung_up |= event.is_read_closed() || event.is_error();
+        self.raw.readable |= event.is_readable() || self.raw.hung_up;
+        self.raw.writable |= event.is_writable() || event.is_error();
     }
 
     pub fn is_readable(&self) -> bool {
-        self.wire.readable
+        self.raw.readable
     }
 
-    /// Whether all that [`Socket::write`] took has gone.
+    /// Whether every byte that [`Socket::write`] accepted has reached the kernel.
     pub fn is_flushed(&self) -> bool {
-        self.tls.as_ref().is_none_or(|tls| tls.clear.is_empty() && !tls.connection.wants_write())
+        self.tls.as_ref().is_none_or(|tls| tls.unencrypted_output.is_empty() && !tls.connection.wants_write())
     }
 
-    /// Whether the other end may be taken for this node. Without TLS, anyone may.
-    pub fn may_be(&self, node: &str) -> bool {
-        self.tls.as_ref().is_none_or(|tls| tls.is_with(node))
+    /// Whether the other end's certificate belongs to the named node. Without TLS, this is always true.
+    pub fn is_authenticated_as(&self, node: &str) -> bool {
+        self.tls.as_ref().is_none_or(|tls| tls.has_certificate_of(node))
     }
 
-    /// Ends the connection, and drops what has not gone.
-    pub fn shut(&mut self) {
+    /// Closes the connection, and drops any bytes that TLS still buffers.
+    pub fn shut_down(&mut self) {
         self.tls = None;
-        _ = self.wire.stream.shutdown(Shutdown::Both);
+        _ = self.raw.stream.shutdown(Shutdown::Both);
     }
 
-    /// Returns no bytes if there are none for now, [`ErrorKind::UnexpectedEof`] at the end, and
-    /// [`ErrorKind::PermissionDenied`] if TLS fails. The bytes are always at the start of `scratch`.
-    pub fn read<'a>(&mut self, scratch: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        self.read_at_most(scratch.len(), scratch)
+    /// Returns the bytes that have arrived, which may be none. They are always at the start of `read_buffer`. Fails with
+    /// [`ErrorKind::UnexpectedEof`] at the end of the stream, and with [`ErrorKind::PermissionDenied`] if TLS fails.
+    pub fn read<'a>(&mut self, read_buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        self.read_at_most(read_buffer.len(), read_buffer)
     }
 
-    /// The same, but it takes no more than `limit` bytes from the kernel.
+    /// Like [`Socket::read`], but takes no more than `limit` bytes from the kernel.
     #[inline]
-    pub fn read_at_most<'a>(&mut self, limit: usize, scratch: &'a mut [u8]) -> io::Result<&'a [u8]> {
-        let Some(tls) = &mut self.tls else { return self.wire.read(&mut scratch[..limit]) };
+    pub fn read_at_most<'a>(&mut self, limit: usize, read_buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
+        let Some(tls) = &mut self.tls else { return self.raw.read(&mut read_buffer[..limit]) };
         if tls.closed {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        let (plain, sealed) = scratch.split_at_mut(scratch.len() - SEALED);
-        let count = tls.open(self.wire.read(&mut sealed[..limit.min(SEALED)])?, plain)?;
-        self.wire.readable |= tls.closed;
-        Ok(&plain[..count])
+        let (plaintext, ciphertext) = read_buffer.split_at_mut(read_buffer.len() - CIPHERTEXT_BYTES);
+        let count = tls.decrypt(self.raw.read(&mut ciphertext[..limit.min(CIPHERTEXT_BYTES)])?, plaintext)?;
+        self.raw.readable |= tls.closed;
+        Ok(&plaintext[..count])
     }
 
-    /// Returns how many bytes it took. If not all, an event will say when it can take more. It must be
-    /// called after every event, if only with no bytes, since TLS has bytes of its own to send.
+    /// Returns how many bytes were accepted. If some were not, an event will announce that the socket is writable.
+    /// Call it after every event, even with no bytes, because TLS has bytes of its own to send.
     pub fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         self.write_vectored(&mut [IoSlice::new(bytes)])
     }
 
-    /// The same, of bytes in pieces. It uses `pieces` up.
-    pub fn write_vectored(&mut self, mut pieces: &mut [IoSlice]) -> io::Result<usize> {
-        let Some(tls) = &mut self.tls else { return self.wire.write(pieces) };
-        tls.clear.drain(..self.wire.write(&mut [IoSlice::new(&tls.clear)])?);
+    /// Like [`Socket::write`], for several buffers. It leaves `slices` in an unspecified state.
+    pub fn write_vectored(&mut self, mut slices: &mut [IoSlice]) -> io::Result<usize> {
+        let Some(tls) = &mut self.tls else { return self.raw.write(slices) };
+        tls.unencrypted_output.drain(..self.raw.write(&mut [IoSlice::new(&tls.unencrypted_output)])?);
         let mut taken = 0;
-        while self.wire.writable {
-            let count = tls.connection.writer().write_vectored(pieces)?;
-            IoSlice::advance_slices(&mut pieces, count);
+        while self.raw.writable {
+            let count = tls.connection.writer().write_vectored(slices)?;
+            IoSlice::advance_slices(&mut slices, count);
             taken += count;
             if !tls.connection.wants_write() {
                 break;
             }
-            self.wire.attempt(|stream| tls.connection.write_tls(stream))?;
+            self.raw.try_write(|stream| tls.connection.write_tls(stream))?;
         }
         Ok(taken)
     }
 }
 
 impl Drop for Socket {
-    /// Sends the alert that says why TLS failed, or else a goodbye, if it can without waiting.
+    /// Sends the alert that says why TLS failed, or else `close_notify`, if that is possible without waiting.
     fn drop(&mut self) {
         if let Some(tls) = &mut self.tls {
             tls.connection.send_close_notify();
@@ -123,13 +127,13 @@ impl Drop for Socket {
     }
 }
 
-impl Wire {
+impl RawSocket {
     fn read<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<&'a [u8]> {
         if !self.readable {
             return Ok(&[]);
         }
         let count = match recv(&self.stream, &mut *buffer, RecvFlags::empty())
-            .map(|it| it.0)
+            .map(|(count, _)| count)
             .map_err(io::Error::from)
         {
             Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
@@ -141,20 +145,21 @@ impl Wire {
         Ok(&buffer[..count])
     }
 
-    fn write(&mut self, mut pieces: &mut [IoSlice]) -> io::Result<usize> {
+    fn write(&mut self, mut slices: &mut [IoSlice]) -> io::Result<usize> {
         let mut sent = 0;
-        while self.writable && pieces.iter().any(|piece| !piece.is_empty()) {
-            let count = self.attempt(|stream| match &*pieces {
-                [piece] => Ok(send(stream, piece, SendFlags::empty())?),
-                pieces => stream.write_vectored(pieces),
+        while self.writable && slices.iter().any(|slice| !slice.is_empty()) {
+            let count = self.try_write(|stream| match &*slices {
+                [slice] => Ok(send(stream, slice, SendFlags::empty())?),
+                slices => stream.write_vectored(slices),
             })?;
-            IoSlice::advance_slices(&mut pieces, count);
+            IoSlice::advance_slices(&mut slices, count);
             sent += count;
         }
         Ok(sent)
     }
 
-    fn attempt(&mut self, write: impl FnOnce(&mut TcpStream) -> io::Result<usize>) -> io::Result<usize> {
+    /// Runs one write, and turns `WouldBlock` and `Interrupted` into a write of no bytes.
+    fn try_write(&mut self, write: impl FnOnce(&mut TcpStream) -> io::Result<usize>) -> io::Result<usize> {
         match write(&mut self.stream) {
             Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
             Err(error) if error.kind() == ErrorKind::Interrupted => {}

@@ -1,4 +1,5 @@
-//! TLS for a [`Socket`](super::socket::Socket). It turns bytes into bytes, and leaves the calls to that.
+//! TLS for a [`Socket`](super::socket::Socket). This module only transforms bytes, and the socket makes the system
+//! calls.
 
 use std::io::{self, ErrorKind, Read};
 use std::sync::Arc;
@@ -10,81 +11,94 @@ use rustls::{ClientConnection, Connection, ServerConfig, ServerConnection};
 /// The first byte of every handshake.
 const HANDSHAKE: u8 = 0x16;
 
+/// The TLS state of one connection.
 pub struct Tls {
     pub connection: Connection,
-    /// What goes out in the clear, before anything else.
-    pub clear: Vec<u8>,
-    opening: Opening,
-    /// The other end has said that it will send no more.
+    /// Bytes to send unencrypted, before anything else.
+    pub unencrypted_output: Vec<u8>,
+    preamble: Preamble,
+    /// Whether the other end has sent `close_notify`.
     pub closed: bool,
 }
 
-/// What comes before the handshake.
-enum Opening {
-    /// A peer's greeting, in the clear so that a proxy can route by it. It is said again inside, and only
-    /// that one is believed.
-    Line(Vec<u8>),
-    /// Nothing should, but a client that forgot TLS is told so in its own protocol.
+/// What the other end is expected to send before the handshake.
+enum Preamble {
+    /// A peer's greeting, unencrypted so that a proxy can route by it. The peer repeats the greeting inside TLS, and
+    /// only that copy is trusted.
+    PeerGreeting(Vec<u8>),
+    /// Nothing. A client that does not use TLS gets an error in RESP, which it can display.
     Client,
-    Over,
+    /// The handshake has begun, or comes next.
+    Done,
 }
 
 impl Tls {
+    /// Starts the client side of a connection to the named peer.
     pub fn dial(identity: &Identity, peer: &str, greeting: &str) -> io::Result<Tls> {
         let connection =
             ClientConnection::new(identity.for_outgoing.clone(), liana_security::tls_name_of(peer));
-        let (connection, clear) =
-            (connection.map_err(io::Error::other)?.into(), Hello::announce_tls(greeting));
-        Ok(Tls { connection, clear: clear.into(), opening: Opening::Over, closed: false })
+        let connection = connection.map_err(io::Error::other)?.into();
+        let unencrypted_output = Hello::announce_tls(greeting);
+        Ok(Tls {
+            connection,
+            unencrypted_output: unencrypted_output.into(),
+            preamble: Preamble::Done,
+            closed: false,
+        })
     }
 
     pub fn accept_peer(identity: &Identity) -> io::Result<Tls> {
-        Tls::accept(&identity.for_peers, Opening::Line(Vec::new()))
+        Tls::accept(&identity.for_peers, Preamble::PeerGreeting(Vec::new()))
     }
 
     pub fn accept_client(identity: &Identity) -> io::Result<Tls> {
-        Tls::accept(&identity.for_clients, Opening::Client)
+        Tls::accept(&identity.for_clients, Preamble::Client)
     }
 
-    fn accept(config: &Arc<ServerConfig>, opening: Opening) -> io::Result<Tls> {
+    fn accept(config: &Arc<ServerConfig>, preamble: Preamble) -> io::Result<Tls> {
         let connection = ServerConnection::new(config.clone()).map_err(io::Error::other)?.into();
-        Ok(Tls { connection, clear: Vec::new(), opening, closed: false })
+        Ok(Tls { connection, unencrypted_output: Vec::new(), preamble, closed: false })
     }
 
-    pub fn is_with(&self, node: &str) -> bool {
+    /// Whether the other end has presented the named node's certificate.
+    pub fn has_certificate_of(&self, node: &str) -> bool {
         let certificate = self.connection.peer_certificates().and_then(<[_]>::first);
         certificate.is_some_and(|certificate| liana_security::is_certificate_of(certificate, node))
     }
 
-    /// Returns how much of `plain` it filled. That must have room for all of `sealed`, and a record more.
-    pub fn open(&mut self, mut sealed: &[u8], plain: &mut [u8]) -> io::Result<usize> {
-        self.skip_opening(&mut sealed)?;
+    /// Decrypts `ciphertext` into `plaintext`, and returns the number of bytes written. `plaintext` must have space for all of
+    /// `ciphertext` and for one more TLS record.
+    pub fn decrypt(&mut self, mut ciphertext: &[u8], plaintext: &mut [u8]) -> io::Result<usize> {
+        self.skip_preamble(&mut ciphertext)?;
         let mut filled = 0;
-        while !sealed.is_empty() && !self.closed {
-            self.connection.read_tls(&mut sealed)?;
+        while !ciphertext.is_empty() && !self.closed {
+            self.connection.read_tls(&mut ciphertext)?;
             let state = self.connection.process_new_packets().map_err(refusal)?;
             let end = filled + state.plaintext_bytes_to_read();
-            self.connection.reader().read_exact(plain.get_mut(filled..end).ok_or(ErrorKind::OutOfMemory)?)?;
-            (filled, self.closed) = (end, state.peer_has_closed());
+            self.connection
+                .reader()
+                .read_exact(plaintext.get_mut(filled..end).ok_or(ErrorKind::OutOfMemory)?)?;
+            filled = end;
+            self.closed = state.peer_has_closed();
         }
         Ok(filled)
     }
 
-    fn skip_opening(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
+    fn skip_preamble(&mut self, bytes: &mut &[u8]) -> io::Result<()> {
         while let Some(&byte) = bytes.first() {
-            match &mut self.opening {
-                Opening::Over => break,
-                Opening::Client if byte == HANDSHAKE => self.opening = Opening::Over,
-                Opening::Client => {
-                    self.clear =
+            match &mut self.preamble {
+                Preamble::Done => break,
+                Preamble::Client if byte == HANDSHAKE => self.preamble = Preamble::Done,
+                Preamble::Client => {
+                    self.unencrypted_output =
                         b"-ERR this port takes only TLS; connect with the cluster's ca.pem\r\n".into();
                     return Err(refusal("it does not use TLS"));
                 }
-                Opening::Line(line) => {
+                Preamble::PeerGreeting(line) => {
                     line.push(byte);
                     *bytes = &bytes[1..];
                     if Hello::announces_tls(line) {
-                        self.opening = Opening::Over;
+                        self.preamble = Preamble::Done;
                     } else if byte == b'\n' || line.len() > Hello::MAX_LINE {
                         return Err(refusal("it does not use TLS; start every node with --keys"));
                     }

@@ -15,7 +15,7 @@ use crate::admin::{self, AdminChannel};
 use crate::context::{NodeContext, Options};
 use crate::descriptors::{self, ConnectionLimits};
 use crate::disk::DataFolder;
-use crate::follower::Door;
+use crate::follower::LocalAcceptor;
 use crate::lifecycle::{Lifecycle, StopSignals};
 use crate::metrics::Metrics;
 use crate::net::Ports;
@@ -94,7 +94,7 @@ async fn supervise(
     standalone: Option<StandaloneAddresses>,
 ) -> Result<()> {
     let signals = StopSignals::listen()?;
-    let acceptor = Arc::new(Door::default());
+    let acceptor = Arc::new(LocalAcceptor::default());
     let has_follower = tiers.iter().any(|tier| context.topology.node(tier.node).role == Role::Follower);
     let mut running = JoinSet::new();
     for tier in tiers {
@@ -119,7 +119,7 @@ async fn run_tier(
     context: NodeContext,
     ports: Ports,
     folder: Arc<DataFolder>,
-    acceptor: Arc<Door>,
+    acceptor: Arc<LocalAcceptor>,
 ) -> Result<()> {
     let role = context.topology.node(context.me).role;
     if context.is_standalone && role == Role::Follower {

@@ -1,4 +1,4 @@
-//! One connection between nodes. It is a *link* once the other end's greeting has come and was welcome.
+//! One TCP connection between two nodes. It is *established* once the other end's greeting has been accepted.
 
 use std::io;
 
@@ -9,24 +9,24 @@ use liana_protocol::peer::{self, ConnectionEvent, Connections, Hello, Message};
 use crate::net::socket::Socket;
 use crate::pacing::Pacer;
 
-/// So many bytes are worth sending at once.
-const FULL: usize = 32 << 10;
+/// This many pending bytes make a full packet, which is never delayed.
+const FULL_PACKET_BYTES: usize = 32 << 10;
 
 pub struct Connection {
     pub socket: Socket,
-    /// Known from the start if this end dialled.
+    /// The other node. It is known from the start if this end dialled, and otherwise from the greeting.
     pub peer: Option<NodeId>,
     pub dialled: bool,
-    pub linked: bool,
-    /// The part of this end's greeting that has not gone yet.
+    pub is_established: bool,
+    /// The part of this end's greeting that has not been sent yet.
     pub greeting: Vec<u8>,
     pub input: Vec<u8>,
     pub opened_at: Millis,
     pub heard_at: Millis,
-    /// When it last brought more than a ping.
+    /// When a message other than a ping last arrived.
     pub used_at: Millis,
     pub sent_at: Millis,
-    pub spacing: Pacer,
+    pub pacer: Pacer,
 }
 
 impl Connection {
@@ -35,31 +35,36 @@ impl Connection {
             socket,
             peer,
             dialled: peer.is_some(),
-            linked: false,
+            is_established: false,
             greeting: greeting.into(),
             input: Vec::new(),
             opened_at: now.steady,
             heard_at: now.steady,
             used_at: now.steady,
             sent_at: now.steady,
-            spacing: Pacer::default(),
+            pacer: Pacer::default(),
         }
     }
 
-    /// The peer whose link this is.
-    pub fn link(&self) -> Option<NodeId> {
-        self.peer.filter(|_| self.linked)
+    /// The other node, if the connection is established.
+    pub fn established_peer(&self) -> Option<NodeId> {
+        if self.is_established { self.peer } else { None }
     }
 
-    /// The other end's greeting, once it has all come. Of one that is too long, only enough to be refused.
-    pub fn take_line(&mut self) -> Option<Vec<u8>> {
-        let end = self.input.iter().take(Hello::MAX_LINE).position(|&byte| byte == b'\n');
-        let end = end.or((self.input.len() >= Hello::MAX_LINE).then_some(0))?;
+    /// Takes the other end's greeting, once all of it has arrived. If the greeting is too long, this returns its
+    /// first byte, which the caller will refuse.
+    pub fn take_greeting(&mut self) -> Option<Vec<u8>> {
+        let end = match self.input.iter().take(Hello::MAX_LINE).position(|&byte| byte == b'\n') {
+            Some(newline) => newline,
+            None if self.input.len() >= Hello::MAX_LINE => 0,
+            None => return None,
+        };
         Some(self.input.drain(..=end).collect())
     }
 
+    /// Decodes every complete message of the input into `events`.
     pub fn take_messages(&mut self, events: &mut Vec<(NodeId, ConnectionEvent)>, now: Now) -> io::Result<()> {
-        let Some(peer) = self.link() else { return Ok(()) };
+        let Some(peer) = self.established_peer() else { return Ok(()) };
         let mut rest = &self.input[..];
         while let Some(message) = peer::decode(&mut rest).map_err(io::Error::other)? {
             if !matches!(message, Message::Ping) {
@@ -73,19 +78,24 @@ impl Connection {
     }
 
     /// Whether it has bytes to send, but too few to be worth a packet of their own.
-    pub fn has_partial_packet(&self, links: &Connections) -> bool {
-        self.link().is_some_and(|peer| (1..FULL).contains(&links.pending(peer).len()))
+    pub fn has_partial_packet(&self, outgoing: &Connections) -> bool {
+        self.established_peer()
+            .is_some_and(|peer| (1..FULL_PACKET_BYTES).contains(&outgoing.pending(peer).len()))
     }
 
-    pub fn write(&mut self, links: &mut Connections, now: Now) -> io::Result<()> {
+    /// Sends the rest of the greeting, and then the peer's pending bytes. Fails if the peer is too far behind.
+    pub fn write(&mut self, outgoing: &mut Connections, now: Now) -> io::Result<()> {
         self.greeting.drain(..self.socket.write(&self.greeting)?);
-        let Some(peer) = self.link().filter(|_| self.greeting.is_empty()) else { return Ok(()) };
-        let sent = self.socket.write(links.pending(peer))?;
+        if !self.greeting.is_empty() {
+            return Ok(());
+        }
+        let Some(peer) = self.established_peer() else { return Ok(()) };
+        let sent = self.socket.write(outgoing.pending(peer))?;
         if sent > 0 {
             self.sent_at = now.steady;
-            self.spacing.note(now.steady);
-            links.consume(peer, sent);
+            self.pacer.note(now.steady);
+            outgoing.consume(peer, sent);
         }
-        if links.is_overflowing(peer) { Err(io::Error::other("it does not keep up")) } else { Ok(()) }
+        if outgoing.is_overflowing(peer) { Err(io::Error::other("it does not keep up")) } else { Ok(()) }
     }
 }

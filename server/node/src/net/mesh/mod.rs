@@ -1,10 +1,15 @@
-//! A node's links, on TCP.
+//! A node's TCP connections to other nodes.
 //!
-//! Either of two leaders may dial the other; a follower is never dialled. Silence means that a link is
-//! dead, because TCP's own timers back off for far longer than healing may take.
+//! The node's logic does no I/O. It queues bytes for each peer in [`Connections`], and the mesh carries them. In each
+//! iteration, the event loop passes its events to [`Mesh::handle_event`], calls [`Mesh::receive`], gives [`Mesh::events`] to
+//! the logic, and calls [`Mesh::send`].
+//!
+//! Two nodes share at most one connection, which is dialled when the logic first wants it ([`handshake`]). Either of
+//! two leaders may dial the other, and a follower is never dialled. Both ends send pings, and close a connection that
+//! falls silent, because TCP's own retransmission timers back off for far longer than a failover may take.
 
 mod connection;
-mod opening;
+mod handshake;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -23,19 +28,19 @@ use slab::Slab;
 
 use self::connection::Connection;
 use super::addresses::Resolver;
-use super::socket::SCRATCH;
+use super::socket::READ_BUFFER_BYTES;
+use super::timeouts::IDLE_PEER_TIMEOUT;
 use crate::clock;
 use crate::context::NodeContext;
 
-/// In a large cluster, a follower closes a link to another region that has carried only pings for this
-/// long. In a small one it keeps them, since a failover is quicker with no need to dial.
-const IDLE: Millis = 5000;
-/// A connection that has brought only a few messages is read again in the same iteration, up to this many times in all.
-const MOST_READS: usize = 8;
+/// A connection is read up to this many times in one iteration, as long as it has brought no more than
+/// `FEW_MESSAGES`.
+const MAX_READS: usize = 8;
 const FEW_MESSAGES: usize = 64;
-/// The mesh's tokens are this and above.
-const LISTENER: usize = 1 << 30;
+/// The listener's poll token. The tokens of the connections follow it.
+const LISTENER_TOKEN: usize = 1 << 30;
 
+/// The sockets to all peers, and a leader's listener for them.
 pub struct Mesh {
     topology: Arc<Topology>,
     me: NodeId,
@@ -45,20 +50,22 @@ pub struct Mesh {
     listener: Option<TcpListener>,
     resolver: Resolver,
     connections: Slab<Connection>,
-    /// How many of them the file limit has room for.
-    room: usize,
-    /// Each peer's link, or this end's attempt at one.
+    /// How many connections the limit on file descriptors allows.
+    max_connections: usize,
+    /// The key of each peer's connection, which is either established or being dialled by this end.
     by_peer: BTreeMap<NodeId, usize>,
     dialled_at: BTreeMap<NodeId, Millis>,
-    stirred: BTreeSet<usize>,
-    /// Links whose bytes wait for the end of a gap.
-    gathering: BTreeSet<usize>,
-    /// When the first of those gaps ends.
-    gathering_until: Millis,
+    /// The connections that may have something to read or to write.
+    ready: BTreeSet<usize>,
+    /// The connections whose partial packets are being delayed, so that more bytes can join them.
+    delayed: BTreeSet<usize>,
+    /// When the first delayed packet is due.
+    delayed_until: Millis,
     hold_until: Millis,
-    scratch: Vec<u8>,
+    read_buffer: Vec<u8>,
     last_refusal: String,
-    /// For the logic, which must be given them all before the next [`Mesh::send`].
+    /// What has happened on the connections. The logic must handle all of these events before the next
+    /// [`Mesh::send`].
     pub events: Vec<(NodeId, ConnectionEvent)>,
 }
 
@@ -68,10 +75,11 @@ impl Mesh {
         registry: &Registry,
         listener: Option<std::net::TcpListener>,
     ) -> io::Result<Mesh> {
-        let (topology, me) = (context.topology.clone(), context.me);
+        let topology = context.topology.clone();
+        let me = context.me;
         let mut listener = listener.map(TcpListener::from_std);
         if let Some(listener) = &mut listener {
-            registry.register(listener, Token(LISTENER), Interest::READABLE)?;
+            registry.register(listener, Token(LISTENER_TOKEN), Interest::READABLE)?;
         }
         Ok(Mesh {
             hello: Hello::new(&topology, me),
@@ -82,62 +90,64 @@ impl Mesh {
             listener,
             resolver: Resolver::default(),
             connections: Slab::new(),
-            room: context.connection_limits.peers,
+            max_connections: context.connection_limits.peers,
             by_peer: BTreeMap::new(),
             dialled_at: BTreeMap::new(),
-            stirred: BTreeSet::new(),
-            gathering: BTreeSet::new(),
-            gathering_until: 0,
+            ready: BTreeSet::new(),
+            delayed: BTreeSet::new(),
+            delayed_until: 0,
             hold_until: 0,
-            scratch: vec![0; SCRATCH],
+            read_buffer: vec![0; READ_BUFFER_BYTES],
             last_refusal: String::new(),
             events: Vec::new(),
         })
     }
 
-    /// To be called before [`Mesh::send`], if the logic may have adopted a new shape.
-    pub fn follow(&mut self, topology: &Arc<Topology>) {
+    /// Takes over the logic's cluster config. Call it before [`Mesh::send`] whenever the config may have changed.
+    pub fn adopt_config(&mut self, topology: &Arc<Topology>) {
         if topology.epoch() != self.topology.epoch() {
             self.topology = topology.clone();
         }
     }
 
-    pub fn links(&self) -> usize {
-        self.connections.iter().filter(|(_, connection)| connection.linked).count()
+    pub fn established_connections(&self) -> usize {
+        self.connections.iter().filter(|(_, connection)| connection.is_established).count()
     }
 
-    /// Whether the next turn should not wait.
+    /// Whether the next iteration already has work.
     pub fn is_busy(&self) -> bool {
-        !self.events.is_empty() || !self.stirred.is_empty()
+        !self.events.is_empty() || !self.ready.is_empty()
     }
 
-    /// How long the next turn may wait for an event.
-    pub fn patience(&self) -> Duration {
-        match (self.is_busy(), self.gathering.is_empty()) {
-            (true, _) => Duration::ZERO,
-            (false, false) => Duration::from_millis(self.gathering_until.saturating_sub(clock::now().steady)),
-            (false, true) => Duration::MAX,
+    /// How long the event loop may sleep if no event comes.
+    pub fn poll_timeout(&self) -> Duration {
+        if self.is_busy() {
+            Duration::ZERO
+        } else if self.delayed.is_empty() {
+            Duration::MAX
+        } else {
+            Duration::from_millis(self.delayed_until.saturating_sub(clock::now().steady))
         }
     }
 
-    /// Returns false if the event is not the mesh's.
-    pub fn note(&mut self, event: &Event, now: Now) -> bool {
-        match event.token().0.checked_sub(LISTENER) {
+    /// Records a socket's readiness, or accepts new connections. Returns false if the event is not for the mesh.
+    pub fn handle_event(&mut self, event: &Event, now: Now) -> bool {
+        match event.token().0.checked_sub(LISTENER_TOKEN) {
             None => return false,
             Some(0) => self.accept(now),
             Some(number) => {
                 if let Some(connection) = self.connections.get_mut(number - 1) {
-                    connection.socket.note(event);
-                    self.stirred.insert(number - 1);
+                    connection.socket.handle_event(event);
+                    self.ready.insert(number - 1);
                 }
             }
         }
         true
     }
 
-    /// Reads what has come into [`Mesh::events`].
+    /// Decodes the messages that have arrived into [`Mesh::events`].
     pub fn receive(&mut self, now: Now) {
-        for key in self.stirred.clone() {
+        for key in self.ready.clone() {
             if self.connections.contains(key)
                 && let Err(reason) = self.read(key, now)
             {
@@ -146,46 +156,54 @@ impl Mesh {
         }
     }
 
-    /// Until then, [`Mesh::send`] sends only full packets.
+    /// Makes [`Mesh::send`] send only full packets until `time`.
     pub fn hold_until(&mut self, time: Millis) {
         self.hold_until = time;
     }
 
-    /// Carries the logic's bytes, and dials the peers that it wants.
-    pub fn send(&mut self, links: &mut Connections, now: Now) {
-        let mut keys = std::mem::take(&mut self.stirred);
-        keys.extend(links.take_unsent().iter().filter_map(|peer| self.by_peer.get(peer)));
-        keys.append(&mut self.gathering);
-        self.gathering_until = Millis::MAX;
+    /// Sends the bytes that the logic has queued, and dials the peers that the logic wants.
+    pub fn send(&mut self, outgoing: &mut Connections, now: Now) {
+        let mut keys = std::mem::take(&mut self.ready);
+        keys.extend(outgoing.take_unsent().iter().filter_map(|peer| self.by_peer.get(peer)));
+        keys.append(&mut self.delayed);
+        self.delayed_until = Millis::MAX;
         for key in keys {
             let Some(connection) = self.connections.get_mut(key) else { continue };
-            let due = self.hold_until.max(now.steady + connection.spacing.wait(now.steady));
-            if due > now.steady && connection.has_partial_packet(links) {
-                self.gathering.insert(key);
-                self.gathering_until = self.gathering_until.min(due);
-            } else if let Err(reason) = connection.write(links, now) {
+            let due = self.hold_until.max(now.steady + connection.pacer.wait(now.steady));
+            if due > now.steady && connection.has_partial_packet(outgoing) {
+                self.delayed.insert(key);
+                self.delayed_until = self.delayed_until.min(due);
+            } else if let Err(reason) = connection.write(outgoing, now) {
                 self.close(key, &reason.to_string());
                 continue;
             }
             if connection.socket.is_readable() {
-                self.stirred.insert(key);
+                self.ready.insert(key);
             }
         }
-        links.take_wanted().into_iter().for_each(|peer| self.dial(peer, now));
+        outgoing.take_wanted().into_iter().for_each(|peer| self.dial(peer, now));
     }
 
-    pub fn tick(&mut self, links: &mut Connections, now: Now) {
+    /// Sends pings, and closes the connections that are silent or idle.
+    pub fn tick(&mut self, outgoing: &mut Connections, now: Now) {
         self.accept(now);
-        let (mut dead, trips) = (Vec::new(), if self.identity.is_some() { 3 } else { 2 });
+        let mut dead = Vec::new();
+        // TCP and the greetings take a round trip each, and TLS takes one more.
+        let handshake_round_trips = if self.identity.is_some() { 3 } else { 2 };
         for (key, connection) in &self.connections {
-            let trip = connection.peer.map_or(SILENCE_TIMEOUT, |peer| self.topology.distance(self.me, peer));
-            let patience = if connection.linked { SILENCE_TIMEOUT } else { HANDSHAKE_TIMEOUT + trips * trip };
-            if now.since(connection.heard_at) > patience {
+            let round_trip =
+                connection.peer.map_or(SILENCE_TIMEOUT, |peer| self.topology.distance(self.me, peer));
+            let timeout = if connection.is_established {
+                SILENCE_TIMEOUT
+            } else {
+                HANDSHAKE_TIMEOUT + handshake_round_trips * round_trip
+            };
+            if now.since(connection.heard_at) > timeout {
                 dead.push(key);
-            } else if let Some(peer) = connection.link()
+            } else if let Some(peer) = connection.established_peer()
                 && now.since(connection.sent_at) >= PING_AFTER
             {
-                links.send(peer, &Message::Ping);
+                outgoing.send(peer, &Message::Ping);
             }
         }
         dead.into_iter().for_each(|key| self.close(key, "it fell silent"));
@@ -197,23 +215,23 @@ impl Mesh {
     }
 
     fn close_idle(&mut self, now: Now) {
-        let is_far = |peer| self.topology.distance(self.me, peer) > 0;
-        let idle = self
-            .by_peer
-            .iter()
-            .find(|&(&peer, &key)| is_far(peer) && now.since(self.connections[key].used_at) > IDLE);
+        let is_remote = |peer| self.topology.distance(self.me, peer) > 0;
+        let idle = self.by_peer.iter().find(|&(&peer, &key)| {
+            is_remote(peer) && now.since(self.connections[key].used_at) > IDLE_PEER_TIMEOUT
+        });
         if let Some((_, &key)) = idle {
             self.close(key, "it was idle");
         }
     }
 
-    /// Large messages take little time for their size. If they too were read one buffer in each iteration of the event loop, a
-    /// small message behind them would wait for many iterations, each with all of its other work.
+    /// Reads a connection, repeatedly if its messages are large. Large messages are cheap for their size. If they
+    /// were read at one buffer for each iteration, a small message behind them would wait for many iterations.
     fn read(&mut self, key: usize, now: Now) -> io::Result<()> {
         let events_before = self.events.len();
-        for _ in 0..MOST_READS {
+        for _ in 0..MAX_READS {
             self.read_once(key, now)?;
-            let is_readable = self.connections.get(key).is_some_and(|it| it.socket.is_readable());
+            let is_readable =
+                self.connections.get(key).is_some_and(|connection| connection.socket.is_readable());
             if !is_readable || self.events.len() - events_before > FEW_MESSAGES {
                 break;
             }
@@ -223,25 +241,27 @@ impl Mesh {
 
     fn read_once(&mut self, key: usize, now: Now) -> io::Result<()> {
         let connection = &mut self.connections[key];
-        let bytes = match connection.socket.read(&mut self.scratch) {
+        let bytes = match connection.socket.read(&mut self.read_buffer) {
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 return Err(self.refuse(error.to_string()));
             }
             other => other?,
         };
         connection.input.extend_from_slice(bytes);
-        if connection.linked && !bytes.is_empty() {
+        if connection.is_established && !bytes.is_empty() {
             connection.heard_at = now.steady;
-        } else if !connection.linked {
-            self.greet(key, now)?;
+        } else if !connection.is_established {
+            self.check_greeting(key, now)?;
         }
         self.connections[key].take_messages(&mut self.events, now)
     }
 
     fn close(&mut self, key: usize, reason: &str) {
-        let Connection { peer: Some(peer), linked, .. } = self.connections.remove(key) else { return };
+        let Connection { peer: Some(peer), is_established, .. } = self.connections.remove(key) else {
+            return;
+        };
         self.by_peer.remove(&peer);
-        if linked {
+        if is_established {
             self.events.push((peer, ConnectionEvent::Down));
             tracing::info!(peer = self.topology.node(peer).name, reason, "link down");
         }

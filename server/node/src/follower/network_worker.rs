@@ -1,4 +1,4 @@
-//! The worker that also accepts clients and keeps the links.
+//! The first worker, which also accepts clients and owns the connections to the leaders.
 
 use std::io::{self, Write};
 use std::time::Duration;
@@ -12,109 +12,114 @@ use mio::net::TcpListener;
 use mio::{Events, Registry, Token};
 
 use super::coalescer::{Coalescer, JobCounts};
-use super::mail::{MAIL, NewClient, Origin, TurnOutput};
-use super::partitions::Runnable;
-use super::scheduler::Turns;
-use super::turn_spacing::LoadMeter;
+use super::interrupt_moderation::LoadMeter;
+use super::mailbox::{MAILBOX_TOKEN, NewClient, Origin, PartitionOutput};
+use super::partitions::SharedPartition;
+use super::scheduler::EventLoop;
+use super::timeouts::FULL_QUEUE_POLL_INTERVAL;
 use super::worker::Worker;
-use super::{HUB, Node};
+use super::{FollowerNode, NETWORK_WORKER};
 use crate::clock::Ticker;
 use crate::context::NodeContext;
 use crate::metrics::REPORT_INTERVAL;
 use crate::net::{Mesh, Ports};
 
-const CLIENTS: Token = Token(MAIL.0 + 1);
-/// While a partition has too much input waiting, the hub looks this often whether it may read the links again.
-const WHILE_FULL: Duration = Duration::from_millis(1);
+/// The poll token that the listeners for clients share.
+const LISTENER_TOKEN: Token = Token(MAILBOX_TOKEN.0 + 1);
 
-pub struct Hub<'a> {
+/// A [`Worker`], together with the node's listeners and its peer connections.
+pub struct NetworkWorker<'a> {
     context: &'a NodeContext,
-    node: &'a Node<'a>,
+    node: &'a FollowerNode<'a>,
     worker: Worker<'a>,
     listeners: Vec<(TcpListener, Origin)>,
+    /// How many clients have been accepted. It selects the next client's worker.
     accepted: usize,
     mesh: Mesh,
     coalescer: Coalescer,
     load: LoadMeter,
     dispatcher: Dispatcher,
-    posting: Ticker,
-    /// An empty buffer.
-    outputs: Vec<TurnOutput>,
+    report_ticker: Ticker,
+    /// An empty buffer, kept for its allocation.
+    outputs: Vec<PartitionOutput>,
 }
 
-impl<'a> Turns<'a> for Hub<'a> {
+impl<'a> EventLoop<'a> for NetworkWorker<'a> {
     fn worker(&mut self) -> &mut Worker<'a> {
         &mut self.worker
     }
 
-    fn patience(&self) -> Duration {
-        match (self.dispatcher.mux.has_inputs() || self.worker.is_busy(), self.is_full()) {
-            (true, _) => Duration::ZERO,
-            (false, true) => WHILE_FULL,
-            (false, false) => self.mesh.patience(),
+    fn poll_timeout(&self) -> Duration {
+        if self.dispatcher.mux.has_inputs() || self.worker.is_busy() {
+            Duration::ZERO
+        } else if self.has_full_partition() {
+            FULL_QUEUE_POLL_INTERVAL
+        } else {
+            self.mesh.poll_timeout()
         }
     }
 
     fn take_events(&mut self, events: &Events, registry: &Registry) -> bool {
-        let mut knocking = false;
-        let ticking = self.worker.begin_turn(events, registry, |event, now| {
-            knocking |= event.token() == CLIENTS;
-            self.mesh.note(event, now)
+        let mut has_new_clients = false;
+        let is_tick = self.worker.begin_iteration(events, registry, |event, now| {
+            has_new_clients |= event.token() == LISTENER_TOKEN;
+            self.mesh.handle_event(event, now)
         });
         let now = self.worker.thread_state.now;
-        // On ticks too, since an accept that failed for want of files raises no second event.
-        if knocking || ticking {
+        // Ticks also accept, because an accept that ran out of file descriptors raises no second event.
+        if has_new_clients || is_tick {
             self.accept();
         }
-        if !self.is_full() {
+        if !self.has_full_partition() {
             self.mesh.receive(now);
         }
-        if ticking {
+        if is_tick {
             self.mesh.tick(self.dispatcher.mux.connections(), now);
         }
-        ticking
+        is_tick
     }
 
-    fn finish_turn(&mut self, ticking: bool) {
+    fn finish_iteration(&mut self, is_tick: bool) {
         let now = self.worker.thread_state.now;
         self.dispatch();
-        self.worker.work(ticking);
+        self.worker.work(is_tick);
         self.send(now);
-        if ticking {
+        if is_tick {
             self.report(now);
         }
         self.worker.write();
     }
 }
 
-impl<'a> Hub<'a> {
-    pub fn new(node: &'a Node<'a>, registry: &Registry, ports: Ports) -> io::Result<Self> {
+impl<'a> NetworkWorker<'a> {
+    pub fn new(node: &'a FollowerNode<'a>, registry: &Registry, ports: Ports) -> io::Result<Self> {
         let mut listeners = vec![(TcpListener::from_std(ports.main), Origin::ClientPort)];
         if let Some(listener) = ports.cluster {
             listeners.push((TcpListener::from_std(listener), Origin::ClusterPort));
         }
         for (listener, _) in &mut listeners {
-            registry.register(listener, CLIENTS, mio::Interest::READABLE)?;
+            registry.register(listener, LISTENER_TOKEN, mio::Interest::READABLE)?;
         }
-        Ok(Hub {
+        Ok(NetworkWorker {
             context: node.context,
             node,
             mesh: Mesh::new(node.context, registry, None)?,
-            worker: Worker::new(node, HUB),
+            worker: Worker::new(node, NETWORK_WORKER),
             listeners,
             accepted: 0,
             coalescer: Coalescer::default(),
             load: LoadMeter::default(),
             dispatcher: Dispatcher::new(&node.shared),
-            posting: Ticker::new(REPORT_INTERVAL),
+            report_ticker: Ticker::new(REPORT_INTERVAL),
             outputs: Vec::new(),
         })
     }
 
-    fn is_full(&self) -> bool {
-        self.node.partitions.iter().any(Runnable::is_full)
+    fn has_full_partition(&self) -> bool {
+        self.node.partitions.iter().any(SharedPartition::is_full)
     }
 
+    /// Accepts all waiting clients, and deals them out to the workers in rotation.
     fn accept(&mut self) {
         let accept = |(listener, origin): &(TcpListener, Origin)| Some((listener.accept().ok()?.0, *origin));
         while let Some((mut stream, origin)) = self.listeners.iter().find_map(accept) {
@@ -134,47 +139,57 @@ impl<'a> Hub<'a> {
         }
     }
 
+    /// Queues the leaders' messages as inputs for the partitions that they concern.
     fn dispatch(&mut self) {
         self.mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
-        self.mesh.follow(self.dispatcher.mux.topology());
+        self.mesh.adopt_config(self.dispatcher.mux.topology());
         for partition in 0..self.node.partitions.len() {
             self.worker.runner.send_inputs(partition, self.dispatcher.mux.inputs(partition));
         }
     }
 
+    /// Sends the partitions' outputs to the leaders, and adapts the batching to the load.
     fn send(&mut self, now: Now) {
         let mut all_jobs = JobCounts::default();
-        for TurnOutput { output, jobs } in self.node.mailboxes[HUB].outputs.take_all(&mut self.outputs) {
+        for PartitionOutput { output, jobs } in
+            self.node.mailboxes[NETWORK_WORKER].outputs.take_all(&mut self.outputs)
+        {
             self.dispatcher.collect(output);
             all_jobs += jobs;
         }
         let hits = self.context.metrics.hits.get();
-        if let Some(is_on) = self.load.note(hits / self.node.serving.len() as u64, all_jobs, now.steady) {
-            self.node.turn_spacing.set(is_on);
+        if let Some(is_on) = self.load.record(hits / self.node.serving.len() as u64, all_jobs, now.steady) {
+            self.node.interrupt_moderation.set(is_on);
         }
         self.mesh.hold_until(self.coalescer.hold_until(hits, all_jobs, now.steady));
         self.mesh.send(self.dispatcher.mux.connections(), now);
         self.dispatcher.mux.note_sent();
     }
 
+    /// Updates the gauges, and publishes a health report when one is due.
     fn report(&mut self, now: Now) {
-        let (tier, shared) = (self.context.metrics.tier(Role::Follower), &self.node.shared);
+        let tier = self.context.metrics.tier(Role::Follower);
+        let shared = &self.node.shared;
         tier.cache_bytes.set(shared.cache_bytes() as i64);
         tier.cache_entries.set(shared.cache_entries() as i64);
-        tier.peer_connections.set(self.mesh.links() as i64);
+        tier.peer_connections.set(self.mesh.established_connections() as i64);
         let was_ready = tier.ready.get();
         tier.ready.set(shared.is_ready().into());
-        if self.posting.fires(now) || tier.ready.get() != was_ready {
-            self.post();
+        if self.report_ticker.fires(now) || tier.ready.get() != was_ready {
+            self.publish_report();
         }
     }
 
-    fn post(&mut self) {
-        let (metrics, shared) = (&self.context.metrics, &self.node.shared);
+    fn publish_report(&mut self) {
+        let metrics = &self.context.metrics;
+        let shared = &self.node.shared;
         metrics.requests.learn_types(&shared.schema().catalog);
-        let (topology, status) = (self.dispatcher.mux.topology().clone(), shared.status());
-        let (follower, cache_bytes) = (Some(status.report(&topology)), shared.cache_bytes() as u64);
-        let (node, seen) = (topology.node(self.context.me).name.clone(), status.seen);
+        let topology = self.dispatcher.mux.topology().clone();
+        let status = shared.status();
+        let follower = Some(status.report(&topology));
+        let cache_bytes = shared.cache_bytes() as u64;
+        let node = topology.node(self.context.me).name.clone();
+        let seen = status.seen;
         let report = Report { follower, cache_bytes, has_history: !seen.is_empty(), ..Report::default() };
         self.context.admin.publish_follower_inventory(Inventory { node, seen, ..Inventory::default() });
         self.context.lifecycle.observe_config(&topology);

@@ -1,4 +1,4 @@
-//! The way in for a client inside the process, which is what the HTTP interface is.
+//! Accepts connections from inside the process. The HTTP server uses it to become an ordinary client of the follower.
 
 use std::io;
 use std::os::fd::OwnedFd;
@@ -7,25 +7,26 @@ use std::sync::{Arc, OnceLock};
 use mio::net::TcpStream;
 use tokio::net::UnixStream;
 
-use super::mail::{Mailbox, NewClient, Origin};
+use super::mailbox::{Mailbox, NewClient, Origin};
 use crate::metrics::Metrics;
 
-/// It is shut until the workers have started.
+/// Refuses connections until the workers have started.
 #[derive(Default)]
-pub struct Door(OnceLock<(Arc<Mailbox>, Arc<Metrics>)>);
+pub struct LocalAcceptor(OnceLock<(Arc<Mailbox>, Arc<Metrics>)>);
 
-impl Door {
+impl LocalAcceptor {
     pub(super) fn open(&self, worker: Arc<Mailbox>, metrics: Arc<Metrics>) {
         _ = self.0.set((worker, metrics));
     }
 
-    /// Hands a worker one end of a socket pair. Workers only read and write, so it passes for TCP.
+    /// Opens a socket pair, and hands one end to a worker. The worker only reads and writes its end, so it can treat
+    /// that end as a TCP stream.
     pub fn connect(&self) -> io::Result<UnixStream> {
         let (worker, metrics) = self.0.get().ok_or_else(|| io::Error::other("it is still starting"))?;
         let (ours, theirs) = UnixStream::pair()?;
         let theirs = TcpStream::from_std(OwnedFd::from(theirs.into_std()?).into());
         metrics.client_connections.inc();
-        worker.send_client(NewClient { stream: theirs, origin: Origin::Inside });
+        worker.send_client(NewClient { stream: theirs, origin: Origin::InProcess });
         Ok(ours)
     }
 }

@@ -1,4 +1,5 @@
-//! What threads send each other, a turn's worth at a time.
+//! The queues between a follower's threads. They carry a whole iteration's items at a time, so locks are taken
+//! seldom.
 
 use std::io;
 use std::sync::atomic::{AtomicU8, Ordering};
@@ -8,16 +9,18 @@ use liana_follower::{Answer, Output};
 use mio::net::TcpStream;
 use mio::{Registry, Token, Waker};
 
-/// Above every client's token, and below the mesh's.
-pub const MAIL: Token = Token(1 << 29);
-/// A buffer that a burst has grown beyond this many items is not kept.
+/// The poll token of a mailbox's waker. It is above every client's token, and below the mesh's tokens.
+pub const MAILBOX_TOKEN: Token = Token(1 << 29);
+/// A buffer that a burst has grown is shrunk to this many items.
 const KEPT_CAPACITY: usize = 4096;
 
+// The states of a mailbox's thread.
 const AWAKE: u8 = 0;
 const ASLEEP: u8 = 1;
 const NOTIFIED: u8 = 2;
 
-/// Keeps the order of each sender. The two ends swap buffers, so a steady flow allocates nothing.
+/// A queue with many producers, which keeps the order of each. Producers and the consumer swap buffers with it, so a
+/// steady flow allocates nothing.
 #[repr(align(64))]
 pub struct Queue<T>(Mutex<Vec<T>>);
 
@@ -28,12 +31,13 @@ impl<T> Default for Queue<T> {
 }
 
 impl<T> Queue<T> {
-    /// Leaves `items` empty.
+    /// Moves all of `items` into the queue.
     pub fn push_all(&self, items: &mut Vec<T>) {
         let mut queued = self.0.lock().expect("a panic ends the process");
-        match queued.is_empty() {
-            true => std::mem::swap(&mut *queued, items),
-            false => queued.append(items),
+        if queued.is_empty() {
+            std::mem::swap(&mut *queued, items);
+        } else {
+            queued.append(items);
         }
     }
 
@@ -41,14 +45,16 @@ impl<T> Queue<T> {
         self.0.lock().expect("a panic ends the process").push(item);
     }
 
-    /// Takes all that has come, by way of an empty buffer.
+    /// Takes every queued item. The empty `buffer` becomes the queue's new storage.
     pub fn take_all<'a>(&self, buffer: &'a mut Vec<T>) -> std::vec::Drain<'a, T> {
+        debug_assert!(buffer.is_empty(), "the items of the buffer would be queued again");
         buffer.shrink_to(KEPT_CAPACITY);
         std::mem::swap(&mut *self.0.lock().expect("a panic ends the process"), buffer);
         buffer.drain(..)
     }
 }
 
+/// An accepted connection on its way to the worker that will serve it.
 pub struct NewClient {
     pub stream: TcpStream,
     pub origin: Origin,
@@ -59,32 +65,37 @@ pub struct NewClient {
 pub enum Origin {
     ClientPort,
     ClusterPort,
-    /// From within the process, which has checked its own callers.
-    Inside,
+    /// From this process's HTTP server, which has authenticated its own callers.
+    InProcess,
 }
 
-pub struct TurnOutput {
+/// The messages for the leaders that one run of a partition produced.
+pub struct PartitionOutput {
     pub output: Output,
-    /// They decide whether the output may be [held](super::coalescer).
+    /// The jobs of that run, which decide whether the output may be [delayed](super::coalescer).
     pub jobs: super::coalescer::JobCounts,
 }
 
-/// Its queues are bounded by the senders: the hub limits its clients, each session its unanswered jobs, and each partition
-/// its requests in flight.
+/// Everything that other threads send to one worker. The senders bound the queues: the network worker limits the
+/// number of clients, each session its unanswered jobs, and each partition its requests in flight.
 pub struct Mailbox {
     pub clients: Queue<NewClient>,
     pub answers: Queue<Answer>,
-    /// Only the hub is sent these.
-    pub outputs: Queue<TurnOutput>,
+    /// Only the network worker receives outputs.
+    pub outputs: Queue<PartitionOutput>,
     state: AtomicU8,
     waker: Waker,
 }
 
 impl Mailbox {
     pub fn new(registry: &Registry) -> io::Result<Arc<Mailbox>> {
-        let (clients, answers, outputs) = Default::default();
-        let waker = Waker::new(registry, MAIL)?;
-        Ok(Arc::new(Mailbox { clients, answers, outputs, state: AtomicU8::new(AWAKE), waker }))
+        Ok(Arc::new(Mailbox {
+            clients: Queue::default(),
+            answers: Queue::default(),
+            outputs: Queue::default(),
+            state: AtomicU8::new(AWAKE),
+            waker: Waker::new(registry, MAILBOX_TOKEN)?,
+        }))
     }
 
     pub fn send_client(&self, client: NewClient) {
@@ -92,7 +103,7 @@ impl Mailbox {
         self.notify();
     }
 
-    /// Makes the thread take another turn. It costs a system call only if the thread is asleep.
+    /// Makes the thread run another iteration. This costs a system call only if the thread is asleep.
     pub fn notify(&self) {
         if self.state.swap(NOTIFIED, Ordering::AcqRel) == ASLEEP {
             _ = self.waker.wake();
@@ -108,7 +119,7 @@ impl Mailbox {
         self.state.compare_exchange(AWAKE, ASLEEP, Ordering::AcqRel, Ordering::Acquire).is_ok()
     }
 
-    /// To be called before the queues are looked at.
+    /// Marks the thread as awake. Call it before reading the queues, or a notification could be lost.
     pub fn wake_up(&self) {
         self.state.swap(AWAKE, Ordering::AcqRel);
     }

@@ -1,0 +1,179 @@
+//! Moves a client's bytes from its socket to its session.
+//!
+//! Load shedding depends on how long commands have waited, and nobody can tell that for bytes that are still in a
+//! socket. So when a client sends more than one iteration can process, the rest is read at once and queued here with
+//! a timestamp.
+
+use std::collections::VecDeque;
+
+use liana_follower::{NodeView, Session, ThreadState};
+use liana_model::{Millis, Now};
+
+use super::quota::{Quota, SMALL_INPUT, Work};
+use crate::clock;
+use crate::net::Socket;
+
+/// Roughly the most input that one client may have processed in one iteration.
+const BYTES_PER_ITERATION: usize = 32 << 10;
+/// The backlog is passed to the session in chunks of this size.
+const CHUNK_BYTES: usize = BYTES_PER_ITERATION / 4;
+/// The largest backlog of one client.
+const MAX_BACKLOG_BYTES: usize = 8 << 20;
+
+/// The input that has been read from a client's socket, but not yet given to its session.
+#[derive(Default)]
+pub struct InputQueue {
+    /// Chunks of input, each with the time when it was read.
+    backlog: VecDeque<(Millis, Vec<u8>)>,
+    bytes: usize,
+    /// Whether the socket has reached its end or has failed.
+    ended: bool,
+    /// When the session last declined input. The client caused the wait until then, so it does not count as queueing
+    /// delay.
+    declined_at: Millis,
+    /// Since when bytes have been left in the socket because the backlog was full or the quota was spent. The next
+    /// bytes to be read get this timestamp.
+    full_since: Option<Millis>,
+    /// Whether the client's last input was cheap to serve. If so, its next small input is served even when the
+    /// [`Quota`] is spent.
+    is_light: bool,
+}
+
+impl InputQueue {
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// Reads the socket into the backlog, until the backlog holds half of `allowance`. In the common case, where
+    /// there is no backlog and the input fits in one iteration, it returns the input without queueing it.
+    pub fn read<'a>(
+        &mut self,
+        socket: &mut Socket,
+        read_buffer: &'a mut [u8],
+        session: &Session,
+        allowance: usize,
+        quota: &mut Quota,
+        now: Now,
+    ) -> &'a [u8] {
+        let max_backlog = if session.is_unauthenticated() {
+            BYTES_PER_ITERATION
+        } else {
+            MAX_BACKLOG_BYTES.min(allowance / 2)
+        };
+        let read_at = self.full_since.take().unwrap_or(now.steady);
+        while !self.ended && self.bytes < max_backlog && (quota.may_read_ahead() || self.backlog.is_empty()) {
+            let limit = if quota.may_read_ahead() { read_buffer.len() } else { 2 * SMALL_INPUT };
+            match socket.read_at_most(limit, read_buffer).map(<[u8]>::len) {
+                Ok(0) => break,
+                Ok(length @ ..=BYTES_PER_ITERATION) if self.backlog.is_empty() => {
+                    return &read_buffer[..length];
+                }
+                Ok(length) => {
+                    self.enqueue(&read_buffer[..length], read_at);
+                    quota.note_read_ahead(length);
+                }
+                Err(_) => self.ended = true,
+            }
+        }
+        if (self.bytes >= max_backlog || !quota.may_read_ahead()) && socket.is_readable() {
+            self.full_since = Some(read_at);
+        }
+        &[]
+    }
+
+    /// Records that the session wants no input for now.
+    pub fn note_declined(&mut self, now: Now) {
+        self.declined_at = now.steady;
+    }
+
+    /// Gives the session one iteration's worth of input, as far as the quota allows. `new` is the result of
+    /// [`InputQueue::read`]. Returns how long the oldest queued input had waited.
+    #[inline]
+    pub fn feed(
+        &mut self,
+        new: &[u8],
+        session: &mut Session,
+        quota: &mut Quota,
+        view: &mut NodeView,
+        thread_state: &mut ThreadState,
+    ) -> Millis {
+        let before = Work::of(session, thread_state);
+        let mut fed = 0;
+        if quota.admits(new.len(), self.is_light) && !new.is_empty() {
+            if !self.is_light || new.len() > SMALL_INPUT {
+                thread_state.time_slice.start(clock::micros);
+            }
+            session.receive(new, view, thread_state);
+            fed = new.len();
+        } else {
+            self.enqueue(new, thread_state.now.steady);
+        }
+        let waited = self
+            .backlog
+            .front()
+            .map_or(0, |(read_at, _)| thread_state.now.since(self.declined_at.max(*read_at)));
+        if fed == 0 && !quota.is_spent() {
+            fed = self.feed_backlog(session, view, thread_state);
+        }
+        let took = thread_state.time_slice.stop();
+        let work = Work::of(session, thread_state).since(before);
+        if fed + work > 0 {
+            self.is_light = quota.spend(fed, work, took);
+        }
+        if self.ended && self.backlog.is_empty() {
+            session.end_input();
+        }
+        waited
+    }
+
+    /// Resumes a paused session at the end of an iteration. Returns false if the session must wait for the next
+    /// iteration's quota.
+    pub fn resume(
+        &mut self,
+        session: &mut Session,
+        quota: &mut Quota,
+        view: &mut NodeView,
+        thread_state: &mut ThreadState,
+    ) -> bool {
+        if !self.is_light && quota.is_spent() {
+            return false;
+        }
+        let before = Work::of(session, thread_state);
+        thread_state.time_slice.start(clock::micros);
+        session.resume(view, thread_state);
+        let work = Work::of(session, thread_state).since(before);
+        self.is_light &= quota.spend(0, work, thread_state.time_slice.stop());
+        true
+    }
+
+    fn enqueue(&mut self, bytes: &[u8], read_at: Millis) {
+        self.bytes += bytes.len();
+        self.backlog.extend(bytes.chunks(CHUNK_BYTES).map(|chunk| (read_at, chunk.to_vec())));
+    }
+
+    fn feed_backlog(
+        &mut self,
+        session: &mut Session,
+        view: &mut NodeView,
+        thread_state: &mut ThreadState,
+    ) -> usize {
+        if self.backlog.is_empty() && !session.is_paused() {
+            return 0;
+        }
+        thread_state.time_slice.start(clock::micros);
+        if session.is_paused() {
+            session.resume(view, thread_state);
+        }
+        let mut fed = 0;
+        while fed < BYTES_PER_ITERATION
+            && !thread_state.time_slice.is_over()
+            && session.wants_input()
+            && let Some((_, bytes)) = self.backlog.pop_front()
+        {
+            fed += bytes.len();
+            session.receive(&bytes, view, thread_state);
+        }
+        self.bytes -= fed;
+        fed
+    }
+}

@@ -1,0 +1,28 @@
+//! The timeouts and intervals of a follower's threads.
+//!
+//! The timeouts of reads, writes and streams belong to [`liana_follower`]. Those of the connections between nodes are
+//! in [`liana_protocol::peer::timing`] and [`crate::net::timeouts`]. The limit on idle clients is a command-line flag.
+
+use std::time::Duration;
+
+use liana_model::Millis;
+
+/// A connection that has not logged in within this time is closed, even if it keeps sending commands.
+pub const LOG_IN_WITHIN: Millis = 10_000;
+
+/// While a partition's input queue is full, the network worker checks this often whether it may read from the leaders
+/// again.
+pub const FULL_QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The longest time for which the [coalescer](super::coalescer) holds a packet. It measures the load over the same
+/// interval.
+pub const COALESCING_INTERVAL: Millis = 5;
+
+/// With [interrupt moderation](super::interrupt_moderation), a thread's iterations start at least this far apart.
+pub const MIN_ITERATION_PERIOD: Duration = Duration::from_millis(1);
+
+/// Interrupt moderation skips a sleep shorter than this, which would cost more than it saves.
+pub const SHORTEST_SLEEP: Duration = Duration::from_micros(100);
+
+/// How often the network worker decides whether the load calls for interrupt moderation.
+pub const LOAD_INTERVAL: Millis = 20;

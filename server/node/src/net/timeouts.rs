@@ -1,0 +1,20 @@
+//! The timeouts of this module. Those on which both ends of a peer connection must agree are in
+//! [`liana_protocol::peer::timing`].
+
+use std::time::Duration;
+
+use liana_model::Millis;
+
+/// In a large cluster, a follower closes a connection to another region that has carried only pings for this long. In a
+/// small cluster it keeps such connections, because a failover is quicker when it need not dial.
+pub const IDLE_PEER_TIMEOUT: Millis = 5000;
+
+/// How long the HTTP server waits for a TLS handshake, for the headers of the next request, for more of a body, and for
+/// the last response on a connection.
+pub const HTTP_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// An HTTP connection is asked to close at this age, so that a client that only trickles bytes cannot keep it for ever.
+pub const HTTP_CONNECTION_LIFETIME: Duration = Duration::from_secs(300);
+
+/// How long the HTTP server waits after a failed accept.
+pub const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);

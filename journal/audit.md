@@ -126,7 +126,7 @@ simulates the WAN, was starved of CPU too, and with a core of its own the worst 
 | 79233d8, 4735dca, 58820cf | The planted defects *overtaken-write-resent*, *fill-ahead-of-watermark*, *subscription-not-recorded* and *ack-from-old-disk* were rewritten | They are the same defects, and seeds 182, 4, 0 and 17 catch them. |
 | 33844ab | The unit test of shedding was replaced | Five tests of the new design cover its cases of a burst, a flood and normal load. |
 | 9e1e33e, b8d8930, 570eeaa | The simulator follows new interfaces | The changes are mechanical. |
-| 15b7e44, f4313fc, f3b675e, 6ee4b69, 746bd5b, 657ed48, 408d902 | New tests | Nothing was replaced. The eight new planted defects, including those of 4735dca, are all caught. |
+| 15b7e44, f4313fc, f3b675e, 6ee4b69, 746bd5b, 657ed48, 408d902 | New tests | Nothing was replaced. The eight new planted defects, together with those of 4735dca, are all caught. |
 
 ## The third audit
 

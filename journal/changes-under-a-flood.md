@@ -43,4 +43,4 @@ Under every rule, applying entries adds at most 100 ms to an iteration. The last
 We chose three times as long (now in `server/node/src/leader/backlog.rs`, and [since simplified](batching-by-load.md)). That time is proportional to the other work, so with few misses the iterations stay short, even during a bulk load.
 There the last rule in the table could make a miss wait 100 ms. A short burst of writes gets no more time than before. Nor does a snapshot, or a replica that has just started, since no follower is waiting for those.
 
-One limit remains. If a replica lacks the CPU to apply a shard's writes at all, nothing slows the writers. When it is 1.9 s behind it is no longer current, and its followers [look for another source](choosing-a-source.md).
+One limit remains. If a replica lacks the CPU to apply a shard's writes at all, nothing slows the writers. When it is 1.9 s behind it is no longer current, and its followers [look for another source](source-selection-rule.md).

@@ -22,6 +22,8 @@ We had expected that a cold follower would need a slow start in the clients, or 
 
 ## Waiting longer for the near replica after a partition
 
+*This wait is part of a design that was later [replaced by a single rule](source-selection-rule.md).*
+
 The log showed followers moving to another region's replica 1.6 s after the partition healed, and moving back within 0.4 s. In between, every miss crossed the WAN, and every reply behind it waited. We had chosen the 1.6 s for a replica that falls
 behind with no fault, where part of promise 4's five seconds has already passed. After a partition, those seconds start only when it heals. So we gave the near replica 3 s, less six round trips to the far one.
 

@@ -97,7 +97,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [When to shed load, and what to shed](overload.md): telling a burst from an overload, and refusing whole pages by priority.
 - [Why the overload trial kept only 7% of its rate on time](overload-trial.md): the queue was in the load generators, which now have their own cores and send as the Rust client does.
 - [Fair shares for connections](fair-shares.md): a short window for each leader, and shedding the connection that causes the wait.
-- [Short iterations beside greedy clients](short-iterations.md): time slices, replies in pieces, and what new memory costs.
+- [Short iterations beside greedy clients](short-iterations.md): time slices, replies in pieces, and the cost of page faults.
 - [Keeping writes visible under a flood of reads](changes-under-a-flood.md): why misses starved the log, and two wrong guesses.
 - [Hedged reads in the clients](hedging.md): asking a second follower, without ever returning an older version.
 - [Using a region's second copy when a leader is slow](second-copy.md): hedging and diverting misses, and what the copy costs.

@@ -1,14 +1,20 @@
 # Short iterations beside greedy clients
 
-**Problem.** With [fair shares](fair-shares.md) in place, 12 of the 19 neighbours of `make measure-neighbours` still made an ordinary client late, and five got its
-reads refused. We suspected the Python driver first, so it now prints how late its own sends were. They were at most 18 ms late, so the misses were the server's.
+## The problem
+
+With [fair shares](fair-shares.md) in place, 12 of the 19 neighbours of `make measure-neighbours` still made an ordinary client late, and five got its
+reads refused. We suspected the Python driver first, so it now prints how late its own sends were. They were at most 18 ms late, so the late reads were due to the server.
 A read that is sent late still counts as late.
 
-**How we looked.** The driver prints the worst hit and the worst miss apart. A hit waits for one iteration of the follower's event loop, so the worst hit is about the
+## How we measured
+
+The driver prints the worst hit and the worst miss separately. A hit waits for one iteration of the follower's event loop, so the worst hit is about the
 longest iteration. A miss waits for up to three iterations, for the leader, and for the bytes ahead of it on the peer connection. So an iteration must stay under about 30 ms.
 We ran `perf` on both nodes beside each neighbour. All figures are from an idle virtual machine of 8 cores, without link-time optimization.
 
-Most long iterations were spent on new memory. On that machine a warm megabyte is copied in well under a millisecond, but iterations that wrote 4 MiB of new
+## The causes, and what we changed
+
+Most long iterations were spent on page faults in newly allocated memory. On that machine a megabyte of memory that is already in use is copied in well under a millisecond, but iterations that wrote 4 MiB of new
 memory took 30 ms. A limit in bytes therefore says little about time.
 
 | Cause | Neighbours | Before: on time, and the worst wait | The change |
@@ -24,28 +30,38 @@ memory took 30 ms. A limit in bytes therefore says little about time.
 
 [The benchmarks](../docs/benchmarks.md#overload-and-greedy-neighbours) have the present figures.
 
-**Why a clock in the session.** The alternative was to price each kind of command, which cannot foresee a page fault. The session is given the clock as a function, so it stays free of I/O.
-The simulator gives it none. A light connection is not timed, so an ordinary request reads no clock.
+## Why a session measures its own time
 
-**What it costs.** We compared the code before and after, without link-time optimization.
+The alternative was to assign a fixed cost to each kind of command, which cannot foresee a page fault. The session is given the clock as a function, so it stays free of I/O.
+The simulator gives it no clock. A light connection is not timed, so an ordinary request reads no clock.
 
-- The main job's cluster at 60,000 renders a second took 4.53, 4.43 and 4.33 cores before, and 4.32, 4.48 and 4.38 after, in alternating runs of `liana bench run`. We did not search for the peak.
+## What it costs
+
+We compared the code before and after, without link-time optimization.
+
+- The feed benchmark's cluster at 60,000 renders a second took 4.53, 4.43 and 4.33 cores before, and 4.32, 4.48 and 4.38 after, in alternating runs of `liana bench run`. We did not search for the peak.
 - callgrind counted 1,774 instructions in the worker for each hit of pipelined `READ`s of 20 objects before, and 1,841 after. For a request of one `OBJ.GET` and one `ECHO` it counted 9,176 and 9,331.
   callgrind is so slow that time slices run out, so these 3.8% and 1.7% include yields that would not otherwise happen.
 - CPU time was too noisy to decide. In 18 runs each, a pipelined hit took 158 to 300 ns before and 156 to 322 ns after, with medians of 181 and 227.
 
-**What did not help.** Ten connections that each pipeline thousands of ranges of 62 MiB still delay a few misses past 100 ms. That happens when 65,536 reads are queued at once, and again
+## What did not help
+
+Ten connections that each pipeline thousands of ranges of 62 MiB still delay a few misses past 100 ms. That happens when 65,536 reads are queued at once, and again
 4.6 s later, when they all expire and the next ones are taken. The worst miss was 146 ms. It was 96 to 146 ms after each of these steps:
 
 - Pages in flight count against the limit on unfinished answers.
 - Expired reads are failed 8,192 in an iteration, and queued reads are boxed.
-- A peer connection is read up to 8 MiB in an iteration. This gave 103 and 117 ms, so we took it back.
+- A peer connection is read up to 8 MiB in an iteration. This gave 103 and 117 ms, so we reverted it.
 
 We believe that several iterations in a row are long because they queue or fail thousands of reads, and that the partition's part of this work should be charged to the quota too. We have not built that.
 
-**A test with a hidden speed target.** One process test sent 32 merges deep into an object of 1 MiB, and failed once on a busy machine. A throttled connection carries out about one such merge
+## A test with a hidden speed target
+
+One process test sent 32 merges deep into an object of 1 MiB, and failed once on a busy machine. A throttled connection carries out about one such merge
 in each tick, so the test took 1.6 s of the 2.8 s for which a write may wait. With the server on a ninth of a core, 20 merges got `OVERLOADED`, which is the right answer.
 The test was meant to show that a merge reads its object once and not once for each level. A unit test now compares a merge 60 levels deep with a flat one, and the process test sends four merges.
 
-**Not solved.** One command is still one step. A `READ` of hundreds of different ranges of one cached list can make 64 MiB of replies at once, and a merge still holds its leader's worker while it
+## What we did not solve
+
+A single command still cannot be interrupted. A `READ` of hundreds of different ranges of one cached list can make 64 MiB of replies at once, and a merge still holds its leader's worker while it
 rewrites the object. A connection that sends under 2 KiB at a time and gets small replies is not timed, so hundreds of them can still fill an iteration with searches.

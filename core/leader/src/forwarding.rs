@@ -16,10 +16,12 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
-use liana_model::command::{Command, Outcome, Refusal};
+use liana_model::command::{Command, Operation, Outcome, Refusal};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Health, Message, Primary, Proposal};
 use liana_store::{ReplyAddress, Store};
+
+use crate::blocks::BlockProgress;
 
 /// A shard refuses a write if its outbox already has more inverse writes than this for the same destination.
 const MAX_OUTBOX_BACKLOG: u64 = 50_000;
@@ -53,6 +55,8 @@ pub struct Router {
     pub local: Vec<Message>,
     /// The outcomes of this worker's own inverse writes, each with its destination shard and request number.
     pub outbox_outcomes: Vec<(ShardId, u64, Outcome)>,
+    /// The receipts for which this worker's blocks have been waiting.
+    pub block_progress: Vec<BlockProgress>,
     /// The leaders to which a proposal has been forwarded on the present connection.
     forwarded_to: BTreeSet<NodeId>,
     /// How many proposals from other nodes await an outcome. Only a shutdown uses this count. It is reset when a
@@ -71,6 +75,7 @@ impl Router {
             store,
             local: Vec::new(),
             outbox_outcomes: Vec::new(),
+            block_progress: Vec::new(),
             forwarded_to: BTreeSet::new(),
             unanswered: 0,
             draining: false,
@@ -123,7 +128,7 @@ impl Router {
     ///
     /// If this node has a current replica of that shard, the replica knows the primary. Otherwise each attempt
     /// goes through the next of the other replicas, nearest first.
-    pub fn propose_inverse_writes(&mut self, proposal: Proposal, now: Now) {
+    pub fn propose_outbox_writes(&mut self, proposal: Proposal, now: Now) {
         let Proposal { shard, request, .. } = proposal;
         if !self.store.shards().contains(shard) {
             self.local.push(Message::Propose(proposal));
@@ -158,7 +163,7 @@ impl Router {
     /// Handles a batch of inverse writes from another worker of this node, or the outcome of one.
     pub fn receive_local(&mut self, message: Message, now: Now) {
         match message {
-            Message::Propose(proposal) => self.propose_inverse_writes(proposal, now),
+            Message::Propose(proposal) => self.propose_outbox_writes(proposal, now),
             Message::Outcome { shard, request, outcome, .. } => {
                 self.outbox_outcomes.push((shard, request, outcome))
             }
@@ -170,7 +175,10 @@ impl Router {
     pub fn reply(&mut self, shard: ShardId, reply_to: ReplyAddress, outcome: Outcome) {
         let ReplyAddress { via, origin, request } = reply_to;
         if via != self.me {
-            self.unanswered = self.unanswered.saturating_sub(1);
+            // A part's outcome is an extra one, which follows the outcome of its proposal.
+            if !matches!(outcome, Outcome::PartApplied { .. }) {
+                self.unanswered = self.unanswered.saturating_sub(1);
+            }
             if self.connections.is_up(via) {
                 self.connections.send(via, &Message::Outcome { shard, origin, request, outcome });
             }
@@ -200,11 +208,17 @@ impl Router {
         self.connections.broadcast(followers.into_iter(), &Message::ForwardingFailed { leader });
     }
 
-    /// Whether the proposal is a write whose inverse would join too long a backlog.
+    /// Whether the proposal is a write whose inverse, or a block whose part, would join too long a backlog.
     fn is_outbox_full(&self, proposal: &Proposal) -> bool {
         let Command::Write(write) = &proposal.command else { return false };
-        let Some((_, Some(destination))) = self.topology.shards_for(&write.operation) else { return false };
         let Some(replica) = self.store.replica(proposal.shard) else { return false };
-        replica.outbox_backlog(destination).count() > MAX_OUTBOX_BACKLOG
+        let is_full = |destination| replica.outbox_backlog(destination).count() > MAX_OUTBOX_BACKLOG;
+        if let Operation::Block(block) = &write.operation {
+            return block.shards(&self.topology).into_iter().any(is_full);
+        }
+        self.topology
+            .shards_for(&write.operation)
+            .and_then(|(_, inverse_shard)| inverse_shard)
+            .is_some_and(is_full)
     }
 }

@@ -4,7 +4,7 @@
 //!
 //! 1. The *source* shard commits the link. The same log entry adds an inverse write to the shard's outbox, with the
 //!    next sequence number for the *destination* shard.
-//! 2. This module proposes the outbox's writes to the destination, in order, as [`Command::InverseWrites`].
+//! 2. This module proposes the outbox's writes to the destination, in order, as [`Command::OutboxWrites`].
 //! 3. The destination applies each sequence number once, and replies with the highest that it has applied.
 //! 4. This module answers the clients of the confirmed writes, and later proposes [`Command::TrimOutbox`] to the
 //!    source, which deletes those writes from the outbox.
@@ -13,18 +13,22 @@
 //! harmless to deliver a write twice, or from two nodes at once. So any failure is handled by sending again from
 //! the last confirmed write, and a former primary keeps delivering while it still has clients to answer.
 //!
+//! The parts of [blocks](crate::blocks) are rows of the same outbox, and are delivered in the same way.
+//!
 //! The sender's state for one source and one destination is a [`Channel`]. It is only in memory, and exists only
 //! while the source has a backlog for the destination.
 
 use std::collections::VecDeque;
 
-use liana_model::command::{Command, InverseWrite, Outcome, Receipt};
+use liana_model::block::WriteIndex;
+use liana_model::command::{Command, OutboxPayload, OutboxWrite, Outcome, Receipt};
 use liana_model::recovery::Loss;
 use liana_model::{Map, Millis, Now, ShardId, Version};
 use liana_protocol::peer::Proposal;
 use liana_store::engine::{DiskError, Result};
 use liana_store::{OutboxBacklog, PendingInverse, Replica, ReplyAddress, Store};
 
+use crate::blocks::{BlockProgress, CollectionId};
 use crate::forwarding::{OutboxRequest, Router};
 use crate::timeouts::{OUTBOX_REPLY_EXPIRY, OUTBOX_RESEND};
 
@@ -65,19 +69,43 @@ struct Channel {
 
 /// The reply to a write that the source has committed, and whose inverse is not yet confirmed.
 struct HeldReply {
-    reply_to: ReplyAddress,
+    waiter: Waiter,
     inverse: PendingInverse,
     since: Millis,
 }
 
+/// Who wants the outcome of a write with an inverse.
+#[derive(Clone, Copy)]
+pub enum Waiter {
+    /// The node that proposed the write.
+    Proposer(ReplyAddress),
+    /// The collection of the block in which the write has this index.
+    Block(CollectionId, WriteIndex),
+}
+
+impl Waiter {
+    fn answer(self, source: ShardId, outcome: Outcome, router: &mut Router) {
+        match self {
+            Waiter::Proposer(reply_to) => router.reply(source, reply_to, outcome),
+            Waiter::Block(id, index) => router.block_progress.push(BlockProgress::Write(id, index, outcome)),
+        }
+    }
+}
+
 impl OutboxSender {
+    /// Schedules the delivery of rows that `source` has just put in its outbox, and for which no reply is held.
+    pub fn wake(&mut self, source: ShardId, destination: ShardId) {
+        self.channels.entry((source, destination)).or_default();
+        self.due.push((source, destination));
+    }
+
     /// Holds the reply to a write that `source` has just committed, and schedules the delivery of its inverse.
-    pub fn hold_reply(&mut self, source: ShardId, reply_to: ReplyAddress, inverse: PendingInverse, now: Now) {
+    pub fn hold_reply(&mut self, source: ShardId, waiter: Waiter, inverse: PendingInverse, now: Now) {
         let pair = (source, inverse.to);
         // With many shards, a channel usually carries one write and is then dropped.
         let new_channel = || Channel { held_replies: VecDeque::with_capacity(1), ..Channel::default() };
         let channel = self.channels.entry(pair).or_insert_with(new_channel);
-        channel.held_replies.push_back(HeldReply { reply_to, inverse, since: now.steady });
+        channel.held_replies.push_back(HeldReply { waiter, inverse, since: now.steady });
         self.due.push(pair);
     }
 
@@ -85,7 +113,7 @@ impl OutboxSender {
     pub fn abandon(&mut self, source: ShardId, router: &mut Router) {
         for (_, channel) in self.channels.extract_if(|&(shard, _), _| shard == source) {
             for held in channel.held_replies {
-                router.reply(source, held.reply_to, Outcome::Unknown);
+                held.waiter.answer(source, Outcome::Unknown, router);
             }
         }
     }
@@ -125,9 +153,13 @@ impl OutboxSender {
     fn handle_outcomes(&mut self, router: &mut Router, now: Now) {
         for (destination, request, outcome) in std::mem::take(&mut router.outbox_outcomes) {
             let OutboxRequest { source, attempt } = OutboxRequest::decode(request);
+            if let Outcome::PartApplied { sequence, receipt } = outcome {
+                router.block_progress.push(BlockProgress::Part((source, destination, sequence), receipt));
+                continue;
+            }
             let pair = (source, destination);
             let Some(channel) = self.channels.get_mut(&pair) else { continue };
-            if let Outcome::InversesApplied { through, watermark, versions } = outcome {
+            if let Outcome::OutboxApplied { through, watermark, versions } = outcome {
                 channel.confirm(pair, through, watermark, &versions, router, now);
                 self.due.push(pair);
             } else if attempt == channel.attempt {
@@ -204,9 +236,9 @@ impl Channel {
                 origin: router.me,
                 request: OutboxRequest { source, attempt: self.attempt }.encode(),
                 term: None,
-                command: Command::InverseWrites { from: source, confirmed: self.confirmed, first, writes },
+                command: Command::OutboxWrites { from: source, confirmed: self.confirmed, first, writes },
             };
-            router.propose_inverse_writes(proposal, now);
+            router.propose_outbox_writes(proposal, now);
         }
         Ok(())
     }
@@ -218,10 +250,12 @@ impl Channel {
         replica: &Replica,
         to: ShardId,
         sequence: u64,
-    ) -> Result<InverseWrite> {
+    ) -> Result<OutboxWrite> {
         match self.held_replies.binary_search_by_key(&sequence, |held| held.inverse.sequence) {
-            Ok(index) => Ok(self.held_replies[index].inverse.write.clone()),
-            Err(_) => store.inverse_write(replica, to, sequence),
+            Ok(index) => {
+                Ok(OutboxWrite::new(OutboxPayload::Inverse(self.held_replies[index].inverse.write.clone())))
+            }
+            Err(_) => store.outbox_write(replica, to, sequence),
         }
     }
 
@@ -249,7 +283,7 @@ impl Channel {
                 Some(version) => {
                     let inverse = Some((destination, watermark));
                     let receipt = Receipt { version, inverse, ..held.inverse.receipt };
-                    router.reply(source, held.reply_to, Outcome::Done(receipt));
+                    held.waiter.answer(source, Outcome::Done(receipt), router);
                 }
                 // Only the delivery that applied the write is told its version. That outcome may still be on its
                 // way by a slower route.
@@ -283,7 +317,7 @@ impl Channel {
         };
         let expired = self.held_replies.iter().take_while(has_expired).count();
         for held in self.held_replies.drain(..expired) {
-            router.reply(source, held.reply_to, Outcome::Unknown);
+            held.waiter.answer(source, Outcome::Unknown, router);
         }
     }
 }

@@ -69,6 +69,8 @@ pub use replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};
 pub use replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
 pub use settings::{Settings, StartMode};
 pub use state::prefetch::{PrefetchRead, PrefetchResults};
-pub use state::{CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingInverse};
+pub use state::{
+    CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse,
+};
 pub use store::{DamageCount, OperatorResult, Store};
 pub use timeouts::TICK;

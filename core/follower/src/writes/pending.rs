@@ -62,6 +62,8 @@ impl PendingWrite {
             Operation::Object { id, .. } => OrderingKey::Object(client, id),
             Operation::Link { id1, id2, .. } => OrderingKey::Link(client, id1.min(id2), id1.max(id2)),
             Operation::Add { .. }
+            | Operation::NewId
+            | Operation::Block(_)
             | Operation::Define { .. }
             | Operation::AdminCommand { .. }
             | Operation::Reconfigure { .. } => OrderingKey::Unordered(client, self.sequence()),
@@ -103,9 +105,11 @@ impl PendingWrite {
                 }
                 lists
             }
-            Operation::Define { .. } | Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
-                SmallVec::new()
-            }
+            Operation::NewId
+            | Operation::Block(_)
+            | Operation::Define { .. }
+            | Operation::AdminCommand { .. }
+            | Operation::Reconfigure { .. } => SmallVec::new(),
         }
     }
 

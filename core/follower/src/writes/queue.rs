@@ -123,7 +123,10 @@ impl WriteQueue {
                 write.fail(&Code::Conflict.because(format!("the object's type is '{kind}'")), context)
             }
             Outcome::Invalid(reason) => write.fail(&Code::Err.because(reason), context),
-            Outcome::Unknown | Outcome::InversesApplied { .. } => write.fail_as_unknown(context),
+            Outcome::Unknown
+            | Outcome::OutboxApplied { .. }
+            | Outcome::BlockDone(_)
+            | Outcome::PartApplied { .. } => write.fail_as_unknown(context),
         }
         None
     }

@@ -3,9 +3,10 @@
 use liana_model::change::Change;
 use liana_model::command::Outcome;
 use liana_model::{Now, ShardId};
-use liana_store::{CommandResult, Event};
+use liana_store::{CommandResult, Event, ReplyAddress};
 
 use super::Leader;
+use crate::outbox::Waiter;
 use crate::streams::SendContext;
 
 impl Leader {
@@ -32,12 +33,19 @@ impl Leader {
             }
             Event::Reset { shard } => {
                 self.outbox.abandon(shard, &mut self.router);
+                self.blocks.abandon(shard, &mut self.router);
                 self.stop_serving(shard);
             }
             Event::Lost { shard } => self.stop_serving(shard),
             Event::ReadViewOpened { shard, id, view } => self.scans.open(shard, id, view, now),
             Event::PrimaryChanged { shard } => self.announce_primary(shard),
-            Event::Decided { shard, reply_to, result: CommandResult::Final(outcome) } => {
+            Event::Decided { shard, reply_to, result } => self.reply_or_hold(shard, reply_to, result, now),
+        }
+    }
+
+    fn reply_or_hold(&mut self, shard: ShardId, reply_to: ReplyAddress, result: CommandResult, now: Now) {
+        match result {
+            CommandResult::Final(outcome) => {
                 // A follower acknowledges a write only once its own watermark covers it. Sending that watermark
                 // ahead of the outcome saves the follower a round trip.
                 if let Outcome::Done(receipt) = &outcome {
@@ -46,8 +54,18 @@ impl Leader {
                 }
                 self.router.reply(shard, reply_to, outcome);
             }
-            Event::Decided { shard, reply_to, result: CommandResult::AwaitsInverse(inverse) } => {
-                self.outbox.hold_reply(shard, reply_to, inverse, now);
+            CommandResult::AwaitsInverse(inverse) => {
+                self.outbox.hold_reply(shard, Waiter::Proposer(reply_to), inverse, now);
+            }
+            CommandResult::AwaitsBlock(block) => {
+                self.blocks.begin((shard, reply_to), None, block, &mut self.outbox, &mut self.router, now);
+            }
+            CommandResult::AppliedParts(outcome, parts) => {
+                self.router.reply(shard, reply_to, outcome);
+                for (sequence, part) in parts {
+                    let (outbox, router) = (&mut self.outbox, &mut self.router);
+                    self.blocks.begin((shard, reply_to), Some(sequence), part, outbox, router, now);
+                }
             }
         }
     }

@@ -13,6 +13,7 @@ use liana_protocol::peer::{ConnectionEvent, Connections, Message};
 use liana_store::engine::{Engine, Result};
 use liana_store::{ChunkReadResult, ChunkWriteResult, ShardSet, Store};
 
+use crate::blocks::BlockCollector;
 use crate::fills::Fills;
 use crate::forwarding::Router;
 use crate::outbox::OutboxSender;
@@ -33,6 +34,7 @@ pub struct Leader {
     streams: Streams,
     fills: Fills,
     outbox: OutboxSender,
+    blocks: BlockCollector,
     scans: Scans,
     shutdown: Shutdown,
     /// A cluster config that the catalog's replica has committed here, and that the dispatcher may not have yet.
@@ -64,6 +66,7 @@ impl Leader {
             streams: Streams::new(&store, &settings),
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.hot_threshold, nonce),
             outbox: OutboxSender::default(),
+            blocks: BlockCollector::default(),
             scans: Scans::default(),
             shutdown: Shutdown::NotRequested,
             router: Router::new(me, topology.clone(), store),
@@ -139,6 +142,7 @@ impl Leader {
             self.is_deletion_due = true;
         }
         self.outbox.tick(is_heartbeat_tick, &mut self.router, now);
+        self.blocks.tick(&mut self.router, now);
         self.scans.tick(now);
         self.enter_shutdown_phase(self.shutdown.next(&self.router, now));
         self.fills.list_filters.tick();
@@ -194,8 +198,21 @@ impl Leader {
         if std::mem::take(&mut self.is_deletion_due) {
             self.adopt_config(self.topology.clone())?;
         }
-        self.outbox.flush(&mut self.router, now)?;
+        self.flush_outbox(now)?;
         Ok(self.start_reads(now))
+    }
+
+    /// A part that is finished here may belong to a block of this same worker, whose reply must not wait for the next
+    /// iteration.
+    fn flush_outbox(&mut self, now: Now) -> Result<()> {
+        loop {
+            self.outbox.flush(&mut self.router, now)?;
+            let outcomes = self.router.outbox_outcomes.len();
+            self.blocks.flush(&mut self.router);
+            if self.router.outbox_outcomes.len() == outcomes {
+                return Ok(());
+            }
+        }
     }
 
     /// Takes what the iteration has left for the dispatcher. It must be called after [`Leader::flush`].

@@ -34,7 +34,7 @@ fn outbox_length(cluster: &Cluster) -> u64 {
 }
 
 fn is_inverse_write(message: &Message) -> bool {
-    matches!(message, Message::Propose(Proposal { command: Command::InverseWrites { .. }, .. }))
+    matches!(message, Message::Propose(Proposal { command: Command::OutboxWrites { .. }, .. }))
 }
 
 #[test]
@@ -68,7 +68,7 @@ fn the_reply_waits_while_a_lost_inverse_write_is_sent_again() {
 fn an_inverse_write_whose_confirmation_is_lost_is_sent_twice_and_applied_once() {
     let mut cluster = Cluster::three_regions();
     cluster.loses =
-        |message| matches!(message, Message::Outcome { outcome: Outcome::InversesApplied { .. }, .. });
+        |message| matches!(message, Message::Outcome { outcome: Outcome::OutboxApplied { .. }, .. });
     let bob = propose_friendship(&mut cluster);
     assert_eq!(cluster.take_outcome(FOLLOWER), None);
 

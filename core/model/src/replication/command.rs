@@ -6,10 +6,11 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
+pub use super::outbox::{InverseWrite, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest};
+use crate::block::{Block, BlockReceipt, BlockWrite};
 use crate::catalog::LinkType;
-use crate::{Id, Key, Millis, ShardId, Version};
+use crate::{Id, Millis, ShardId, Version};
 
 /// A hash of a `ONCE` key together with the command that carried it. A shard remembers it to recognise a retry.
 pub type Digest = [u8; 16];
@@ -17,7 +18,7 @@ pub type Digest = [u8; 16];
 /// The memory that a node needs to track an unanswered write, beyond the write's own size.
 const OVERHEAD: usize = 448;
 /// Generous estimates of the bytes that a write, and any other command, take besides their data.
-const WRITE_HEADER_BYTES: usize = 64;
+pub(super) const WRITE_HEADER_BYTES: usize = 64;
 const COMMAND_HEADER_BYTES: usize = 16;
 
 /// One command of a log entry.
@@ -28,8 +29,8 @@ pub enum Command {
     /// Changes nothing. Its outcome names a version that covers every write acknowledged before it, which is what a
     /// `FRESH` read needs.
     Barrier,
-    /// A batch of inverse writes from another shard's outbox.
-    InverseWrites {
+    /// A batch of writes from another shard's outbox.
+    OutboxWrites {
         /// The shard whose outbox holds the writes.
         from: ShardId,
         /// The sender will never send this sequence number or a lower one again. The receiver already has all such
@@ -38,9 +39,9 @@ pub enum Command {
         /// The sequence number of the first write.
         first: u64,
         /// The writes, with consecutive sequence numbers.
-        writes: Vec<InverseWrite>,
+        writes: Vec<OutboxWrite>,
     },
-    /// Deletes from this shard's outbox the inverse writes that their destination has applied.
+    /// Deletes from this shard's outbox the writes that their destination has applied.
     TrimOutbox {
         /// The destination shard.
         to: ShardId,
@@ -110,6 +111,10 @@ pub enum Operation {
         /// The [encoded](crate::cluster::Topology::encode) config.
         config: Bytes,
     },
+    /// Hands out an id as [`Operation::Add`] would, and creates no object.
+    NewId,
+    /// Makes several writes, on any shards, so that all of them take effect or none does.
+    Block(Block),
 }
 
 /// What the tools that copy, check and reconfigure a cluster ask of one shard.
@@ -162,43 +167,6 @@ pub enum LinkEdit {
     Retype(LinkType),
 }
 
-/// Sets or removes one link, whatever the list held before.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LinkAssignment {
-    /// The list that holds the link.
-    pub list: Key,
-    /// The id that the link leads to.
-    pub id2: Id,
-    /// The link's time and data, or `None` to remove it.
-    pub value: Option<(u64, Bytes)>,
-}
-
-/// The half of a write that falls on another shard. A write that changed nothing still makes an empty one, so that its
-/// reply waits for the inverse writes before it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InverseWrite {
-    /// The links to set or remove on the destination shard.
-    pub assignments: SmallVec<[LinkAssignment; 1]>,
-    /// Set if the list that the client named is on the destination shard, which must then supply the reply's version.
-    pub version_request: Option<VersionRequest>,
-    /// The write's original sequence number, if a recovery has since renumbered it.
-    pub first_number: Option<u64>,
-}
-
-/// Which version the destination of an inverse write should return.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum VersionRequest {
-    /// The version of a list after the write.
-    Version {
-        /// The list that the client named.
-        list: Key,
-        /// If set, the destination remembers the version under this digest, in case the write is retried.
-        once: Option<Digest>,
-    },
-    /// The write is a retry, so it gets the version that was remembered under this digest.
-    Replay(Digest),
-}
-
 /// What came of a [`Command`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
@@ -214,14 +182,24 @@ pub enum Outcome {
     Refused(Refusal),
     /// The command may have taken effect, or may yet.
     Unknown,
-    /// The outcome of [`Command::InverseWrites`].
-    InversesApplied {
-        /// Every inverse write up to this sequence number is committed.
+    /// The outcome of [`Command::OutboxWrites`].
+    OutboxApplied {
+        /// Every write up to this sequence number is committed.
         through: u64,
         /// A copy of the destination has those writes once its watermark reaches this version.
         watermark: Version,
         /// The sequence number and version of each write that had a [`VersionRequest`], and that this command applied.
         versions: Vec<(u64, Version)>,
+    },
+    /// Every write of an [`Operation::Block`] is committed, and so is every inverse write.
+    BlockDone(BlockReceipt),
+    /// A further outcome of [`Command::OutboxWrites`], for one block's part that it applied. It is sent once the part's
+    /// inverse writes are committed too.
+    PartApplied {
+        /// The part's sequence number.
+        sequence: u64,
+        /// It is `None` if the reply to some write is unknown.
+        receipt: Option<BlockReceipt>,
     },
 }
 
@@ -271,21 +249,9 @@ impl Operation {
                 | Operation::Reconfigure { config: data }
                 | Operation::Object { edit: Put { data, .. } | Update(data) | Merge(data), .. }
                 | Operation::Link { edit: LinkEdit::Add { data, .. }, .. } => data.len(),
+                Operation::Block(block) => block.0.iter().map(BlockWrite::size).sum(),
                 _ => 0,
             }
-    }
-}
-
-impl InverseWrite {
-    /// About how many bytes the inverse write takes in a message or a log.
-    pub fn size(&self) -> usize {
-        WRITE_HEADER_BYTES
-            + self
-                .assignments
-                .iter()
-                .flat_map(|assignment| &assignment.value)
-                .map(|(_, data)| data.len())
-                .sum::<usize>()
     }
 }
 
@@ -299,8 +265,8 @@ impl Command {
     pub fn size(&self) -> usize {
         match self {
             Command::Write(write) => write.operation.size(),
-            Command::InverseWrites { writes, .. } => {
-                16 + writes.iter().map(InverseWrite::size).sum::<usize>()
+            Command::OutboxWrites { writes, .. } => {
+                COMMAND_HEADER_BYTES + writes.iter().map(OutboxWrite::size).sum::<usize>()
             }
             Command::Barrier | Command::TrimOutbox { .. } => COMMAND_HEADER_BYTES,
         }

@@ -1,5 +1,6 @@
 //! What goes into a shard's log, and how nodes and clients refer to points in that log.
 
+pub mod block;
 pub mod command;
 pub mod history;
 pub mod recovery;
@@ -7,4 +8,5 @@ pub mod scan;
 pub mod subscriptions;
 pub mod token;
 
+mod outbox;
 mod write_routing;

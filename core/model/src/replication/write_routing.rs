@@ -1,5 +1,6 @@
 //! Decides which shard's log orders a write.
 
+use crate::catalog::LinkType;
 use crate::cluster::Topology;
 use crate::command::{AdminCommand, Operation};
 use crate::graph::hash::mix64;
@@ -7,19 +8,29 @@ use crate::{Id, ShardId};
 
 impl Topology {
     /// Returns the shard that orders a write, and the other shard that gets its inverse write, if there is one.
-    /// Returns `None` for [`Operation::Add`], which any shard can take.
+    /// Returns `None` for [`Operation::Add`] and [`Operation::NewId`], which any shard can take. A block is ordered by
+    /// its coordinator.
     pub fn shards_for(&self, operation: &Operation) -> Option<(ShardId, Option<ShardId>)> {
         Some(match *operation {
-            Operation::Add { .. } => return None,
+            Operation::Add { .. } | Operation::NewId => return None,
+            Operation::Block(ref block) => (block.coordinator(self)?, None),
             Operation::Define { .. } | Operation::Reconfigure { .. } => (self.catalog_shard(), None),
             Operation::AdminCommand { shard, admin_command: AdminCommand::DrainOutbox(to) } => {
                 (shard, Some(to))
             }
             Operation::AdminCommand { shard, .. } => (shard, None),
             Operation::Object { id, .. } => (self.shard_of(id), None),
-            Operation::Link { id1, kind, .. } if kind.inverse.is_none() => (self.shard_of(id1), None),
-            Operation::Link { id1, id2, .. } => self.shards_for_link_with_inverse(id1, id2),
+            Operation::Link { id1, kind, id2, .. } => self.shards_for_link(id1, kind, id2),
         })
+    }
+
+    /// The same as [`Topology::shards_for`], for any write to this link.
+    pub fn shards_for_link(&self, id1: Id, kind: LinkType, id2: Id) -> (ShardId, Option<ShardId>) {
+        if kind.inverse.is_none() {
+            (self.shard_of(id1), None)
+        } else {
+            self.shards_for_link_with_inverse(id1, id2)
+        }
     }
 
     /// The choice depends only on the unordered pair of ids. So the writes to a link and to its inverse meet in one

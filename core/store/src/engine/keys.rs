@@ -137,7 +137,7 @@ impl CopyPrefix {
         with_prefix(self.table_key(Table::Outbox, &[]))
     }
 
-    pub(crate) fn inverse_write(self, to: ShardId, sequence: u64) -> RawKey {
+    pub(crate) fn outbox_write(self, to: ShardId, sequence: u64) -> RawKey {
         self.table_key(Table::Outbox, &[&to.to_be_bytes(), &sequence.to_be_bytes()])
     }
 

@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, InverseWrite, Outcome};
-use smallvec::SmallVec;
 
 use super::applier::Applier;
 use super::entry::CommandResult;
@@ -46,9 +45,7 @@ impl Applier<'_> {
                 Outcome::Invalid("ids are reserved up to 2^62 at most".into()).into()
             }
             AdminCommand::DrainOutbox(to) => {
-                let empty =
-                    InverseWrite { assignments: SmallVec::new(), version_request: None, first_number: None };
-                self.add_to_outbox(to, empty, self.receipt(0, version))
+                self.add_to_outbox(to, InverseWrite::default(), self.receipt(0, version))
             }
             AdminCommand::ReserveIds(id) => {
                 self.applied.last_id = self.applied.last_id.max(id);

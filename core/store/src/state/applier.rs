@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use liana_model::change::Change;
 use liana_model::cluster::Topology;
-use liana_model::command::{Command, Operation, Outcome, Receipt, Refusal, Write};
+use liana_model::command::{Command, Digest, Operation, Outcome, Receipt, Refusal, Write};
 use liana_model::{Id, ShardId, Version, Watermark};
 
 use super::AppliedState;
@@ -44,8 +44,8 @@ impl Applier<'_> {
     pub fn execute(&mut self, command: Command) -> Result<CommandResult> {
         match command {
             Command::Write(write) => self.write(write),
-            Command::InverseWrites { from, confirmed, first, writes } => {
-                Ok(self.receive_inverse_writes(from, confirmed, first, writes)?.into())
+            Command::OutboxWrites { from, confirmed, first, writes } => {
+                self.receive_outbox_writes(from, confirmed, first, writes)
             }
             Command::Barrier => Ok(self.receipt(0, 0).into()),
             Command::TrimOutbox { to, through } => {
@@ -69,6 +69,9 @@ impl Applier<'_> {
         if shard != self.prefix.shard || (shard == self.topology.catalog_shard() && !fits_catalog) {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
         }
+        if let Operation::Block(block) = operation {
+            return self.decide_block(block, once);
+        }
         if let Some(digest) = once
             && let Some(first) = self.find_once_key(digest)?
         {
@@ -81,6 +84,8 @@ impl Applier<'_> {
         }
         let result = match operation {
             Operation::Add { kind, data } => self.add_object(&kind, &data)?.into(),
+            Operation::NewId => self.new_id()?.into(),
+            Operation::Block(_) => unreachable!("a block has been decided above"),
             Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
             Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),
             Operation::Reconfigure { config } => self.reconfigure(config).into(),
@@ -89,12 +94,17 @@ impl Applier<'_> {
                 self.edit_link((id1, kind, id2), edit, inverse_shard, once)?
             }
         };
+        self.remember_reply(once, &result);
+        Ok(result)
+    }
+
+    /// Saves the write's `ONCE` key, unless the write was refused.
+    pub fn remember_reply(&mut self, once: Option<Digest>, result: &CommandResult) {
         if let CommandResult::Final(Outcome::Done(receipt))
-        | CommandResult::AwaitsInverse(PendingInverse { receipt, .. }) = &result
+        | CommandResult::AwaitsInverse(PendingInverse { receipt, .. }) = result
         {
             self.save_once_key(once, receipt.result, receipt.version);
         }
-        Ok(result)
     }
 
     /// Advances the watermark, and returns the version for the next write.

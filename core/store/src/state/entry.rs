@@ -2,6 +2,7 @@
 
 use liana_model::Millis;
 use liana_model::ShardId;
+use liana_model::block::WriteIndex;
 use liana_model::command::{AdminCommand, Command, InverseWrite, Operation, Outcome, Receipt, Write};
 use serde::{Deserialize, Serialize};
 
@@ -54,6 +55,20 @@ pub enum CommandResult {
     Final(Outcome),
     /// The write is committed here, and may be acknowledged once another shard has applied its inverse write.
     AwaitsInverse(PendingInverse),
+    /// The block is committed, and may be acknowledged once other shards have applied all that it put in the outbox.
+    AwaitsBlock(PendingBlock),
+    /// A delivery has applied parts of blocks. Its outcome can be sent at once. Each part, which is named by its
+    /// sequence number, gets a further outcome once its inverse writes are applied.
+    AppliedParts(Outcome, Vec<(u64, PendingBlock)>),
+}
+
+/// What one shard has done for a block, as its coordinator or as a participant.
+#[derive(Debug, Default)]
+pub struct PendingBlock {
+    /// The result of each write that this shard orders. It is final, or awaits an inverse write.
+    pub writes: Vec<(WriteIndex, CommandResult)>,
+    /// The parts that the coordinator has put in its outbox, each with its destination and its sequence number.
+    pub parts: Vec<(ShardId, u64)>,
 }
 
 /// An inverse write that has entered the outbox, and the reply that waits for it.

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 
 use liana_model::cluster::Topology;
+use liana_model::command::Receipt;
 use liana_model::slot::{BLOCK, ids_in_block};
 use liana_model::{Id, Key, ShardId};
 
@@ -48,6 +49,12 @@ impl UpcomingIds {
 }
 
 impl Applier<'_> {
+    /// Hands out an id for the client to create later.
+    pub fn new_id(&mut self) -> Result<Receipt> {
+        let id = self.allocate_id()?;
+        Ok(self.receipt(id, 0))
+    }
+
     pub fn allocate_id(&mut self) -> Result<Id> {
         let mut jump = self.topology.shards().len() as Id;
         loop {

@@ -75,8 +75,7 @@ impl Applier<'_> {
         }
         let version_request =
             if self.is_local(id1) { None } else { Some(VersionRequest::Version { list: named_list, once }) };
-        let inverse =
-            InverseWrite { assignments: remote.into_iter().collect(), version_request, first_number: None };
+        let inverse = InverseWrite { assignments: remote.into_iter().collect(), version_request };
         Ok(self.add_to_outbox(inverse_shard, inverse, receipt))
     }
 
@@ -93,7 +92,7 @@ impl Applier<'_> {
             return receipt.into();
         };
         let version_request = if self.is_local(*id1) { None } else { Some(VersionRequest::Replay(digest)) };
-        let empty = InverseWrite { assignments: SmallVec::new(), version_request, first_number: None };
+        let empty = InverseWrite { assignments: SmallVec::new(), version_request };
         self.add_to_outbox(inverse_shard, empty, receipt)
     }
 

@@ -8,7 +8,8 @@
 //!
 //! - [`entry`]: the payload of a log entry, and the result of a command. [`applier`] executes the commands.
 //! - [`objects`], [`ids`], [`links`], [`lists`]: the writes to the graph.
-//! - [`outbox`]: carries a link's inverse to another shard.
+//! - [`outbox`]: carries a link's inverse, or a block's part, to another shard.
+//! - [`blocks`], [`conditions`]: several writes that take effect together.
 //! - [`once`]: recognizes a retried write.
 //! - [`members`], [`admin_commands`]: the Raft group, and the operator's commands.
 //! - [`prefetch`]: reads an entry's rows before it is applied.
@@ -16,6 +17,8 @@
 
 mod admin_commands;
 mod applier;
+mod blocks;
+mod conditions;
 mod entry;
 mod ids;
 mod links;
@@ -40,7 +43,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::applier::Applier;
-pub use self::entry::{CommandResult, EntryPayload, PendingInverse};
+pub use self::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse};
 use self::ids::UpcomingIds;
 pub use self::members::Members;
 pub use self::new_history::NewHistory;

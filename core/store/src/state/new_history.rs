@@ -5,7 +5,7 @@
 //! microseconds, which outruns the other two, so all three continue from the new history's first version.
 
 use liana_model::cluster::Topology;
-use liana_model::command::InverseWrite;
+use liana_model::command::OutboxWrite;
 use liana_model::history::{FailoverLog, HistoryId};
 use liana_model::{Id, NodeId, Version};
 
@@ -71,13 +71,11 @@ impl StateMachine {
         for (to, backlog) in std::mem::take(&mut self.backlogs) {
             let mut issued = start;
             for number in backlog.settled + 1..=backlog.issued {
-                if let Some(mut inverse_write) =
-                    batch.load::<InverseWrite>(prefix.inverse_write(to, number))?
-                {
-                    inverse_write.first_number.get_or_insert(number);
+                if let Some(mut write) = batch.load::<OutboxWrite>(prefix.outbox_write(to, number))? {
+                    write.first_number.get_or_insert(number);
                     issued += 1;
-                    batch.delete(Space::Graph, prefix.inverse_write(to, number));
-                    batch.save(Space::Graph, prefix.inverse_write(to, issued), &inverse_write);
+                    batch.delete(Space::Graph, prefix.outbox_write(to, number));
+                    batch.save(Space::Graph, prefix.outbox_write(to, issued), &write);
                 }
             }
             if issued > start {

@@ -43,25 +43,38 @@ impl Applier<'_> {
         if if_version.is_some_and(|expected| expected != current_version) {
             return Ok(Outcome::Conflict(current_version));
         }
-        let (result, version) = match (edit, old) {
+        let edit = match (edit, old) {
             (ObjectEdit::Put { kind, keep_type: true, .. }, Some(old)) if old.kind != kind.as_bytes() => {
                 return Ok(Outcome::OtherType(String::from_utf8_lossy(old.kind).into()));
             }
+            (ObjectEdit::Merge(patch), Some(old)) => match merged(old.data, &patch) {
+                Ok(data) => ObjectEdit::Update(data),
+                Err(outcome) => return Ok(outcome),
+            },
+            (edit, _) => edit,
+        };
+        Ok(Outcome::Done(self.replace_object(key, old, edit)))
+    }
+
+    /// Makes an edit of a committed block, whose conditions have been checked and whose merges have become updates.
+    pub fn edit_object_unconditionally(&mut self, id: Id, edit: ObjectEdit) -> Result<Receipt> {
+        let key = Key::object(id);
+        let state = self.rows.get(self.prefix.item(key))?.unwrap_or_default();
+        *self.cost += state.len() / READS_PER_REWRITE;
+        Ok(self.replace_object(key, Object::decode(&state), edit))
+    }
+
+    fn replace_object(&mut self, key: Key, old: Option<Object>, edit: ObjectEdit) -> Receipt {
+        let (result, version) = match (edit, old) {
             (ObjectEdit::Put { kind, data, .. }, _) => {
                 (old.is_none(), self.set_object(key, Some((kind.as_bytes(), &data))))
             }
             (_, None) => (false, 0),
             (ObjectEdit::Delete, Some(_)) => (true, self.set_object(key, None)),
             (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, Some((old.kind, &data)))),
-            (ObjectEdit::Merge(patch), Some(old)) => match json::merge(old.data, &patch) {
-                Ok(data) if data.len() <= MAX_DATA => {
-                    (true, self.set_object(key, Some((old.kind, data.as_bytes()))))
-                }
-                Ok(_) => return Ok(Outcome::Invalid("the merged data would be over 1 MiB".into())),
-                Err(error) => return Ok(Outcome::Invalid(error.to_string())),
-            },
+            (ObjectEdit::Merge(_), Some(_)) => unreachable!("the caller turns a merge into an update"),
         };
-        Ok(Outcome::Done(self.receipt(result.into(), version)))
+        self.receipt(result.into(), version)
     }
 
     /// Adds a link type to the catalog. Defining the same type again changes nothing.
@@ -101,5 +114,14 @@ impl Applier<'_> {
         }
         self.changes.push(Change { key, version, effect: Effect::State(state) });
         version
+    }
+}
+
+/// Returns an object's data after a merge, or the outcome that refuses the merge.
+pub fn merged(data: &[u8], patch: &[u8]) -> std::result::Result<Bytes, Outcome> {
+    match json::merge(data, patch) {
+        Ok(data) if data.len() <= MAX_DATA => Ok(data.into()),
+        Ok(_) => Err(Outcome::Invalid("the merged data would be over 1 MiB".into())),
+        Err(error) => Err(Outcome::Invalid(error.to_string())),
     }
 }

@@ -23,6 +23,9 @@
 //! step 3, so an acknowledged write is in both lists. This module has steps 1, 3 and 5, and `liana-leader` has the
 //! other two.
 //!
+//! The outbox carries the parts of a [block](liana_model::block) in the same way, and numbers them together with the
+//! inverse writes.
+//!
 //! # Sequence numbers
 //!
 //! Thousands of shards make millions of pairs, so a pair with nothing on its way must cost no memory and no work:
@@ -37,7 +40,7 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::command::{InverseWrite, Outcome, Receipt, VersionRequest};
+use liana_model::command::{InverseWrite, OutboxPayload, OutboxWrite, Outcome, Receipt, VersionRequest};
 use liana_model::{ShardId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -106,12 +109,18 @@ impl StateMachine {
 impl Applier<'_> {
     /// Saves an inverse write for the shard `to`. The client's `receipt` waits until that shard has applied it.
     pub fn add_to_outbox(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
+        let sequence = self.push_to_outbox(to, OutboxPayload::Inverse(write.clone()));
+        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write })
+    }
+
+    /// Saves a row for the shard `to`, and returns its sequence number.
+    pub fn push_to_outbox(&mut self, to: ShardId, payload: OutboxPayload) -> u64 {
         let backlog = self.backlogs.entry(to).or_insert(OutboxBacklog::empty_at(self.applied.last_sequence));
         backlog.issued = backlog.issued.saturating_add(1);
         let sequence = backlog.issued;
         self.note_sequence_used(sequence);
-        self.rows.save(self.prefix.inverse_write(to, sequence), &write);
-        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write })
+        self.rows.save(self.prefix.outbox_write(to, sequence), &OutboxWrite::new(payload));
+        sequence
     }
 
     /// Deletes the inverse writes up to the number `through`, which the destination has confirmed.
@@ -119,7 +128,7 @@ impl Applier<'_> {
         let Some(backlog) = self.backlogs.get_mut(&to) else { return };
         while backlog.settled < through.min(backlog.issued) {
             backlog.settled += 1;
-            self.rows.delete(self.prefix.inverse_write(to, backlog.settled));
+            self.rows.delete(self.prefix.outbox_write(to, backlog.settled));
         }
         if backlog.count() == 0 {
             self.backlogs.remove(&to);
@@ -134,18 +143,19 @@ impl Applier<'_> {
     /// Applies a delivery from the shard `from`, whose writes are numbered from `first`. `confirmed` is the last number
     /// that the source no longer needs to deliver. Writes that were applied before are skipped. If some writes before
     /// `first` are missing, none is applied, and the outcome tells the source where to start again.
-    pub fn receive_inverse_writes(
+    pub fn receive_outbox_writes(
         &mut self,
         from: ShardId,
         confirmed: u64,
         first: u64,
-        writes: Vec<InverseWrite>,
-    ) -> Result<Outcome> {
+        writes: Vec<OutboxWrite>,
+    ) -> Result<CommandResult> {
         let mut cursor: OutboxCursor = self.rows.load(self.prefix.outbox_cursor(from))?.unwrap_or_default();
         if confirmed > cursor.received {
             cursor = OutboxCursor { received: confirmed, received_before_jump: cursor.received };
         }
         let mut versions = Vec::new();
+        let mut parts = Vec::new();
         let next_expected = cursor.received.saturating_add(1);
         if first <= next_expected {
             let duplicates = (next_expected - first) as usize;
@@ -156,17 +166,25 @@ impl Applier<'_> {
                 if write.first_number.is_some_and(|number| number <= cursor.received_before_jump) {
                     continue;
                 }
-                if let Some(version) = self.apply_inverse_write(write)? {
-                    versions.push((cursor.received, version));
+                match write.payload {
+                    OutboxPayload::Inverse(inverse) => {
+                        if let Some(version) = self.apply_inverse_write(inverse)? {
+                            versions.push((cursor.received, version));
+                        }
+                    }
+                    OutboxPayload::BlockPart(part) => {
+                        parts.push((cursor.received, self.apply_block_part(part)?))
+                    }
                 }
             }
             self.rows.save(self.prefix.outbox_cursor(from), &cursor);
         }
-        Ok(Outcome::InversesApplied {
+        let outcome = Outcome::OutboxApplied {
             through: cursor.received,
             watermark: self.applied.watermark.version,
             versions,
-        })
+        };
+        Ok(if parts.is_empty() { outcome.into() } else { CommandResult::AppliedParts(outcome, parts) })
     }
 
     /// Returns a version if the write asks for one. It does when the list that the client named is on this shard,

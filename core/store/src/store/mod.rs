@@ -22,7 +22,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use liana_model::cluster::Topology;
-use liana_model::command::{Command, InverseWrite, Refusal};
+use liana_model::command::{Command, OutboxWrite, Refusal};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
 
@@ -141,10 +141,11 @@ impl Store {
 
     /// Reads an inverse write from the replica's outbox. `sequence` must lie in the replica's backlog for the shard
     /// `to`.
-    pub fn inverse_write(&self, replica: &Replica, to: ShardId, sequence: u64) -> Result<InverseWrite> {
-        let write = self.batch.load(replica.prefix().inverse_write(to, sequence))?;
-        write
-            .ok_or_else(|| DiskError::Invalid(format!("shard {} has lost an inverse write", replica.shard())))
+    pub fn outbox_write(&self, replica: &Replica, to: ShardId, sequence: u64) -> Result<OutboxWrite> {
+        let write = self.batch.load(replica.prefix().outbox_write(to, sequence))?;
+        write.ok_or_else(|| {
+            DiskError::Invalid(format!("shard {} has lost a row of its outbox", replica.shard()))
+        })
     }
 
     /// Accepts a command if this node has the shard's primary, and in `term` if that is given. The command's result

@@ -115,6 +115,8 @@ impl Read {
 pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
     let mut words = CommandBuilder::default();
     match operation {
+        Operation::NewId => words.data("OBJ.NEWID"),
+        Operation::Block(_) => unreachable!("a block is several commands"),
         Operation::Add { kind, data } => words.data("OBJ.ADD").data(kind).data(data),
         Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
             unreachable!("the operator sends these as admin commands")

@@ -5,7 +5,7 @@
 //! write for itself, and takes from the far shard's log only the moment at which it is applied.
 
 use liana_model::catalog::LinkType;
-use liana_model::command::{InverseWrite, LinkAssignment, LinkEdit};
+use liana_model::command::{LinkAssignment, LinkEdit, OutboxPayload, OutboxWrite};
 use liana_model::{Id, Key, ShardId, Version};
 
 use super::items::Link;
@@ -71,7 +71,7 @@ impl Model {
         &mut self,
         (from, to): (ShardId, ShardId),
         (confirmed, first): (u64, u64),
-        sent: Vec<InverseWrite>,
+        sent: Vec<OutboxWrite>,
     ) -> Checked {
         let outbox = self.outboxes.entry((from, to)).or_default();
         let base = outbox.base;
@@ -90,7 +90,7 @@ impl Model {
         }
         outbox.done = done.max(first - 1 + sent.len() as u64);
         let before_jump = outbox.done_before_jump;
-        let is_new = |(number, logged): &(u64, InverseWrite)| {
+        let is_new = |(number, logged): &(u64, OutboxWrite)| {
             *number > done && logged.first_number.is_none_or(|first| first > before_jump)
         };
         for (number, logged) in (first..).zip(sent).filter(is_new) {
@@ -108,8 +108,9 @@ impl Model {
     }
 
     /// Executes an inverse write as the log gives it, because the model never saw it issued.
-    fn apply_logged(&mut self, logged: InverseWrite, version: Version) -> Checked {
-        for LinkAssignment { list, id2, value } in logged.assignments {
+    fn apply_logged(&mut self, logged: OutboxWrite, version: Version) -> Checked {
+        let OutboxPayload::Inverse(inverse) = logged.payload else { unreachable!("no client sends blocks") };
+        for LinkAssignment { list, id2, value } in inverse.assignments {
             let link = value.map(|(time, data)| self.registry.link(time, id2, &data)).transpose()?;
             self.apply_edits(
                 &[ListEdit { list, id2, link, applies: true }],

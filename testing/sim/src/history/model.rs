@@ -90,7 +90,7 @@ impl Model {
                 Command::Write(Write { operation, expires, .. }) if age <= expires => {
                     self.write(shard, operation)?
                 }
-                Command::InverseWrites { from, confirmed, first, writes } => {
+                Command::OutboxWrites { from, confirmed, first, writes } => {
                     self.apply_inverse_writes((from, shard), (confirmed, first), writes)?
                 }
                 Command::TrimOutbox { to, through } => {
@@ -147,6 +147,7 @@ impl Model {
             Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
                 unreachable!("`apply` skips the operations that change no item")
             }
+            Operation::NewId | Operation::Block(_) => unreachable!("no client sends these"),
             Operation::Define { name, .. } => {
                 if self.types.insert(name) {
                     self.next_version(shard);

@@ -1,8 +1,11 @@
 //! Predicts which rows an entry's commands will read. A wrong prediction costs time, and nothing else.
 
+use liana_model::block::digest_of_write;
 use liana_model::catalog::LinkType;
 use liana_model::cluster::Topology;
-use liana_model::command::{Command, Digest, InverseWrite, LinkEdit, Operation, VersionRequest, Write};
+use liana_model::command::{
+    Command, Digest, InverseWrite, LinkEdit, Operation, OutboxPayload, OutboxWrite, VersionRequest, Write,
+};
 use liana_model::{Id, Key, Millis};
 
 use crate::engine::{CopyPrefix, RawKey};
@@ -35,9 +38,9 @@ impl StateMachine {
         for command in commands {
             match command {
                 Command::Write(write) => set.add_write(write),
-                Command::InverseWrites { from, writes, .. } => {
+                Command::OutboxWrites { from, writes, .. } => {
                     set.lookups.push(Lookup::Row(prefix.outbox_cursor(*from)));
-                    writes.iter().for_each(|write| set.add_inverse_write(write));
+                    writes.iter().for_each(|write| set.add_outbox_write(write));
                 }
                 Command::Barrier | Command::TrimOutbox { .. } => {}
             }
@@ -55,10 +58,34 @@ impl ReadSet<'_> {
         if let Some(digest) = &write.once {
             self.add_once(digest);
         }
-        match write.operation {
+        let Operation::Block(block) = &write.operation else { return self.add_operation(&write.operation) };
+        for block_write in &block.0 {
+            if block_write.shards(self.topology).0 == self.prefix.shard {
+                self.add_operation(&block_write.to_operation());
+            }
+        }
+    }
+
+    fn add_outbox_write(&mut self, write: &OutboxWrite) {
+        match &write.payload {
+            OutboxPayload::Inverse(inverse) => self.add_inverse_write(inverse),
+            OutboxPayload::BlockPart(part) => {
+                for (index, write) in &part.writes {
+                    match part.once {
+                        Some(digest) if part.is_retry => self.add_once(&digest_of_write(digest, *index)),
+                        _ => self.add_operation(&write.to_operation()),
+                    }
+                }
+            }
+        }
+    }
+
+    fn add_operation(&mut self, operation: &Operation) {
+        match *operation {
             // No id lies on the catalog's shard.
-            Operation::Add { .. } if self.prefix.shard == self.topology.catalog_shard() => {}
-            Operation::Add { .. } => self.new_objects += 1,
+            Operation::Add { .. } | Operation::NewId
+                if self.prefix.shard == self.topology.catalog_shard() => {}
+            Operation::Add { .. } | Operation::NewId => self.new_objects += 1,
             Operation::Object { id, .. } => self.add_item(Key::object(id)),
             Operation::Define { .. } => self.add_item(Key::CATALOG),
             Operation::Link { id1, kind, id2, ref edit } => {
@@ -67,7 +94,7 @@ impl ReadSet<'_> {
                     self.add_local_directions((id1, new, id2));
                 }
             }
-            Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {}
+            Operation::AdminCommand { .. } | Operation::Reconfigure { .. } | Operation::Block(_) => {}
         }
     }
 

@@ -71,12 +71,12 @@ impl Shard {
     /// Delivers one inverse write, and returns the number through which the destination has now applied them.
     fn deliver_one(&self, sequence: u64, destination: &mut Shard) -> u64 {
         let to = destination.number();
-        let write = self.batch.load(self.state.prefix.inverse_write(to, sequence)).unwrap().unwrap();
+        let write = self.batch.load(self.state.prefix.outbox_write(to, sequence)).unwrap().unwrap();
         let confirmed = self.state.outbox_backlog(to).settled;
         let delivery =
-            Command::InverseWrites { from: self.number(), confirmed, first: sequence, writes: vec![write] };
+            Command::OutboxWrites { from: self.number(), confirmed, first: sequence, writes: vec![write] };
         match destination.apply(delivery) {
-            CommandResult::Final(Outcome::InversesApplied { through, .. }) => through,
+            CommandResult::Final(Outcome::OutboxApplied { through, .. }) => through,
             other => panic!("a delivery was answered with {other:?}"),
         }
     }

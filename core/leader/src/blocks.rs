@@ -1,0 +1,150 @@
+//! Collects the receipts of a block's writes, and sends one reply when it has them all.
+//!
+//! [`liana_model::block`] explains how a block is committed. The same collection runs at two levels:
+//!
+//! - A participant waits for the inverse writes of its part, and then sends [`Outcome::PartApplied`] to the
+//!   coordinator. That outcome follows the confirmation of the delivery, and does not hold it up. So an unreachable
+//!   third shard never stalls the outbox between the two.
+//! - The coordinator waits for its own inverse writes and for every part, and then sends [`Outcome::BlockDone`] to the
+//!   follower.
+//!
+//! A collection is only in memory, and only the reply depends on it. If a leader fails or a receipt is lost, the
+//! outbox still completes the block, and the client gets `UNKNOWN`.
+
+use std::collections::BTreeMap;
+
+use liana_model::block::{BlockReceipt, WriteIndex};
+use liana_model::command::Outcome;
+use liana_model::{Map, Millis, Now, ShardId};
+use liana_store::{CommandResult, PendingBlock, ReplyAddress};
+
+use crate::forwarding::Router;
+use crate::outbox::{OutboxSender, Waiter};
+use crate::timeouts::OUTBOX_REPLY_EXPIRY;
+
+/// Names a collection within one worker. The numbers rise with time.
+pub type CollectionId = u64;
+
+/// A part, named by its coordinator, its participant and its sequence number in the outbox between them.
+pub type PartId = (ShardId, ShardId, u64);
+
+/// Something that a collection has been waiting for.
+pub enum BlockProgress {
+    /// A write's inverse has been confirmed, or given up.
+    Write(CollectionId, WriteIndex, Outcome),
+    /// A participant has finished its part. It has no receipt if some write's reply is unknown.
+    Part(PartId, Option<BlockReceipt>),
+}
+
+/// The blocks and parts of one worker whose replies are not complete.
+#[derive(Default)]
+pub struct BlockCollector {
+    collections: BTreeMap<CollectionId, Collection>,
+    awaited_parts: Map<PartId, CollectionId>,
+    next_id: CollectionId,
+}
+
+struct Collection {
+    shard: ShardId,
+    reply_to: ReplyAddress,
+    /// On a participant, the sequence number with which the part came.
+    part_sequence: Option<u64>,
+    receipt: BlockReceipt,
+    /// The parts that this shard has sent, each with its participant and its sequence number.
+    parts: Vec<(ShardId, u64)>,
+    /// How many receipts of writes and of parts have yet to come.
+    missing: usize,
+    since: Millis,
+}
+
+impl BlockCollector {
+    /// Begins to collect for a block that `shard` has just decided, or for a part that it has just applied.
+    pub fn begin(
+        &mut self,
+        (shard, reply_to): (ShardId, ReplyAddress),
+        part_sequence: Option<u64>,
+        PendingBlock { writes, parts }: PendingBlock,
+        outbox: &mut OutboxSender,
+        router: &mut Router,
+        now: Now,
+    ) {
+        let id = self.next_id;
+        self.next_id += 1;
+        for &(participant, sequence) in &parts {
+            self.awaited_parts.insert((shard, participant, sequence), id);
+            outbox.wake(shard, participant);
+        }
+        let missing = writes.len() + parts.len();
+        let receipt = BlockReceipt::default();
+        let collection =
+            Collection { shard, reply_to, part_sequence, receipt, parts, missing, since: now.steady };
+        self.collections.insert(id, collection);
+        for (index, result) in writes {
+            match result {
+                CommandResult::AwaitsInverse(inverse) => {
+                    outbox.hold_reply(shard, Waiter::Block(id, index), inverse, now)
+                }
+                CommandResult::Final(outcome) => self.note(BlockProgress::Write(id, index, outcome), router),
+                other => unreachable!("a single write cannot have the result {other:?}"),
+            }
+        }
+    }
+
+    /// Takes in the receipts that have arrived, and sends the replies that they complete.
+    pub fn flush(&mut self, router: &mut Router) {
+        for progress in std::mem::take(&mut router.block_progress) {
+            self.note(progress, router);
+        }
+    }
+
+    /// Gives up the collections that their followers have stopped waiting for.
+    pub fn tick(&mut self, router: &mut Router, now: Now) {
+        while let Some((&id, oldest)) = self.collections.first_key_value()
+            && now.since(oldest.since) > OUTBOX_REPLY_EXPIRY
+        {
+            self.finish(id, false, router);
+        }
+    }
+
+    /// Gives up the collections of a replica that has been reset, because its sequence numbers may now mean other parts.
+    pub fn abandon(&mut self, shard: ShardId, router: &mut Router) {
+        let of_shard = self.collections.iter().filter(|(_, collection)| collection.shard == shard);
+        for id in of_shard.map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.finish(id, false, router);
+        }
+    }
+
+    fn note(&mut self, progress: BlockProgress, router: &mut Router) {
+        let id = match &progress {
+            BlockProgress::Write(id, ..) => Some(*id),
+            BlockProgress::Part(part, _) => self.awaited_parts.remove(part),
+        };
+        let Some(id) = id else { return };
+        let Some(collection) = self.collections.get_mut(&id) else { return };
+        match progress {
+            BlockProgress::Write(_, index, Outcome::Done(receipt)) => {
+                collection.receipt.add(index, collection.shard, receipt)
+            }
+            BlockProgress::Part(_, Some(receipt)) => collection.receipt.merge(receipt),
+            BlockProgress::Write(..) | BlockProgress::Part(_, None) => return self.finish(id, false, router),
+        }
+        collection.missing -= 1;
+        if collection.missing == 0 {
+            self.finish(id, true, router);
+        }
+    }
+
+    fn finish(&mut self, id: CollectionId, is_complete: bool, router: &mut Router) {
+        let Collection { shard, reply_to, part_sequence, receipt, parts, .. } =
+            self.collections.remove(&id).expect("the caller has found the collection");
+        for (participant, sequence) in parts {
+            self.awaited_parts.remove(&(shard, participant, sequence));
+        }
+        let receipt = if is_complete { Some(receipt) } else { None };
+        let outcome = match part_sequence {
+            Some(sequence) => Outcome::PartApplied { sequence, receipt },
+            None => receipt.map_or(Outcome::Unknown, Outcome::BlockDone),
+        };
+        router.reply(shard, reply_to, outcome);
+    }
+}

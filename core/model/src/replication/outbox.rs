@@ -1,0 +1,90 @@
+//! What one shard's outbox carries to another shard. These types are exported from [`crate::command`].
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::block::BlockPart;
+use crate::command::{Digest, WRITE_HEADER_BYTES};
+use crate::{Id, Key};
+
+/// One row of an outbox. The destination applies a source's rows in order, and each exactly once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OutboxWrite {
+    /// What the destination must do. It cannot refuse.
+    pub payload: OutboxPayload,
+    /// The row's original sequence number, if a recovery has since renumbered it.
+    pub first_number: Option<u64>,
+}
+
+/// The kinds of work that a shard can hand to another.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutboxPayload {
+    /// The other side of a write to a link.
+    Inverse(InverseWrite),
+    /// The writes of a committed block that the destination orders.
+    BlockPart(BlockPart),
+}
+
+/// Sets or removes one link, whatever the list held before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkAssignment {
+    /// The list that holds the link.
+    pub list: Key,
+    /// The id that the link leads to.
+    pub id2: Id,
+    /// The link's time and data, or `None` to remove it.
+    pub value: Option<(u64, Bytes)>,
+}
+
+/// The half of a write that falls on another shard. A write that changed nothing still makes an empty one, so that its
+/// reply waits for the inverse writes before it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InverseWrite {
+    /// The links to set or remove on the destination shard.
+    pub assignments: SmallVec<[LinkAssignment; 1]>,
+    /// Set if the list that the client named is on the destination shard, which must then supply the reply's version.
+    pub version_request: Option<VersionRequest>,
+}
+
+/// Which version the destination of an inverse write should return.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VersionRequest {
+    /// The version of a list after the write.
+    Version {
+        /// The list that the client named.
+        list: Key,
+        /// If set, the destination remembers the version under this digest, in case the write is retried.
+        once: Option<Digest>,
+    },
+    /// The write is a retry, so it gets the version that was remembered under this digest.
+    Replay(Digest),
+}
+
+impl OutboxWrite {
+    /// A row that has not been renumbered.
+    pub fn new(payload: OutboxPayload) -> OutboxWrite {
+        OutboxWrite { payload, first_number: None }
+    }
+
+    /// About how many bytes the row takes in a message or a log.
+    pub fn size(&self) -> usize {
+        match &self.payload {
+            OutboxPayload::Inverse(inverse) => inverse.size(),
+            OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.size()).sum(),
+        }
+    }
+}
+
+impl InverseWrite {
+    /// About how many bytes the inverse write takes in a message or a log.
+    pub fn size(&self) -> usize {
+        WRITE_HEADER_BYTES
+            + self
+                .assignments
+                .iter()
+                .flat_map(|assignment| &assignment.value)
+                .map(|(_, data)| data.len())
+                .sum::<usize>()
+    }
+}

@@ -1,0 +1,108 @@
+//! Decides a block on its coordinator, and applies a block's part on any shard. [`liana_model::block`] has the design.
+
+use liana_model::ShardId;
+use liana_model::block::{self, Block, BlockPart, BlockWrite, WriteIndex};
+use liana_model::command::{Digest, OutboxPayload, Outcome};
+
+use super::applier::Applier;
+use super::conditions::Verdict;
+use super::entry::{CommandResult, PendingBlock};
+use crate::engine::Result;
+
+impl Applier<'_> {
+    /// Refuses the whole block, or else makes this shard's writes and puts the other shards' parts in the outbox.
+    pub fn decide_block(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
+        if !self.is_well_formed(&block) {
+            return Ok(Outcome::Invalid("the block is malformed".into()).into());
+        }
+        let is_retry = match once {
+            Some(digest) => self.find_once_key(digest)?.is_some(),
+            None => false,
+        };
+        let mut parts = block.into_parts(self.topology);
+        let own_writes = parts.remove(&self.prefix.shard).expect("a coordinator has one of the writes");
+
+        let mut pending = PendingBlock::default();
+        if is_retry {
+            pending = self.apply_block_part(BlockPart { writes: own_writes, once, is_retry })?;
+        } else {
+            let checked = match self.check_conditions(own_writes)? {
+                Verdict::Accepted(writes) => writes,
+                Verdict::Refused(outcome) => return Ok(outcome.into()),
+            };
+            for (index, write) in checked {
+                pending.writes.push((index, self.apply_block_write(write, digest_of(once, index))?));
+            }
+            self.save_once_key(once, 0, 0);
+        }
+        for (to, writes) in parts {
+            let part = BlockPart { writes, once, is_retry };
+            pending.parts.push((to, self.push_to_outbox(to, OutboxPayload::BlockPart(part))));
+        }
+        Ok(CommandResult::AwaitsBlock(pending))
+    }
+
+    /// Makes the part's writes. Nothing here may refuse one, because the coordinator has already committed the block.
+    pub fn apply_block_part(&mut self, part: BlockPart) -> Result<PendingBlock> {
+        let mut pending = PendingBlock::default();
+        for (index, write) in part.writes {
+            let once = digest_of(part.once, index);
+            let shard = write.shards(self.topology).0;
+            let result = if shard != self.prefix.shard || !self.holds_ids(shard) {
+                // Only a faulty peer sends such a write.
+                Outcome::Unknown.into()
+            } else if part.is_retry {
+                self.repeat_reply(&write, once)?
+            } else if write.is_conditional() {
+                Outcome::Unknown.into()
+            } else {
+                self.apply_block_write(Some(write), once)?
+            };
+            pending.writes.push((index, result));
+        }
+        Ok(pending)
+    }
+
+    /// A follower sends no other kind of block, but a shard must survive whatever a peer puts in its log.
+    fn is_well_formed(&self, block: &Block) -> bool {
+        (1..=block::MAX_WRITES).contains(&block.0.len())
+            && block.0.iter().all(|write| self.holds_ids(write.shards(self.topology).0))
+            && block.has_conditions_on_one_shard(self.topology)
+    }
+
+    fn holds_ids(&self, shard: ShardId) -> bool {
+        self.topology.shards().contains(&shard) && shard != self.topology.catalog_shard()
+    }
+
+    /// `None` stands for a write that is known to find nothing.
+    fn apply_block_write(
+        &mut self,
+        write: Option<BlockWrite>,
+        once: Option<Digest>,
+    ) -> Result<CommandResult> {
+        let inverse_shard = write.as_ref().and_then(|write| write.shards(self.topology).1);
+        let result = match write {
+            None => self.receipt(0, 0).into(),
+            Some(BlockWrite::Add { kind, data, .. }) => self.add_object(&kind, &data)?.into(),
+            Some(BlockWrite::NewId { .. }) => self.new_id()?.into(),
+            Some(BlockWrite::Object { id, edit, .. }) => self.edit_object_unconditionally(id, edit)?.into(),
+            Some(BlockWrite::Link { id1, kind, id2, edit }) => {
+                self.edit_link((id1, kind, id2), edit, inverse_shard, once)?
+            }
+        };
+        self.remember_reply(once, &result);
+        Ok(result)
+    }
+
+    /// Never makes the write, even if its key has expired: the coordinator knows that the first attempt was committed.
+    fn repeat_reply(&mut self, write: &BlockWrite, once: Option<Digest>) -> Result<CommandResult> {
+        let Some(digest) = once else { return Ok(Outcome::Unknown.into()) };
+        let Some(first) = self.find_once_key(digest)? else { return Ok(Outcome::Unknown.into()) };
+        let receipt = self.receipt(first.result, first.version);
+        Ok(self.answer_retry(receipt, &write.to_operation(), write.shards(self.topology).1, digest))
+    }
+}
+
+fn digest_of(block_digest: Option<Digest>, index: WriteIndex) -> Option<Digest> {
+    block_digest.map(|digest| block::digest_of_write(digest, index))
+}

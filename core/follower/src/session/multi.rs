@@ -1,42 +1,205 @@
-//! Refuses a `MULTI` block whole, since several writes cannot yet be made at once.
+//! `MULTI`, `EXEC` and `DISCARD`: queues a block's commands, and runs them at `EXEC`.
 //!
-//! Clients send a whole block before they read any reply, so an error for `MULTI` alone would leave the commands
-//! behind it to take effect one by one. The block is therefore opened as in Redis, its commands are dropped, and
-//! `EXEC` fails with `EXECABORT`, which every client takes to mean that nothing was done.
+//! A block of writes becomes one write, which [`liana_model::block`] follows from here. A block of reads is kept as
+//! text, and at `EXEC` is taken like any other input, behind the header of an array. The `EXEC` stays in the input
+//! until all of those reads have been taken, so a long block pauses and yields just as a pipeline does.
+//!
+//! A command that does not parse gets its error at once, as in Redis. Any other reason to refuse the block is given by
+//! `EXEC`, because a stock client shows only one of a block's errors.
 
-use liana_protocol::resp::{Code, Control, Error};
+use liana_model::{Millis, block};
+use liana_protocol::resp::{
+    BlockBuilder, Code, CommandBuilder, Control, Error, InvalidBlock, ParseError, ReadRequest, Request,
+};
 
-/// Whether a connection is between `MULTI` and `EXEC` or `DISCARD`.
+use super::reads::too_busy;
+use super::state::{Session, ThreadState};
+use super::writes::place;
+use crate::shared::NodeView;
+
+/// A push must not land inside an array. So on a connection with tickets, a block of reads is answered without a pause,
+/// and may be only as large as one `READ`.
+const MAX_ITEMS_WITH_TICKETS: usize = 1000;
+
+/// A connection's open block, if it has one.
 #[derive(Default)]
 pub(super) struct MultiBlock {
-    is_open: bool,
+    queued: Option<Box<QueuedBlock>>,
+    /// A block's reads are being answered, and the session must not pause before the last.
+    pub forbids_pause: bool,
+}
+
+#[derive(Default)]
+struct QueuedBlock {
+    writes: BlockBuilder,
+    /// The commands that change nothing, encoded.
+    reads: Vec<u8>,
+    read_commands: usize,
+    read_items: usize,
+    /// Once `EXEC` has begun to answer the reads, how many of their bytes it has taken.
+    answered_bytes: Option<usize>,
+    /// The first reason to refuse the block. Such a block keeps no commands.
+    failure: Option<InvalidBlock>,
 }
 
 impl MultiBlock {
-    /// Whether the command must be dropped without being parsed.
     #[inline]
-    pub(super) fn drops(&self, command: &[u8]) -> bool {
-        let is = |name: &&str| command.eq_ignore_ascii_case(name.as_bytes());
-        self.is_open && !["MULTI", "EXEC", "DISCARD", "WATCH", "QUIT"].iter().any(is)
+    pub fn is_open(&self) -> bool {
+        self.queued.is_some()
     }
 
-    /// Opens or closes the block, if the command does either.
-    pub(super) fn apply(&mut self, control: &Control) -> Result<(), Error> {
-        let was_open = self.is_open;
+    /// About how much memory the queued commands take.
+    #[inline]
+    pub fn bytes(&self) -> usize {
+        self.queued.as_ref().map_or(0, |block| block.writes.bytes() + block.reads.len())
+    }
+
+    /// Handles a command that comes outside any block.
+    pub fn apply(&mut self, control: &Control) -> Result<(), Error> {
         match control {
-            Control::Multi => self.is_open = true,
-            Control::Exec | Control::Discard => self.is_open = false,
+            Control::Multi => self.queued = Some(Box::default()),
+            Control::Exec => return Err(Code::Err.because("EXEC without MULTI")),
+            Control::Discard => return Err(Code::Err.because("DISCARD without MULTI")),
             _ => {}
         }
-        match (control, was_open) {
-            (Control::Multi, true) => Err(Code::Err.because("MULTI calls can not be nested")),
-            (Control::Exec, false) => Err(Code::Err.because("EXEC without MULTI")),
-            (Control::Discard, false) => Err(Code::Err.because("DISCARD without MULTI")),
-            (Control::Exec, true) => Err(Code::ExecAbort.because(
-                "Liana does not run MULTI blocks, so none of this block's commands took effect; \
-                 send them as a plain pipeline, such as pipeline(transaction=False) in redis-py",
-            )),
-            _ => Ok(()),
+        Ok(())
+    }
+}
+
+impl QueuedBlock {
+    fn fail(&mut self, reason: InvalidBlock) {
+        *self = QueuedBlock { failure: self.failure.or(Some(reason)), ..QueuedBlock::default() };
+    }
+
+    fn push(&mut self, request: Request, words: &[&[u8]], items: usize, has_tickets: bool) -> Result<(), InvalidBlock> {
+        if let Some(failure) = self.failure {
+            return Err(failure);
         }
+        match request {
+            Request::Write(write) => self.writes.push(*write)?,
+            request if is_read_only(&request, has_tickets) => {
+                let mut command = CommandBuilder::default();
+                for word in words {
+                    command.data(word);
+                }
+                self.reads.extend(command.encode());
+                self.read_commands += 1;
+                self.read_items += items.max(1);
+            }
+            _ => return Err(InvalidBlock::ForbiddenCommand),
+        }
+        if !self.writes.is_empty() && !self.reads.is_empty() {
+            Err(InvalidBlock::ReadsAndWrites)
+        } else if self.reads.len() > block::MAX_BYTES {
+            Err(InvalidBlock::TooLarge)
+        } else if has_tickets && self.read_items > MAX_ITEMS_WITH_TICKETS {
+            Err(InvalidBlock::TooManyItems)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// Whether the command may be in a block of reads.
+fn is_read_only(request: &Request, has_tickets: bool) -> bool {
+    use Control::{Cluster, Command, Echo, Info, LinkTypes, Locate, NoOp, Ping, Topology};
+    match request {
+        Request::Read => true,
+        Request::Control(Ping | Echo(_) | NoOp | Command(_) | Info | Topology | Cluster(_) | Locate(_)) => true,
+        // This command may have to pause for the catalog.
+        Request::Control(LinkTypes) => !has_tickets,
+        _ => false,
+    }
+}
+
+impl Session {
+    /// Takes a command that comes between `MULTI` and the end of its block. Returns false if the command must wait.
+    #[cold]
+    pub(super) fn take_command_in_block(
+        &mut self,
+        words: &[&[u8]],
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) -> bool {
+        let mut block = self.multi.queued.take().expect("the caller has seen an open block");
+        let mut read = ReadRequest::default();
+        thread.time_slice.look_at_clock();
+        self.output.begin();
+        match self.parse_without_logging_in(words, view, &mut read) {
+            Ok(Request::Control(Control::Exec)) => return self.execute_block(block, view, thread),
+            Ok(Request::Control(Control::Discard)) => {
+                self.reply().status("OK");
+                return true;
+            }
+            Ok(Request::Control(Control::Quit)) => self.control(Control::Quit, view),
+            Ok(Request::Control(Control::Multi)) => {
+                self.reply().error(&Code::Err.because("MULTI calls can not be nested"));
+            }
+            Ok(request) => {
+                if let Err(reason) = block.push(request, words, read.items.len(), self.output.gives_tickets) {
+                    block.fail(reason);
+                }
+                self.reply().status("QUEUED");
+            }
+            Err(ParseError::Invalid(error)) => {
+                self.reply().error(&error);
+                block.fail(InvalidBlock::BadCommand);
+            }
+            Err(ParseError::UndefinedType(name)) => {
+                if !self.undefined_type(&name, view, thread) {
+                    self.multi.queued = Some(block);
+                    return false;
+                }
+                block.fail(InvalidBlock::BadCommand);
+            }
+        }
+        self.multi.queued = Some(block);
+        true
+    }
+
+    fn execute_block(&mut self, block: Box<QueuedBlock>, view: &mut NodeView, thread: &mut ThreadState) -> bool {
+        if let Some(reason) = block.failure {
+            self.abort_block(reason);
+        } else if block.writes.is_empty() {
+            return self.answer_reads(block, view, thread);
+        } else {
+            self.submit_block(block.writes, view, thread);
+        }
+        true
+    }
+
+    fn submit_block(&mut self, writes: BlockBuilder, view: &NodeView, thread: &mut ThreadState) {
+        let is_own = writes.has_write_without_session();
+        match writes.finish(view.topology(), |placement, once| place(placement, once, view, thread)) {
+            Err(reason) => self.abort_block(reason),
+            Ok(request) if self.sheds_write(&request, thread) => _ = self.reply().error(&too_busy()),
+            Ok(request) => self.submit_write(Box::new(request), is_own, view, thread),
+        }
+    }
+
+    /// Takes as many of the block's reads as the session may. If some remain, the block stays open.
+    fn answer_reads(&mut self, mut block: Box<QueuedBlock>, view: &mut NodeView, thread: &mut ThreadState) -> bool {
+        if block.answered_bytes.is_none() {
+            self.reply().array(block.read_commands);
+        }
+        let start = block.answered_bytes.unwrap_or(0);
+        // A client cannot follow a `MOVED` that is inside a block.
+        let may_redirect_at = std::mem::replace(&mut self.may_redirect_at, Millis::MAX);
+        self.multi.forbids_pause = self.output.gives_tickets;
+        let end = start + self.parse_commands(&block.reads[start..], view, thread);
+        self.answer_batch(view, thread);
+        self.multi.forbids_pause = false;
+        self.may_redirect_at = may_redirect_at;
+        if end == block.reads.len() {
+            self.has_yielded = false;
+            return true;
+        }
+        block.answered_bytes = Some(end);
+        self.multi.queued = Some(block);
+        false
+    }
+
+    fn abort_block(&mut self, reason: InvalidBlock) {
+        self.reply().error(&Code::ExecAbort.because(format!("the block was discarded, because {reason}")));
     }
 }

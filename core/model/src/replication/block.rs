@@ -129,11 +129,11 @@ impl Block {
 }
 
 impl BlockWrite {
-    /// Returns `None` if a block may not hold the operation. `place` chooses the shard of a new id.
-    pub fn new(operation: Operation, place: impl FnOnce() -> ShardId) -> Option<BlockWrite> {
+    /// Returns `None` if a block may not hold the operation. The shard of a new id is left at 0.
+    pub fn new(operation: Operation) -> Option<BlockWrite> {
         match operation {
-            Operation::Add { kind, data } => Some(BlockWrite::Add { shard: place(), kind, data }),
-            Operation::NewId => Some(BlockWrite::NewId { shard: place() }),
+            Operation::Add { kind, data } => Some(BlockWrite::Add { shard: 0, kind, data }),
+            Operation::NewId => Some(BlockWrite::NewId { shard: 0 }),
             Operation::Object { id, if_version, edit } => Some(BlockWrite::Object { id, if_version, edit }),
             Operation::Link { id1, kind, id2, edit } => Some(BlockWrite::Link { id1, kind, id2, edit }),
             _ => None,

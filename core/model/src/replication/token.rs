@@ -111,6 +111,13 @@ impl Token {
         self.raise(shard, version);
     }
 
+    /// Makes the token cover every write that the other token covers.
+    pub fn merge(&mut self, other: &Token) {
+        for &(key, version) in &other.entries {
+            self.raise(key, version);
+        }
+    }
+
     /// The token's exact version for the shard, or 0. The shard has committed it, so every watermark will reach it.
     pub fn exact(&self, shard: ShardId) -> Version {
         self.version_at(shard)

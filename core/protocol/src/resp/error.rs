@@ -25,7 +25,7 @@ pub enum Code {
     WrongPass,
     /// The user's role does not allow the command.
     NoPerm,
-    /// The reply to `EXEC`. Liana does not run `MULTI` blocks, so none of the block's commands took effect.
+    /// The reply to `EXEC`. The block was invalid, so none of its commands took effect.
     ExecAbort,
     /// A Redis Cluster client should send the command to another follower.
     Moved,

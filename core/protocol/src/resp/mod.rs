@@ -11,6 +11,7 @@
 mod access;
 mod admin;
 mod arguments;
+mod block;
 mod client;
 mod cluster;
 mod decimal;
@@ -24,6 +25,7 @@ mod write;
 pub use access::{Access, Login, User, Users};
 pub use admin::ScanRequest;
 pub use arguments::{PRIORITIES, Priority};
+pub use block::{BlockBuilder, InvalidBlock};
 pub use client::{CommandBuilder, Header, Value};
 pub use cluster::{COMMANDS, ClusterRequest, CommandInfo, CommandRequest};
 pub use error::{Code, Error, ParseError};

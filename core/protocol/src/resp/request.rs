@@ -48,14 +48,12 @@ pub enum Control<'w> {
     Info,
     /// `QUIT`, which closes the connection after the earlier replies.
     Quit,
-    /// `MULTI`, which begins a block. It is accepted only so that the block's commands can be refused together.
+    /// `MULTI`, which begins a block.
     Multi,
-    /// `EXEC`, which ends the block with [`Code::ExecAbort`].
+    /// `EXEC`, which runs the block.
     Exec,
     /// `DISCARD`, which drops the block.
     Discard,
-    /// Stands for any command inside a `MULTI` block. The parser never returns it.
-    Queued,
     /// `LINK.TYPES`: the catalog.
     LinkTypes,
     /// `TOPOLOGY`: the nodes and their addresses.
@@ -100,15 +98,15 @@ impl<'w> Request<'w> {
     #[inline]
     pub fn access(&self) -> Access {
         use Control::*;
-        use Operation::{Add, Link, Object};
+        use Operation::{Add, Link, NewId, Object};
         match self {
             Request::Read
             | Request::Control(Tickets | LinkTypes | Topology | Cluster(_) | Locate(_) | Info) => {
                 Access::Read
             }
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
-            Request::Control(Multi | Exec | Discard | Queued) => Access::Read,
-            Request::Write(write) if matches!(write.operation, Add { .. } | Object { .. } | Link { .. }) => {
+            Request::Control(Multi | Exec | Discard) => Access::Read,
+            Request::Write(write) if matches!(write.operation, Add { .. } | NewId | Object { .. } | Link { .. }) => {
                 Access::Write
             }
             _ => Access::Admin,

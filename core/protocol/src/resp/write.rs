@@ -18,7 +18,7 @@ use super::admin;
 pub struct WriteRequest {
     /// What to write.
     pub operation: Operation,
-    /// The `HOME` or `NEAR` option of `OBJ.ADD`.
+    /// The `HOME` or `NEAR` option of `OBJ.ADD` or `OBJ.NEWID`.
     pub place: Option<ObjectPlacement>,
     /// The digest of the `ONCE` key and of the command, if there is such a key.
     pub once: Option<Digest>,
@@ -43,6 +43,7 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
         b"OBJ.ADD" => {
             Operation::Add { kind: arguments.name("the type")?.into(), data: object_data(arguments)? }
         }
+        b"OBJ.NEWID" => Operation::NewId,
         b"OBJ.PUT" | b"OBJ.UPDATE" | b"OBJ.MERGE" | b"OBJ.DEL" => object_write(name, arguments)?,
         b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" => link_write(name, arguments)?,
         b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
@@ -112,11 +113,11 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
             (b"SESSION", _) => set_once(&mut session, arguments.token()?, word)?,
             (b"PRIORITY", _) => set_once(&mut priority, arguments.priority()?, word)?,
             (b"ONCE", _) => set_once(&mut key, arguments.word("the key")?, word)?,
-            (b"HOME" | b"NEAR", Operation::Add { .. }) if place.is_some() => {
+            (b"HOME" | b"NEAR", Operation::Add { .. } | Operation::NewId) if place.is_some() => {
                 return Err(invalid("give one of HOME and NEAR, once"));
             }
-            (b"HOME", Operation::Add { .. }) => place = Some(ObjectPlacement::Home(region(arguments)?)),
-            (b"NEAR", Operation::Add { .. }) => {
+            (b"HOME", Operation::Add { .. } | Operation::NewId) => place = Some(ObjectPlacement::Home(region(arguments)?)),
+            (b"NEAR", Operation::Add { .. } | Operation::NewId) => {
                 place = Some(ObjectPlacement::Near(arguments.number("the id")?))
             }
             (b"IFVERSION", Operation::Object { if_version, .. }) => {

@@ -1,0 +1,176 @@
+//! Keeps a connection's blocks in order with its other writes.
+//!
+//! Two single writes to the same object or link go to the same shard, whose [queue](crate::writes) keeps their order. A
+//! block goes by way of its coordinator instead, so it could overtake an earlier write, or be overtaken by a later one.
+//! The session therefore holds back:
+//!
+//! - a block, until every earlier write to one of its objects or links has been answered;
+//! - a single write, until every earlier block with its object or link has been answered.
+//!
+//! Nothing else waits, since a client library shares one connection among many users.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::Id;
+use liana_model::command::Operation;
+use smallvec::{SmallVec, smallvec};
+
+use crate::job::{ReplyId, WriteJob};
+
+/// An object, or a link of any type between two ids, of which the lower comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Object(Id),
+    Link(Id, Id),
+}
+
+/// A connection's unanswered writes, by the objects and links that they name.
+#[derive(Default)]
+pub(super) struct BlockOrder {
+    writes: BTreeMap<ReplyId, UnansweredWrite>,
+    /// For each subject, its writes in the order sent. Blocks are in both sets.
+    queues: BTreeSet<(Subject, ReplyId)>,
+    block_queues: BTreeSet<(Subject, ReplyId)>,
+}
+
+struct UnansweredWrite {
+    subjects: SmallVec<[Subject; 1]>,
+    is_block: bool,
+    /// On how many of its subjects the write must still wait.
+    obstacles: usize,
+    /// The job, for as long as there are obstacles.
+    held: Option<Box<WriteJob>>,
+}
+
+impl BlockOrder {
+    /// Returns the job if it may start now. Otherwise [`BlockOrder::finish`] returns it later.
+    pub fn admit(&mut self, job: WriteJob) -> Option<WriteJob> {
+        let reply_id = job.reply_id;
+        let subjects = subjects_of(&job.request.operation);
+        let is_block = matches!(job.request.operation, Operation::Block(_));
+        let mut obstacles = 0;
+        for &subject in &subjects {
+            let earlier = if is_block { &self.queues } else { &self.block_queues };
+            if queue_of(earlier, subject).next().is_some() {
+                obstacles += 1;
+            }
+            self.queues.insert((subject, reply_id));
+            if is_block {
+                self.block_queues.insert((subject, reply_id));
+            }
+        }
+        let (ready, held) = if obstacles == 0 { (Some(job), None) } else { (None, Some(Box::new(job))) };
+        self.writes.insert(reply_id, UnansweredWrite { subjects, is_block, obstacles, held });
+        ready
+    }
+
+    /// Forgets a write that has been answered. Returns the jobs that may now start, each subject's in their order.
+    pub fn finish(&mut self, reply_id: ReplyId) -> Vec<WriteJob> {
+        let mut released = Vec::new();
+        let Some(finished) = self.writes.remove(&reply_id) else { return released };
+        debug_assert_eq!(finished.obstacles, 0, "a write is not answered while it is held");
+        for subject in finished.subjects {
+            let was_first = queue_of(&self.queues, subject).next() == Some(reply_id);
+            self.queues.remove(&(subject, reply_id));
+            self.block_queues.remove(&(subject, reply_id));
+            if was_first {
+                self.advance(subject, finished.is_block, &mut released);
+            }
+        }
+        released
+    }
+
+    /// The first write of a subject has gone. That frees a block which is now first. If it was a block itself, it also
+    /// frees the single writes before the next block.
+    fn advance(&mut self, subject: Subject, was_block: bool, released: &mut Vec<WriteJob>) {
+        for (place, reply_id) in queue_of(&self.queues, subject).enumerate() {
+            let write = self.writes.get_mut(&reply_id).expect("a queue has only unanswered writes");
+            let is_freed = if write.is_block { place == 0 } else { was_block };
+            if !is_freed {
+                return;
+            }
+            write.obstacles -= 1;
+            if write.obstacles == 0 {
+                released.extend(write.held.take().map(|job| *job));
+            }
+            if write.is_block {
+                return;
+            }
+        }
+    }
+}
+
+fn queue_of(queues: &BTreeSet<(Subject, ReplyId)>, subject: Subject) -> impl Iterator<Item = ReplyId> {
+    queues.range((subject, 0)..=(subject, ReplyId::MAX)).map(|&(_, reply_id)| reply_id)
+}
+
+/// No subject is listed twice.
+fn subjects_of(operation: &Operation) -> SmallVec<[Subject; 1]> {
+    match *operation {
+        Operation::Object { id, .. } => smallvec![Subject::Object(id)],
+        Operation::Link { id1, id2, .. } => smallvec![Subject::Link(id1.min(id2), id1.max(id2))],
+        Operation::Block(ref block) => {
+            let subjects = block.0.iter().flat_map(|write| subjects_of(&write.to_operation()));
+            subjects.collect::<BTreeSet<_>>().into_iter().collect()
+        }
+        _ => SmallVec::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::block::{Block, BlockWrite};
+    use liana_model::command::ObjectEdit;
+    use liana_protocol::resp::WriteRequest;
+
+    use super::*;
+
+    fn delete(id: Id) -> BlockWrite {
+        BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Delete }
+    }
+
+    fn single(id: Id) -> Operation {
+        delete(id).to_operation()
+    }
+
+    fn block(ids: &[Id]) -> Operation {
+        Operation::Block(Block(ids.iter().copied().map(delete).collect()))
+    }
+
+    fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bool {
+        let request = Box::new(WriteRequest { operation, place: None, once: None, session: None, priority: None });
+        let block_shards = Box::default();
+        let job = WriteJob { client: 0, reply_id, request, shard: 0, inverse_shard: None, block_shards, is_light: true, deadline: 0 };
+        order.admit(job).is_some()
+    }
+
+    fn released_by(order: &mut BlockOrder, reply_id: ReplyId) -> Vec<ReplyId> {
+        order.finish(reply_id).iter().map(|job| job.reply_id).collect()
+    }
+
+    #[test]
+    fn a_block_waits_for_every_earlier_write_to_its_objects_and_for_no_other() {
+        let order = &mut BlockOrder::default();
+        assert!(starts(order, 0, single(1)) && starts(order, 1, single(1)) && starts(order, 2, single(2)));
+        assert!(starts(order, 3, block(&[3, 4])));
+        assert!(!starts(order, 4, block(&[1, 2, 2])));
+
+        assert_eq!(released_by(order, 1), []);
+        assert_eq!(released_by(order, 2), []);
+        assert_eq!(released_by(order, 0), [4]);
+    }
+
+    #[test]
+    fn the_writes_between_two_blocks_start_together_and_hold_the_second_block() {
+        let order = &mut BlockOrder::default();
+        assert!(starts(order, 0, block(&[1, 2])));
+        assert!(!starts(order, 1, single(1)) && !starts(order, 2, single(1)));
+        assert!(!starts(order, 3, block(&[1])) && !starts(order, 4, single(1)));
+        assert!(starts(order, 5, single(3)));
+
+        assert_eq!(released_by(order, 0), [1, 2]);
+        assert_eq!(released_by(order, 1), []);
+        assert_eq!(released_by(order, 2), [3]);
+        assert_eq!(released_by(order, 3), [4]);
+    }
+}

@@ -1,0 +1,105 @@
+//! Turns a session's writes into jobs, and takes their replies.
+
+use std::collections::VecDeque;
+
+use liana_model::ShardId;
+use liana_model::command::{Digest, Operation};
+use liana_protocol::resp::{Code, ObjectPlacement, WriteRequest};
+
+use super::state::{Session, ThreadState};
+use crate::job::{JobKind, PartitionJob, ReplyId, WriteJob, error_reply};
+use crate::shared::NodeView;
+use crate::timeouts::{TIME_TO_COMMIT, WRITE_TIMEOUT};
+
+/// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
+const LIGHT_WRITES: usize = 16 << 10;
+
+impl Session {
+    pub(super) fn sheds_write(&mut self, write: &WriteRequest, thread: &mut ThreadState) -> bool {
+        let is_shed = thread.overload.refuses_write(write.priority, &self.load, thread.now);
+        if is_shed {
+            thread.refusals.wrote(0, Some(Code::Overloaded));
+        }
+        is_shed
+    }
+
+    /// `is_own` says whether the connection's later reads without `SESSION` must see the write.
+    pub(super) fn submit_write(
+        &mut self,
+        request: Box<WriteRequest>,
+        is_own: bool,
+        view: &NodeView,
+        thread: &mut ThreadState,
+    ) {
+        let reply_id = self.output.reserve_for_write(request.operation.size());
+        if matches!(request.operation, Operation::Define { .. }) {
+            self.defines.insert(reply_id);
+        } else if is_own {
+            self.own_writes.insert(reply_id);
+        }
+        let (shard, inverse_shard) = match view.topology().shards_for(&request.operation) {
+            Some(shards) => shards,
+            None => (place(request.place, request.once, view, thread), None),
+        };
+        let block_shards = match &request.operation {
+            Operation::Block(block) => block.shards(view.topology()).into(),
+            _ => Box::default(),
+        };
+        let job = WriteJob {
+            client: self.client,
+            reply_id,
+            request,
+            shard,
+            inverse_shard,
+            block_shards,
+            is_light: self.output.unanswered_writes() <= LIGHT_WRITES,
+            deadline: self.arrived_at + WRITE_TIMEOUT,
+        };
+        if let Some(job) = self.block_order.admit(job) {
+            thread.jobs.push(PartitionJob(JobKind::Write(job)));
+        }
+    }
+
+    /// Takes a write's reply, and starts the writes and the reads that were waiting for it.
+    pub(super) fn finish_write(&mut self, reply_id: ReplyId, reply: Vec<u8>, thread: &mut ThreadState) {
+        let mut released = VecDeque::from(self.fill_write_reply(reply_id, reply));
+        while let Some(job) = released.pop_front() {
+            if job.deadline > thread.now.steady + TIME_TO_COMMIT {
+                thread.jobs.push(PartitionJob(JobKind::Write(job)));
+                continue;
+            }
+            // A partition would refuse this write only on its next tick, so a long chain of them would be answered late.
+            let reason = "the write waited too long for this connection's earlier writes to the same items";
+            thread.refusals.wrote(0, Some(Code::Unavailable));
+            released.extend(self.fill_write_reply(job.reply_id, error_reply(&Code::Unavailable.because(reason))));
+        }
+        self.release_blocked_reads(thread);
+    }
+
+    fn fill_write_reply(&mut self, reply_id: ReplyId, reply: Vec<u8>) -> Vec<WriteJob> {
+        self.output.fill(reply_id, reply.into());
+        self.defines.remove(&reply_id);
+        self.own_writes.remove(&reply_id);
+        self.block_order.finish(reply_id)
+    }
+}
+
+/// Picks the shard of a new id. A retry must meet its first attempt, so with `ONCE` the digest picks it.
+pub(super) fn place(
+    placement: Option<ObjectPlacement>,
+    once: Option<Digest>,
+    view: &NodeView,
+    thread: &mut ThreadState,
+) -> ShardId {
+    let topology = view.topology();
+    let home = match placement {
+        Some(ObjectPlacement::Near(id)) => return topology.shard_of(id),
+        Some(ObjectPlacement::Home(region)) => region,
+        None => topology.region_of(view.me()),
+    };
+    thread.placement_counter = thread.placement_counter.wrapping_add(1);
+    match once {
+        Some(digest) => topology.shard_for_key(home, u128::from_le_bytes(digest) as u64),
+        None => topology.shard_in(home, thread.placement_counter),
+    }
+}

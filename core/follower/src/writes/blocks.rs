@@ -1,0 +1,89 @@
+//! Acknowledges a committed block once this follower's watermarks cover it in every one of its shards.
+//!
+//! Those shards may belong to any partitions. The block visits each such partition in turn, and waits there for that
+//! partition's shards. The last partition sends the reply.
+
+use liana_model::block::BlockReceipt;
+use liana_model::cluster::Topology;
+use liana_model::command::Operation;
+use liana_model::{ShardId, Version};
+use liana_protocol::resp::{Protocol, Reply};
+
+use super::pending::items_of;
+use crate::context::PartitionContext;
+use crate::job::{CommittedBlock, JobKind, PartitionJob, PendingWrite};
+use crate::shared::PartitionView;
+
+impl CommittedBlock {
+    /// Returns `None`, and answers `UNKNOWN`, if the receipt does not fit the block.
+    pub fn new(write: PendingWrite, receipt: BlockReceipt, context: &mut PartitionContext) -> Option<CommittedBlock> {
+        let fits = match &write.write.request.operation {
+            Operation::Block(block) => {
+                receipt.replies.keys().map(|&index| usize::from(index)).eq(0..block.0.len())
+                    && receipt.watermarks.keys().eq(&write.write.block_shards)
+            }
+            _ => false,
+        };
+        if !fits {
+            write.fail_as_unknown(context);
+            return None;
+        }
+        let awaited: Vec<_> = receipt.watermarks.iter().map(|(&shard, &version)| (shard, version)).collect();
+        // The other partitions are told now, so that all the waits overlap.
+        for &(shard, version) in &awaited {
+            if !context.owns(shard) {
+                context.await_watermark(shard, version);
+            }
+        }
+        Some(CommittedBlock { write, receipt, awaited })
+    }
+
+    /// The watermarks that this partition has yet to reach.
+    pub fn missing_watermarks(&self, view: &PartitionView, context: &PartitionContext) -> Vec<(ShardId, Version)> {
+        let is_missing =
+            |&(shard, version): &(ShardId, Version)| context.owns(shard) && view.watermark(shard).version < version;
+        self.awaited.iter().copied().filter(is_missing).collect()
+    }
+
+    /// Whether this partition is the last that the block must visit.
+    pub fn ends_here(&self, context: &PartitionContext) -> bool {
+        self.awaited.iter().all(|&(shard, _)| context.owns(shard))
+    }
+
+    /// Records the versions of this partition's items. Then acknowledges the block, or passes it to the next partition.
+    pub fn note_visible(mut self, topology: &Topology, context: &mut PartitionContext) {
+        let Operation::Block(block) = &self.write.write.request.operation else {
+            unreachable!("`new` has checked that the write is a block")
+        };
+        let mut items = Vec::new();
+        for (write, &(result, _)) in block.0.iter().zip(self.receipt.replies.values()) {
+            items.extend(items_of(&write.to_operation(), result));
+        }
+        for key in items {
+            let shard = topology.shard_of(key.id);
+            if context.owns(shard) && let Some(&version) = self.receipt.watermarks.get(&shard) {
+                self.write.note_written(key, shard, version, context);
+            }
+        }
+        self.awaited.retain(|&(shard, _)| !context.owns(shard));
+        match self.awaited.first() {
+            Some(&(shard, _)) => context.jobs.push(PartitionJob(JobKind::AcknowledgeBlock(shard, Box::new(self)))),
+            None => self.acknowledge(topology, context),
+        }
+    }
+
+    fn acknowledge(mut self, topology: &Topology, context: &mut PartitionContext) {
+        let mut token = self.write.write.request.session.take().unwrap_or_default();
+        for (&shard, &version) in &self.receipt.watermarks {
+            token.cover(shard, version);
+        }
+        let token = token.encode(topology);
+        let mut bytes = Vec::new();
+        let mut reply = Reply::new(&mut bytes, Protocol::Resp2);
+        reply.array(self.receipt.replies.len());
+        for &(result, version) in self.receipt.replies.values() {
+            reply.array(3).integer(result).integer(version).bulk(&token);
+        }
+        self.write.succeed(bytes, context);
+    }
+}

@@ -1,0 +1,117 @@
+//! Joins the writes between `MULTI` and `EXEC` into one request.
+
+use liana_model::ShardId;
+use liana_model::block::{self, Block, BlockWrite};
+use liana_model::cluster::Topology;
+use liana_model::command::{Digest, Operation};
+use liana_model::token::Token;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::arguments::Priority;
+use super::write::{ObjectPlacement, WriteRequest};
+
+/// Why a block must fail with `EXECABORT`. The messages are shown to clients.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum InvalidBlock {
+    /// One of the commands was answered with an error.
+    #[error("one of its commands had an error")]
+    BadCommand,
+    /// The block has a command such as `LINK.DEFINE`.
+    #[error("it has a command that cannot be in a block; send that command by itself")]
+    ForbiddenCommand,
+    /// The block has both reads and writes.
+    #[error("it has both reads and writes; send the reads in a block or a pipeline of their own")]
+    ReadsAndWrites,
+    /// The block is over [`block::MAX_WRITES`] or [`block::MAX_BYTES`].
+    #[error("a block holds at most 1,000 writes and 4 MiB")]
+    TooLarge,
+    /// The block has more reads than a connection with tickets may put in one.
+    #[error("on a connection with tickets, a block reads at most 1,000 items")]
+    TooManyItems,
+    /// No single shard could decide the block.
+    #[error("its conditional writes (IFVERSION, KEEPTYPE, OBJ.MERGE) must all name ids of one shard; see NEAR")]
+    ConditionsOnTwoShards,
+}
+
+/// The writes of a block that is still open.
+#[derive(Default)]
+pub struct BlockBuilder {
+    writes: Vec<QueuedWrite>,
+    data_bytes: usize,
+    /// The `SESSION` options, joined. Every reply of a block has the same token, which covers them all.
+    session: Token,
+    has_write_without_session: bool,
+    priority: Option<Priority>,
+}
+
+#[derive(serde::Serialize)]
+struct QueuedWrite {
+    /// The shard of a new id is not chosen yet, and is 0.
+    write: BlockWrite,
+    place: Option<ObjectPlacement>,
+    once: Option<Digest>,
+}
+
+impl BlockBuilder {
+    /// Whether no write has been added.
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    /// About how much memory the writes take.
+    pub fn bytes(&self) -> usize {
+        self.data_bytes + self.writes.len() * size_of::<QueuedWrite>()
+    }
+
+    /// Whether the block belongs to its connection's own session, whose later reads must then see it.
+    pub fn has_write_without_session(&self) -> bool {
+        self.has_write_without_session
+    }
+
+    /// Adds a write. After an error, the block must be dropped.
+    pub fn push(&mut self, request: WriteRequest) -> Result<(), InvalidBlock> {
+        let WriteRequest { operation, place, once, session, priority } = request;
+        let write = BlockWrite::new(operation).ok_or(InvalidBlock::ForbiddenCommand)?;
+        self.data_bytes += write.data_len();
+        if self.writes.len() == block::MAX_WRITES || self.data_bytes > block::MAX_BYTES {
+            return Err(InvalidBlock::TooLarge);
+        }
+        match session {
+            Some(token) => self.session.merge(&token),
+            None => self.has_write_without_session = true,
+        }
+        self.priority = self.priority.or(priority);
+        self.writes.push(QueuedWrite { write, place, once });
+        Ok(())
+    }
+
+    /// Makes the request. `place` chooses the shard of each new id, from its `HOME` or `NEAR` option and its digest.
+    pub fn finish(
+        self,
+        topology: &Topology,
+        mut place: impl FnMut(Option<ObjectPlacement>, Option<Digest>) -> ShardId,
+    ) -> Result<WriteRequest, InvalidBlock> {
+        let once = self.digest();
+        let mut block = Block::default();
+        for (index, mut queued) in (0..).zip(self.writes) {
+            if let BlockWrite::Add { shard, .. } | BlockWrite::NewId { shard } = &mut queued.write {
+                *shard = place(queued.place, once.map(|digest| block::digest_of_write(digest, index)));
+            }
+            block.0.push(queued.write);
+        }
+        if !block.has_conditions_on_one_shard(topology) {
+            return Err(InvalidBlock::ConditionsOnTwoShards);
+        }
+        let operation = Operation::Block(block);
+        Ok(WriteRequest { operation, place: None, once, session: Some(self.session), priority: self.priority })
+    }
+
+    /// With a key on any write, the whole block is one command. So a block with any other write is a different one.
+    fn digest(&self) -> Option<Digest> {
+        if self.writes.iter().all(|write| write.once.is_none()) {
+            return None;
+        }
+        let bytes = postcard::to_stdvec(&self.writes).expect("a write always encodes");
+        Some(xxh3_128(&bytes).to_le_bytes())
+    }
+}

@@ -18,8 +18,8 @@ paths:
       operationId: addObject
       summary: Create an object with a new id (OBJ.ADD)
       parameters:
-        - {name: home, in: query, description: "The object's home region. The default is the follower's region.", schema: &name {$ref: "#/components/schemas/Name"}}
-        - {name: near, in: query, description: "Instead of `home`: put the object on this id's shard.", schema: &decimal {$ref: "#/components/schemas/Decimal"}}
+        - &home {name: home, in: query, description: "The object's home region. The default is the follower's region.", schema: &name {$ref: "#/components/schemas/Name"}}
+        - &near {name: near, in: query, description: "Instead of `home`: put the object on this id's shard.", schema: &decimal {$ref: "#/components/schemas/Decimal"}}
         - &session {$ref: "#/components/parameters/session"}
         - &once {$ref: "#/components/parameters/once"}
         - &priority {$ref: "#/components/parameters/priority"}
@@ -40,6 +40,17 @@ paths:
         <<: &errors
           4XX: {$ref: "#/components/responses/Refused"}
           5XX: {$ref: "#/components/responses/Failed"}
+
+  /v1/ids:
+    post:
+      operationId: newId
+      summary: Get a new id that has no object yet, to use in a block (OBJ.NEWID)
+      parameters: [*home, *near, *session, *once, *priority]
+      responses:
+        "200":
+          description: The id.
+          content: {application/json: {schema: {allOf: [*writtenSchema, {required: [id], properties: {id: *decimal}}]}}}
+        <<: *errors
 
   /v1/objects/{id}:
     parameters: [&id {name: id, in: path, required: true, schema: *decimal, example: "1"}]
@@ -242,6 +253,44 @@ paths:
                         - {type: object, required: [error], properties: {error: &error {$ref: "#/components/schemas/Error"}}}
         <<: *errors
 
+  /v1/write:
+    post:
+      operationId: write
+      summary: Make several writes, so that all of them take effect or none does (MULTI and EXEC)
+      description: |
+        The writes may be on any shards, and have up to 4 MiB of data. Those with `if_version`, and merges, must all
+        name ids of one shard. A write that finds nothing does not stop the block. The block is atomic but not isolated:
+        only a read with its token, or a fresh read, is sure to see all of it.
+      parameters: *writeOptions
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {writes: [{write: put, id: "2", type: post, data: Hello}, {write: link, id1: "1", type: friend, id2: "2"}]}
+            schema:
+              type: object
+              additionalProperties: false
+              required: [writes]
+              properties: {writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}}}
+      responses:
+        "200":
+          description: Every write is saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [writes, token]
+                properties:
+                  token: {type: string, description: It covers the whole block.}
+                  writes:
+                    type: array
+                    items:
+                      type: object
+                      description: "`result` is the new id for `add`, 1 if new for `put` and `link`, and 1 if found for the rest."
+                      required: [result, version]
+                      properties: {result: *decimal, version: *decimal}
+        <<: *errors
+
   /v1/link-types:
     get:
       operationId: linkTypes
@@ -359,6 +408,7 @@ components:
         - 404 `NOTFOUND`.
         - 409 `CONFLICT`: `if_version` did not match.
         - 422 `ERR`: the request is well formed but invalid, as with an undefined link type or a corrupt token.
+        - 422 `EXECABORT`: the block is too large, or has conditions on two shards.
         - 429 `OVERLOADED`: try again later.
       content: {application/json: {schema: *error}}
     Failed:
@@ -434,9 +484,39 @@ components:
         - <<: *closed
           required: [read, id1, type, id2]
           properties: {read: {const: link}, <<: *ofList, id2: *decimal}
+    Write:
+      oneOf:
+        - <<: *closed
+          required: [write, type]
+          properties: {write: {const: add}, type: *name, home: *name, near: *decimal, <<: *data}
+          oneOf: *oneForm
+        - <<: *closed
+          required: [write, id, type]
+          properties: {write: {const: put}, type: *name, <<: [&ofObject {id: *decimal, if_version: *decimal}, *data]}
+          oneOf: *oneForm
+        - <<: *closed
+          required: [write, id]
+          properties: {write: {const: update}, <<: [*ofObject, *data]}
+          oneOf: *oneForm
+        - <<: *closed
+          required: [write, id, patch]
+          properties: {write: {const: merge}, patch: {}, <<: *ofObject}
+        - <<: *closed
+          required: [write, id]
+          properties: {write: {const: delete}, <<: *ofObject}
+        - <<: *closed
+          required: [write, id1, type, id2]
+          properties: {write: {const: link}, id2: *decimal, time: *decimal, <<: [*ofList, *data]}
+          not: {required: [data, data_base64]}
+        - <<: *closed
+          required: [write, id1, type, id2]
+          properties: {write: {const: unlink}, id2: *decimal, <<: *ofList}
+        - <<: *closed
+          required: [write, id1, type, id2, new_type]
+          properties: {write: {const: retype}, id2: *decimal, new_type: *name, <<: *ofList}
     Error:
       type: object
       required: [code, message]
       properties:
-        code: {enum: [ERR, NOTFOUND, CONFLICT, UNAVAILABLE, OVERLOADED, UNKNOWN, NOAUTH, WRONGPASS, NOPERM]}
+        code: {enum: [ERR, EXECABORT, NOTFOUND, CONFLICT, UNAVAILABLE, OVERLOADED, UNKNOWN, NOAUTH, WRONGPASS, NOPERM]}
         message: {type: string}

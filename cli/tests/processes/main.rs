@@ -6,6 +6,7 @@
 mod backup;
 mod bad_input;
 mod bench;
+mod blocks;
 mod bootstrap;
 mod check;
 mod clocks;

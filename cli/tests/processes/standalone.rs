@@ -94,26 +94,6 @@ fn metrics_count_each_item_as_a_hit_or_a_miss_and_only_misses_reach_the_store() 
 }
 
 #[test]
-fn a_multi_block_is_refused_as_a_whole_and_the_connection_stays_usable() {
-    let env = TestEnv::new();
-    let _server = env.serve("");
-    let mut db = Client::connect(&env.address());
-    assert_eq!(db.error_code("WATCH 1"), "ERR");
-    assert_eq!(db.error_code("EXEC"), "ERR");
-
-    db.call::<()>("MULTI");
-    assert_eq!(db.call::<String>("OBJ.PUT 1 note first"), "QUEUED");
-    assert_eq!(db.error_code("MULTI"), "ERR");
-    assert_eq!(db.call::<String>("LINK.DEFINE likes"), "QUEUED");
-    assert_eq!(db.error_code("EXEC"), "EXECABORT");
-
-    db.pipeline::<String>(["multi", "OBJ.PUT 2 note second", "discard"].map(String::from));
-    db.write("OBJ.PUT 3 note third");
-    assert_eq!([1, 2, 3].map(|id| db.data(format!("{id} FRESH"))), [None, None, Some("third".into())]);
-    assert_eq!(db.error_code("LINK.COUNT 1 likes"), "ERR");
-}
-
-#[test]
 fn ctrl_c_and_sigterm_both_answer_the_writes_that_the_server_has_received() {
     const WRITES: usize = 500;
     let env = TestEnv::new();

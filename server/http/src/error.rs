@@ -20,7 +20,7 @@ pub struct ApiError {
 impl ApiError {
     pub fn new(code: &str, message: impl Into<String>) -> ApiError {
         let status = match code {
-            "ERR" => StatusCode::UNPROCESSABLE_ENTITY,
+            "ERR" | "EXECABORT" => StatusCode::UNPROCESSABLE_ENTITY,
             "NOTFOUND" => StatusCode::NOT_FOUND,
             "CONFLICT" => StatusCode::CONFLICT,
             "OVERLOADED" => StatusCode::TOO_MANY_REQUESTS,

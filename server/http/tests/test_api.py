@@ -40,6 +40,26 @@ def test_the_largest_id_and_the_largest_binary_data_come_back_unchanged(server):
     assert server("PUT", path, {"type": "photo", "data": "x" * (2**20 + 1)}).status_code == 422
 
 
+def test_a_block_is_saved_whole_or_not_at_all(server):
+    post = server("POST", "/v1/ids").json()["id"]
+    writes = [
+        {"write": "put", "id": post, "type": "post", "data": "{}", "if_version": "0"},
+        {"write": "merge", "id": post, "patch": {"views": 2**70}},
+        {"write": "link", "id1": "70", "type": "likes", "id2": post},
+        {"write": "unlink", "id1": "71", "type": "likes", "id2": post},
+    ]
+    saved = server("POST", "/v1/write", {"writes": writes}, once="first").json()
+    assert [write["result"] for write in saved["writes"]] == ["1", "1", "1", "0"]
+    assert server("GET", f"/v1/objects/{post}", session=saved["token"]).json()["data"] == '{"views":%d}' % 2**70
+    assert server("POST", "/v1/write", {"writes": writes}, once="first").json()["writes"] == saved["writes"]
+
+    unlink = {"write": "unlink", "id1": "70", "type": "likes", "id2": post}
+    assert server("POST", "/v1/write", {"writes": [unlink, writes[0]]}).status_code == 409
+    undefined = server("POST", "/v1/write", {"writes": [unlink, {**unlink, "type": "undefined"}]})
+    assert undefined.status_code == 422 and "not defined" in undefined.json()["message"]
+    assert ids(server("GET", f"/v1/lists/{post}/liked-by", fresh="true")) == ["70"]
+
+
 def test_a_list_is_read_in_every_way(server):
     for post in range(11, 16):
         assert server("PUT", f"/v1/links/7/likes/{post}", {"time": str(post * 10)}).status_code == 201

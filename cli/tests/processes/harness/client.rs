@@ -118,6 +118,21 @@ impl Client {
         exchanges.into_iter().filter_map(|(_, answer)| answer).collect()
     }
 
+    /// Pipelines the commands between `MULTI` and `EXEC`, and returns the reply to `EXEC`.
+    pub fn block<T: FromRedisValue>(
+        &mut self,
+        texts: impl IntoIterator<Item = impl AsRef<str>>,
+    ) -> RedisResult<T> {
+        let mut pipeline = redis::pipe();
+        pipeline.add_command(command("MULTI"));
+        for text in texts {
+            pipeline.add_command(command(text.as_ref()));
+        }
+        pipeline.add_command(command("EXEC"));
+        let mut replies: Vec<redis::Value> = pipeline.ignore_errors().query(&mut self.0)?;
+        Ok(T::from_redis_value(replies.pop().expect("EXEC has a reply").extract_error()?)?)
+    }
+
     /// Pipelines writes, and returns their results.
     #[track_caller]
     pub fn write_all(&mut self, texts: impl IntoIterator<Item = String>) -> Vec<u64> {

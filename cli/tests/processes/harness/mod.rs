@@ -21,7 +21,7 @@ mod test_env;
 
 use std::time::{Duration, Instant};
 
-pub use client::{Client, Link, List};
+pub use client::{Client, Link, List, Written};
 pub use dev_cluster::DevCluster;
 pub use fault_injection::{break_disk, lose_unsynced, record_syncs, repair_disk, shift_clock};
 pub use link_writes::with_link_writes;

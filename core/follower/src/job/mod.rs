@@ -2,6 +2,7 @@
 
 mod reply_bytes;
 
+use liana_model::block::BlockReceipt;
 use liana_model::command::Receipt;
 use liana_model::query::Query;
 use liana_model::{Key, Millis, NodeId, ShardId, Version, Watermark};
@@ -29,6 +30,7 @@ impl PartitionJob {
             JobKind::Write(write) => Some(write.reply_id),
             JobKind::Scan(scan) => Some(scan.reply_id),
             JobKind::Acknowledge(_, committed) => Some(committed.0.sequence()),
+            JobKind::AcknowledgeBlock(_, block) => Some(block.write.sequence()),
             JobKind::Activate(_) | JobKind::AwaitWatermark(..) | JobKind::Retry { .. } => return false,
         };
         reply_id.is_none_or(|reply_id| reply_id & TICKET_BIT == 0)
@@ -45,6 +47,8 @@ pub(crate) enum JobKind {
     AwaitWatermark(ShardId, Version),
     /// The write is visible in its ordering shard, and is to be acknowledged once it is visible in this one.
     Acknowledge(ShardId, Box<(PendingWrite, Receipt)>),
+    /// The block must next become visible in the partition that owns this shard.
+    AcknowledgeBlock(ShardId, Box<CommittedBlock>),
     /// Another partition's shard has a new route, which the writes that were held may have been waiting for.
     Retry {
         partition: usize,
@@ -119,6 +123,8 @@ pub(crate) struct WriteJob {
     /// The shard that orders it, and the shard of its inverse.
     pub shard: ShardId,
     pub inverse_shard: Option<ShardId>,
+    /// For a block, every shard that it writes to, in order. `shard` is then its coordinator.
+    pub block_shards: Box<[ShardId]>,
     /// It is small, and its connection has few other writes unanswered.
     pub is_light: bool,
     pub deadline: Millis,
@@ -135,6 +141,14 @@ pub(crate) struct PendingWrite {
     pub sent_at: Millis,
     /// What its session must record before the client is told.
     pub unstable: Vec<(Key, SeenVersion)>,
+}
+
+/// A block that every one of its shards has committed, and that is not yet visible at this follower.
+pub(crate) struct CommittedBlock {
+    pub write: PendingWrite,
+    pub receipt: BlockReceipt,
+    /// The watermarks that belong to the partitions which the block has not left yet.
+    pub awaited: Vec<(ShardId, Version)>,
 }
 
 #[derive(Clone, Copy)]

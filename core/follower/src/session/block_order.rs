@@ -138,9 +138,19 @@ mod tests {
     }
 
     fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bool {
-        let request = Box::new(WriteRequest { operation, place: None, once: None, session: None, priority: None });
+        let request =
+            Box::new(WriteRequest { operation, place: None, once: None, session: None, priority: None });
         let block_shards = Box::default();
-        let job = WriteJob { client: 0, reply_id, request, shard: 0, inverse_shard: None, block_shards, is_light: true, deadline: 0 };
+        let job = WriteJob {
+            client: 0,
+            reply_id,
+            request,
+            shard: 0,
+            inverse_shard: None,
+            block_shards,
+            is_light: true,
+            deadline: 0,
+        };
         order.admit(job).is_some()
     }
 
@@ -155,8 +165,8 @@ mod tests {
         assert!(starts(order, 3, block(&[3, 4])));
         assert!(!starts(order, 4, block(&[1, 2, 2])));
 
-        assert_eq!(released_by(order, 1), []);
-        assert_eq!(released_by(order, 2), []);
+        assert!(released_by(order, 1).is_empty());
+        assert!(released_by(order, 2).is_empty());
         assert_eq!(released_by(order, 0), [4]);
     }
 
@@ -169,7 +179,7 @@ mod tests {
         assert!(starts(order, 5, single(3)));
 
         assert_eq!(released_by(order, 0), [1, 2]);
-        assert_eq!(released_by(order, 1), []);
+        assert!(released_by(order, 1).is_empty());
         assert_eq!(released_by(order, 2), [3]);
         assert_eq!(released_by(order, 3), [4]);
     }

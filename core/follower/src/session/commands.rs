@@ -1,26 +1,21 @@
 //! Takes a session's commands in order, and its answers as they come.
 
-use liana_model::ShardId;
-use liana_model::command::Operation;
 use liana_protocol::buffer::discard;
 use liana_protocol::resp::{
-    Access, Code, Control, Frame, Framing, ObjectPlacement, ParseError, ReadRequest, Request, ScanRequest,
-    WriteRequest,
+    Access, Code, Control, Frame, Framing, ParseError, ReadRequest, Request, ScanRequest,
 };
 
 use super::read_ahead::ReadAheadBuffer;
 use super::reads::{not_reading, too_busy};
 use super::state::{CatalogCheck, FEW_COMMANDS, Session, ThreadState};
-use crate::job::{Answer, AnswerContent, JobKind, PartitionJob, ScanJob, WriteJob, error_reply};
+use crate::job::{Answer, AnswerContent, JobKind, PartitionJob, ScanJob, error_reply};
 use crate::shared::NodeView;
-use crate::timeouts::{READ_TIMEOUT, WRITE_TIMEOUT};
+use crate::timeouts::READ_TIMEOUT;
 
 /// A session stops for other sessions once it has made this many bytes of replies in a turn.
 const ITERATION_BYTES: usize = 1 << 20;
 /// One command's hits may take this much. Its other items are passed on as if they had missed, and so take turns too.
 const COMMAND_BYTES: usize = 2 << 20;
-/// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
-const LIGHT_WRITES: usize = 16 << 10;
 
 impl Session {
     pub fn receive(&mut self, bytes: &[u8], view: &mut NodeView, thread: &mut ThreadState) {
@@ -86,12 +81,7 @@ impl Session {
                 self.output.fill(reply_id, error_reply(&not_reading()).into())
             }
             AnswerContent::Read(reply_id, bytes) => self.output.fill(reply_id, bytes),
-            AnswerContent::Write(reply_id, bytes) => {
-                self.output.fill(reply_id, bytes.into());
-                self.defines.remove(&reply_id);
-                self.own_writes.remove(&reply_id);
-                self.release_blocked_reads(thread);
-            }
+            AnswerContent::Write(reply_id, bytes) => self.finish_write(reply_id, bytes, thread),
             AnswerContent::Seen(key, seen) => self.seen_versions.note(key, seen),
             AnswerContent::Queued(wait) => self.load.note_queued(wait, thread.now),
             AnswerContent::Catalog(_) if matches!(self.catalog_check, CatalogCheck::Outdated) => {
@@ -102,7 +92,7 @@ impl Session {
     }
 
     /// Lets go the reads that have no unanswered write before them.
-    fn release_blocked_reads(&mut self, thread: &mut ThreadState) {
+    pub(super) fn release_blocked_reads(&mut self, thread: &mut ThreadState) {
         let oldest = self.own_writes.first().copied();
         while self
             .blocked_reads
@@ -126,7 +116,12 @@ impl Session {
     }
 
     /// May leave reads in the desk's batch.
-    fn parse_commands(&mut self, input: &[u8], view: &mut NodeView, thread: &mut ThreadState) -> usize {
+    pub(super) fn parse_commands(
+        &mut self,
+        input: &[u8],
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) -> usize {
         let (mut frame, mut taken) = (Frame::new(), 0);
         (self.paused, self.has_yielded, self.needed) = (false, false, 0);
         self.read_ahead_limit = FEW_COMMANDS;
@@ -172,27 +167,11 @@ impl Session {
     /// Returns false if the command must wait.
     #[inline]
     fn take_command(&mut self, words: &[&[u8]], view: &mut NodeView, thread: &mut ThreadState) -> bool {
-        if self.has_too_much_unsent() {
-            // Time that the client loses by not reading is not counted against its commands.
-            self.arrived_at = thread.now.steady;
+        if self.must_wait(words[0], thread) && !self.multi.forbids_pause {
             return false;
         }
-        if self.output.bytes() > self.yield_above_bytes || thread.time_slice.is_over() {
-            self.has_yielded = true;
-            return false;
-        }
-        if self.output.unanswered_writes() > thread.pipeline_limits.write_bytes
-            || !(self.defines.is_empty() || words[0].eq_ignore_ascii_case(b"LINK.DEFINE"))
-        {
-            return false;
-        }
-        // With tickets, replies do not pile up behind a slow one, and no hit may wait for other commands.
-        let max_pending_replies =
-            if self.output.gives_tickets { usize::MAX } else { self.max_pending_replies };
-        if self.output.pending_replies() > thread.pipeline_limits.pending_replies.min(max_pending_replies) {
-            // A command's deadline runs only once it has left the socket, so the session goes on taking input.
-            self.read_ahead_limit = thread.pipeline_limits.read_ahead_limit.max(FEW_COMMANDS);
-            return false;
+        if self.multi.is_open() {
+            return self.take_command_in_block(words, view, thread);
         }
         let mut request = self.parse(words, view, thread.batch.next_request_buffer());
         if matches!(request, Ok(Request::Read))
@@ -215,7 +194,10 @@ impl Session {
             Ok(Request::Write(request)) if may_shed && self.sheds_write(&request, thread) => {
                 _ = self.reply().error(&too_busy())
             }
-            Ok(Request::Write(request)) => self.write(request, view, thread),
+            Ok(Request::Write(request)) => {
+                let is_own = request.session.is_none();
+                self.submit_write(request, is_own, view, thread)
+            }
             Ok(Request::Scan(request)) => self.scan(*request, thread),
             Ok(Request::Control(Control::LinkTypes)) if view.catalog().names().len() == 0 => {
                 return self.no_link_types(view, thread);
@@ -225,6 +207,34 @@ impl Session {
             Err(ParseError::UndefinedType(name)) => return self.undefined_type(&name, view, thread),
         }
         true
+    }
+
+    /// Whether the session must pause before it takes the command with this name.
+    #[inline]
+    fn must_wait(&mut self, name: &[u8], thread: &mut ThreadState) -> bool {
+        if self.has_too_much_unsent() {
+            // Time that the client loses by not reading is not counted against its commands.
+            self.arrived_at = thread.now.steady;
+            return true;
+        }
+        if self.output.bytes() > self.yield_above_bytes || thread.time_slice.is_over() {
+            self.has_yielded = true;
+            return true;
+        }
+        if self.output.unanswered_writes() > thread.pipeline_limits.write_bytes
+            || !(self.defines.is_empty() || name.eq_ignore_ascii_case(b"LINK.DEFINE"))
+        {
+            return true;
+        }
+        // With tickets, replies do not pile up behind a slow one, and no hit may wait for other commands.
+        let max_pending_replies =
+            if self.output.gives_tickets { usize::MAX } else { self.max_pending_replies };
+        if self.output.pending_replies() > thread.pipeline_limits.pending_replies.min(max_pending_replies) {
+            // A command's deadline runs only once it has left the socket, so the session goes on taking input.
+            self.read_ahead_limit = thread.pipeline_limits.read_ahead_limit.max(FEW_COMMANDS);
+            return true;
+        }
+        false
     }
 
     /// Puts the read that has just been parsed into the batch, even if it is shed. To refuse it here would cut the
@@ -238,49 +248,6 @@ impl Session {
             batch.keep_shed();
         } else {
             batch.keep(view);
-        }
-    }
-
-    fn sheds_write(&mut self, write: &WriteRequest, thread: &mut ThreadState) -> bool {
-        let is_shed = thread.overload.refuses_write(write.priority, &self.load, thread.now);
-        if is_shed {
-            thread.refusals.wrote(0, Some(Code::Overloaded));
-        }
-        is_shed
-    }
-
-    fn write(&mut self, request: Box<WriteRequest>, view: &NodeView, thread: &mut ThreadState) {
-        let reply_id = self.output.reserve_for_write(request.operation.size());
-        if matches!(request.operation, Operation::Define { .. }) {
-            self.defines.insert(reply_id);
-        } else if request.session.is_none() {
-            self.own_writes.insert(reply_id);
-        }
-        let shards = view.topology().shards_for(&request.operation);
-        let (shard, inverse_shard) = shards.unwrap_or_else(|| (self.place(&request, view, thread), None));
-        thread.jobs.push(PartitionJob(JobKind::Write(WriteJob {
-            client: self.client,
-            reply_id,
-            request,
-            shard,
-            inverse_shard,
-            is_light: self.output.unanswered_writes() <= LIGHT_WRITES,
-            deadline: self.arrived_at + WRITE_TIMEOUT,
-        })));
-    }
-
-    /// Picks the shard of a new object. A retry must meet its first attempt, so with `ONCE` the key picks it.
-    fn place(&self, request: &WriteRequest, view: &NodeView, thread: &mut ThreadState) -> ShardId {
-        let topology = view.topology();
-        let home = match request.place {
-            Some(ObjectPlacement::Near(id)) => return topology.shard_of(id),
-            Some(ObjectPlacement::Home(region)) => region,
-            None => topology.region_of(view.me()),
-        };
-        thread.placement_counter = thread.placement_counter.wrapping_add(1);
-        match request.once {
-            Some(digest) => topology.shard_for_key(home, u128::from_le_bytes(digest) as u64),
-            None => topology.shard_in(home, thread.placement_counter),
         }
     }
 

@@ -25,7 +25,6 @@ impl Session {
             Control::Echo(message) => _ = reply.bulk(message),
             Control::Auth(_) | Control::NoOp | Control::Tickets | Control::Quit => _ = reply.status("OK"),
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
-            Control::Queued => _ = reply.status("QUEUED"),
             Control::Command(request) => cluster::answer_command(reply, request),
             Control::Hello(..) => hello(reply, client, protocol, mode),
             Control::Info => _ = reply.bulk(info(view)),

@@ -20,11 +20,21 @@ impl Session {
         read: &mut ReadRequest,
     ) -> Result<Request<'w>, ParseError> {
         self.check_authenticated(words[0]).map_err(ParseError::Invalid)?;
-        if self.multi.drops(words[0]) {
-            return Ok(Request::Control(Control::Queued));
-        }
         let request = Request::parse(words, view.catalog(), view.topology(), read)?;
         self.check_allowed(&request).map_err(ParseError::Invalid)?;
+        Ok(request)
+    }
+
+    /// Parses a command of a block. Only a client that has logged in can open a block, and nothing in it runs yet.
+    pub(super) fn parse_without_logging_in<'w>(
+        &self,
+        words: &[&'w [u8]],
+        view: &NodeView,
+        read: &mut ReadRequest,
+    ) -> Result<Request<'w>, ParseError> {
+        let request = Request::parse(words, view.catalog(), view.topology(), read)?;
+        let is_allowed = self.access.ok_or_else(no_auth).and_then(|access| access.allows(request.access()));
+        is_allowed.map_err(ParseError::Invalid)?;
         Ok(request)
     }
 

@@ -1,4 +1,5 @@
 mod batch;
+mod block_order;
 mod catalog;
 mod cluster;
 mod commands;
@@ -13,6 +14,7 @@ mod reply_buffer;
 mod sampler;
 mod state;
 mod time_slice;
+mod writes;
 
 pub use config::{SessionConfig, SizeLimits};
 pub use pipeline_limits::PipelineLimits;

@@ -71,7 +71,13 @@ impl QueuedBlock {
         *self = QueuedBlock { failure: self.failure.or(Some(reason)), ..QueuedBlock::default() };
     }
 
-    fn push(&mut self, request: Request, words: &[&[u8]], items: usize, has_tickets: bool) -> Result<(), InvalidBlock> {
+    fn push(
+        &mut self,
+        request: Request,
+        words: &[&[u8]],
+        items: usize,
+        has_tickets: bool,
+    ) -> Result<(), InvalidBlock> {
         if let Some(failure) = self.failure {
             return Err(failure);
         }
@@ -105,7 +111,9 @@ fn is_read_only(request: &Request, has_tickets: bool) -> bool {
     use Control::{Cluster, Command, Echo, Info, LinkTypes, Locate, NoOp, Ping, Topology};
     match request {
         Request::Read => true,
-        Request::Control(Ping | Echo(_) | NoOp | Command(_) | Info | Topology | Cluster(_) | Locate(_)) => true,
+        Request::Control(Ping | Echo(_) | NoOp | Command(_) | Info | Topology | Cluster(_) | Locate(_)) => {
+            true
+        }
         // This command may have to pause for the catalog.
         Request::Control(LinkTypes) => !has_tickets,
         _ => false,
@@ -157,7 +165,12 @@ impl Session {
         true
     }
 
-    fn execute_block(&mut self, block: Box<QueuedBlock>, view: &mut NodeView, thread: &mut ThreadState) -> bool {
+    fn execute_block(
+        &mut self,
+        block: Box<QueuedBlock>,
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) -> bool {
         if let Some(reason) = block.failure {
             self.abort_block(reason);
         } else if block.writes.is_empty() {
@@ -178,7 +191,12 @@ impl Session {
     }
 
     /// Takes as many of the block's reads as the session may. If some remain, the block stays open.
-    fn answer_reads(&mut self, mut block: Box<QueuedBlock>, view: &mut NodeView, thread: &mut ThreadState) -> bool {
+    fn answer_reads(
+        &mut self,
+        mut block: Box<QueuedBlock>,
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) -> bool {
         if block.answered_bytes.is_none() {
             self.reply().array(block.read_commands);
         }

@@ -7,6 +7,7 @@ use liana_model::{Millis, Now};
 use liana_protocol::resp::{Access, Error, Protocol, Reply};
 
 use super::batch::Batch;
+use super::block_order::BlockOrder;
 use super::config::{SessionConfig, SizeLimits};
 use super::multi::MultiBlock;
 use super::pipeline_limits::PipelineLimits;
@@ -121,6 +122,7 @@ pub struct Session {
     pub(super) defines: BTreeSet<ReplyId>,
     pub(super) catalog_check: CatalogCheck,
     pub(super) multi: MultiBlock,
+    pub(super) block_order: BlockOrder,
     /// When a read may next be answered with `MOVED`. On an ordinary port, that time never comes.
     pub(super) may_redirect_at: Millis,
 }
@@ -165,6 +167,7 @@ impl Session {
             defines: BTreeSet::new(),
             catalog_check: CatalogCheck::None,
             multi: MultiBlock::default(),
+            block_order: BlockOrder::default(),
         }
     }
 
@@ -221,6 +224,7 @@ impl Session {
         self.input.len()
             + self.read_ahead_buffer.bytes()
             + self.seen_versions.bytes()
+            + self.multi.bytes()
             + self.output.kept_bytes()
             + self.output.pending_replies() * size_of::<ReadJob>()
     }

@@ -71,7 +71,8 @@ impl Session {
             // A partition would refuse this write only on its next tick, so a long chain of them would be answered late.
             let reason = "the write waited too long for this connection's earlier writes to the same items";
             thread.refusals.wrote(0, Some(Code::Unavailable));
-            released.extend(self.fill_write_reply(job.reply_id, error_reply(&Code::Unavailable.because(reason))));
+            released
+                .extend(self.fill_write_reply(job.reply_id, error_reply(&Code::Unavailable.because(reason))));
         }
         self.release_blocked_reads(thread);
     }

@@ -146,9 +146,10 @@ impl Shared {
             JobKind::Read(read) => read.shard,
             JobKind::Write(write) => write.shard,
             JobKind::Scan(scan) => scan.request.scan.shard,
-            JobKind::Activate(shard) | JobKind::AwaitWatermark(shard, _) | JobKind::Acknowledge(shard, _) => {
-                *shard
-            }
+            JobKind::Activate(shard)
+            | JobKind::AwaitWatermark(shard, _)
+            | JobKind::Acknowledge(shard, _)
+            | JobKind::AcknowledgeBlock(shard, _) => *shard,
             JobKind::Retry { partition } => return *partition,
         };
         self.layout.partition_of(shard)

@@ -16,7 +16,11 @@ use crate::shared::PartitionView;
 
 impl CommittedBlock {
     /// Returns `None`, and answers `UNKNOWN`, if the receipt does not fit the block.
-    pub fn new(write: PendingWrite, receipt: BlockReceipt, context: &mut PartitionContext) -> Option<CommittedBlock> {
+    pub fn new(
+        write: PendingWrite,
+        receipt: BlockReceipt,
+        context: &mut PartitionContext,
+    ) -> Option<CommittedBlock> {
         let fits = match &write.write.request.operation {
             Operation::Block(block) => {
                 receipt.replies.keys().map(|&index| usize::from(index)).eq(0..block.0.len())
@@ -39,9 +43,14 @@ impl CommittedBlock {
     }
 
     /// The watermarks that this partition has yet to reach.
-    pub fn missing_watermarks(&self, view: &PartitionView, context: &PartitionContext) -> Vec<(ShardId, Version)> {
-        let is_missing =
-            |&(shard, version): &(ShardId, Version)| context.owns(shard) && view.watermark(shard).version < version;
+    pub fn missing_watermarks(
+        &self,
+        view: &PartitionView,
+        context: &PartitionContext,
+    ) -> Vec<(ShardId, Version)> {
+        let is_missing = |&(shard, version): &(ShardId, Version)| {
+            context.owns(shard) && view.watermark(shard).version < version
+        };
         self.awaited.iter().copied().filter(is_missing).collect()
     }
 
@@ -61,13 +70,17 @@ impl CommittedBlock {
         }
         for key in items {
             let shard = topology.shard_of(key.id);
-            if context.owns(shard) && let Some(&version) = self.receipt.watermarks.get(&shard) {
+            if context.owns(shard)
+                && let Some(&version) = self.receipt.watermarks.get(&shard)
+            {
                 self.write.note_written(key, shard, version, context);
             }
         }
         self.awaited.retain(|&(shard, _)| !context.owns(shard));
         match self.awaited.first() {
-            Some(&(shard, _)) => context.jobs.push(PartitionJob(JobKind::AcknowledgeBlock(shard, Box::new(self)))),
+            Some(&(shard, _)) => {
+                context.jobs.push(PartitionJob(JobKind::AcknowledgeBlock(shard, Box::new(self))))
+            }
             None => self.acknowledge(topology, context),
         }
     }

@@ -5,6 +5,7 @@
 //! stream it can still read them if the region is cut off a moment later. With a far stream, its [record](crate::source::seen_versions)
 //! keeps it from reading anything older.
 
+mod blocks;
 mod order;
 mod pending;
 mod queue;
@@ -16,9 +17,9 @@ use liana_model::command::{Outcome, Receipt};
 use liana_model::{Millis, Now, ShardId, Version};
 use liana_protocol::resp::Code;
 
-use self::queue::WriteQueue;
+use self::queue::{Committed, WriteQueue};
 use crate::context::PartitionContext;
-use crate::job::{PendingWrite, WriteJob};
+use crate::job::{CommittedBlock, PendingWrite, WriteJob};
 use crate::shared::{Gauge, PartitionView};
 use crate::source::Route;
 
@@ -32,6 +33,7 @@ pub struct Writes {
     /// The lanes that may have something to send.
     due: BTreeSet<ShardId>,
     committed: Vec<(PendingWrite, Receipt)>,
+    committed_blocks: Vec<CommittedBlock>,
     /// As of the last flush.
     in_flight: usize,
     /// How many writes are unanswered, and their size: as of the last tick, plus what has come since.
@@ -47,6 +49,7 @@ impl Writes {
             busy: BTreeSet::new(),
             due: BTreeSet::new(),
             committed: Vec::new(),
+            committed_blocks: Vec::new(),
             in_flight: 0,
             count: 0,
             bytes: 0,
@@ -65,7 +68,7 @@ impl Writes {
     pub fn submit(&mut self, write: WriteJob, context: &mut PartitionContext) {
         let limit = context.shared.settings.write_bytes;
         let limit = if write.is_light { limit } else { limit - limit / RESERVED_ONE_IN };
-        let (shard, inverse_shard, write) = (write.shard, write.inverse_shard, PendingWrite::new(write));
+        let (shard, write) = (write.shard, PendingWrite::new(write));
         if self.bytes + context.usage.others(Gauge::WriteBytes) >= limit {
             return write.fail(
                 &Code::Overloaded.because("this follower has too many writes waiting; try again later"),
@@ -74,7 +77,7 @@ impl Writes {
         }
         self.count += 1;
         self.bytes += write.footprint();
-        std::iter::once(shard).chain(inverse_shard).for_each(|shard| context.need_stream(shard));
+        std::iter::once(shard).chain(write.other_shards()).for_each(|shard| context.need_stream(shard));
         self.queues[usize::from(shard)].push(write);
         self.busy.insert(shard);
         self.due.insert(shard);
@@ -87,14 +90,18 @@ impl Writes {
         outcome: Outcome,
         context: &mut PartitionContext,
     ) {
-        if let Some((write, receipt)) = self.queues[usize::from(shard)].decided(request, outcome, context) {
-            // Another partition is told now, so that the two waits for a watermark overlap.
-            if let Some((inverse_shard, version)) =
-                write.watermarks(&receipt).find(|&(shard, _)| !context.owns(shard))
-            {
-                context.await_watermark(inverse_shard, version);
+        match self.queues[usize::from(shard)].decided(request, outcome, context) {
+            Some(Committed::Write(write, receipt)) => {
+                // Another partition is told now, so that the two waits for a watermark overlap.
+                if let Some((inverse_shard, version)) =
+                    write.watermarks(&receipt).find(|&(shard, _)| !context.owns(shard))
+                {
+                    context.await_watermark(inverse_shard, version);
+                }
+                self.committed.push((write, receipt));
             }
-            self.committed.push((write, receipt));
+            Some(Committed::Block(block)) => self.committed_blocks.push(block),
+            None => {}
         }
         self.due.insert(shard);
     }
@@ -102,6 +109,11 @@ impl Writes {
     /// Another partition has committed the write, and its inverse is in this one.
     pub fn take_over(&mut self, committed: (PendingWrite, Receipt)) {
         self.committed.push(committed);
+    }
+
+    /// Accepts a block that is visible in some other partitions, and that also has shards in this one.
+    pub fn take_over_block(&mut self, block: CommittedBlock) {
+        self.committed_blocks.push(block);
     }
 
     /// Some shard has a new route.
@@ -118,6 +130,8 @@ impl Writes {
     pub fn tick(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
         self.count = self.committed.len();
         self.bytes = self.committed.iter().map(|(write, _)| write.footprint()).sum();
+        self.count += self.committed_blocks.len();
+        self.bytes += self.committed_blocks.iter().map(|block| block.write.footprint()).sum::<usize>();
         self.in_flight = 0;
         self.busy.retain(|&shard| !self.queues[usize::from(shard)].is_empty());
         for &shard in &self.busy {
@@ -134,12 +148,17 @@ impl Writes {
             note_wait(now.since(write.sent_at), self.count, context);
             write.fail_as_unknown(context);
         }
+        for block in self.committed_blocks.extract_if(.., |block| block.write.deadline() <= now.steady) {
+            note_wait(now.since(block.write.sent_at), self.count, context);
+            block.write.fail_as_unknown(context);
+        }
     }
 
     pub fn flush(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
         if !self.due.is_empty() {
             self.send(view, context, now);
         }
+        self.flush_blocks(view, context, now);
         let (shared, partition) = (&context.shared, context.partition);
         let is_awaited = |&(shard, version): &(ShardId, Version)| {
             shared.layout.partition_of(shard) == partition && view.watermark(shard).version < version
@@ -160,6 +179,23 @@ impl Writes {
         {
             if context.owns(shard) && view.watermark(shard).version < version {
                 context.await_watermark(shard, version);
+            }
+        }
+    }
+
+    fn flush_blocks(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
+        for block in std::mem::take(&mut self.committed_blocks) {
+            let missing = block.missing_watermarks(view, context);
+            if missing.is_empty() {
+                if block.ends_here(context) {
+                    note_wait(now.since(block.write.sent_at), self.count, context);
+                }
+                block.note_visible(&view.topology, context);
+            } else {
+                for (shard, version) in missing {
+                    context.await_watermark(shard, version);
+                }
+                self.committed_blocks.push(block);
             }
         }
     }

@@ -52,6 +52,12 @@ impl PendingWrite {
         self.footprint
     }
 
+    /// The shards besides its own that must commit some of the write.
+    pub fn other_shards(&self) -> impl Iterator<Item = ShardId> {
+        let of_block = self.write.block_shards.iter().copied().filter(|&shard| shard != self.shard);
+        self.inverse_shard.into_iter().chain(of_block)
+    }
+
     pub fn is_merge(&self) -> bool {
         matches!(self.write.request.operation, Operation::Object { edit: ObjectEdit::Merge(_), .. })
     }
@@ -91,38 +97,14 @@ impl PendingWrite {
             .chain(receipt.inverse.filter(|inverse| Some(inverse.0) == inverse_shard))
     }
 
-    /// The items that the write changed, or whose state it found.
-    fn items(&self, receipt: &Receipt) -> SmallVec<[Key; 4]> {
-        match &self.write.request.operation {
-            Operation::Add { .. } => smallvec![Key::object(receipt.result)],
-            Operation::Object { id, .. } => smallvec![Key::object(*id)],
-            Operation::Link { id1, kind, id2, edit } => {
-                let new_kind = if let LinkEdit::Retype(new_kind) = edit { Some(new_kind) } else { None };
-                let mut lists = SmallVec::new();
-                for kind in std::iter::once(kind).chain(new_kind) {
-                    lists.push(Key::list(*id1, kind.id));
-                    lists.extend(kind.inverse.map(|inverse| Key::list(*id2, inverse)));
-                }
-                lists
-            }
-            Operation::NewId
-            | Operation::Block(_)
-            | Operation::Define { .. }
-            | Operation::AdminCommand { .. }
-            | Operation::Reconfigure { .. } => SmallVec::new(),
-        }
-    }
-
     /// To be called once the watermarks of this partition cover the write. The partition of its inverse, if that is another,
     /// goes on from there.
     pub fn note_visible(mut self, receipt: Receipt, topology: &Topology, context: &mut PartitionContext) {
-        for key in self.items(&receipt) {
+        for key in items_of(&self.write.request.operation, receipt.result) {
             let watermark =
                 self.watermarks(&receipt).find(|watermark| watermark.0 == topology.shard_of(key.id));
-            if let Some((shard, version)) = watermark.filter(|&(shard, _)| context.owns(shard))
-                && context.note_written(key, SeenVersion::written(shard, version))
-            {
-                self.unstable.push((key, SeenVersion::written(shard, version)));
+            if let Some((shard, version)) = watermark.filter(|&(shard, _)| context.owns(shard)) {
+                self.note_written(key, shard, version, context);
             }
         }
         match self.shard_in_other_partition(&receipt, context) {
@@ -141,9 +123,6 @@ impl PendingWrite {
     }
 
     fn acknowledge(mut self, receipt: &Receipt, topology: &Topology, context: &mut PartitionContext) {
-        for (key, seen) in self.unstable.drain(..) {
-            context.answer(self.write.client, AnswerContent::Seen(key, seen));
-        }
         let mut bytes = Vec::with_capacity(96);
         let mut reply = Reply::new(&mut bytes, Protocol::Resp2);
         if matches!(self.write.request.operation, Operation::Define { .. }) {
@@ -153,7 +132,28 @@ impl PendingWrite {
             self.watermarks(receipt).for_each(|(shard, version)| token.cover(shard, version));
             reply.array(3).integer(receipt.result).integer(receipt.version).bulk(token.encode(topology));
         }
-        self.end(bytes, None, context);
+        self.succeed(bytes, context);
+    }
+
+    /// Records that the item is at least at this version, for the readers who must not see it older.
+    pub(super) fn note_written(
+        &mut self,
+        key: Key,
+        shard: ShardId,
+        version: Version,
+        context: &mut PartitionContext,
+    ) {
+        let seen = SeenVersion::written(shard, version);
+        if context.note_written(key, seen) {
+            self.unstable.push((key, seen));
+        }
+    }
+
+    pub(super) fn succeed(mut self, reply: Vec<u8>, context: &mut PartitionContext) {
+        for (key, seen) in self.unstable.drain(..) {
+            context.answer(self.write.client, AnswerContent::Seen(key, seen));
+        }
+        self.end(reply, None, context);
     }
 
     pub fn fail(self, error: &Error, context: &mut PartitionContext) {
@@ -175,4 +175,26 @@ impl PendingWrite {
 fn unknown_outcome_code() -> Code {
     fail::fail_point!("unknown-reported-as-refused", |_| Code::Unavailable);
     Code::Unknown
+}
+
+/// The items that the write changed, or whose state it found.
+pub fn items_of(operation: &Operation, result: u64) -> SmallVec<[Key; 4]> {
+    match operation {
+        Operation::Add { .. } => smallvec![Key::object(result)],
+        Operation::Object { id, .. } => smallvec![Key::object(*id)],
+        Operation::Link { id1, kind, id2, edit } => {
+            let new_kind = if let LinkEdit::Retype(new_kind) = edit { Some(new_kind) } else { None };
+            let mut lists = SmallVec::new();
+            for kind in std::iter::once(kind).chain(new_kind) {
+                lists.push(Key::list(*id1, kind.id));
+                lists.extend(kind.inverse.map(|inverse| Key::list(*id2, inverse)));
+            }
+            lists
+        }
+        Operation::NewId
+        | Operation::Block(_)
+        | Operation::Define { .. }
+        | Operation::AdminCommand { .. }
+        | Operation::Reconfigure { .. } => SmallVec::new(),
+    }
 }

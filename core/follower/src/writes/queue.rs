@@ -12,10 +12,16 @@ use liana_protocol::resp::{Code, Error};
 use super::order::WriteOrder;
 use super::throttle::Throttle;
 use crate::context::PartitionContext;
-use crate::job::PendingWrite;
+use crate::job::{CommittedBlock, PendingWrite};
 use crate::shared::{PartitionView, RouteStatus};
 use crate::source::{Outage, Route};
 use crate::timeouts::{LONG_OUTAGE, TIME_TO_COMMIT};
+
+/// A write or a block whose outcome says that it is committed.
+pub enum Committed {
+    Write(PendingWrite, Receipt),
+    Block(CommittedBlock),
+}
 
 pub struct WriteQueue {
     shard: ShardId,
@@ -75,11 +81,9 @@ impl WriteQueue {
         {
             let Some(mut write) = self.queue.pop_front() else { break };
             // Half a write could only end in `UNKNOWN`, so it is not begun.
-            let inverse_shard =
-                write.inverse_shard.map(|inverse_shard| (inverse_shard, context.route_status(inverse_shard)));
-            match inverse_shard.filter(|(_, route_status)| !route_status.has_route) {
-                Some((inverse_shard, RouteStatus { outage: Some(outage), .. })) => {
-                    write.fail(&outage.error(inverse_shard, &view.topology), context)
+            match shard_without_route(&write, context) {
+                Some((shard, RouteStatus { outage: Some(outage), .. })) => {
+                    write.fail(&outage.error(shard, &view.topology), context)
                 }
                 None if self.throttle.admits(write.client()) && self.order.try_start(&write, route) => {
                     let command = write.command(view.watermark(self.shard));
@@ -99,7 +103,7 @@ impl WriteQueue {
         request: u64,
         outcome: Outcome,
         context: &mut PartitionContext,
-    ) -> Option<(PendingWrite, Receipt)> {
+    ) -> Option<Committed> {
         let (_, write) = self.in_flight.remove(&request)?;
         self.order.finish(&write);
         self.bytes_in_flight -= write.size();
@@ -107,7 +111,10 @@ impl WriteQueue {
             self.fail_overtaken(&write, context);
         }
         match outcome {
-            Outcome::Done(receipt) => return Some((write, receipt)),
+            Outcome::Done(receipt) => return Some(Committed::Write(write, receipt)),
+            Outcome::BlockDone(receipt) => {
+                return CommittedBlock::new(write, receipt, context).map(Committed::Block);
+            }
             Outcome::Refused(Refusal::NoPrimary | Refusal::Overloaded | Refusal::Expired) => {
                 self.is_backing_off = true;
                 self.order.hold(write)
@@ -123,10 +130,9 @@ impl WriteQueue {
                 write.fail(&Code::Conflict.because(format!("the object's type is '{kind}'")), context)
             }
             Outcome::Invalid(reason) => write.fail(&Code::Err.because(reason), context),
-            Outcome::Unknown
-            | Outcome::OutboxApplied { .. }
-            | Outcome::BlockDone(_)
-            | Outcome::PartApplied { .. } => write.fail_as_unknown(context),
+            Outcome::Unknown | Outcome::OutboxApplied { .. } | Outcome::PartApplied { .. } => {
+                write.fail_as_unknown(context)
+            }
         }
         None
     }
@@ -195,4 +201,10 @@ fn too_busy(shard: ShardId) -> Error {
 
 fn no_primary(shard: ShardId, view: &PartitionView, context: &PartitionContext) -> Error {
     Outage::of(context.source(shard), context.now).error(shard, &view.topology)
+}
+
+/// Finds another shard that the write needs, and to which there is no route. A shard with an outage comes first.
+fn shard_without_route(write: &PendingWrite, context: &PartitionContext) -> Option<(ShardId, RouteStatus)> {
+    let statuses = write.other_shards().map(|shard| (shard, context.route_status(shard)));
+    statuses.filter(|(_, status)| !status.has_route).min_by_key(|(_, status)| status.outage.is_none())
 }

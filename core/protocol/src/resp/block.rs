@@ -29,7 +29,9 @@ pub enum InvalidBlock {
     #[error("on a connection with tickets, a block reads at most 1,000 items")]
     TooManyItems,
     /// No single shard could decide the block.
-    #[error("its conditional writes (IFVERSION, KEEPTYPE, OBJ.MERGE) must all name ids of one shard; see NEAR")]
+    #[error(
+        "its conditional writes (IFVERSION, KEEPTYPE, OBJ.MERGE) must all name ids of one shard; see NEAR"
+    )]
     ConditionsOnTwoShards,
 }
 
@@ -103,7 +105,13 @@ impl BlockBuilder {
             return Err(InvalidBlock::ConditionsOnTwoShards);
         }
         let operation = Operation::Block(block);
-        Ok(WriteRequest { operation, place: None, once, session: Some(self.session), priority: self.priority })
+        Ok(WriteRequest {
+            operation,
+            place: None,
+            once,
+            session: Some(self.session),
+            priority: self.priority,
+        })
     }
 
     /// With a key on any write, the whole block is one command. So a block with any other write is a different one.

@@ -106,7 +106,9 @@ impl<'w> Request<'w> {
             }
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
             Request::Control(Multi | Exec | Discard) => Access::Read,
-            Request::Write(write) if matches!(write.operation, Add { .. } | NewId | Object { .. } | Link { .. }) => {
+            Request::Write(write)
+                if matches!(write.operation, Add { .. } | NewId | Object { .. } | Link { .. }) =>
+            {
                 Access::Write
             }
             _ => Access::Admin,

@@ -116,7 +116,9 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
             (b"HOME" | b"NEAR", Operation::Add { .. } | Operation::NewId) if place.is_some() => {
                 return Err(invalid("give one of HOME and NEAR, once"));
             }
-            (b"HOME", Operation::Add { .. } | Operation::NewId) => place = Some(ObjectPlacement::Home(region(arguments)?)),
+            (b"HOME", Operation::Add { .. } | Operation::NewId) => {
+                place = Some(ObjectPlacement::Home(region(arguments)?))
+            }
             (b"NEAR", Operation::Add { .. } | Operation::NewId) => {
                 place = Some(ObjectPlacement::Near(arguments.number("the id")?))
             }

@@ -1,7 +1,8 @@
-//! The JSON API for the graph. Each route sends one command of the Redis protocol. `openapi.yaml` describes the
+//! The JSON API for the graph. Each route sends one command, or one block, of the Redis protocol. `openapi.yaml` describes the
 //! routes.
 
 mod batch;
+mod block;
 mod cluster;
 mod input;
 mod links;
@@ -48,6 +49,8 @@ pub fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/links/{id1}/{type}/{id2}", put(links::add).delete(links::delete))
         .route("/v1/links/{id1}/{type}/{id2}/retype", post(links::retype))
         .route("/v1/read", post(batch::read))
+        .route("/v1/write", post(block::write))
+        .route("/v1/ids", post(objects::new_id))
         .route("/v1/link-types", get(cluster::link_types))
         .route("/v1/link-types/{type}", put(cluster::define))
         .route("/v1/topology", get(cluster::topology))

@@ -72,6 +72,16 @@ pub async fn add(
     Ok((StatusCode::CREATED, location, Json(body)).into_response())
 }
 
+pub async fn new_id(
+    follower: Follower,
+    Query(placement, options): Query<Placement, WriteOptions>,
+) -> Result<Response> {
+    let command = Command::new("OBJ.NEWID").option("HOME", placement.home).option("NEAR", placement.near);
+    let written = WriteResult::from_reply(follower.send(options.add_to(command)).await?)?;
+    Ok(Json(Merged { first: json!({ "id": Decimal::from(written.result) }), second: written })
+        .into_response())
+}
+
 pub async fn put(
     follower: Follower,
     Path(id): Path<Decimal>,
@@ -115,6 +125,6 @@ async fn write(follower: Follower, command: Command, query: Conditional) -> Resu
     )
 }
 
-fn required(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>> {
+pub fn required(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>> {
     values::bytes(text, base64)?.ok_or_else(|| ApiError::malformed("give data or data_base64"))
 }

@@ -9,15 +9,25 @@ use super::reply::Reply;
 use crate::memory::Reservation;
 
 #[derive(Default)]
-pub struct Command(CommandBuilder);
+pub struct Command {
+    words: CommandBuilder,
+    /// The commands that are sent first. If this is an `EXEC`, they are `MULTI` and the block's writes.
+    preceding: Vec<Command>,
+}
 
 impl Command {
     pub fn new(name: &str) -> Command {
         Command::default().word(name)
     }
 
+    /// Makes one command out of a block's writes. Its reply is that of `EXEC`, or else the first error.
+    pub fn block(mut writes: Vec<Command>) -> Command {
+        writes.insert(0, Command::new("MULTI"));
+        Command { preceding: writes, ..Command::new("EXEC") }
+    }
+
     pub fn word(mut self, word: impl AsRef<[u8]>) -> Command {
-        self.0.data(word);
+        self.words.data(word);
         self
     }
 
@@ -39,7 +49,19 @@ impl Command {
         connection: &mut (impl AsyncBufRead + AsyncWrite + Unpin + Send),
         reservation: Option<&mut Reservation>,
     ) -> io::Result<Reply> {
-        connection.write_all(&self.0.encode()).await?;
-        Reply::read(connection, reservation).await
+        let mut bytes = Vec::new();
+        for command in self.preceding.iter().chain([&self]) {
+            bytes.extend(command.words.encode());
+        }
+        connection.write_all(&bytes).await?;
+        let mut first_error = None;
+        for _ in &self.preceding {
+            let reply = Reply::read(connection, None).await?;
+            if reply.is_error() {
+                first_error.get_or_insert(reply);
+            }
+        }
+        let reply = Reply::read(connection, reservation).await?;
+        Ok(first_error.unwrap_or(reply))
     }
 }

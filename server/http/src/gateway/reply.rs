@@ -25,6 +25,10 @@ impl Reply {
         read(input, &mut Meter { bytes: 0, reservation }, MAX_DEPTH).await.map(Reply)
     }
 
+    pub fn is_error(&self) -> bool {
+        matches!(self.0, Value::Error(_))
+    }
+
     pub fn or_error(self) -> Result<Reply> {
         if let Value::Error(line) = &self.0 { Err(ApiError::from_reply(line)) } else { Ok(self) }
     }

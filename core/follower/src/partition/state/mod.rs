@@ -162,6 +162,7 @@ impl PartitionState {
             }
             JobKind::AwaitWatermark(..) => {}
             JobKind::Acknowledge(_, committed) => self.writes.take_over(*committed),
+            JobKind::AcknowledgeBlock(_, block) => self.writes.take_over_block(*block),
             JobKind::Retry { .. } => self.writes.retry_held(),
         }
     }

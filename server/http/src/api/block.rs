@@ -1,0 +1,165 @@
+//! `POST /v1/write`, which makes several writes as one `MULTI` block: all of them take effect, or none does.
+
+use axum::Json;
+use liana_model::block::MAX_WRITES;
+use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+
+use super::Follower;
+use super::input::{Body, NoParameters, Options, Query, WriteOptions};
+use super::objects::required;
+use super::values::{self, Decimal, Name, not_null};
+use crate::error::{ApiError, Result};
+use crate::gateway::{Command, Reply};
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Block {
+    writes: Vec<Box<RawValue>>,
+}
+
+#[derive(Deserialize)]
+#[serde(tag = "write", rename_all = "snake_case", deny_unknown_fields)]
+enum BlockWrite {
+    Add {
+        r#type: Name,
+        #[serde(default, deserialize_with = "not_null")]
+        data: Option<String>,
+        #[serde(default, deserialize_with = "not_null")]
+        data_base64: Option<String>,
+        #[serde(default, deserialize_with = "not_null")]
+        home: Option<Name>,
+        #[serde(default, deserialize_with = "not_null")]
+        near: Option<Decimal>,
+    },
+    Put {
+        id: Decimal,
+        r#type: Name,
+        #[serde(default, deserialize_with = "not_null")]
+        data: Option<String>,
+        #[serde(default, deserialize_with = "not_null")]
+        data_base64: Option<String>,
+        #[serde(default, deserialize_with = "not_null")]
+        if_version: Option<Decimal>,
+    },
+    Update {
+        id: Decimal,
+        #[serde(default, deserialize_with = "not_null")]
+        data: Option<String>,
+        #[serde(default, deserialize_with = "not_null")]
+        data_base64: Option<String>,
+        #[serde(default, deserialize_with = "not_null")]
+        if_version: Option<Decimal>,
+    },
+    Merge {
+        id: Decimal,
+        /// A tagged enum would round the patch's numbers, so [`MergePatch`] reads it instead.
+        #[serde(rename = "patch")]
+        _patch: serde::de::IgnoredAny,
+        #[serde(default, deserialize_with = "not_null")]
+        if_version: Option<Decimal>,
+    },
+    Delete {
+        id: Decimal,
+        #[serde(default, deserialize_with = "not_null")]
+        if_version: Option<Decimal>,
+    },
+    Link {
+        id1: Decimal,
+        r#type: Name,
+        id2: Decimal,
+        #[serde(default, deserialize_with = "not_null")]
+        time: Option<Decimal>,
+        #[serde(default, deserialize_with = "not_null")]
+        data: Option<String>,
+        #[serde(default, deserialize_with = "not_null")]
+        data_base64: Option<String>,
+    },
+    Unlink {
+        id1: Decimal,
+        r#type: Name,
+        id2: Decimal,
+    },
+    Retype {
+        id1: Decimal,
+        r#type: Name,
+        id2: Decimal,
+        new_type: Name,
+    },
+}
+
+#[derive(Deserialize)]
+struct MergePatch {
+    patch: Box<RawValue>,
+}
+
+#[derive(Serialize)]
+pub struct Written {
+    writes: Vec<WriteResult>,
+    /// Covers the whole block.
+    token: String,
+}
+
+#[derive(Serialize)]
+struct WriteResult {
+    /// The same number as in the Redis protocol: a new id, or 1 or 0.
+    result: Decimal,
+    version: Decimal,
+}
+
+pub async fn write(
+    follower: Follower,
+    Query(_, options): Query<NoParameters, WriteOptions>,
+    Body(Block { writes }): Body<Block>,
+) -> Result<Json<Written>> {
+    if !(1..=MAX_WRITES).contains(&writes.len()) {
+        return Err(ApiError::malformed(format!("a block holds 1 to {MAX_WRITES} writes")));
+    }
+    let mut commands = writes.iter().map(|write| command_for(write.get())).collect::<Result<Vec<_>>>()?;
+    // An option of any one write applies to the whole block.
+    commands[0] = options.add_to(std::mem::take(&mut commands[0]));
+
+    let mut token = String::new();
+    let writes = follower.send(Command::block(commands)).await?.each(|reply: Reply| {
+        let [result, version, its_token] = reply.fields()?;
+        token = its_token.text()?;
+        Ok(WriteResult { result: result.number()?.into(), version: version.number()?.into() })
+    })?;
+    Ok(Json(Written { writes, token }))
+}
+
+fn command_for(json: &str) -> Result<Command> {
+    if !json.starts_with('{') {
+        return Err(ApiError::malformed("each write must be a JSON object"));
+    }
+    let malformed = |error: serde_json::Error| ApiError::malformed(format!("a write is malformed: {error}"));
+    Ok(match serde_json::from_str(json).map_err(malformed)? {
+        BlockWrite::Add { r#type, data, data_base64, home, near } => {
+            let command = Command::new("OBJ.ADD").word(r#type).word(required(data, data_base64)?);
+            command.option("HOME", home).option("NEAR", near)
+        }
+        BlockWrite::Put { id, r#type, data, data_base64, if_version } => {
+            let command = Command::new("OBJ.PUT").word(id).word(r#type).word(required(data, data_base64)?);
+            command.option("IFVERSION", if_version)
+        }
+        BlockWrite::Update { id, data, data_base64, if_version } => {
+            let command = Command::new("OBJ.UPDATE").word(id).word(required(data, data_base64)?);
+            command.option("IFVERSION", if_version)
+        }
+        BlockWrite::Merge { id, if_version, .. } => {
+            let MergePatch { patch } = serde_json::from_str(json).map_err(malformed)?;
+            Command::new("OBJ.MERGE").word(id).word(patch.get()).option("IFVERSION", if_version)
+        }
+        BlockWrite::Delete { id, if_version } => {
+            Command::new("OBJ.DEL").word(id).option("IFVERSION", if_version)
+        }
+        BlockWrite::Link { id1, r#type, id2, time, data, data_base64 } => {
+            let command = Command::new("LINK.ADD").word(id1).word(r#type).word(id2);
+            command.option("TIME", time).option("DATA", values::bytes(data, data_base64)?)
+        }
+        BlockWrite::Unlink { id1, r#type, id2 } => Command::new("LINK.DEL").word(id1).word(r#type).word(id2),
+        BlockWrite::Retype { id1, r#type, id2, new_type } => {
+            Command::new("LINK.RETYPE").word(id1).word(r#type).word(id2).word(new_type)
+        }
+    })
+}

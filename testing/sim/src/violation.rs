@@ -36,6 +36,8 @@ pub enum Promise {
     Once,
     /// A link and its inverse agree.
     Inverses,
+    /// All of a block's writes take effect, or none does.
+    Blocks,
     /// A connection's writes to one object or link take effect in the order in which they were sent.
     PipelineOrder,
     /// Every command gets a well-formed answer within five seconds, and no error without cause.

@@ -106,6 +106,7 @@ fn queue_of(queues: &BTreeSet<(Subject, ReplyId)>, subject: Subject) -> impl Ite
 
 /// No subject is listed twice.
 fn subjects_of(operation: &Operation) -> SmallVec<[Subject; 1]> {
+    fail::fail_point!("write-overtakes-block", |_| SmallVec::new());
     match *operation {
         Operation::Object { id, .. } => smallvec![Subject::Object(id)],
         Operation::Link { id1, id2, .. } => smallvec![Subject::Link(id1.min(id2), id1.max(id2))],

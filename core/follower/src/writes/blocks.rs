@@ -48,6 +48,7 @@ impl CommittedBlock {
         view: &PartitionView,
         context: &PartitionContext,
     ) -> Vec<(ShardId, Version)> {
+        fail::fail_point!("block-acked-before-visible", |_| Vec::new());
         let is_missing = |&(shard, version): &(ShardId, Version)| {
             context.owns(shard) && view.watermark(shard).version < version
         };
@@ -85,9 +86,18 @@ impl CommittedBlock {
         }
     }
 
+    /// Each write's token covers the whole block.
+    fn watermarks_for_token(&self) -> Vec<(ShardId, Version)> {
+        fail::fail_point!("token-covers-part-of-block", |_| vec![(
+            self.write.shard,
+            self.receipt.watermarks[&self.write.shard]
+        )]);
+        self.receipt.watermarks.iter().map(|(&shard, &version)| (shard, version)).collect()
+    }
+
     fn acknowledge(mut self, topology: &Topology, context: &mut PartitionContext) {
         let mut token = self.write.write.request.session.take().unwrap_or_default();
-        for (&shard, &version) in &self.receipt.watermarks {
+        for (shard, version) in self.watermarks_for_token() {
             token.cover(shard, version);
         }
         let token = token.encode(topology);

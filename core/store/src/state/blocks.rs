@@ -36,10 +36,18 @@ impl Applier<'_> {
             self.save_once_key(once, 0, 0);
         }
         for (to, writes) in parts {
-            let part = BlockPart { writes, once, is_retry };
-            pending.parts.push((to, self.push_to_outbox(to, OutboxPayload::BlockPart(part))));
+            pending.parts.push((to, self.send_part(to, BlockPart { writes, once, is_retry })));
         }
         Ok(CommandResult::AwaitsBlock(pending))
+    }
+
+    /// Puts the part in the outbox, in the same batch as the coordinator's own writes. Returns its sequence number.
+    fn send_part(&mut self, to: ShardId, part: BlockPart) -> u64 {
+        fail::fail_point!("half-a-block", |_| {
+            let writes = part.writes[..part.writes.len().div_ceil(2)].to_vec();
+            self.push_to_outbox(to, OutboxPayload::BlockPart(BlockPart { writes, ..part.clone() }))
+        });
+        self.push_to_outbox(to, OutboxPayload::BlockPart(part))
     }
 
     /// Makes the part's writes. Nothing here may refuse one, because the coordinator has already committed the block.
@@ -96,6 +104,8 @@ impl Applier<'_> {
 
     /// Never makes the write, even if its key has expired: the coordinator knows that the first attempt was committed.
     fn repeat_reply(&mut self, write: &BlockWrite, once: Option<Digest>) -> Result<CommandResult> {
+        fail::fail_point!("retried-block-applied-again", !write.is_conditional(), |_| self
+            .apply_block_write(Some(write.clone()), once));
         let Some(digest) = once else { return Ok(Outcome::Unknown.into()) };
         let Some(first) = self.find_once_key(digest)? else { return Ok(Outcome::Unknown.into()) };
         let receipt = self.receipt(first.result, first.version);

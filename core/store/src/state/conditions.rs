@@ -115,6 +115,7 @@ impl ScratchObject {
 
     /// An earlier write of the block gives the object a new version, which no client can know yet.
     fn has_version(&self, expected: Version) -> bool {
+        fail::fail_point!("condition-ignores-own-block", |_| expected == self.stored_version);
         match self.value {
             None => expected == 0,
             Some(_) => !self.is_written && expected == self.stored_version,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use liana_follower::ClientId;
+use liana_model::command::Operation;
 use liana_model::{NodeId, ShardId};
 use liana_protocol::resp::{CommandBuilder, Value as Reply};
 
@@ -10,7 +11,7 @@ use super::command::{Options, Read, words_of_write};
 use super::connection::{Command, CommandId, Connection, Sent};
 use super::observations::{Observations, User};
 use super::reads::{SendTime, SentRead};
-use super::writes::SentWrite;
+use super::writes::{SentWrite, shards_needed};
 use crate::history::{Model, WriteId};
 use crate::violation::{Checked, Promise, check, violated};
 use crate::world::World;
@@ -154,13 +155,30 @@ impl Clients {
         let write = &mut model.registry.writes[id];
         write.sent += 1;
         let (token, covers) = user.map(|user| self.observations.sessions[user].token()).unzip();
-        let mut words = words_of_write(&write.operation);
-        words.option("ONCE", write.once.then_some(id)).option("SESSION", token);
-        let writable = match world.topology().shards_for(&write.operation) {
-            Some((near, far)) => self.are_writable(client, far.into_iter().chain([near])),
-            None => self.are_writable(client, world.topology().shards()),
+        let once = write.once.then_some(id);
+        let words = if let Operation::Block(block) = &write.operation {
+            self.send(client, CommandBuilder::default().data("MULTI"), Command::Queued, None, world);
+            for (index, write) in block.0.iter().enumerate() {
+                let mut words = words_of_write(&write.to_operation());
+                // A key on any one write covers the whole block.
+                let has_key = index == id % block.0.len();
+                words.option("ONCE", if has_key { once } else { None }).option("SESSION", token.as_ref());
+                self.send(client, &words, Command::Queued, None, world);
+            }
+            let mut words = CommandBuilder::default();
+            words.data("EXEC");
+            words
+        } else {
+            let mut words = words_of_write(&write.operation);
+            words.option("ONCE", once).option("SESSION", token);
+            words
         };
-        let command = Command::Write(SentWrite { id, session: user.zip(covers) });
+        let writable = match shards_needed(&write.operation, world.topology()) {
+            (shards, false) => self.are_writable(client, shards.into_iter()),
+            (_, true) => self.are_writable(client, world.topology().shards()),
+        };
+        let is_block = matches!(write.operation, Operation::Block(_));
+        let command = Command::Write(SentWrite { id, is_block, session: user.zip(covers) });
         self.send(client, &words, command, writable.then_some(Promise::WritesResume), world)
     }
 
@@ -246,12 +264,13 @@ impl Clients {
         world: &World,
         model: &mut Model,
     ) -> Checked {
+        let reply = connection.note_block_reply(&sent.command, reply)?;
         let Connection { follower, versions, write_order, .. } = connection;
         if !world.is_paused_or_slow(*follower) {
             sent.check_deadline(*follower, world)?;
         }
         let succeeded = match &sent.command {
-            Command::Admin => true,
+            Command::Admin | Command::Queued => true,
             Command::Handshake => {
                 check!(reply.code().is_none(), Promise::Answers, "a handshake at {follower} got {reply:?}");
                 true

@@ -23,6 +23,8 @@ pub enum Command {
     Write(SentWrite),
     /// `HELLO 3` or `CLIENT TICKETS`. No fault excuses an error.
     Handshake,
+    /// `MULTI`, or one of a block's writes. Its `EXEC` is a [`Command::Write`].
+    Queued,
     /// An operator's command. It names no item, so its reply is not checked.
     Admin,
 }
@@ -50,6 +52,8 @@ pub struct Connection {
     pub input: Vec<u8>,
     pub versions: ConnectionVersions,
     pub write_order: WriteOrder,
+    /// The refusal that one of the open block's writes got, which its `EXEC` must then answer with `EXECABORT`.
+    pub refusal_in_block: Option<Reply>,
 }
 
 impl Connection {
@@ -62,6 +66,7 @@ impl Connection {
             input: Vec::new(),
             versions: ConnectionVersions::default(),
             write_order: WriteOrder::default(),
+            refusal_in_block: None,
         }
     }
 
@@ -106,6 +111,30 @@ impl Connection {
             }
         }
         None
+    }
+
+    /// Checks the reply to a command that is part of a block. A follower that cannot read the catalog may refuse a
+    /// write at once. The `EXECABORT` that must follow is then replaced by that refusal.
+    pub fn note_block_reply(&mut self, command: &Command, reply: Reply) -> Checked<Reply> {
+        match (command, reply.code()) {
+            (Command::Queued, None) => {}
+            (Command::Queued, Some("UNAVAILABLE" | "OVERLOADED")) => {
+                self.refusal_in_block = Some(reply.clone())
+            }
+            (Command::Queued, Some(_)) => violated!(Promise::Answers, "a command of a block got {reply:?}"),
+            (Command::Write(write), code) if write.is_block => {
+                if let Some(refusal) = self.refusal_in_block.take() {
+                    check!(
+                        code == Some("EXECABORT"),
+                        Promise::Blocks,
+                        "after {refusal:?}, EXEC got {reply:?}"
+                    );
+                    return Ok(refusal);
+                }
+            }
+            _ => {}
+        }
+        Ok(reply)
     }
 
     pub fn is_open(&self, world: &World) -> bool {

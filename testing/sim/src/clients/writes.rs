@@ -2,11 +2,11 @@
 
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
-use liana_model::{Id, Key, Map};
+use liana_model::{Id, Key, Map, ShardId};
 use liana_protocol::resp::Value as Reply;
 
 use super::observations::{MinVersions, Observations, User};
-use crate::history::{Effect, Model, WriteId, WriteRegistry};
+use crate::history::{Effect, Model, RegisteredWrite, WriteId, WriteRegistry};
 use crate::time::Micros;
 use crate::violation::{Checked, Promise, check, violated};
 
@@ -16,6 +16,7 @@ const MAX_TOKEN_BYTES: usize = 1024;
 /// One attempt at a write, which is waiting for its reply.
 pub struct SentWrite {
     pub id: WriteId,
+    pub is_block: bool,
     /// The user whose token went with the write, and the serial number of the newest token that was joined
     /// into it.
     pub session: Option<(User, u64)>,
@@ -25,23 +26,37 @@ pub struct SentWrite {
 #[derive(Default)]
 pub struct WriteOrder(Map<(Key, Id), u64>);
 
+/// The shards that a write certainly needs, and whether it also needs a shard that the follower chooses.
+pub fn shards_needed(operation: &Operation, topology: &Topology) -> (Vec<ShardId>, bool) {
+    let writes = match operation {
+        Operation::Block(block) => block.0.iter().map(|write| write.to_operation()).collect(),
+        single => vec![single.clone()],
+    };
+    let mut shards = Vec::new();
+    let mut may_need_any = false;
+    for write in &writes {
+        match topology.shards_for(write) {
+            Some((near, far)) => shards.extend(far.into_iter().chain([near])),
+            None => may_need_any = true,
+        }
+    }
+    (shards, may_need_any)
+}
+
 impl SentWrite {
     /// Whether the write may have reached a shard that has forked, so that the model does not know its
     /// effect. Fails if a shard that must refuse has decided the write.
     pub fn is_uncheckable(&self, reply: &Reply, topology: &Topology, model: &Model) -> Checked<bool> {
         let id = self.id;
         let data_loss = &model.data_loss;
-        let Some((near, far)) = topology.shards_for(&model.registry.writes[id].operation) else {
-            return Ok(!data_loss.forked.is_empty());
-        };
-        let shards = || far.into_iter().chain([near]);
+        let (shards, may_need_any) = shards_needed(&model.registry.writes[id].operation, topology);
         check!(
-            !shards().any(|shard| data_loss.refusing.contains(&shard))
+            !shards.iter().any(|shard| data_loss.refusing.contains(shard))
                 || matches!(reply.code(), Some("UNAVAILABLE" | "OVERLOADED" | "UNKNOWN")),
             Promise::NoSilentLoss,
             "write {id} needs a shard that is lost, but got {reply:?}"
         );
-        Ok(shards().any(|shard| data_loss.forked.contains_key(&shard)))
+        Ok(data_loss.forked.keys().any(|shard| may_need_any || shards.contains(shard)))
     }
 
     /// Checks the reply, and records what it acknowledges. Returns whether the write was decided, by an
@@ -63,41 +78,62 @@ impl SentWrite {
             Some("CONFLICT") if write.conflicted => return Ok(true),
             Some(_) => violated!(Promise::Answers, "write {id} got {reply:?}"),
         }
-        let Some(effect) = &write.effect else {
-            violated!(Promise::Saved, "write {id} is acknowledged, but was never committed");
+        check!(write.effect.is_some(), Promise::Saved, "write {id} is acknowledged, but was never committed");
+        let acknowledged: Vec<(WriteId, &Reply)> = if write.members.is_empty() {
+            vec![(id, reply)]
+        } else {
+            check!(reply.parts().len() == write.members.len(), Promise::Answers, "block {id} got {reply:?}");
+            write.members.iter().copied().zip(reply.parts()).collect()
         };
-        check!(
-            !effect.pending,
-            Promise::Inverses,
-            "write {id} is acknowledged, but its inverse is not saved"
-        );
-        if matches!(write.operation, Operation::Define { .. }) {
-            return Ok(true);
-        }
-        let promise = if write.sent > 1 { Promise::Once } else { Promise::OneOrder };
-        let token = match reply.parts() {
-            [Reply::Integer(result), Reply::Integer(version), Reply::Bulk(token)]
-                if (*result, *version) == (effect.result, effect.version)
-                    && token.len() <= MAX_TOKEN_BYTES =>
-            {
-                String::from_utf8_lossy(token).into_owned()
+        let mut token = None;
+        let mut items = Vec::new();
+        for (member, reply) in acknowledged {
+            let RegisteredWrite { operation, effect, .. } = &registry.writes[member];
+            let Some(effect) = effect else {
+                violated!(
+                    Promise::Blocks,
+                    "block {id} is acknowledged, but its write {member} is not committed"
+                );
+            };
+            check!(
+                !effect.pending,
+                Promise::Inverses,
+                "write {member} is acknowledged, but its inverse is not saved"
+            );
+            if matches!(operation, Operation::Define { .. }) {
+                return Ok(true);
             }
-            _ => violated!(promise, "write {id} had {effect:?}, but got {reply:?}"),
-        };
-        // The order of a retried write proves nothing, because an attempt on another connection may have
-        // taken effect.
-        if write.sent == 1 {
-            write_order.check(id, &write.operation, effect)?;
+            // Any token of a block must cover all of it, so the session goes on with the first.
+            token.get_or_insert(check_reply(member, effect, reply, write.sent)?);
+            // The order of a retried write proves nothing, because an attempt on another connection may have
+            // taken effect.
+            if write.sent == 1 {
+                write_order.check(member, operation, effect)?;
+            }
+            items.extend(&effect.items);
         }
-        observations.acknowledge(&effect.items, now);
+        observations.acknowledge(&items, now);
         match self.session {
-            None => written.raise(&effect.items),
+            None => written.raise(&items),
             Some((user, covers)) => {
-                observations.sessions[user].receive(token, covers);
-                observations.sessions[user].min_versions.raise(&effect.items);
+                observations.sessions[user].receive(token.expect("a block is not empty"), covers);
+                observations.sessions[user].min_versions.raise(&items);
             }
         }
         Ok(true)
+    }
+}
+
+/// Checks one write's result and version, and returns its token.
+fn check_reply(id: WriteId, effect: &Effect, reply: &Reply, attempts: u32) -> Checked<String> {
+    let promise = if attempts > 1 { Promise::Once } else { Promise::OneOrder };
+    match reply.parts() {
+        [Reply::Integer(result), Reply::Integer(version), Reply::Bulk(token)]
+            if (*result, *version) == (effect.result, effect.version) && token.len() <= MAX_TOKEN_BYTES =>
+        {
+            Ok(String::from_utf8_lossy(token).into_owned())
+        }
+        _ => violated!(promise, "write {id} had {effect:?}, but got {reply:?}"),
     }
 }
 

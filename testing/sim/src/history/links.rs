@@ -5,7 +5,7 @@
 //! write for itself, and takes from the far shard's log only the moment at which it is applied.
 
 use liana_model::catalog::LinkType;
-use liana_model::command::{LinkAssignment, LinkEdit, OutboxPayload, OutboxWrite};
+use liana_model::command::{InverseWrite, LinkAssignment, LinkEdit, OutboxPayload, OutboxWrite};
 use liana_model::{Id, Key, ShardId, Version};
 
 use super::items::Link;
@@ -55,12 +55,12 @@ impl Model {
         let mut effect = Effect { result: result.into(), pending: far.is_some(), ..Effect::default() };
         self.apply_edits(&near_edits, named, version, &mut effect);
         if let Some(far) = far {
-            self.enqueue_inverse(shard, far, Some((write, named, far_edits)));
+            self.enqueue(shard, far, Pending::Inverse(write, named, far_edits));
         }
         effect
     }
 
-    pub(super) fn enqueue_inverse(&mut self, from: ShardId, to: ShardId, pending: Pending) {
+    pub(super) fn enqueue(&mut self, from: ShardId, to: ShardId, pending: Pending) {
         let last_sequence = &mut self.shards[usize::from(from)].last_sequence;
         self.outboxes.entry((from, to)).or_default().issue(pending, last_sequence);
     }
@@ -94,22 +94,37 @@ impl Model {
             *number > done && logged.first_number.is_none_or(|first| first > before_jump)
         };
         for (number, logged) in (first..).zip(sent).filter(is_new) {
-            let version = self.next_version(to);
-            if number <= base {
-                self.apply_logged(logged, version)?;
-            } else if let Some((write, named, edits)) = self.outboxes[&(from, to)].issued[&number].clone() {
-                let effect = self.registry.writes[write].effect.take();
-                let mut effect = effect.expect("a write with an inverse has taken effect");
-                self.apply_edits(&edits, named, version, &mut effect);
-                self.registry.writes[write].effect = Some(Effect { pending: false, ..effect });
+            if number > base {
+                self.apply_pending(to, self.outboxes[&(from, to)].issued[&number].clone());
+                continue;
+            }
+            match logged.payload {
+                OutboxPayload::Inverse(inverse) => {
+                    let version = self.next_version(to);
+                    self.apply_logged(inverse, version)?;
+                }
+                OutboxPayload::BlockPart(part) => self.apply_logged_part(to, part),
             }
         }
         Ok(())
     }
 
+    fn apply_pending(&mut self, shard: ShardId, pending: Pending) {
+        match pending {
+            Pending::Inverse(write, named, edits) => {
+                let version = self.next_version(shard);
+                let effect = self.registry.writes[write].effect.take();
+                let mut effect = effect.expect("a write with an inverse has taken effect");
+                self.apply_edits(&edits, named, version, &mut effect);
+                self.registry.writes[write].effect = Some(Effect { pending: false, ..effect });
+            }
+            Pending::Retry => _ = self.next_version(shard),
+            Pending::BlockPart { writes, is_retry } => self.apply_part(shard, &writes, is_retry),
+        }
+    }
+
     /// Executes an inverse write as the log gives it, because the model never saw it issued.
-    fn apply_logged(&mut self, logged: OutboxWrite, version: Version) -> Checked {
-        let OutboxPayload::Inverse(inverse) = logged.payload else { unreachable!("no client sends blocks") };
+    fn apply_logged(&mut self, inverse: InverseWrite, version: Version) -> Checked {
         for LinkAssignment { list, id2, value } in inverse.assignments {
             let link = value.map(|(time, data)| self.registry.link(time, id2, &data)).transpose()?;
             self.apply_edits(

@@ -10,6 +10,7 @@
 //!
 //! Only an operator's recovery starts a new true history. [`DataLoss`] says how the checks change around one.
 
+mod blocks;
 mod data_loss;
 mod items;
 mod links;
@@ -23,5 +24,5 @@ pub use data_loss::DataLoss;
 pub use items::WriteId;
 pub use items::{Items, Link, State, Value};
 pub use model::Model;
-pub use registry::{Effect, WriteRegistry};
+pub use registry::{Effect, RegisteredWrite, WriteRegistry};
 pub use replica_checker::ReplicaChecker;

@@ -12,7 +12,7 @@ use liana_store::EntryPayload;
 use super::data_loss::DataLoss;
 use super::items::WriteId;
 use super::items::{Items, Value};
-use super::outbox::Outbox;
+use super::outbox::{Outbox, Pending};
 use super::registry::{Effect, WriteRegistry};
 use crate::time::Micros;
 use crate::violation::Checked;
@@ -131,13 +131,26 @@ impl Model {
     /// key, so a store that forgets one too soon disagrees with the model.
     fn write(&mut self, shard: ShardId, operation: Operation) -> Checked {
         let id = self.registry.logged(&operation)?;
-        let far = self.topology.shards_for(&operation).and_then(|(_, far)| far);
-        if self.registry.writes[id].effect.is_some() {
-            if let Some(far) = far {
-                self.enqueue_inverse(shard, far, None);
-            }
-            return Ok(());
+        if let Operation::Block(block) = &operation {
+            self.decide_block(id, shard, block);
+        } else if self.registry.writes[id].effect.is_some() {
+            self.repeat(shard, &operation);
+        } else {
+            self.execute(id, shard, operation);
         }
+        Ok(())
+    }
+
+    /// The retry of a write with an inverse waits for an empty inverse write.
+    pub(super) fn repeat(&mut self, shard: ShardId, operation: &Operation) {
+        if let Some((_, Some(far))) = self.topology.shards_for(operation) {
+            self.enqueue(shard, far, Pending::Retry);
+        }
+    }
+
+    /// Executes a write that has not taken effect before, and records its effect.
+    pub(super) fn execute(&mut self, id: WriteId, shard: ShardId, operation: Operation) {
+        let far = self.topology.shards_for(&operation).and_then(|(_, far)| far);
         let effect = match operation {
             Operation::Add { kind, data } => Some(self.add_object(shard, Value::Object { kind, data })),
             Operation::Object { id, if_version, edit } => self.edit_object(shard, id, if_version, edit),
@@ -147,7 +160,8 @@ impl Model {
             Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
                 unreachable!("`apply` skips the operations that change no item")
             }
-            Operation::NewId | Operation::Block(_) => unreachable!("no client sends these"),
+            Operation::NewId => Some(Effect { result: self.new_id(shard), ..Effect::default() }),
+            Operation::Block(_) => unreachable!("a block is executed write by write"),
             Operation::Define { name, .. } => {
                 if self.types.insert(name) {
                     self.next_version(shard);
@@ -156,11 +170,10 @@ impl Model {
             }
         };
         self.record(id, effect);
-        Ok(())
     }
 
     /// An effect of `None` means a conflict.
-    fn record(&mut self, id: WriteId, effect: Option<Effect>) {
+    pub(super) fn record(&mut self, id: WriteId, effect: Option<Effect>) {
         self.effects += 1;
         let write = &mut self.registry.writes[id];
         write.conflicted |= effect.is_none();
@@ -168,11 +181,15 @@ impl Model {
     }
 
     fn add_object(&mut self, shard: ShardId, value: Value) -> Effect {
+        let id = self.new_id(shard);
+        self.set_object(shard, id, id, value)
+    }
+
+    fn new_id(&mut self, shard: ShardId) -> Id {
         let last_id = &mut self.shards[usize::from(shard)].last_id;
         let mut ids = FIRST_ID.max(*last_id) + 1..;
         *last_id = ids.find(|&id| self.topology.shard_of(id) == shard).expect("ids do not run out");
-        let id = *last_id;
-        self.set_object(shard, id, id, value)
+        *last_id
     }
 
     /// Returns `None` if the object is not at `if_version`.

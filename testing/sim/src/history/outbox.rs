@@ -22,9 +22,16 @@ pub struct ListEdit {
     pub applies: bool,
 }
 
-/// An inverse write: the client's write, the list that it named, and its edits on the destination. The retry
-/// of a write that has already taken effect uses up a number too, and is `None`.
-pub type Pending = Option<(WriteId, Key, Vec<ListEdit>)>;
+/// What the destination must do for one row of the outbox.
+#[derive(Clone)]
+pub enum Pending {
+    /// An inverse write: the client's write, the list that it named, and its edits on the destination.
+    Inverse(WriteId, Key, Vec<ListEdit>),
+    /// The retry of a write that has already taken effect. It uses up a number and a version too.
+    Retry,
+    /// The writes of a block that the destination orders.
+    BlockPart { writes: Vec<WriteId>, is_retry: bool },
+}
 
 /// The state of the inverse writes from one source to one destination.
 #[derive(Default)]

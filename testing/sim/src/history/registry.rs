@@ -2,9 +2,8 @@
 //!
 //! No two writes have the same operation, so the model can tell which client's write a log entry holds.
 
-use std::collections::hash_map::Entry;
-
 use bytes::Bytes;
+use liana_model::block::BlockWrite;
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::{Id, Key, Map, Version};
 
@@ -13,6 +12,7 @@ use crate::violation::{Checked, Promise, check, violated};
 
 /// One write, with all of its attempts.
 pub struct RegisteredWrite {
+    /// What the client sends.
     pub operation: Operation,
     /// Whether the write has a `ONCE` key, and so may be sent again.
     pub once: bool,
@@ -24,6 +24,8 @@ pub struct RegisteredWrite {
     pub conflicted: bool,
     /// What the write did, once an attempt has taken effect.
     pub effect: Option<Effect>,
+    /// If this is a block, its writes. They have effects of their own, but no attempts.
+    pub members: Vec<WriteId>,
 }
 
 /// What a write did in the model, and so what its acknowledgment must say.
@@ -51,8 +53,31 @@ pub struct WriteRegistry {
 impl WriteRegistry {
     /// Records a write before its first attempt. Returns `None` if the same operation is already registered.
     pub fn register(&mut self, operation: Operation, once: bool) -> Option<WriteId> {
-        let Entry::Vacant(entry) = self.by_operation.entry(encode(&operation)) else { return None };
-        let id = *entry.insert(self.writes.len());
+        let key = encode(&operation);
+        if self.by_operation.contains_key(&key) {
+            return None;
+        }
+        let mut members = Vec::new();
+        if let Operation::Block(block) = &operation {
+            members.extend(block.0.iter().map(|write| self.push(write.to_operation(), false, Vec::new())));
+        }
+        let id = self.push(operation, once, members);
+        self.by_operation.insert(key, id);
+        Some(id)
+    }
+
+    /// Returns an id for a write that was found in a recovered shard's outbox. A link is identified by the write that has
+    /// its data, so such a write keeps its id.
+    pub(crate) fn adopt(&mut self, operation: Operation) -> WriteId {
+        if matches!(operation, Operation::Link { edit: LinkEdit::Add { .. }, .. })
+            && let Some(id) = self.writes.iter().position(|write| write.operation == operation)
+        {
+            return id;
+        }
+        self.push(operation, false, Vec::new())
+    }
+
+    fn push(&mut self, operation: Operation, once: bool, members: Vec<WriteId>) -> WriteId {
         self.writes.push(RegisteredWrite {
             operation,
             once,
@@ -61,8 +86,9 @@ impl WriteRegistry {
             logged: 0,
             conflicted: false,
             effect: None,
+            members,
         });
-        Some(id)
+        self.writes.len() - 1
     }
 
     /// Counts an attempt that a log has committed, and returns the write to which it belongs.
@@ -113,6 +139,15 @@ impl WriteRegistry {
     }
 }
 
+/// The follower chooses the shards of a block's new ids, so those are left out.
 fn encode(operation: &Operation) -> Vec<u8> {
-    postcard::to_stdvec(operation).expect("an operation always encodes")
+    let mut operation = operation.clone();
+    if let Operation::Block(block) = &mut operation {
+        for write in &mut block.0 {
+            if let BlockWrite::Add { shard, .. } | BlockWrite::NewId { shard } = write {
+                *shard = 0;
+            }
+        }
+    }
+    postcard::to_stdvec(&operation).expect("an operation always encodes")
 }

@@ -2,6 +2,7 @@
 //! list.
 
 use bytes::Bytes;
+use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, Key};
@@ -75,11 +76,41 @@ impl CommandGenerator {
         }
     }
 
+    /// Draws a block, whose first write is like `last`. Its writes often name the same object or link.
+    pub fn block(&mut self, mut last: Option<Operation>, model: &Model) -> Operation {
+        let length = self.random.pick(&[1, 2, 3, 3, 6, 20]);
+        let mut writes = Vec::new();
+        let mut shard_of_conditions = None;
+        while writes.len() < length {
+            let operation = match last {
+                Some(last) if writes.is_empty() || self.random.one_in(3) => self.write_like(&last, model),
+                _ if self.random.one_in(30) => Operation::NewId,
+                _ => self.write(model),
+            };
+            last = Some(operation.clone());
+            let Some(write) = BlockWrite::new(operation) else { continue };
+            if write.is_conditional()
+                && let BlockWrite::Object { id, .. } = write
+            {
+                let shard = model.shard_of(Key::object(id));
+                if *shard_of_conditions.get_or_insert(shard) != shard {
+                    continue;
+                }
+            }
+            writes.push(write);
+        }
+        Operation::Block(Block(writes))
+    }
+
     /// Draws another write to the same object or link as `operation`.
     pub fn write_like(&mut self, operation: &Operation, model: &Model) -> Operation {
         match *operation {
             Operation::Object { id, .. } => self.edit_object(id, model),
             Operation::Link { id1, kind, id2, .. } => self.edit_link(id1, kind, id2),
+            Operation::Block(ref block) => {
+                let index = self.random.in_range(..block.0.len() as u64) as usize;
+                self.write_like(&block.0[index].to_operation(), model)
+            }
             _ => self.write(model),
         }
     }

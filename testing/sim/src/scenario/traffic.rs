@@ -122,6 +122,10 @@ impl Traffic {
             match self.random.in_range(..16) {
                 0 if may_write => self.retry(client, region, cluster),
                 1..=7 if may_write => last = self.write(client, region, last, cluster),
+                8 if may_write => {
+                    let block = self.commands.block(last, &cluster.model);
+                    last = self.send_new(block, client, region, cluster);
+                }
                 _ => self.read(client, last.as_ref(), cluster),
             }
         }
@@ -150,6 +154,17 @@ impl Traffic {
             Some(last) if self.random.one_in(2) => self.commands.write_like(&last, &cluster.model),
             _ => self.commands.write(&cluster.model),
         };
+        self.send_new(operation, client, region, cluster)
+    }
+
+    /// Returns `None`, and sends nothing, if the same operation has been sent before.
+    fn send_new(
+        &mut self,
+        operation: Operation,
+        client: ClientId,
+        region: RegionId,
+        cluster: &mut Cluster,
+    ) -> Option<Operation> {
         let once = self.random.one_in(3);
         let write = cluster.model.registry.register(operation.clone(), once)?;
         if once && !self.retries_disabled {

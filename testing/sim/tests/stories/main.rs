@@ -4,6 +4,7 @@
 //! every reply and every replica is checked against the true history throughout. A story whose last steps
 //! only let time pass relies on those checks.
 
+mod blocks;
 mod caches;
 mod damage;
 mod damage_fixtures;

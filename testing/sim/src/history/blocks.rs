@@ -1,0 +1,86 @@
+//! How the model executes a block.
+//!
+//! The coordinator's entry decides the whole block. From then on, the model owes each other shard its part, in the same
+//! outbox as inverse writes. A run ends only when every outbox is empty and every replica agrees with the model, so a
+//! store that applies half of a block cannot pass.
+
+use std::collections::BTreeMap;
+
+use liana_model::block::{Block, BlockPart};
+use liana_model::command::{ObjectEdit, Operation};
+use liana_model::{Id, Key, ShardId, Version};
+
+use super::items::{Value, WriteId};
+use super::model::Model;
+use super::outbox::Pending;
+use super::registry::Effect;
+
+impl Model {
+    /// Executes a block on its coordinator. `block` is as the log has it, which says where each new id goes.
+    pub(super) fn decide_block(&mut self, id: WriteId, shard: ShardId, block: &Block) {
+        let is_retry = self.registry.writes[id].effect.is_some();
+        let mut parts = BTreeMap::<ShardId, Vec<WriteId>>::new();
+        for (write, &member) in block.0.iter().zip(&self.registry.writes[id].members) {
+            parts.entry(write.shards(&self.topology).0).or_default().push(member);
+        }
+        if !is_retry {
+            if !self.conditions_hold(&self.registry.writes[id].members) {
+                return self.record(id, None);
+            }
+            self.record(id, Some(Effect::default()));
+        }
+        self.apply_part(shard, &parts.remove(&shard).unwrap_or_default(), is_retry);
+        for (to, writes) in parts {
+            self.enqueue(shard, to, Pending::BlockPart { writes, is_retry });
+        }
+    }
+
+    /// Makes the writes of a block that this shard orders. A retry only uses up the numbers of their inverse writes.
+    pub(super) fn apply_part(&mut self, shard: ShardId, writes: &[WriteId], is_retry: bool) {
+        for &id in writes {
+            let mut operation = self.registry.writes[id].operation.clone();
+            if is_retry {
+                self.repeat(shard, &operation);
+                continue;
+            }
+            if let Operation::Object { if_version, .. } = &mut operation {
+                *if_version = None;
+            }
+            self.execute(id, shard, operation);
+        }
+    }
+
+    /// Executes a part as the log gives it, because the model never saw it issued.
+    pub(super) fn apply_logged_part(&mut self, shard: ShardId, part: BlockPart) {
+        let writes: Vec<_> =
+            part.writes.iter().map(|(_, write)| self.registry.adopt(write.to_operation())).collect();
+        self.apply_part(shard, &writes, part.is_retry);
+    }
+
+    /// Each condition sees the block's earlier writes to its object.
+    fn conditions_hold(&self, writes: &[WriteId]) -> bool {
+        /// Stands for the version that an earlier write of the block gives, which no client can name.
+        const NEW: Version = Version::MAX;
+        let mut versions = BTreeMap::<Id, Version>::new();
+        for &write in writes {
+            let Operation::Object { id, if_version, edit } = &self.registry.writes[write].operation else {
+                continue;
+            };
+            let stored = self.items.latest(Key::object(*id));
+            let version = versions.entry(*id).or_insert(if stored.value == Value::Nothing {
+                0
+            } else {
+                stored.version
+            });
+            if if_version.is_some_and(|expected| expected != *version) {
+                return false;
+            }
+            match edit {
+                ObjectEdit::Put { .. } => *version = NEW,
+                ObjectEdit::Update(_) | ObjectEdit::Merge(_) if *version != 0 => *version = NEW,
+                _ => *version = 0,
+            }
+        }
+        true
+    }
+}

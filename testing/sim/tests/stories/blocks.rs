@@ -1,0 +1,97 @@
+//! Blocks of writes across shards. Every reply is also checked against the model.
+
+use liana_model::block::{Block, BlockWrite};
+use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::{Id, Key};
+use liana_sim::clients::{CommandId, FRIEND, Options, Read};
+use liana_sim::{Checked, Cluster, MS, SECOND};
+
+use crate::fixtures::*;
+
+fn block(operations: impl IntoIterator<Item = Operation>) -> Operation {
+    Operation::Block(Block(operations.into_iter().map(|write| BlockWrite::new(write).unwrap()).collect()))
+}
+
+/// One id on the shard of each region, starting with [`HOME`].
+fn ids_in_each_region(cluster: &Cluster) -> [Id; 3] {
+    [0, 1, 2].map(|shard| cluster.ids_on(shard).next().unwrap())
+}
+
+fn fresh_data(cluster: &mut Cluster, ids: [Id; 3]) -> Checked<Vec<String>> {
+    ids.into_iter().map(|id| cluster.read(NEAR.follower, get_fresh(id)).map(data_or_error)).collect()
+}
+
+fn send_once(cluster: &mut Cluster, operation: Operation) -> (usize, CommandId) {
+    let client = cluster.connect(NEAR.follower);
+    let write = cluster.model.registry.register(operation, true).unwrap();
+    let command_id = cluster.send_write(client, write, None);
+    (write, cluster.keep_reply(command_id))
+}
+
+#[test]
+fn a_block_is_completed_by_the_next_primary_of_its_coordinator_and_its_retry_changes_nothing() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    let ids = ids_in_each_region(&cluster);
+    cluster.world.pause(FAR.leader);
+    let (write, first_attempt) = send_once(&mut cluster, block(ids.map(|id| put(id, "block"))));
+    cluster.run_for(400 * MS)?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(ids[0]))?), "block");
+
+    cluster.world.block_packets(&[HOME.leader], &[NEAR.leader, FAR.leader, NEAR.follower]);
+    cluster.world.pause(HOME.leader);
+    cluster.world.resume(FAR.leader);
+    assert_eq!(cluster.reply(first_attempt)?.code(), Some("UNKNOWN"));
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(fresh_data(&mut cluster, ids)?, ["block"; 3]);
+
+    save(&mut cluster, NEAR.follower, put(ids[2], "later"))?;
+    let retry = cluster.call(NEAR.follower, |cluster, client| cluster.send_write(client, write, None))?;
+    assert_eq!(retry.code(), None);
+    assert_eq!(fresh_data(&mut cluster, ids)?, ["block", "block", "later"]);
+    Ok(())
+}
+
+#[test]
+fn a_condition_that_fails_on_the_last_write_stops_the_writes_on_every_shard() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    let ids = ids_in_each_region(&cluster);
+    // The block's own put has given the object a version by then.
+    let if_absent = Operation::Object { id: ids[2], if_version: Some(0), edit: ObjectEdit::Delete };
+    let writes = ids.map(|id| put(id, "block")).into_iter().chain([if_absent]);
+    assert_eq!(cluster.write(HOME.follower, block(writes))?.code(), Some("CONFLICT"));
+    assert_eq!(fresh_data(&mut cluster, ids)?, ["nil"; 3]);
+    Ok(())
+}
+
+#[test]
+fn a_connection_s_writes_before_and_after_a_block_keep_their_order() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    let [home, _, far] = ids_in_each_region(&cluster);
+    let client = cluster.connect(HOME.follower);
+    for operation in [put(home, "before"), block([put(far, "block"), put(home, "block")]), put(home, "after")]
+    {
+        let write = cluster.model.registry.register(operation, false).unwrap();
+        cluster.send_write(client, write, None);
+    }
+    let read = cluster.send_read(client, get(home));
+    assert_eq!(data_or_error(cluster.reply(read)?), "after");
+    Ok(())
+}
+
+#[test]
+fn a_block_s_token_covers_its_inverse_links_in_a_region_that_has_not_heard_of_them() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    let [home, near, _] = ids_in_each_region(&cluster);
+    let friends_of_near = Read::whole(Key::list(near, FRIEND.id));
+    cluster.read(FAR.follower, friends_of_near.clone())?;
+    cluster.world.block_packets(&[FAR.leader], &[FAR.follower]);
+
+    let edit = LinkEdit::Add { time: None, data: "friends".into() };
+    let writes = [put(home, "block"), Operation::Link { id1: home, kind: FRIEND, id2: near, edit }];
+    let write = cluster.model.registry.register(block(writes), false).unwrap();
+    let reply = cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(0)))?;
+    assert_eq!(reply.code(), None);
+    let options = Options { session: Some(0), ..Options::default() };
+    assert_eq!(cluster.read(FAR.follower, Read { options, ..friends_of_near })?.code(), None);
+    Ok(())
+}

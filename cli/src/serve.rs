@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use liana_node::{ClientLimits, Options};
+use liana_node::{ClientLimits, FeedRetention, Options};
 use liana_security::{Identity, KeyFolder};
 use tracing_subscriber::EnvFilter;
 
@@ -54,6 +54,13 @@ pub struct Args {
     /// quarter of its free space if that is less]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     raft_log_size: Option<ByteSize>,
+    /// How long each shard keeps a change in its feed; 0 keeps no feed. A shard follows the leader that has its
+    /// primary, so give every leader the same value
+    #[arg(long, value_name = "SECONDS", default_value_t = (FeedRetention::default().age / 1000) as u32, env = "LIANA_FEED_AGE")]
+    feed_age: u32,
+    /// How much of its change feed each shard keeps at most. Give every leader the same value
+    #[arg(long, value_name = "SIZE", default_value_t = ByteSize(FeedRetention::default().bytes), value_parser = parse_size, env = "LIANA_FEED_SIZE")]
+    feed_size: ByteSize,
     /// How many bytes of snapshots a leader may send each second
     #[arg(long, value_name = "SIZE", default_value = "200MiB", value_parser = parse_rate, env = "LIANA_SNAPSHOT_RATE")]
     snapshot_rate: ByteSize,
@@ -169,6 +176,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         scrub_rate: args.scrub_rate.as_u64(),
         log_age: Duration::from_secs(args.raft_log_age.into()),
         log_bytes: args.raft_log_size.map(|size| size.as_u64() as usize),
+        feed: FeedRetention { age: u64::from(args.feed_age) * 1000, bytes: args.feed_size.as_u64() },
         snapshot_rate: args.snapshot_rate.as_u64() as usize,
         bind: args.bind,
         trust_disk: args.trust_disk,

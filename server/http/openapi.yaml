@@ -242,6 +242,73 @@ paths:
                         - {type: object, required: [error], properties: {error: &error {$ref: "#/components/schemas/Error"}}}
         <<: *errors
 
+  /v1/changes:
+    get:
+      operationId: countShards
+      summary: Learn how many shards, and so how many change feeds, there are (INFO)
+      responses:
+        "200":
+          description: The shards are numbered from 0.
+          content: {application/json: {schema: {type: object, required: [shards], properties: {shards: {type: integer}}}}}
+        <<: *errors
+
+  /v1/changes/read:
+    post:
+      operationId: readChanges
+      summary: Read the changes after some positions (XREAD)
+      description: Save the `position` of each shard's last change, and send it as `after` next time. A shard that cannot be reached is left out.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {after: {"0": "0", "1": "0"}, count: 100}
+            schema:
+              type: object
+              additionalProperties: false
+              required: [after]
+              properties:
+                after:
+                  type: object
+                  description: For each shard, a change's `position`, or `0` for the start of its history, or `$` for now.
+                  propertyNames: *decimal
+                  additionalProperties: {type: string}
+                count: {type: integer, minimum: 0, default: 0, description: "The most changes from each shard, or 0 for as many as fit."}
+                wait_ms: {type: integer, minimum: 0, default: 0, description: "How long to wait for a change, of which 4,000 count at most."}
+      responses: &changes
+        "200":
+          description: Each shard's changes are in order. There may be fewer than were asked for.
+          content:
+            application/json:
+              schema: {type: object, required: [changes], properties: {changes: {type: array, items: {$ref: "#/components/schemas/Change"}}}}
+        <<: *errors
+
+  /v1/changes/{shard}:
+    parameters: [&shard {name: shard, in: path, required: true, schema: *decimal, example: "0"}]
+    get:
+      operationId: rangeOfChanges
+      summary: Read the changes that a shard still keeps between two positions (XRANGE)
+      parameters:
+        - {name: start, in: query, description: "Inclusive, or exclusive after a `(`.", schema: {type: string, default: "-"}}
+        - {name: end, in: query, description: "Inclusive, or exclusive after a `(`.", schema: {type: string, default: "+"}}
+        - {name: count, in: query, schema: *decimal}
+      responses: *changes
+
+  /v1/changes/{shard}/info:
+    parameters: [*shard]
+    get:
+      operationId: feedInfo
+      summary: Learn how far a shard's change feed reaches (XINFO STREAM)
+      responses:
+        "200":
+          description: The number of changes kept, and the oldest and the latest position that a read may start after.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [length, oldest_position, latest_position]
+                properties: {length: {type: integer}, oldest_position: &position {type: string, pattern: "^[0-9]+-[0-9]+$"}, latest_position: *position}
+        <<: *errors
+
   /v1/link-types:
     get:
       operationId: linkTypes
@@ -358,6 +425,7 @@ components:
         - 401, 403 `NOAUTH`, `WRONGPASS`, `NOPERM`.
         - 404 `NOTFOUND`.
         - 409 `CONFLICT`: `if_version` did not match.
+        - 410 `TRIMMED`: the change feed no longer reaches back that far.
         - 422 `ERR`: the request is well formed but invalid, as with an undefined link type or a corrupt token.
         - 429 `OVERLOADED`: try again later.
       content: {application/json: {schema: *error}}
@@ -410,6 +478,19 @@ components:
       properties:
         version: *decimal
         token: {type: string, description: "Pass it as `session`, at any follower, to see this write."}
+    Change:
+      type: object
+      description: A `put` and a `link` have data, a `link` and an `unlink` have `id2`, and a `link` has `time`.
+      required: [shard, position, op, id, type]
+      properties:
+        shard: {type: integer}
+        position: *position
+        op: {enum: [put, del, link, unlink]}
+        id: *decimal
+        type: *name
+        id2: *decimal
+        time: *decimal
+        <<: *data
     LinkType:
       type: object
       required: [type, inverse]
@@ -438,5 +519,5 @@ components:
       type: object
       required: [code, message]
       properties:
-        code: {enum: [ERR, NOTFOUND, CONFLICT, UNAVAILABLE, OVERLOADED, UNKNOWN, NOAUTH, WRONGPASS, NOPERM]}
+        code: {enum: [ERR, NOTFOUND, CONFLICT, UNAVAILABLE, OVERLOADED, UNKNOWN, NOAUTH, WRONGPASS, NOPERM, TRIMMED]}
         message: {type: string}

@@ -79,6 +79,8 @@ impl PartitionContext {
             has_route: source.route(self.now).is_some(),
             outage: Outage::for_inverses(source, self.now),
             is_cut_off: source.is_cut_off(self.now),
+            source: source.node(),
+            version: source.position().version,
         }
     }
 

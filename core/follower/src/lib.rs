@@ -3,6 +3,7 @@
 mod admission;
 mod auditor;
 mod context;
+mod feed;
 mod job;
 mod monitoring;
 mod overload;

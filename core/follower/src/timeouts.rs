@@ -58,3 +58,10 @@ pub const AUDIT_EVERY: Millis = 500;
 pub const REDIRECT_EVERY: Millis = 1000;
 
 pub const FLOW_EXPIRY: Millis = 5000;
+
+/// A request for a page of the change feed is sent again if its source has not answered for this long.
+pub const FEED_RESEND_AFTER: Millis = 2000;
+
+/// Once an `XREAD` is this old, it leaves out the streams that have not answered. It must outlast a round trip to the
+/// farthest region.
+pub const FEED_STRAGGLER_WAIT: Millis = 1000;

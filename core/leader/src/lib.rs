@@ -26,6 +26,7 @@
 //! | `reads` | Batches and limits the reads of the store, which run on other threads. |
 //! | `forwarding` | Carries a proposal to its shard's primary, and the outcome back. |
 //! | `outbox` | Delivers inverse writes to other shards, and holds the client's reply until they are committed. |
+//! | `feed` | Reads pages of the change feed. |
 //! | `scans` | Reads whole shards for export, backup and check. |
 //! | `shutdown` | Stops a node without an election or an unanswered write. |
 //! | `leader` | [`Leader`], which owns all of the above and passes each input to the right one. |
@@ -43,6 +44,7 @@
 #![warn(missing_docs)]
 
 mod damage;
+mod feed;
 mod fills;
 mod forwarding;
 mod leader;

@@ -63,7 +63,7 @@ mod timeouts;
 
 pub use assignment::{ShardSet, WorkerAssignment};
 pub use event::{Event, ReplyAddress};
-pub use read::{Reader, ShardView, StoredItem};
+pub use read::{FeedView, Reader, ShardView, StoredItem};
 pub use replica::Replica;
 pub use replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};
 pub use replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};

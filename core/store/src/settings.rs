@@ -1,6 +1,7 @@
 //! The store's limits. Tests shrink them, to reach in seconds what takes a real node hours.
 
 use liana_model::Millis;
+use liana_model::feed::FeedRetention;
 
 /// The limits of one node's stores. A limit for the whole node is divided equally among its workers.
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +28,8 @@ pub struct Settings {
     pub prefetch_bytes: usize,
     /// The node's memory for commands that have been proposed and have no result yet.
     pub proposal_bytes: usize,
+    /// How much of its change feed each shard keeps, on all of its replicas, while this node has its primary.
+    pub feed: FeedRetention,
     /// How far the replicas may trust and use the disk.
     pub start: StartMode,
 }
@@ -57,6 +60,7 @@ impl Default for Settings {
             snapshot_bytes_per_second: 32 << 20,
             prefetch_bytes: 32 << 20,
             proposal_bytes: 64 << 20,
+            feed: FeedRetention::default(),
             start: StartMode::Recovering,
         }
     }

@@ -23,6 +23,7 @@ impl ApiError {
             "ERR" => StatusCode::UNPROCESSABLE_ENTITY,
             "NOTFOUND" => StatusCode::NOT_FOUND,
             "CONFLICT" => StatusCode::CONFLICT,
+            "TRIMMED" => StatusCode::GONE,
             "OVERLOADED" => StatusCode::TOO_MANY_REQUESTS,
             "UNAVAILABLE" => StatusCode::SERVICE_UNAVAILABLE,
             "UNKNOWN" => StatusCode::GATEWAY_TIMEOUT,

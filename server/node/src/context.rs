@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
+use liana_model::feed::FeedRetention;
 use liana_security::Identity;
 
 use crate::admin::AdminChannel;
@@ -34,6 +35,8 @@ pub struct Options {
     pub log_bytes: Option<usize>,
     /// The maximum bytes a second that a leader sends in snapshots.
     pub snapshot_rate: usize,
+    /// How much of its change feed each shard keeps while this leader has its primary.
+    pub feed: FeedRetention,
     /// The address to listen on, in place of the hosts that the cluster file names.
     pub bind: Option<IpAddr>,
     /// Whether the leader's replicas vote at once, without first catching up.

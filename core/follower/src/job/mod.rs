@@ -5,7 +5,7 @@ mod reply_bytes;
 use liana_model::command::Receipt;
 use liana_model::query::Query;
 use liana_model::{Key, Millis, NodeId, ShardId, Version, Watermark};
-use liana_protocol::resp::{Code, Error, Protocol, Reply, ScanRequest, WriteRequest};
+use liana_protocol::resp::{Code, Error, FeedRequest, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
 pub(crate) use self::reply_bytes::ReplyBytes;
@@ -28,6 +28,7 @@ impl PartitionJob {
             JobKind::Read(read) => read.parts.first().map(|part| part.0),
             JobKind::Write(write) => Some(write.reply_id),
             JobKind::Scan(scan) => Some(scan.reply_id),
+            JobKind::Feed(feed) => Some(feed.reply_id),
             JobKind::Acknowledge(_, committed) => Some(committed.0.sequence()),
             JobKind::Activate(_) | JobKind::AwaitWatermark(..) | JobKind::Retry { .. } => return false,
         };
@@ -39,6 +40,7 @@ pub(crate) enum JobKind {
     Read(ReadJob),
     Write(WriteJob),
     Scan(Box<ScanJob>),
+    Feed(Box<FeedJob>),
     /// The rest pass between partitions, for a write whose inverse belongs to that shard. Its stream is wanted.
     Activate(ShardId),
     /// The write will wait for this version.
@@ -144,6 +146,15 @@ pub(crate) struct ScanJob {
     pub reply_id: ReplyId,
     pub request: ScanRequest,
     pub deadline: Millis,
+}
+
+/// A read of the change feed. It goes to the partition of its first stream, which reads the other streams too.
+pub(crate) struct FeedJob {
+    pub client: ClientId,
+    pub protocol: Protocol,
+    pub reply_id: ReplyId,
+    pub request: FeedRequest,
+    pub arrived_at: Millis,
 }
 
 /// How fresh a copy of one shard must be for a read.

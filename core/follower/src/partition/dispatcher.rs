@@ -35,9 +35,9 @@ impl Dispatcher {
             ConnectionEvent::Message(Message::HedgeAnswer(answer)) => {
                 self.pass(self.partition_of(answer.shard), peer, Message::HedgeAnswer(answer))
             }
-            ConnectionEvent::Message(message @ Message::Scanned { request, .. }) => {
-                self.pass(self.layout.partition_of_request(request), peer, message)
-            }
+            ConnectionEvent::Message(
+                message @ (Message::Scanned { request, .. } | Message::FeedPage { request, .. }),
+            ) => self.pass(self.layout.partition_of_request(request), peer, message),
             ConnectionEvent::Message(Message::Heartbeat { stamp, replicas }) => {
                 self.divide_heartbeat(peer, stamp, replicas)
             }

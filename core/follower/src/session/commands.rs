@@ -4,14 +4,14 @@ use liana_model::ShardId;
 use liana_model::command::Operation;
 use liana_protocol::buffer::discard;
 use liana_protocol::resp::{
-    Access, Code, Control, Frame, Framing, ObjectPlacement, ParseError, ReadRequest, Request, ScanRequest,
-    WriteRequest,
+    Access, Code, Control, FeedRequest, Frame, Framing, ObjectPlacement, ParseError, ReadRequest, Request,
+    ScanRequest, WriteRequest,
 };
 
 use super::read_ahead::ReadAheadBuffer;
 use super::reads::{not_reading, too_busy};
 use super::state::{CatalogCheck, FEW_COMMANDS, Session, ThreadState};
-use crate::job::{Answer, AnswerContent, JobKind, PartitionJob, ScanJob, WriteJob, error_reply};
+use crate::job::{Answer, AnswerContent, FeedJob, JobKind, PartitionJob, ScanJob, WriteJob, error_reply};
 use crate::shared::NodeView;
 use crate::timeouts::{READ_TIMEOUT, WRITE_TIMEOUT};
 
@@ -216,6 +216,9 @@ impl Session {
                 _ = self.reply().error(&too_busy())
             }
             Ok(Request::Write(request)) => self.write(request, view, thread),
+            // The feed must show the connection's own earlier writes, so the command waits for their replies.
+            Ok(Request::Feed(_)) if !self.own_writes.is_empty() => return false,
+            Ok(Request::Feed(request)) => self.read_feed(*request, thread),
             Ok(Request::Scan(request)) => self.scan(*request, thread),
             Ok(Request::Control(Control::LinkTypes)) if view.catalog().names().len() == 0 => {
                 return self.no_link_types(view, thread);
@@ -282,6 +285,18 @@ impl Session {
             Some(digest) => topology.shard_for_key(home, u128::from_le_bytes(digest) as u64),
             None => topology.shard_in(home, thread.placement_counter),
         }
+    }
+
+    fn read_feed(&mut self, request: FeedRequest, thread: &mut ThreadState) {
+        let reply_id = self.output.reserve();
+        let job = FeedJob {
+            client: self.client,
+            protocol: self.protocol,
+            reply_id,
+            request,
+            arrived_at: self.arrived_at,
+        };
+        thread.jobs.push(PartitionJob(JobKind::Feed(Box::new(job))));
     }
 
     fn scan(&mut self, request: ScanRequest, thread: &mut ThreadState) {

@@ -14,7 +14,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock};
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
 use liana_model::owners::SlotOwners;
-use liana_model::{Millis, NodeId, RegionId, ShardId};
+use liana_model::{Millis, NodeId, RegionId, ShardId, Version};
 use liana_protocol::peer::Primary;
 
 use self::directory::FollowerDirectory;
@@ -92,6 +92,9 @@ pub(crate) struct RouteStatus {
     /// Set if the shard is not about to get a route.
     pub outage: Option<Outage>,
     pub is_cut_off: bool,
+    /// The replica whose stream is open, and the version to which the stream has brought the follower.
+    pub source: Option<NodeId>,
+    pub version: Version,
 }
 
 impl Schema {
@@ -146,6 +149,7 @@ impl Shared {
             JobKind::Read(read) => read.shard,
             JobKind::Write(write) => write.shard,
             JobKind::Scan(scan) => scan.request.scan.shard,
+            JobKind::Feed(feed) => feed.request.streams[0].0,
             JobKind::Activate(shard) | JobKind::AwaitWatermark(shard, _) | JobKind::Acknowledge(shard, _) => {
                 *shard
             }

@@ -8,6 +8,7 @@ use liana_store::Replica;
 use liana_store::engine::Result;
 
 use super::Leader;
+use crate::feed::PageRequest;
 use crate::fills::{Fills, Replies};
 use crate::forwarding::Router;
 use crate::streams::{SendContext, SubscribeRequest};
@@ -71,6 +72,10 @@ impl Leader {
             Message::Scan { request, scan } => {
                 self.scans.request_page(peer, request, scan, store, connections, now)
             }
+            Message::ReadFeed { request, shard, query } => {
+                let request = PageRequest { follower: peer, request, shard, query };
+                self.feed_reads.request(request, store, connections, now);
+            }
 
             Message::Propose(proposal) => self.router.propose(peer, proposal),
             Message::Outcome { shard, origin, request, outcome } => {
@@ -86,6 +91,7 @@ impl Leader {
             | Message::ForwardingFailed { .. }
             | Message::Stream { .. }
             | Message::HedgeAnswer(_)
+            | Message::FeedPage { .. }
             | Message::Scanned { .. } => {}
         }
         Ok(())

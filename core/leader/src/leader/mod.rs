@@ -13,6 +13,7 @@ use liana_protocol::peer::{ConnectionEvent, Connections, Message};
 use liana_store::engine::{Engine, Result};
 use liana_store::{ChunkReadResult, ChunkWriteResult, ShardSet, Store};
 
+use crate::feed::FeedReads;
 use crate::fills::Fills;
 use crate::forwarding::Router;
 use crate::outbox::OutboxSender;
@@ -34,6 +35,7 @@ pub struct Leader {
     fills: Fills,
     outbox: OutboxSender,
     scans: Scans,
+    feed_reads: FeedReads,
     shutdown: Shutdown,
     /// A cluster config that the catalog's replica has committed here, and that the dispatcher may not have yet.
     committed_config: Option<Arc<Topology>>,
@@ -65,6 +67,7 @@ impl Leader {
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.hot_threshold, nonce),
             outbox: OutboxSender::default(),
             scans: Scans::default(),
+            feed_reads: FeedReads::default(),
             shutdown: Shutdown::NotRequested,
             router: Router::new(me, topology.clone(), store),
             topology,
@@ -163,6 +166,7 @@ impl Leader {
         match results {
             ReadResults::Items(results) => self.fills.finish(results, store, &mut self.streams, connections),
             ReadResults::Page(result) => self.scans.finish(result, connections),
+            ReadResults::Feed(results) => self.feed_reads.finish(results, connections),
             ReadResults::Prefetch(results) => store.finish_prefetch(results),
             ReadResults::Chunks(result) => self.chunks_read = Some(result),
             ReadResults::Table(result) => self.chunks_written.push(result),
@@ -217,6 +221,7 @@ impl Leader {
         batches.extend(store.start_chunk_read(connections).map(ReadBatch::Chunks));
         batches.extend(store.start_chunk_writes().into_iter().map(ReadBatch::Table));
         batches.extend(self.scans.queued.drain(..).map(ReadBatch::Page));
+        batches.extend(self.feed_reads.start_batch(store, connections, now).map(ReadBatch::Feed));
         batches
     }
 

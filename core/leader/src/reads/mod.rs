@@ -15,6 +15,7 @@ use self::batch::ItemReads;
 pub use self::batch::ItemResults;
 pub use self::job::{IdScan, Job, Task, may_be_truncated};
 pub use self::queue::ReadQueue;
+use crate::feed::{FeedBatch, FeedResults};
 use crate::scans::{PageRead, PageResult};
 
 /// The most lookups in a batch that [`ReadBatch::is_small`].
@@ -26,6 +27,8 @@ pub enum ReadBatch {
     Items(ItemReads),
     /// One page of a scan.
     Page(PageRead),
+    /// Pages of the change feed.
+    Feed(FeedBatch),
     /// The rows that log entries will need when they are applied.
     Prefetch(PrefetchRead),
     /// The next chunks of the snapshots that this node is sending.
@@ -40,6 +43,8 @@ pub enum ReadResults {
     Items(ItemResults),
     /// The result of [`ReadBatch::Page`].
     Page(PageResult),
+    /// The result of [`ReadBatch::Feed`].
+    Feed(FeedResults),
     /// The result of [`ReadBatch::Prefetch`].
     Prefetch(PrefetchResults),
     /// The result of [`ReadBatch::Chunks`].
@@ -53,7 +58,7 @@ impl ReadBatch {
     pub fn is_slow(&self) -> bool {
         match self {
             ReadBatch::Items(reads) => reads.is_slow(),
-            ReadBatch::Page(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => true,
+            ReadBatch::Page(_) | ReadBatch::Feed(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => true,
             ReadBatch::Prefetch(_) => false,
         }
     }
@@ -63,7 +68,7 @@ impl ReadBatch {
         match self {
             ReadBatch::Items(reads) => reads.jobs.len() <= SMALL_BATCH && !reads.is_slow(),
             ReadBatch::Prefetch(read) => read.lookups() <= SMALL_BATCH,
-            ReadBatch::Page(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => false,
+            ReadBatch::Page(_) | ReadBatch::Feed(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => false,
         }
     }
 
@@ -77,6 +82,7 @@ impl ReadBatch {
         match self {
             ReadBatch::Items(reads) => reads.run().map(ReadResults::Items),
             ReadBatch::Page(read) => read.run().map(ReadResults::Page),
+            ReadBatch::Feed(batch) => batch.run().map(ReadResults::Feed),
             ReadBatch::Prefetch(read) => read.run().map(ReadResults::Prefetch),
             ReadBatch::Chunks(read) => read.run().map(ReadResults::Chunks),
             ReadBatch::Table(write) => write.run().map(ReadResults::Table),

@@ -105,6 +105,7 @@ impl Dispatcher {
             Message::Subscribe { shard, .. }
             | Message::AwaitWatermark { shard, .. }
             | Message::Unsubscribe { shard }
+            | Message::ReadFeed { shard, .. }
             | Message::Outcome { shard, .. }
             | Message::Group { shard, .. }
             | Message::DropSubscription { shard, .. }
@@ -120,6 +121,7 @@ impl Dispatcher {
             | Message::ForwardingFailed { .. }
             | Message::Stream { .. }
             | Message::HedgeAnswer(_)
+            | Message::FeedPage { .. }
             | Message::Scanned { .. } => return None,
         };
         Some(self.assignment.worker_of(shard))

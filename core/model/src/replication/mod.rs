@@ -1,6 +1,7 @@
 //! What goes into a shard's log, and how nodes and clients refer to points in that log.
 
 pub mod command;
+pub mod feed;
 pub mod history;
 pub mod recovery;
 pub mod scan;

@@ -11,12 +11,14 @@
 //! | Writes | `Propose` | `Outcome`, `ForwardingFailed` |
 //! | Detecting old disks | `LastReported`, `FurthestSeen` | |
 //! | Scans | `Scan` | `Scanned` |
+//! | The change feed | `ReadFeed` | `FeedPage` |
 //!
 //! Leaders send each other `Group`, `SharedHeartbeat`, `Propose` and `Outcome`. Any node may send `Ping`, `Epoch` and
 //! `ClusterConfig`.
 
 use bytes::Bytes;
 use liana_model::command::{Command, Outcome};
+use liana_model::feed::{FeedPage, FeedQuery};
 use liana_model::history::ShardPosition;
 use liana_model::query::Query;
 use liana_model::scan::{Page, Scan, ScanError};
@@ -181,6 +183,23 @@ pub enum Message {
 
     /// The followers of the receiver's region that the leader is connected to. It is sent whenever they change.
     Followers(Vec<NodeId>),
+
+    /// A follower asks a replica for a page of its change feed. The replica answers at once, and remembers nothing.
+    ReadFeed {
+        /// The follower's number for the request, which the reply repeats.
+        request: u64,
+        /// The shard whose feed to read.
+        shard: ShardId,
+        /// Which entries to read.
+        query: FeedQuery,
+    },
+    /// The reply to a `ReadFeed`.
+    FeedPage {
+        /// The request's number.
+        request: u64,
+        /// The page, or `None` if the replica is too busy, or may not answer reads yet.
+        page: Option<FeedPage>,
+    },
 }
 
 /// A second request for an item that the follower's source has been slow to supply.

@@ -80,7 +80,7 @@ impl Header<'_> {
             b'-' => Header::Error(text),
             b':' => Header::Integer(text.parse().ok()?),
             b'_' => Header::Nil,
-            b'$' if text == "-1" => Header::Nil,
+            b'$' | b'*' if text == "-1" => Header::Nil,
             b'$' => Header::Bulk(text.parse().ok()?),
             b'*' => Header::Array(text.parse().ok()?),
             b'%' => Header::Array(text.parse::<usize>().ok()?.checked_mul(2)?),

@@ -29,6 +29,8 @@ pub enum Code {
     ExecAbort,
     /// A Redis Cluster client should send the command to another follower.
     Moved,
+    /// The change feed no longer has every entry after the consumer's position.
+    Trimmed,
 }
 
 /// An error reply.
@@ -64,6 +66,7 @@ impl Code {
             Code::NoPerm => "NOPERM",
             Code::ExecAbort => "EXECABORT",
             Code::Moved => "MOVED",
+            Code::Trimmed => "TRIMMED",
         }
     }
 

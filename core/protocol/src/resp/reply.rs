@@ -156,6 +156,14 @@ impl<'a> Reply<'a> {
         }
     }
 
+    /// Writes the nil that Redis gives in place of an array.
+    pub fn nil_array(&mut self) -> &mut Self {
+        match self.protocol {
+            Protocol::Resp2 => self.raw(b"*-1\r\n"),
+            Protocol::Resp3 => self.nil(),
+        }
+    }
+
     #[inline(always)]
     fn line(&mut self, marker: u8, number: u64) -> &mut Self {
         LineWriter::append(

@@ -10,6 +10,7 @@ use super::admin::{self, ScanRequest};
 use super::arguments::{Arguments, Keyword, Parsed, unexpected};
 use super::cluster::{self, ClusterRequest, CommandRequest};
 use super::error::{Code, ParseError, invalid, quoted};
+use super::feed::{self, FeedRequest};
 use super::read::{ReadKind, ReadRequest};
 use super::reply::Protocol;
 use super::write::{self, WriteRequest};
@@ -23,6 +24,8 @@ pub enum Request<'w> {
     Write(Box<WriteRequest>),
     /// `SHARD.SCAN`, which a leader answers.
     Scan(Box<ScanRequest>),
+    /// A read of the change feed, which leaders answer.
+    Feed(Box<FeedRequest>),
     /// Any other command.
     Control(Control<'w>),
 }
@@ -91,6 +94,9 @@ impl<'w> Request<'w> {
         if keyword.as_bytes() == b"SHARD.SCAN" {
             return admin::scan(&mut arguments).map(|scan| Request::Scan(Box::new(scan)));
         }
+        if let Some(request) = feed::parse(keyword.as_bytes(), &mut arguments)? {
+            return Ok(Request::Feed(Box::new(request)));
+        }
         let control = control(keyword.as_bytes(), &mut arguments)?;
         let control = control.ok_or_else(|| invalid(format!("unknown command {}", quoted(name))))?;
         arguments.end().map(|()| Request::Control(control))
@@ -103,6 +109,7 @@ impl<'w> Request<'w> {
         use Operation::{Add, Link, Object};
         match self {
             Request::Read
+            | Request::Feed(_)
             | Request::Control(Tickets | LinkTypes | Topology | Cluster(_) | Locate(_) | Info) => {
                 Access::Read
             }

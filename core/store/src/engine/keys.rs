@@ -14,6 +14,8 @@
 //!               shard copy Item          id type                 an object, or a list's head
 //!               shard copy LinkRow       id1 type !time !id2     a long list's link, newest first
 //!               shard copy LinkTime      id1 type id2            that link's time
+//!               shard copy FeedSegments                          the change feed's closed segments
+//!               shard copy Feed          version sequence        some entries of the feed, under the last one's id
 //!
 //! log space     shard                                            the inventory of the shard's copies
 //!               shard copy                                       the log's header
@@ -24,6 +26,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use liana_model::command::Digest;
+use liana_model::feed::FeedId;
 use liana_model::list::LinkPosition;
 use liana_model::recovery::CopyNumber;
 use liana_model::{Id, Key, ShardId};
@@ -81,6 +84,8 @@ enum Table {
     Item,
     LinkRow,
     LinkTime,
+    FeedSegments,
+    Feed,
 }
 
 impl CopyPrefix {
@@ -188,6 +193,24 @@ impl CopyPrefix {
                 self.table_key(Table::LinkTime, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes()]),
             )
             .end
+    }
+}
+
+/// The change feed.
+impl CopyPrefix {
+    pub(crate) fn feed_segments(self) -> RawKey {
+        self.table_key(Table::FeedSegments, &[])
+    }
+
+    /// The row whose last entry has this id.
+    pub(crate) fn feed_row(self, last: FeedId) -> RawKey {
+        self.table_key(Table::Feed, &[&last.version.to_be_bytes(), &last.sequence.to_be_bytes()])
+    }
+
+    /// The rows whose last entry has an id above `after`, and at most `through`.
+    pub(crate) fn feed_rows(self, after: FeedId, through: FeedId) -> Range<RawKey> {
+        let key_after = |id| join(&[&self.feed_row(id), &[0]]);
+        key_after(after)..key_after(through)
     }
 }
 

@@ -48,6 +48,7 @@ use crate::copies::Inventory;
 use crate::engine::{CopyPrefix, Engine, Result, WriteBatch};
 use crate::event::Event;
 use crate::raft::{LogEntry, RaftNode};
+use crate::read::FeedView;
 use crate::settings::{Settings, StartMode};
 use crate::state::{Members, OutboxBacklog, StateMachine};
 
@@ -186,6 +187,11 @@ impl Replica {
             }
             _ => watermark,
         }
+    }
+
+    /// The change feed, as of the last entry applied.
+    pub fn feed(&self) -> FeedView {
+        FeedView { prefix: self.prefix(), info: self.state.feed_info(), watermark: self.watermark().version }
     }
 
     /// The last entry that the replica has applied.

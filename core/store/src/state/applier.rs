@@ -9,6 +9,7 @@ use liana_model::{Id, ShardId, Version, Watermark};
 
 use super::AppliedState;
 use super::entry::{CommandResult, EntryPayload, PendingInverse};
+use super::feed::FeedWriter;
 use super::ids::UpcomingIds;
 use super::members::Members;
 use super::outbox::OutboxBacklog;
@@ -25,6 +26,7 @@ pub(super) struct Applier<'a> {
     pub rows: Rows<'a>,
     pub ids: &'a mut UpcomingIds,
     pub changes: &'a mut Vec<Change>,
+    pub feed: &'a mut FeedWriter,
     /// How many bytes of stored data the entry's commands have processed. See [`MAX_COST`](super::MAX_COST).
     pub cost: &'a mut usize,
 }

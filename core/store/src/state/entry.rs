@@ -3,6 +3,7 @@
 use liana_model::Millis;
 use liana_model::ShardId;
 use liana_model::command::{AdminCommand, Command, InverseWrite, Operation, Outcome, Receipt, Write};
+use liana_model::feed::FeedRetention;
 use serde::{Deserialize, Serialize};
 
 use super::members::Members;
@@ -24,6 +25,8 @@ pub struct EntryPayload {
     pub elapsed: Millis,
     /// The boot nonces of the replicas that the proposer knew to be recovering. Applying the entry ends their recovery.
     pub recovery_nonces: Vec<u64>,
+    /// The proposer's limits on the change feed, by which every replica trims its own.
+    pub feed_retention: FeedRetention,
     /// The commands are applied in order, and each has its own result.
     pub commands: Vec<Command>,
 }

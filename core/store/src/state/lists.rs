@@ -11,6 +11,7 @@
 use bytes::Bytes;
 use liana_model::change::{Change, Effect};
 use liana_model::command::LinkAssignment;
+use liana_model::feed::FeedChange;
 use liana_model::list::{Capacity, Link, LinkPosition, List};
 use liana_model::{Id, Key, Version};
 
@@ -54,6 +55,13 @@ impl Applier<'_> {
         let state = old.patched(version, removed, link, HEAD_CAPACITY);
         self.update_rows(key, &old, List::decode(&state).is_whole(), removed, link);
         self.rows.put(self.prefix.item(key), state);
+        let feed_change = match &added {
+            Some((position, data)) => {
+                FeedChange::Link { list: key, id2, time: position.time, data: data.clone() }
+            }
+            None => FeedChange::Unlink { list: key, id2 },
+        };
+        self.record_in_feed(version, feed_change);
         self.changes.push(Change {
             key,
             version,

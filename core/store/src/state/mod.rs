@@ -10,6 +10,7 @@
 //! - [`objects`], [`ids`], [`links`], [`lists`]: the writes to the graph.
 //! - [`outbox`]: carries a link's inverse to another shard.
 //! - [`once`]: recognizes a retried write.
+//! - [`feed`]: records every change for `XREAD`, and trims the oldest.
 //! - [`members`], [`admin_commands`]: the Raft group, and the operator's commands.
 //! - [`prefetch`]: reads an entry's rows before it is applied.
 //! - [`salvage`], [`new_history`]: what `liana recover` does to a surviving copy.
@@ -17,6 +18,7 @@
 mod admin_commands;
 mod applier;
 mod entry;
+mod feed;
 mod ids;
 mod links;
 pub(crate) mod lists;
@@ -41,6 +43,7 @@ use serde::{Deserialize, Serialize};
 
 use self::applier::Applier;
 pub use self::entry::{CommandResult, EntryPayload, PendingInverse};
+use self::feed::{FeedCounters, FeedWriter};
 use self::ids::UpcomingIds;
 pub use self::members::Members;
 pub use self::new_history::NewHistory;
@@ -73,6 +76,7 @@ struct AppliedState {
     outbox_start: u64,
     /// The highest sequence number that an inverse write has had.
     last_sequence: u64,
+    feed: FeedCounters,
 }
 
 /// The state of one copy of a shard. Its fields cache the few rows that every entry needs.
@@ -83,6 +87,7 @@ pub struct StateMachine {
     failover_log: FailoverLog,
     backlogs: BTreeMap<ShardId, OutboxBacklog>,
     ids: UpcomingIds,
+    feed: FeedWriter,
     pub lookahead: Lookahead,
     last_entry_cost: usize,
 }
@@ -98,6 +103,7 @@ impl StateMachine {
             failover_log: load(engine, &prefix.failover_log())?.unwrap_or_default(),
             backlogs: outbox::read_backlogs(engine, prefix)?,
             ids: UpcomingIds::new(prefix.shard),
+            feed: FeedWriter::new(load(engine, &prefix.feed_segments())?.unwrap_or_default()),
             lookahead: Lookahead::default(),
             last_entry_cost: 0,
         })
@@ -179,9 +185,11 @@ impl StateMachine {
             }
             let mut applier = self.applier(topology, batch, changes);
             applier.advance_clocks(&payload);
+            applier.begin_feed_entries(payload.feed_retention);
             for command in payload.commands {
                 results.push(applier.execute(command)?);
             }
+            applier.end_feed_entries();
         }
         // This row is in the same batch as the data, so that a crash keeps both or neither.
         batch.save(Space::Graph, self.prefix.applied_state(), &self.applied);
@@ -204,6 +212,7 @@ impl StateMachine {
             rows: Rows::new(batch, &mut self.lookahead.rows),
             ids: &mut self.ids,
             changes,
+            feed: &mut self.feed,
             cost: &mut self.last_entry_cost,
         }
     }

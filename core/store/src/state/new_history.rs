@@ -51,6 +51,7 @@ impl StateMachine {
         applied.last_id = applied.watermark.version + ids_ahead;
         applied.outbox_start = outbox_start(applied.watermark.version);
         self.renumber_outboxes(batch)?;
+        self.restart_feed(batch);
         if self.prefix.shard == topology.catalog_shard() {
             self.keep_latest_config(topology, batch)?;
         }

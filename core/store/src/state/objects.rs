@@ -7,6 +7,7 @@ use bytes::Bytes;
 use liana_model::catalog::Catalog;
 use liana_model::change::{Change, Effect};
 use liana_model::command::{ObjectEdit, Outcome, Receipt, Refusal};
+use liana_model::feed::FeedChange;
 use liana_model::object::{MAX_DATA, Object};
 use liana_model::{Id, Key, Version, json};
 
@@ -26,7 +27,7 @@ const MAX_MEDIUM_COST: usize = 16 * MAX_COST;
 impl Applier<'_> {
     pub fn add_object(&mut self, kind: &str, data: &[u8]) -> Result<Receipt> {
         let id = self.allocate_id()?;
-        let version = self.set_object(Key::object(id), Some((kind.as_bytes(), data)));
+        let version = self.set_object(Key::object(id), kind.as_bytes(), data);
         Ok(self.receipt(id, version))
     }
 
@@ -48,15 +49,13 @@ impl Applier<'_> {
                 return Ok(Outcome::OtherType(String::from_utf8_lossy(old.kind).into()));
             }
             (ObjectEdit::Put { kind, data, .. }, _) => {
-                (old.is_none(), self.set_object(key, Some((kind.as_bytes(), &data))))
+                (old.is_none(), self.set_object(key, kind.as_bytes(), &data))
             }
             (_, None) => (false, 0),
-            (ObjectEdit::Delete, Some(_)) => (true, self.set_object(key, None)),
-            (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, Some((old.kind, &data)))),
+            (ObjectEdit::Delete, Some(old)) => (true, self.delete_object(key, old.kind)),
+            (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, old.kind, &data)),
             (ObjectEdit::Merge(patch), Some(old)) => match json::merge(old.data, &patch) {
-                Ok(data) if data.len() <= MAX_DATA => {
-                    (true, self.set_object(key, Some((old.kind, data.as_bytes()))))
-                }
+                Ok(data) if data.len() <= MAX_DATA => (true, self.set_object(key, old.kind, data.as_bytes())),
                 Ok(_) => return Ok(Outcome::Invalid("the merged data would be over 1 MiB".into())),
                 Err(error) => return Ok(Outcome::Invalid(error.to_string())),
             },
@@ -72,7 +71,7 @@ impl Applier<'_> {
         }
         let mut catalog = Catalog::decode(&state);
         match catalog.define(name, inverse) {
-            Ok(true) => _ = self.set_object(Key::CATALOG, Some((b"catalog", &catalog.data()))),
+            Ok(true) => _ = self.set_object(Key::CATALOG, b"catalog", &catalog.data()),
             Ok(false) => {}
             Err(reason) => return Ok(Outcome::Invalid(reason)),
         }
@@ -90,16 +89,28 @@ impl Applier<'_> {
         is_allowed
     }
 
-    /// Writes an object and returns its new version. `value` is the type and the data, or `None` to delete the object.
-    fn set_object(&mut self, key: Key, value: Option<(&[u8], &[u8])>) -> Version {
+    /// Writes an object, and returns its new version.
+    fn set_object(&mut self, key: Key, kind: &[u8], data: &[u8]) -> Version {
         let version = self.next_version();
-        let state =
-            value.map_or_else(Bytes::new, |(kind, data)| Object { version, kind, data }.encode().into());
-        match value {
-            Some(_) => self.rows.put(self.prefix.item(key), state.clone()),
-            None => self.rows.delete(self.prefix.item(key)),
+        let state = Bytes::from(Object { version, kind, data }.encode());
+        self.rows.put(self.prefix.item(key), state.clone());
+        if key != Key::CATALOG {
+            // The feed shares the state's memory, so that the data is not copied once more.
+            let object = Object::decode(&state).expect("the state has just been encoded");
+            let kind = state.slice_ref(object.kind);
+            let data = state.slice_ref(object.data);
+            self.record_in_feed(version, FeedChange::Put { id: key.id, kind, data });
         }
         self.changes.push(Change { key, version, effect: Effect::State(state) });
+        version
+    }
+
+    /// Deletes an object that exists and has the type `kind`. Returns the version of the deletion.
+    pub fn delete_object(&mut self, key: Key, kind: &[u8]) -> Version {
+        let version = self.next_version();
+        self.rows.delete(self.prefix.item(key));
+        self.record_in_feed(version, FeedChange::Delete { id: key.id, kind: Bytes::copy_from_slice(kind) });
+        self.changes.push(Change { key, version, effect: Effect::State(Bytes::new()) });
         version
     }
 }

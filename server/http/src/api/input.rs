@@ -51,6 +51,18 @@ pub struct WriteOptions {
     priority: Option<Decimal>,
 }
 
+/// The options of a route that takes none.
+#[derive(Deserialize)]
+pub struct NoOptions {}
+
+impl Options for NoOptions {
+    const NAMES: &[&str] = &[];
+
+    fn add_to(self, command: Command) -> Command {
+        command
+    }
+}
+
 impl Options for ReadOptions {
     const NAMES: &[&str] = &["session", "max_age_ms", "fresh", "priority"];
 

@@ -3,6 +3,7 @@
 
 mod batch;
 mod cluster;
+mod feed;
 mod input;
 mod links;
 mod objects;
@@ -48,6 +49,10 @@ pub fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/links/{id1}/{type}/{id2}", put(links::add).delete(links::delete))
         .route("/v1/links/{id1}/{type}/{id2}/retype", post(links::retype))
         .route("/v1/read", post(batch::read))
+        .route("/v1/changes", get(feed::shards))
+        .route("/v1/changes/read", post(feed::read))
+        .route("/v1/changes/{shard}", get(feed::range))
+        .route("/v1/changes/{shard}/info", get(feed::info))
         .route("/v1/link-types", get(cluster::link_types))
         .route("/v1/link-types/{type}", put(cluster::define))
         .route("/v1/topology", get(cluster::topology))

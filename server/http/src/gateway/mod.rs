@@ -23,7 +23,7 @@ use crate::error::{ApiError, Result};
 use crate::memory::{MemoryBudget, Reservation, response_too_large_for_budget};
 
 pub use command::Command;
-pub use reply::Reply;
+pub use reply::{Reply, unexpected_reply};
 
 /// With this many requests unanswered, further ones are shed.
 const MAX_IN_FLIGHT: usize = 1024;

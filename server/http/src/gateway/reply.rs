@@ -64,7 +64,8 @@ impl Reply {
     }
 }
 
-fn unexpected_reply() -> ApiError {
+/// The error for a reply that does not have the shape which its command promises.
+pub fn unexpected_reply() -> ApiError {
     ApiError::new("INTERNAL", "the follower's reply has an unexpected shape")
 }
 

@@ -40,6 +40,7 @@ pub fn run(
             log_age: context.options.log_age.as_millis() as u64,
             log_bytes: context.options.log_bytes.map_or_else(|| folder.default_raft_log_bytes(), Ok)?,
             snapshot_bytes_per_second: context.options.snapshot_rate,
+            feed: context.options.feed,
             proposal_bytes: budget.proposals,
             prefetch_bytes: budget.prefetch,
             ..Default::default()

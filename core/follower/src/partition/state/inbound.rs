@@ -65,6 +65,9 @@ impl PartitionState {
             Message::ForwardingFailed { leader } => self
                 .writes
                 .abandon_routes(|route| (route.via, route.primary.node) == (from, leader), &mut self.context),
+            Message::FeedPage { request, page } => {
+                self.feed_reads.page_arrived(request, page, &mut self.context)
+            }
             Message::Scanned { request, page } => self.scans.scanned(request, page, &mut self.context),
             _ => {}
         }

@@ -19,6 +19,7 @@ use self::inbound::Fill;
 use crate::admission::{Admission, LargeHits};
 use crate::auditor::Auditor;
 use crate::context::PartitionContext;
+use crate::feed::FeedReads;
 use crate::job::{Answer, HitCounts, JobKind, PartitionJob, ReadJob};
 use crate::monitoring::{Activity, Status};
 use crate::overload::MissWait;
@@ -51,6 +52,7 @@ pub struct PartitionState {
     fills: Vec<Fill>,
     writes: Writes,
     scans: Scans,
+    feed_reads: FeedReads,
     unsubscriber: Unsubscriber,
     /// The catalog is this partition's, and has not been filled, or a change to it has been missed since.
     needs_catalog: bool,
@@ -109,6 +111,7 @@ impl PartitionState {
             fills: Vec::new(),
             writes,
             scans: Scans::default(),
+            feed_reads: FeedReads::default(),
             unsubscriber: Unsubscriber::new(view.unsubscribe_policy, &view.topology, view.me),
             needs_catalog,
         }
@@ -156,6 +159,7 @@ impl PartitionState {
                 self.context.need_stream(scan.request.scan.shard);
                 self.scans.submit(*scan, &mut self.context)
             }
+            JobKind::Feed(feed) => self.feed_reads.submit(*feed, &mut self.context),
             JobKind::Activate(shard) => self.context.need_stream(shard),
             JobKind::AwaitWatermark(shard, version) if view.watermark(shard).version < version => {
                 self.context.await_watermark(shard, version)
@@ -215,6 +219,7 @@ impl PartitionState {
         self.misses.tick(view, &mut self.context, now);
         self.writes.tick(view, &mut self.context, now);
         self.scans.tick(&mut self.context, now);
+        self.feed_reads.tick(&mut self.context);
     }
 
     /// Whether the next turn has work already.

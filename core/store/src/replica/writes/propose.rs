@@ -96,6 +96,7 @@ impl Replica {
             wall_us: now.wall_us,
             elapsed: primary.last_entry_at.map_or(0, |at| now.since(at)),
             recovery_nonces: primary.recovering_peers.nonces(),
+            feed_retention: self.node.settings.feed,
             commands: std::mem::take(&mut batch.commands),
         };
         let data =

@@ -158,6 +158,14 @@ impl<'a> Rows<'a> {
         self.put(key, value);
     }
 
+    /// Saves a record that no command ever reads, so that the cache need not be searched. Returns its encoded size.
+    pub fn append(&mut self, key: RawKey, value: &impl Serialize) -> usize {
+        let value = self.batch.encode(value);
+        let bytes = value.len();
+        self.batch.put(Space::Graph, key, value);
+        bytes
+    }
+
     pub fn delete(&mut self, key: RawKey) {
         self.cache.update(&key, || None);
         self.batch.delete(Space::Graph, key);

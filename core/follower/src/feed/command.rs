@@ -1,0 +1,189 @@
+//! Gathers the pages of one command, and decides when the command is answered.
+//!
+//! A command waits for a page from each of its streams, so that a near shard with many changes cannot starve a far
+//! one. It waits for [`FEED_STRAGGLER_WAIT`] at most, and then leaves out the streams that it could not reach.
+//!
+//! The streams first share the reply's bytes equally. If that leaves most of the bytes unused, the streams that have
+//! more entries share the rest in a second round, so one busy shard among many idle ones is still read in large pages.
+
+use liana_model::catalog::Catalog;
+use liana_model::feed::{FeedEntry, FeedPage};
+use liana_model::{Millis, Now};
+use liana_protocol::peer::Message;
+use liana_protocol::resp::{Code, Error, FeedCommand, stream_name};
+
+use super::stream::{Progress, Stream, nameable_entries};
+use super::{Requests, reply};
+use crate::context::PartitionContext;
+use crate::job::FeedJob;
+use crate::timeouts::{FEED_STRAGGLER_WAIT, READ_TIMEOUT};
+
+/// The size of the entries that a command asks for in all. Each stream may exceed its share by one entry.
+const REPLY_BYTES: usize = 512 << 10;
+
+pub(super) struct PendingCommand {
+    number: u64,
+    pub job: FeedJob,
+    streams: Vec<Stream>,
+    /// How many streams have a request that is due or unanswered.
+    unanswered: usize,
+    /// Whether any stream has ever been answered.
+    has_reached_any: bool,
+    /// The size of all the streams' entries.
+    held_bytes: usize,
+    /// How many bytes each request asks for.
+    page_bytes: usize,
+    is_in_second_round: bool,
+    trimmed: Option<Error>,
+}
+
+impl PendingCommand {
+    pub fn new(number: u64, job: FeedJob, context: &mut PartitionContext) -> PendingCommand {
+        let streams: Vec<_> =
+            job.request.streams.iter().map(|&(shard, start)| Stream::new(shard, start)).collect();
+        for stream in &streams {
+            context.need_stream(stream.shard);
+        }
+        PendingCommand {
+            number,
+            job,
+            unanswered: streams.len(),
+            has_reached_any: false,
+            held_bytes: 0,
+            page_bytes: REPLY_BYTES / streams.len(),
+            is_in_second_round: false,
+            trimmed: None,
+            streams,
+        }
+    }
+
+    pub fn held_bytes(&self) -> usize {
+        self.held_bytes
+    }
+
+    /// Asks for every page that is needed and has not been asked for, or whose request may have been lost.
+    pub fn send_due_requests(&mut self, requests: &mut Requests, context: &mut PartitionContext) {
+        let is_waiting = self.is_waiting_for_entries(context.now);
+        // Very large entries can end a command before every page has come, so no stream may always be asked last.
+        let first = self.number.wrapping_mul(0x9e37_79b9) as usize % self.streams.len();
+        for index in (first..self.streams.len()).chain(0..first) {
+            let stream = &mut self.streams[index];
+            let route = context.route_status(stream.shard);
+            let Some(to) = route.source else { continue };
+            if !stream.needs_request(&route, is_waiting, context.now) {
+                continue;
+            }
+            match stream.progress {
+                Progress::Due => {}
+                Progress::Sent { request, .. } => _ = requests.remove(&request),
+                Progress::Answered { .. } => self.unanswered += 1,
+            }
+            stream.progress = Progress::Due;
+            let request = context.next_request();
+            let query = stream.next_query(&self.job.request, self.page_bytes);
+            if context.connections.send(to, &Message::ReadFeed { request, shard: stream.shard, query }) {
+                stream.progress = Progress::Sent { request, to, at: context.now.steady };
+                requests.insert(request, (self.number, index));
+            }
+        }
+    }
+
+    /// Takes the reply to the request of the stream at `index`. After a refusal, the next tick asks again.
+    pub fn take_page(
+        &mut self,
+        index: usize,
+        page: Option<FeedPage>,
+        requests: &mut Requests,
+        context: &mut PartitionContext,
+    ) {
+        self.streams[index].progress = Progress::Due;
+        let Some(mut page) = page else { return };
+        let command = self.job.request.command;
+        let stream = &mut self.streams[index];
+        // An `XRANGE` has no second round, so its one page cannot have a gap in the middle.
+        if matches!(command, FeedCommand::Read { .. }) && stream.has_gap_before(&page) {
+            self.trimmed = Some(Code::Trimmed.because(format!(
+                "{} has kept only the changes after {}; start again from an export",
+                stream_name(stream.shard),
+                page.info.trimmed_through
+            )));
+            return;
+        }
+        let nameable = nameable_entries(&page.entries, &context.shared.schema().catalog);
+        if nameable < page.entries.len() && (nameable == 0 || command == FeedCommand::Info) {
+            return;
+        }
+        page.entries.truncate(nameable);
+
+        let next_version = page.watermark.saturating_add(1);
+        let shard = stream.shard;
+        self.held_bytes += page.entries.iter().map(FeedEntry::size).sum::<usize>();
+        stream.append(page);
+        self.unanswered -= 1;
+        self.has_reached_any = true;
+        if self.is_waiting_for_entries(context.now) {
+            context.await_watermark(shard, next_version);
+        }
+        if self.unanswered == 0 && self.begin_second_round() {
+            self.send_due_requests(requests, context);
+        }
+    }
+
+    /// Returns whether any stream must be asked again.
+    fn begin_second_round(&mut self) -> bool {
+        if self.is_in_second_round || self.streams.len() == 1 || self.held_bytes > REPLY_BYTES / 2 {
+            return false;
+        }
+        for stream in self.streams.iter_mut().filter(|stream| stream.has_more(&self.job.request)) {
+            stream.progress = Progress::Due;
+            self.unanswered += 1;
+        }
+        if self.unanswered == 0 {
+            return false;
+        }
+        self.is_in_second_round = true;
+        self.page_bytes = (REPLY_BYTES - self.held_bytes) / self.unanswered;
+        true
+    }
+
+    pub fn is_ready(&self, now: Now) -> bool {
+        let age = now.since(self.job.arrived_at);
+        if self.trimmed.is_some() || age >= READ_TIMEOUT {
+            return true;
+        }
+        let has_heard_enough = self.unanswered == 0 || (self.has_reached_any && age >= FEED_STRAGGLER_WAIT);
+        has_heard_enough && !self.is_waiting_for_entries(now)
+    }
+
+    /// Whether the command has no entry yet, and may still block.
+    fn is_waiting_for_entries(&self, now: Now) -> bool {
+        self.held_bytes == 0 && now.since(self.job.arrived_at) < self.block()
+    }
+
+    fn block(&self) -> Millis {
+        match self.job.request.command {
+            FeedCommand::Read { block } => block,
+            FeedCommand::Range { .. } | FeedCommand::Info => 0,
+        }
+    }
+
+    pub fn cancel_requests(&self, requests: &mut Requests) {
+        for stream in &self.streams {
+            if let Progress::Sent { request, .. } = stream.progress {
+                requests.remove(&request);
+            }
+        }
+    }
+
+    pub fn reply(&self, catalog: &Catalog) -> Result<Vec<u8>, Error> {
+        if let Some(error) = &self.trimmed {
+            return Err(error.clone());
+        }
+        if !self.has_reached_any {
+            let name = stream_name(self.streams[0].shard);
+            let others = if self.streams.len() > 1 { ", nor can the other streams" } else { "" };
+            return Err(Code::Unavailable.because(format!("{name} cannot be reached now{others}; try again")));
+        }
+        reply::render(&self.job, &self.streams, catalog)
+    }
+}

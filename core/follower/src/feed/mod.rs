@@ -1,0 +1,110 @@
+//! Serves the [change feed](liana_model::feed): `XREAD`, `XRANGE` and `XINFO STREAM`. Nothing of it is cached.
+//!
+//! One command may name every shard, so one partition takes the whole command, and asks the source of each shard for a
+//! page. The source has applied every write that this follower has acknowledged, so a client finds its own writes in
+//! the feed.
+//!
+//! ```text
+//!   client            follower                          the shard's source
+//!     | -- XREAD BLOCK -> | -- ReadFeed ---------------------> |
+//!     |                   | <- no entries, as of version V --- |
+//!     |                   | -- AwaitWatermark(V + 1) --------> |      a write is committed
+//!     |                   | <- the shard's stream passes V --- |
+//!     |                   | -- ReadFeed ---------------------> |
+//!     | <- entries ------ | <- entries ----------------------- |
+//! ```
+//!
+//! The shard's ordinary stream thus tells a blocked command when to ask again, and the leader keeps no state for it.
+//! Every replica has the same feed, so if the source changes or does not answer, the follower simply asks again.
+//!
+//! - [`command`]: one command's progress through its streams, and when it is ready to be answered.
+//! - [`stream`]: the requests for one stream.
+//! - [`reply`]: Redis's replies.
+
+mod command;
+mod reply;
+mod stream;
+
+use std::collections::BTreeMap;
+
+use liana_model::feed::FeedPage;
+use liana_protocol::resp::{Code, Error};
+
+use self::command::PendingCommand;
+use crate::context::PartitionContext;
+use crate::job::{AnswerContent, FeedJob, error_reply};
+
+/// A partition sheds further commands once its unanswered ones are this many, or name this many streams together.
+const MAX_COMMANDS: usize = 8192;
+const MAX_STREAMS: usize = 65_536;
+/// Once a partition's commands hold this many bytes of entries, they stop waiting for their other streams.
+const MAX_HELD_BYTES: usize = 8 << 20;
+
+/// For each request that awaits its page: the number of its command, and the index of its stream in that command.
+type Requests = BTreeMap<u64, (u64, usize)>;
+
+/// A partition's unanswered reads of the feed.
+#[derive(Default)]
+pub struct FeedReads {
+    commands: BTreeMap<u64, PendingCommand>,
+    requests: Requests,
+    /// The totals of all the commands.
+    streams: usize,
+    held_bytes: usize,
+}
+
+impl FeedReads {
+    pub fn submit(&mut self, job: FeedJob, context: &mut PartitionContext) {
+        let streams = job.request.streams.len();
+        if self.commands.len() >= MAX_COMMANDS || self.streams + streams > MAX_STREAMS {
+            let error = Code::Overloaded.because("too many reads of the feed are waiting; try again later");
+            return answer(&job, Err(error), context);
+        }
+        self.streams += streams;
+        let number = context.next_request();
+        let mut command = PendingCommand::new(number, job, context);
+        command.send_due_requests(&mut self.requests, context);
+        self.commands.insert(number, command);
+    }
+
+    pub fn tick(&mut self, context: &mut PartitionContext) {
+        let mut ready = Vec::new();
+        for (&number, command) in &mut self.commands {
+            if command.is_ready(context.now) {
+                ready.push(number);
+            } else {
+                command.send_due_requests(&mut self.requests, context);
+            }
+        }
+        for number in ready {
+            self.finish(number, context);
+        }
+    }
+
+    /// Takes a leader's reply. It is ignored if its request has been sent again, or its command has been answered.
+    pub fn page_arrived(&mut self, request: u64, page: Option<FeedPage>, context: &mut PartitionContext) {
+        let Some((number, stream)) = self.requests.remove(&request) else { return };
+        let command = self.commands.get_mut(&number).expect("a command's requests end with it");
+        self.held_bytes -= command.held_bytes();
+        command.take_page(stream, page, &mut self.requests, context);
+        self.held_bytes += command.held_bytes();
+        let must_free_memory = self.held_bytes > MAX_HELD_BYTES && command.held_bytes() > 0;
+        if must_free_memory || command.is_ready(context.now) {
+            self.finish(number, context);
+        }
+    }
+
+    fn finish(&mut self, number: u64, context: &mut PartitionContext) {
+        let command = self.commands.remove(&number).expect("a command is finished once");
+        self.streams -= command.job.request.streams.len();
+        self.held_bytes -= command.held_bytes();
+        command.cancel_requests(&mut self.requests);
+        let reply = command.reply(&context.shared.schema().catalog);
+        answer(&command.job, reply, context);
+    }
+}
+
+fn answer(job: &FeedJob, reply: Result<Vec<u8>, Error>, context: &mut PartitionContext) {
+    let bytes = reply.unwrap_or_else(|error| error_reply(&error));
+    context.answer(job.client, AnswerContent::Read(job.reply_id, bytes.into()));
+}

@@ -1,0 +1,106 @@
+//! Writes the replies to `XREAD`, `XRANGE` and `XINFO STREAM`, in the forms that Redis 7 gives them.
+
+use liana_model::Key;
+use liana_model::catalog::Catalog;
+use liana_model::feed::{FeedChange, FeedEntry, FeedId};
+use liana_protocol::resp::{Code, Error, FeedCommand, Protocol, Reply, stream_name};
+
+use super::stream::Stream;
+use crate::job::FeedJob;
+
+pub(super) fn render(job: &FeedJob, streams: &[Stream], catalog: &Catalog) -> Result<Vec<u8>, Error> {
+    let mut bytes = Vec::new();
+    let reply = &mut Reply::new(&mut bytes, job.protocol);
+    match job.request.command {
+        FeedCommand::Read { .. } => write_streams(reply, job.protocol, streams, catalog)?,
+        FeedCommand::Range { .. } if job.request.count == 0 => _ = reply.nil_array(),
+        FeedCommand::Range { .. } => write_entries(reply, &streams[0].entries, catalog)?,
+        FeedCommand::Info => write_info(reply, &streams[0], catalog)?,
+    }
+    Ok(bytes)
+}
+
+/// The streams that have entries are a map in RESP3, and an array of pairs in RESP2.
+fn write_streams(
+    reply: &mut Reply,
+    protocol: Protocol,
+    streams: &[Stream],
+    catalog: &Catalog,
+) -> Result<(), Error> {
+    let with_entries: Vec<_> = streams.iter().filter(|stream| !stream.entries.is_empty()).collect();
+    match protocol {
+        _ if with_entries.is_empty() => reply.nil_array(),
+        Protocol::Resp2 => reply.array(with_entries.len()),
+        Protocol::Resp3 => reply.map(with_entries.len()),
+    };
+    for stream in with_entries {
+        if protocol == Protocol::Resp2 {
+            reply.array(2);
+        }
+        reply.bulk(stream_name(stream.shard));
+        write_entries(reply, &stream.entries, catalog)?;
+    }
+    Ok(())
+}
+
+/// Some clients take the fields by their position, so those that mean nothing here are still present, as 0.
+fn write_info(reply: &mut Reply, stream: &Stream, catalog: &Catalog) -> Result<(), Error> {
+    let info = stream.info.expect("the stream has been reached");
+    let first = stream.entries.first();
+    reply.map(10).bulk("length").integer(info.length);
+    reply.bulk("radix-tree-keys").integer(0).bulk("radix-tree-nodes").integer(0);
+    reply.bulk("last-generated-id").bulk(info.last.to_string());
+    reply.bulk("max-deleted-entry-id").bulk(info.trimmed_through.to_string());
+    reply.bulk("entries-added").integer(info.entries_added);
+    reply.bulk("recorded-first-entry-id").bulk(first.map_or(FeedId::START, |entry| entry.id).to_string());
+    reply.bulk("groups").integer(0);
+    for (name, entry) in [("first-entry", first), ("last-entry", stream.entries.last())] {
+        reply.bulk(name);
+        match entry {
+            Some(entry) => write_entry(reply, entry, catalog)?,
+            None => _ = reply.nil(),
+        }
+    }
+    Ok(())
+}
+
+fn write_entries(reply: &mut Reply, entries: &[FeedEntry], catalog: &Catalog) -> Result<(), Error> {
+    reply.array(entries.len());
+    entries.iter().try_for_each(|entry| write_entry(reply, entry, catalog))
+}
+
+/// An entry is its id, and a flat array of field names and values, which are all strings.
+fn write_entry(reply: &mut Reply, entry: &FeedEntry, catalog: &Catalog) -> Result<(), Error> {
+    reply.array(2).bulk(entry.id.to_string());
+    let mut begin = |fields: usize, op: &str, id: u64, kind: &[u8]| {
+        reply.array(2 * fields).bulk("op").bulk(op).bulk("id").bulk(id.to_string()).bulk("type").bulk(kind);
+    };
+    match &entry.change {
+        FeedChange::Put { id, kind, data } => {
+            begin(4, "put", *id, kind);
+            reply.bulk("data").bulk(data);
+        }
+        FeedChange::Delete { id, kind } => begin(3, "del", *id, kind),
+        FeedChange::Link { list, id2, time, data } => {
+            begin(6, "link", list.id, type_name(*list, catalog)?);
+            reply
+                .bulk("id2")
+                .bulk(id2.to_string())
+                .bulk("time")
+                .bulk(time.to_string())
+                .bulk("data")
+                .bulk(data);
+        }
+        FeedChange::Unlink { list, id2 } => {
+            begin(4, "unlink", list.id, type_name(*list, catalog)?);
+            reply.bulk("id2").bulk(id2.to_string());
+        }
+    }
+    Ok(())
+}
+
+/// The type was known when its page arrived, so this fails only if the catalog's shard has been recovered since then.
+fn type_name(list: Key, catalog: &Catalog) -> Result<&[u8], Error> {
+    let name = catalog.name(list.kind).map(str::as_bytes);
+    name.ok_or_else(|| Code::Unavailable.because("this follower has not yet heard of a link type"))
+}

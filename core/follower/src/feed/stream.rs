@@ -1,0 +1,95 @@
+//! What one command has asked for, and has received, of one shard's feed.
+
+use liana_model::catalog::Catalog;
+use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery};
+use liana_model::{Millis, NodeId, Now, ShardId, Version};
+use liana_protocol::resp::{FeedCommand, FeedRequest, FeedStart};
+
+use crate::shared::RouteStatus;
+use crate::timeouts::FEED_RESEND_AFTER;
+
+pub(super) struct Stream {
+    pub shard: ShardId,
+    /// Where the next page starts.
+    pub start: FeedStart,
+    /// The entries that will go into the reply.
+    pub entries: Vec<FeedEntry>,
+    /// The feed's extent as of the latest page. It is `None` until the stream has been reached.
+    pub info: Option<FeedInfo>,
+    pub progress: Progress,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Progress {
+    /// A request must be sent as soon as the shard has a source.
+    Due,
+    /// A request awaits its page.
+    Sent { request: u64, to: NodeId, at: Millis },
+    /// A page has come, from a replica whose watermark had this version.
+    Answered { watermark: Version },
+}
+
+impl Stream {
+    pub fn new(shard: ShardId, start: FeedStart) -> Stream {
+        Stream { shard, start, entries: Vec::new(), info: None, progress: Progress::Due }
+    }
+
+    /// Whether the shard's source should be asked now. A command that `is_waiting` for its first entry asks again
+    /// whenever the shard has advanced.
+    pub fn needs_request(&self, route: &RouteStatus, is_waiting: bool, now: Now) -> bool {
+        match self.progress {
+            Progress::Due => true,
+            Progress::Sent { to, at, .. } => route.source != Some(to) || now.since(at) >= FEED_RESEND_AFTER,
+            Progress::Answered { watermark } => is_waiting && route.version > watermark,
+        }
+    }
+
+    pub fn next_query(&self, request: &FeedRequest, max_bytes: usize) -> FeedQuery {
+        let through = match request.command {
+            FeedCommand::Info => return FeedQuery::Ends,
+            FeedCommand::Range { through } => through,
+            FeedCommand::Read { .. } => FeedId::END,
+        };
+        // A query that matches nothing still shows where the feed ends.
+        let after = match self.start {
+            FeedStart::After(position) => position,
+            FeedStart::Now => FeedId::END,
+        };
+        let count = request.count.saturating_sub(self.entries.len() as u64);
+        FeedQuery::Range { after, through, count, max_bytes: max_bytes as u32 }
+    }
+
+    /// Whether some of the entries that follow the stream's position were gone when the page was read.
+    pub fn has_gap_before(&self, page: &FeedPage) -> bool {
+        fail::fail_point!("feed-hides-trimming", |_| false);
+        matches!(self.start, FeedStart::After(position) if position < page.info.trimmed_through)
+    }
+
+    /// Appends the page's entries, and moves the position past them.
+    pub fn append(&mut self, page: FeedPage) {
+        if let Some(last) = page.entries.last() {
+            self.start = FeedStart::After(last.id);
+        } else if self.start == FeedStart::Now {
+            self.start = FeedStart::After(page.info.last);
+        }
+        self.entries.extend(page.entries);
+        self.info = Some(page.info);
+        self.progress = Progress::Answered { watermark: page.watermark };
+    }
+
+    /// Whether the last page was cut short by its size, and not by the command's count or the end of the feed.
+    pub fn has_more(&self, request: &FeedRequest) -> bool {
+        let (Some(last), Some(info)) = (self.entries.last(), self.info) else { return false };
+        last.id < info.last && (self.entries.len() as u64) < request.count
+    }
+}
+
+/// How many of the entries come before the first link whose type this follower cannot name yet. A type that was defined
+/// in another region may be used on a shard a moment before the catalog's own stream brings it here.
+pub(super) fn nameable_entries(entries: &[FeedEntry], catalog: &Catalog) -> usize {
+    let is_nameable = |entry: &&FeedEntry| match entry.change {
+        FeedChange::Link { list, .. } | FeedChange::Unlink { list, .. } => catalog.name(list.kind).is_some(),
+        FeedChange::Put { .. } | FeedChange::Delete { .. } => true,
+    };
+    entries.iter().take_while(is_nameable).count()
+}

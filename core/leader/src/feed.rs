@@ -1,0 +1,130 @@
+//! Serves pages of the [change feed](liana_model::feed) to followers.
+//!
+//! A leader never waits for a change on behalf of a consumer: it answers each request with what it has. A consumer that
+//! has caught up is answered from memory. Other requests join one bounded queue, from which only a few batches are read
+//! at a time, so that consumers with a backlog leave the disk to the cache misses.
+
+use std::collections::VecDeque;
+
+use liana_model::feed::{FeedPage, FeedQuery};
+use liana_model::{NodeId, Now, ShardId};
+use liana_protocol::peer::{Connections, Message};
+use liana_store::engine::Result;
+use liana_store::{FeedView, Reader, Replica, Store};
+
+use crate::damage::unless_damaged;
+
+/// Further requests are refused, and their followers ask again.
+const MAX_QUEUED: usize = 4096;
+const MAX_RUNNING_BATCHES: usize = 2;
+/// A batch ends with the request that brings it to this many pages, or to this many requested bytes.
+const BATCH_PAGES: usize = 8;
+const BATCH_BYTES: u32 = 1 << 20;
+/// A follower never asks for more than this. The limit protects the leader from a peer that does.
+const MAX_PAGE_BYTES: u32 = 2 << 20;
+
+/// One follower's request for one page.
+pub struct PageRequest {
+    pub follower: NodeId,
+    pub request: u64,
+    pub shard: ShardId,
+    pub query: FeedQuery,
+}
+
+/// A worker's requests for pages that must come from the disk.
+#[derive(Default)]
+pub struct FeedReads {
+    queued: VecDeque<PageRequest>,
+    running_batches: usize,
+}
+
+/// Some pages to be read from one snapshot of the engine, on any thread.
+pub struct FeedBatch {
+    reader: Reader,
+    requests: Vec<(PageRequest, FeedView)>,
+}
+
+/// The result of a [`FeedBatch`]. A page is `None` if its read met damage.
+pub struct FeedResults(Vec<(PageRequest, Option<FeedPage>)>);
+
+impl FeedReads {
+    /// Answers the request at once if that needs no disk, and otherwise queues it.
+    pub fn request(&mut self, request: PageRequest, store: &Store, connections: &mut Connections, now: Now) {
+        let page = readable_feed(store, request.shard, now).and_then(|feed| feed.empty_page(request.query));
+        if page.is_some() || self.queued.len() >= MAX_QUEUED || request.max_bytes() > MAX_PAGE_BYTES {
+            request.answer(page, connections);
+        } else {
+            self.queued.push_back(request);
+        }
+    }
+
+    /// Must be called straight after the store's flush, when its replicas and its engine agree.
+    pub fn start_batch(
+        &mut self,
+        store: &Store,
+        connections: &mut Connections,
+        now: Now,
+    ) -> Option<FeedBatch> {
+        if self.running_batches >= MAX_RUNNING_BATCHES {
+            return None;
+        }
+        let mut requests = Vec::new();
+        let mut bytes = 0;
+        while requests.len() < BATCH_PAGES
+            && bytes < BATCH_BYTES
+            && let Some(request) = self.queued.pop_front()
+        {
+            match readable_feed(store, request.shard, now) {
+                Some(feed) if !connections.is_congested(request.follower) => {
+                    bytes += request.max_bytes();
+                    requests.push((request, feed));
+                }
+                _ => request.answer(None, connections),
+            }
+        }
+        if requests.is_empty() {
+            return None;
+        }
+        self.running_batches += 1;
+        Some(FeedBatch { reader: store.reader(), requests })
+    }
+
+    pub fn finish(&mut self, FeedResults(results): FeedResults, connections: &mut Connections) {
+        assert!(self.running_batches > 0, "a batch of feed pages was finished that was never started");
+        self.running_batches -= 1;
+        for (request, page) in results {
+            request.answer(page, connections);
+        }
+    }
+}
+
+impl PageRequest {
+    fn max_bytes(&self) -> u32 {
+        match self.query {
+            FeedQuery::Range { max_bytes, .. } => max_bytes,
+            FeedQuery::Ends => 0,
+        }
+    }
+
+    fn answer(&self, page: Option<FeedPage>, connections: &mut Connections) {
+        if connections.is_up(self.follower) {
+            connections.send(self.follower, &Message::FeedPage { request: self.request, page });
+        }
+    }
+}
+
+impl FeedBatch {
+    pub fn run(self) -> Result<FeedResults> {
+        let mut results = Vec::new();
+        for (request, feed) in self.requests {
+            let page = unless_damaged(feed.page(&self.reader, request.query))?;
+            results.push((request, page));
+        }
+        Ok(FeedResults(results))
+    }
+}
+
+/// The feed is withheld whenever other reads are: the replica's disk may be old, or its history may be lost.
+fn readable_feed(store: &Store, shard: ShardId, now: Now) -> Option<FeedView> {
+    store.replica(shard).filter(|replica| replica.may_answer(now)).map(Replica::feed)
+}

@@ -1,0 +1,210 @@
+//! The change feed: each shard's committed changes, in order, as consumers read them with `XREAD`.
+//!
+//! The feed is part of a shard's replicated state, so its entries and their ids are the same on every replica. A
+//! consumer's position is only the id of the last entry that it has handled. No server remembers anything about a
+//! consumer, so a consumer can stall, or move to another follower or region, at no cost to anyone.
+
+use std::fmt;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Id, Key, Millis, Version};
+
+/// About how many bytes an entry takes in a reply, besides its data.
+const ENTRY_OVERHEAD: usize = 128;
+
+/// The id of an entry, which is also the position just after that entry. Its text is `VERSION-SEQUENCE`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct FeedId {
+    /// The version that the change gave its item.
+    pub version: Version,
+    /// Counts from 0 among the shard's changes of that version.
+    pub sequence: u64,
+}
+
+/// One committed change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedEntry {
+    /// Ids rise along a shard's feed.
+    pub id: FeedId,
+    /// What was written.
+    pub change: FeedChange,
+}
+
+/// What a write did to one object or one link. It is stored, so its fields and variants must keep their order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedChange {
+    /// An object was created or replaced.
+    Put {
+        /// The object's id.
+        id: Id,
+        /// The name of the object's type.
+        kind: Bytes,
+        /// All of the object's data, even if the write was a merge.
+        data: Bytes,
+    },
+    /// An object was deleted.
+    Delete {
+        /// The object's id.
+        id: Id,
+        /// The name of the type that the object had.
+        kind: Bytes,
+    },
+    /// A link was added or replaced.
+    Link {
+        /// The list that holds the link.
+        list: Key,
+        /// The id that the link leads to.
+        id2: Id,
+        /// The link's new time.
+        time: u64,
+        /// The link's new data.
+        data: Bytes,
+    },
+    /// A link was deleted.
+    Unlink {
+        /// The list that held the link.
+        list: Key,
+        /// The id that the link led to.
+        id2: Id,
+    },
+}
+
+/// How much of its feed each shard keeps. If either limit is 0, the shard keeps none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedRetention {
+    /// An entry is kept for this long, unless the feed outgrows `bytes` first.
+    pub age: Millis,
+    /// The most bytes of entries that one shard keeps, before compression.
+    pub bytes: u64,
+}
+
+/// The extent of a shard's feed.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedInfo {
+    /// The oldest position that has all of its successors. The entries up to this id are gone.
+    pub trimmed_through: FeedId,
+    /// The position after the newest change, whether or not its entry is still kept.
+    pub last: FeedId,
+    /// How many entries are kept.
+    pub length: u64,
+    /// How many entries there have ever been.
+    pub entries_added: u64,
+}
+
+/// Which entries of a shard's feed to read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FeedQuery {
+    /// The kept entries that lie between two positions, oldest first.
+    Range {
+        /// Only the entries with a higher id are read.
+        after: FeedId,
+        /// No entry with a higher id is read.
+        through: FeedId,
+        /// The most entries to read.
+        count: u64,
+        /// The read stops after the entry that brings the total [size](FeedEntry::size) to this.
+        max_bytes: u32,
+    },
+    /// The oldest entry and the newest entry, which may be the same, or nothing if the feed is empty.
+    Ends,
+}
+
+/// A replica's answer to a [`FeedQuery`]. All of it describes one moment.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedPage {
+    /// The entries that the query asked for.
+    pub entries: Vec<FeedEntry>,
+    /// The extent of the whole feed.
+    pub info: FeedInfo,
+    /// The replica's watermark. Any change that the replica did not yet have will get a higher version.
+    pub watermark: Version,
+}
+
+impl FeedId {
+    /// The position before every entry. No entry has this id, because versions start above 0.
+    pub const START: FeedId = FeedId { version: 0, sequence: 0 };
+    /// The position after every entry that there will ever be.
+    pub const END: FeedId = FeedId::end_of(Version::MAX);
+
+    /// The position after every change that has this version or a lower one.
+    pub const fn end_of(version: Version) -> FeedId {
+        FeedId { version, sequence: u64::MAX }
+    }
+
+    /// The highest id below this one, or [`FeedId::START`] if there is none.
+    pub fn previous(self) -> FeedId {
+        match self {
+            FeedId::START => FeedId::START,
+            FeedId { version, sequence: 0 } => FeedId::end_of(version - 1),
+            FeedId { version, sequence } => FeedId { version, sequence: sequence - 1 },
+        }
+    }
+
+    /// Parses `VERSION-SEQUENCE`, or a bare `VERSION`, which gets `default_sequence`.
+    pub fn parse(text: &[u8], default_sequence: u64) -> Option<FeedId> {
+        let text = str::from_utf8(text).ok()?;
+        if text.contains('+') {
+            return None;
+        }
+        match text.split_once('-') {
+            Some((version, sequence)) => {
+                Some(FeedId { version: version.parse().ok()?, sequence: sequence.parse().ok()? })
+            }
+            None => Some(FeedId { version: text.parse().ok()?, sequence: default_sequence }),
+        }
+    }
+}
+
+impl fmt::Display for FeedId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}-{}", self.version, self.sequence)
+    }
+}
+
+impl FeedEntry {
+    /// About how many bytes the entry takes in a reply.
+    pub fn size(&self) -> usize {
+        ENTRY_OVERHEAD + self.change.data_len()
+    }
+}
+
+impl FeedChange {
+    /// The length of the application's data that the change carries.
+    pub fn data_len(&self) -> usize {
+        match self {
+            FeedChange::Put { data, .. } | FeedChange::Link { data, .. } => data.len(),
+            FeedChange::Delete { .. } | FeedChange::Unlink { .. } => 0,
+        }
+    }
+}
+
+impl FeedRetention {
+    /// Whether any entry is kept at all.
+    pub fn keeps_entries(&self) -> bool {
+        self.age > 0 && self.bytes > 0
+    }
+}
+
+impl Default for FeedRetention {
+    /// One day, or 256 MiB for each shard.
+    fn default() -> FeedRetention {
+        FeedRetention { age: 24 * 3_600_000, bytes: 256 << 20 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_id_is_two_numbers_of_which_the_second_may_be_left_out() {
+        assert_eq!(FeedId::parse(b"17-2", 0), Some(FeedId { version: 17, sequence: 2 }));
+        assert_eq!(FeedId::parse(b"17", u64::MAX), Some(FeedId::end_of(17)));
+        assert_eq!(FeedId::parse(FeedId::END.to_string().as_bytes(), 0), Some(FeedId::END));
+        for bad in ["", "-", "1-", "-1", "+1", "1-2-3", "1.5", "18446744073709551616"] {
+            assert_eq!(FeedId::parse(bad.as_bytes(), 0), None, "{bad}");
+        }
+    }
+}

@@ -95,3 +95,16 @@ def test_the_server_keeps_to_its_openapi_document(server, tmp_path):
     program, settings = Path(sys.executable).with_name("schemathesis"), Path(__file__).with_name("schemathesis.toml")
     command = [program, "--config-file", settings, "run", server.url + "/openapi.json", "--checks", "all"]
     assert subprocess.run([*command, "--max-examples", "40"], cwd=tmp_path).returncode == 0
+
+
+def test_the_change_feed_is_read_from_saved_positions(server):
+    shards = range(server("GET", "/v1/changes").json()["shards"])
+    after = {str(n): server("GET", f"/v1/changes/{n}/info").json()["latest_position"] for n in shards}
+    written = server("PUT", "/v1/objects/4242", {"type": "photo", "data_base64": "/w=="}).json()
+    shard = server("GET", "/v1/locate/4242").json()["shard"]
+    position = written["version"] + "-0"
+    change = {"shard": shard, "position": position, "op": "put", "id": "4242", "type": "photo", "data_base64": "/w=="}
+    assert server("POST", "/v1/changes/read", {"after": after, "wait_ms": 1000}).json() == {"changes": [change]}
+    assert server("GET", f"/v1/changes/{shard}", start=position).json() == {"changes": [change]}
+    assert server("POST", "/v1/changes/read", {"after": {str(shard): position}}).json() == {"changes": []}
+    assert server("POST", "/v1/changes/read", {"after": {"5000": "0"}}).status_code == 422

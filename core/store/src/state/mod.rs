@@ -8,7 +8,8 @@
 //!
 //! - [`entry`]: the payload of a log entry, and the result of a command. [`applier`] executes the commands.
 //! - [`objects`], [`ids`], [`links`], [`lists`]: the writes to the graph.
-//! - [`outbox`]: carries a link's inverse to another shard.
+//! - [`outbox`]: carries a link's inverse, or a block's part, to another shard.
+//! - [`blocks`], [`conditions`]: several writes that take effect together.
 //! - [`once`]: recognizes a retried write.
 //! - [`feed`]: records every change for `XREAD`, and trims the oldest.
 //! - [`members`], [`admin_commands`]: the Raft group, and the operator's commands.
@@ -17,6 +18,8 @@
 
 mod admin_commands;
 mod applier;
+mod blocks;
+mod conditions;
 mod entry;
 mod feed;
 mod ids;
@@ -42,7 +45,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::applier::Applier;
-pub use self::entry::{CommandResult, EntryPayload, PendingInverse};
+pub use self::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse};
 use self::feed::{FeedCounters, FeedWriter};
 use self::ids::UpcomingIds;
 pub use self::members::Members;

@@ -1,11 +1,11 @@
-//! The handshake. Each end opens a connection with the line `LIANA/6 cluster from to fingerprint`.
+//! The handshake. Each end opens a connection with the line `LIANA/7 cluster from to fingerprint`.
 //!
 //! The line catches the mistakes of operators: a wrong address, another cluster's node, or a differing cluster file.
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
 
-const PROTOCOL: &str = "LIANA/6";
+const PROTOCOL: &str = "LIANA/7";
 const TLS_FOLLOWS: &str = " tls\n";
 
 /// One node's side of the handshake.

@@ -11,11 +11,11 @@
 //!               shard copy OutboxCursor  source
 //!               shard copy Outbox        destination sequence    an inverse write
 //!               shard copy Once          period digest           the reply to a write with a ONCE key
+//!               shard copy FeedSegments                          the change feed's closed segments
+//!               shard copy Feed          version sequence        some entries of the feed, under the last one's id
 //!               shard copy Item          id type                 an object, or a list's head
 //!               shard copy LinkRow       id1 type !time !id2     a long list's link, newest first
 //!               shard copy LinkTime      id1 type id2            that link's time
-//!               shard copy FeedSegments                          the change feed's closed segments
-//!               shard copy Feed          version sequence        some entries of the feed, under the last one's id
 //!
 //! log space     shard                                            the inventory of the shard's copies
 //!               shard copy                                       the log's header
@@ -81,11 +81,11 @@ enum Table {
     OutboxCursor,
     Outbox,
     Once,
+    FeedSegments,
+    Feed,
     Item,
     LinkRow,
     LinkTime,
-    FeedSegments,
-    Feed,
 }
 
 impl CopyPrefix {

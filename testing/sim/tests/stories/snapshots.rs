@@ -17,6 +17,8 @@ fn far_leader_needs_a_snapshot() -> Checked<Cluster> {
     setup.spec.rtt_ms = vec![vec![0.0, 100.0, 110.0], vec![100.0, 0.0, 20.0], vec![110.0, 20.0, 0.0]];
     let store = &mut setup.leader.store;
     store.log_entries = 20;
+    // A feed would double the snapshot. The stories in `feed.rs` cover snapshots that carry one.
+    store.feed.bytes = 0;
     store.snapshot_chunk_bytes = 256;
     store.snapshot_bytes_per_second = 5000;
     let (mut cluster, _) = start_cluster(setup)?;

@@ -150,9 +150,10 @@ impl Shared {
             JobKind::Write(write) => write.shard,
             JobKind::Scan(scan) => scan.request.scan.shard,
             JobKind::Feed(feed) => feed.request.streams[0].0,
-            JobKind::Activate(shard) | JobKind::AwaitWatermark(shard, _) | JobKind::Acknowledge(shard, _) => {
-                *shard
-            }
+            JobKind::Activate(shard)
+            | JobKind::AwaitWatermark(shard, _)
+            | JobKind::Acknowledge(shard, _)
+            | JobKind::AcknowledgeBlock(shard, _) => *shard,
             JobKind::Retry { partition } => return *partition,
         };
         self.layout.partition_of(shard)

@@ -60,7 +60,7 @@ fn part(part: &Unreadable) -> String {
         Unreadable::Links { first, last } => {
             format!("unreadable links of long lists with {}", ids(first, last))
         }
-        Unreadable::Bookkeeping => "unreadable ONCE keys or undelivered inverse writes".into(),
+        Unreadable::Bookkeeping => "unreadable ONCE keys, feed entries or undelivered inverse writes".into(),
         Unreadable::Unverified => {
             "an unknown number of rows, perhaps none: the copy cannot be verified".into()
         }

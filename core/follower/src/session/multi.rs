@@ -114,8 +114,8 @@ fn is_read_only(request: &Request, has_tickets: bool) -> bool {
         Request::Control(Ping | Echo(_) | NoOp | Command(_) | Info | Topology | Cluster(_) | Locate(_)) => {
             true
         }
-        // This command may have to pause for the catalog.
-        Request::Control(LinkTypes) => !has_tickets,
+        // These commands may have to pause, for the catalog or for the connection's earlier writes.
+        Request::Control(LinkTypes) | Request::Feed(_) => !has_tickets,
         _ => false,
     }
 }

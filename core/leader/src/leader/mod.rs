@@ -14,6 +14,7 @@ use liana_store::engine::{Engine, Result};
 use liana_store::{ChunkReadResult, ChunkWriteResult, ShardSet, Store};
 
 use crate::blocks::BlockCollector;
+use crate::feed::FeedReads;
 use crate::fills::Fills;
 use crate::forwarding::Router;
 use crate::outbox::OutboxSender;
@@ -36,6 +37,7 @@ pub struct Leader {
     outbox: OutboxSender,
     blocks: BlockCollector,
     scans: Scans,
+    feed_reads: FeedReads,
     shutdown: Shutdown,
     /// A cluster config that the catalog's replica has committed here, and that the dispatcher may not have yet.
     committed_config: Option<Arc<Topology>>,
@@ -68,6 +70,7 @@ impl Leader {
             outbox: OutboxSender::default(),
             blocks: BlockCollector::default(),
             scans: Scans::default(),
+            feed_reads: FeedReads::default(),
             shutdown: Shutdown::NotRequested,
             router: Router::new(me, topology.clone(), store),
             topology,
@@ -167,6 +170,7 @@ impl Leader {
         match results {
             ReadResults::Items(results) => self.fills.finish(results, store, &mut self.streams, connections),
             ReadResults::Page(result) => self.scans.finish(result, connections),
+            ReadResults::Feed(results) => self.feed_reads.finish(results, connections),
             ReadResults::Prefetch(results) => store.finish_prefetch(results),
             ReadResults::Chunks(result) => self.chunks_read = Some(result),
             ReadResults::Table(result) => self.chunks_written.push(result),
@@ -234,6 +238,7 @@ impl Leader {
         batches.extend(store.start_chunk_read(connections).map(ReadBatch::Chunks));
         batches.extend(store.start_chunk_writes().into_iter().map(ReadBatch::Table));
         batches.extend(self.scans.queued.drain(..).map(ReadBatch::Page));
+        batches.extend(self.feed_reads.start_batch(store, connections, now).map(ReadBatch::Feed));
         batches
     }
 

@@ -4,6 +4,7 @@
 mod batch;
 mod block;
 mod cluster;
+mod feed;
 mod input;
 mod links;
 mod objects;
@@ -51,6 +52,10 @@ pub fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/read", post(batch::read))
         .route("/v1/write", post(block::write))
         .route("/v1/ids", post(objects::new_id))
+        .route("/v1/changes", get(feed::shards))
+        .route("/v1/changes/read", post(feed::read))
+        .route("/v1/changes/{shard}", get(feed::range))
+        .route("/v1/changes/{shard}/info", get(feed::info))
         .route("/v1/link-types", get(cluster::link_types))
         .route("/v1/link-types/{type}", put(cluster::define))
         .route("/v1/topology", get(cluster::topology))

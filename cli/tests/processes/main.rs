@@ -16,6 +16,7 @@ mod disk_damage;
 mod disk_failures;
 mod fallback;
 mod faults;
+mod feed;
 mod harness;
 mod import;
 mod init;

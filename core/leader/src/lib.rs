@@ -27,6 +27,7 @@
 //! | `forwarding` | Carries a proposal to its shard's primary, and the outcome back. |
 //! | `outbox` | Delivers inverse writes to other shards, and holds the client's reply until they are committed. |
 //! | `blocks` | Collects the receipts of a block's writes from other shards, and then replies. |
+//! | `feed` | Reads pages of the change feed. |
 //! | `scans` | Reads whole shards for export, backup and check. |
 //! | `shutdown` | Stops a node without an election or an unanswered write. |
 //! | `leader` | [`Leader`], which owns all of the above and passes each input to the right one. |
@@ -45,6 +46,7 @@
 
 mod blocks;
 mod damage;
+mod feed;
 mod fills;
 mod forwarding;
 mod leader;

@@ -25,7 +25,7 @@ pub use figures::Figures;
 pub use hot::{HotItem, ReadSamples};
 pub use latencies::Latencies;
 pub use problems::{explain_loss, name_shards};
-pub use report::{Condition, DamageReport, FollowerReport, Member, ReplicaReport, Report};
+pub use report::{Condition, DamageReport, FollowerReport, Member, PurgeReport, ReplicaReport, Report};
 pub use shards::{ShardState, ShardStatus};
 pub use status::{NodeStatus, RegionStatus, Status};
 pub use traffic::{Totals, Traffic};

@@ -107,6 +107,19 @@ pub struct ReplicaReport {
     pub awaits_voters: bool,
     /// The age of the replica's watermark.
     pub lag_ms: Millis,
+    /// Present if the replica is the primary, and the shard has unfinished purges.
+    pub purges: Option<PurgeReport>,
+}
+
+/// The unfinished work of `LINK.CLEAR` and `OBJ.PURGE` on one shard.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PurgeReport {
+    /// How many such commands have not finished.
+    pub unfinished: usize,
+    /// How many links their lists still have.
+    pub links_left: u64,
+    /// The id that the oldest of them named. It is text because JavaScript would round it.
+    pub oldest_id: String,
 }
 
 /// A replica's health, as an operator is shown it.

@@ -4,7 +4,7 @@ use liana_model::ShardId;
 use liana_model::recovery::Loss;
 use serde::Serialize;
 
-use crate::report::{Condition, Member, Report};
+use crate::report::{Condition, Member, PurgeReport, Report};
 
 /// One shard, as its replicas report it.
 #[derive(Debug, Default, Serialize)]
@@ -30,6 +30,8 @@ pub struct ShardStatus {
     pub awaits_voters: bool,
     /// How many replicas may answer reads.
     pub answering: usize,
+    /// The unfinished purges, if the primary has any.
+    pub purges: Option<PurgeReport>,
 }
 
 /// A shard's condition, from worst to best.
@@ -79,6 +81,7 @@ pub fn from_reports(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
             if is_latest_primary {
                 *term = replica.primary_term;
                 shard.awaits_voters = replica.awaits_voters;
+                shard.purges = replica.purges.clone();
                 shard.primary = Some(member.name.clone());
                 shard.primary_region = Some(member.region.clone());
             }

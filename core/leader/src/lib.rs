@@ -51,6 +51,7 @@ mod fills;
 mod forwarding;
 mod leader;
 mod outbox;
+mod purges;
 mod reads;
 mod report;
 mod scans;

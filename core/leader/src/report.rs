@@ -1,6 +1,6 @@
 //! What a leader reports of itself and of its replicas, for metrics and `liana status`.
 
-use liana_health::{Condition, ReplicaReport};
+use liana_health::{Condition, PurgeReport, ReplicaReport};
 use liana_model::Now;
 use liana_model::cluster::Topology;
 use liana_protocol::peer::Health;
@@ -39,6 +39,12 @@ pub struct Stats {
     pub snapshots_installed: u64,
     /// How many replicas are sending a snapshot now.
     pub snapshots_sending: usize,
+    /// How many purges are unfinished on the shards whose primaries are here.
+    pub purges: usize,
+    /// How many links the lists of those purges still have.
+    pub purge_links_left: u64,
+    /// How many deletes of links those shards' purges have begun.
+    pub purge_deletes: u64,
 }
 
 impl Stats {
@@ -53,6 +59,10 @@ impl Stats {
         }
         if replica.is_primary() {
             self.replicas_primary += 1;
+            if let Some(purges) = purges_of(replica) {
+                self.purges += purges.unfinished;
+                self.purge_links_left += purges.links_left;
+            }
         }
         if replica.is_rebuilding() {
             self.replicas_rebuilding += 1;
@@ -81,6 +91,9 @@ impl std::iter::Sum for Stats {
             damage_repaired: total.damage_repaired + worker.damage_repaired,
             snapshots_installed: total.snapshots_installed + worker.snapshots_installed,
             snapshots_sending: total.snapshots_sending + worker.snapshots_sending,
+            purges: total.purges + worker.purges,
+            purge_links_left: total.purge_links_left + worker.purge_links_left,
+            purge_deletes: total.purge_deletes + worker.purge_deletes,
         })
     }
 }
@@ -105,7 +118,18 @@ pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaRe
         primary_term,
         awaits_voters: replica.members().awaits_voters,
         lag_ms: replica.watermark().lag(now),
+        purges: if replica.is_primary() { purges_of(replica) } else { None },
     }
+}
+
+fn purges_of(replica: &Replica) -> Option<PurgeReport> {
+    let purges = &replica.purges().unfinished;
+    let (_, oldest) = purges.first_key_value()?;
+    Some(PurgeReport {
+        unfinished: purges.len(),
+        links_left: purges.values().map(|purge| purge.links_left).sum(),
+        oldest_id: oldest.target.id.to_string(),
+    })
 }
 
 fn condition_when_lost(replica: &Replica, now: Now) -> Condition {

@@ -12,6 +12,8 @@ pub struct Settings {
     /// An item is *hot* if it has more changes than this in a tick, or more lookups by id in a second. It must
     /// be at least 1.
     pub hot_threshold: u64,
+    /// How many links each worker's purges may delete in a tick. It must be at least 1.
+    pub purge_links_per_tick: usize,
     /// The limits of the node's replicas.
     pub store: liana_store::Settings,
 }
@@ -19,6 +21,8 @@ pub struct Settings {
 impl Settings {
     /// The server's `hot_threshold`. A merged change holds this many links, so merging fewer would save nothing.
     pub const HOT_THRESHOLD: u64 = 64;
+    /// The server's `purge_links_per_tick`, which is 10,000 links a second.
+    pub const PURGE_LINKS_PER_TICK: usize = 1000;
     /// The server's `largest_replay_bytes`: three quarters of what a connection may buffer before it is closed.
     pub const LARGEST_REPLAY_BYTES: usize = 96 << 20;
 

@@ -42,6 +42,15 @@ pub const OUTBOX_RESEND: Millis = 1200;
 /// stopped waiting. Delivery of the inverse write continues.
 pub const OUTBOX_REPLY_EXPIRY: Millis = 5000;
 
+// Purges.
+
+/// If a purge's steps have not been applied after this long, they are read and proposed again.
+pub const PURGE_STEP_TIMEOUT: Millis = 2000;
+
+/// If a link is still there this long after a purge's pass has ended, its delete is sent again. The outbox loses
+/// nothing, so this matters only after an operator's recovery.
+pub const PURGE_RESEND: Millis = 10_000;
+
 // Graceful shutdown.
 
 /// How long a stopping node keeps forwarding writes after it has handed over its primaries. It allows the new

@@ -36,7 +36,7 @@
 //! |---|---|
 //! | `graph` | The data model above. It knows nothing of nodes. |
 //! | [`cluster`] | The cluster config: the nodes, where each shard's replicas go, and which follower owns each slot. |
-//! | `replication` | Log [commands](command), [blocks](block), [tokens](token), [subscriptions], [histories](history), [recovery], [scans](scan) and the change [feed]. |
+//! | `replication` | Log [commands](command), [blocks](block), [purges](purge), [tokens](token), [subscriptions], [histories](history), [recovery], [scans](scan) and the change [feed]. |
 
 #![warn(missing_docs)]
 
@@ -48,7 +48,7 @@ pub use cluster::owners;
 pub use graph::clock::{Millis, Now, Version, Watermark};
 pub use graph::key::{Id, Key, MAX_NUMBER, NodeId, RegionId, ShardId, TypeId};
 pub use graph::{bloom, catalog, change, json, list, name, object, query, slot};
-pub use replication::{block, command, feed, history, recovery, scan, subscriptions, token};
+pub use replication::{block, command, feed, history, purge, recovery, scan, subscriptions, token};
 
 /// A hash map that iterates in the same order in every run, so that a simulation replays exactly.
 pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -70,7 +70,7 @@ pub use replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
 pub use settings::{Settings, StartMode};
 pub use state::prefetch::{PrefetchRead, PrefetchResults};
 pub use state::{
-    CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse,
+    CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse, Purges,
 };
 pub use store::{DamageCount, OperatorResult, Store};
 pub use timeouts::TICK;

@@ -18,6 +18,7 @@ use crate::feed::FeedReads;
 use crate::fills::Fills;
 use crate::forwarding::Router;
 use crate::outbox::OutboxSender;
+use crate::purges::PurgeDriver;
 use crate::reads::{ReadBatch, ReadResults};
 use crate::scans::Scans;
 use crate::settings::Settings;
@@ -36,6 +37,7 @@ pub struct Leader {
     fills: Fills,
     outbox: OutboxSender,
     blocks: BlockCollector,
+    purges: PurgeDriver,
     scans: Scans,
     feed_reads: FeedReads,
     shutdown: Shutdown,
@@ -69,6 +71,7 @@ impl Leader {
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.hot_threshold, nonce),
             outbox: OutboxSender::default(),
             blocks: BlockCollector::default(),
+            purges: PurgeDriver::new(settings.purge_links_per_tick),
             scans: Scans::default(),
             feed_reads: FeedReads::default(),
             shutdown: Shutdown::NotRequested,
@@ -146,6 +149,7 @@ impl Leader {
         }
         self.outbox.tick(is_heartbeat_tick, &mut self.router, now);
         self.blocks.tick(&mut self.router, now);
+        self.purges.tick();
         self.scans.tick(now);
         self.enter_shutdown_phase(self.shutdown.next(&self.router, now));
         self.fills.list_filters.tick();
@@ -171,6 +175,7 @@ impl Leader {
             ReadResults::Items(results) => self.fills.finish(results, store, &mut self.streams, connections),
             ReadResults::Page(result) => self.scans.finish(result, connections),
             ReadResults::Feed(results) => self.feed_reads.finish(results, connections),
+            ReadResults::Purge(result) => self.purges.finish(result, store),
             ReadResults::Prefetch(results) => store.finish_prefetch(results),
             ReadResults::Chunks(result) => self.chunks_read = Some(result),
             ReadResults::Table(result) => self.chunks_written.push(result),
@@ -237,6 +242,7 @@ impl Leader {
         batches.extend(store.start_prefetches().into_iter().map(ReadBatch::Prefetch));
         batches.extend(store.start_chunk_read(connections).map(ReadBatch::Chunks));
         batches.extend(store.start_chunk_writes().into_iter().map(ReadBatch::Table));
+        batches.extend(self.purges.start_read(store, now).map(ReadBatch::Purge));
         batches.extend(self.scans.queued.drain(..).map(ReadBatch::Page));
         batches.extend(self.feed_reads.start_batch(store, connections, now).map(ReadBatch::Feed));
         batches

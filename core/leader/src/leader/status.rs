@@ -43,6 +43,7 @@ impl Leader {
             damage_found: self.store().damage().found,
             damage_repaired: self.store().damage().repaired,
             snapshots_installed: self.snapshots_installed,
+            purge_deletes: self.purges.links_proposed,
             ..Stats::default()
         };
         for replica in self.store().replicas() {

@@ -16,6 +16,7 @@ pub use self::batch::ItemResults;
 pub use self::job::{IdScan, Job, Task, may_be_truncated};
 pub use self::queue::ReadQueue;
 use crate::feed::{FeedBatch, FeedResults};
+use crate::purges::{PurgeRead, PurgeResult};
 use crate::scans::{PageRead, PageResult};
 
 /// The most lookups in a batch that [`ReadBatch::is_small`].
@@ -27,6 +28,8 @@ pub enum ReadBatch {
     Items(ItemReads),
     /// One page of a scan.
     Page(PageRead),
+    /// The links that purges will delete next.
+    Purge(PurgeRead),
     /// Pages of the change feed.
     Feed(FeedBatch),
     /// The rows that log entries will need when they are applied.
@@ -43,6 +46,8 @@ pub enum ReadResults {
     Items(ItemResults),
     /// The result of [`ReadBatch::Page`].
     Page(PageResult),
+    /// The result of [`ReadBatch::Purge`].
+    Purge(PurgeResult),
     /// The result of [`ReadBatch::Feed`].
     Feed(FeedResults),
     /// The result of [`ReadBatch::Prefetch`].
@@ -58,7 +63,7 @@ impl ReadBatch {
     pub fn is_slow(&self) -> bool {
         match self {
             ReadBatch::Items(reads) => reads.is_slow(),
-            ReadBatch::Page(_) | ReadBatch::Feed(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => true,
+            ReadBatch::Page(_) | ReadBatch::Purge(_) | ReadBatch::Feed(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => true,
             ReadBatch::Prefetch(_) => false,
         }
     }
@@ -68,7 +73,7 @@ impl ReadBatch {
         match self {
             ReadBatch::Items(reads) => reads.jobs.len() <= SMALL_BATCH && !reads.is_slow(),
             ReadBatch::Prefetch(read) => read.lookups() <= SMALL_BATCH,
-            ReadBatch::Page(_) | ReadBatch::Feed(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => false,
+            ReadBatch::Page(_) | ReadBatch::Purge(_) | ReadBatch::Feed(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => false,
         }
     }
 
@@ -81,6 +86,7 @@ impl ReadBatch {
     pub fn run(self) -> Result<ReadResults> {
         match self {
             ReadBatch::Items(reads) => reads.run().map(ReadResults::Items),
+            ReadBatch::Purge(read) => read.run().map(ReadResults::Purge),
             ReadBatch::Page(read) => read.run().map(ReadResults::Page),
             ReadBatch::Feed(batch) => batch.run().map(ReadResults::Feed),
             ReadBatch::Prefetch(read) => read.run().map(ReadResults::Prefetch),

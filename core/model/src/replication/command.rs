@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 pub use super::outbox::{InverseWrite, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest};
 use crate::block::{Block, BlockReceipt, BlockWrite};
 use crate::catalog::LinkType;
+use crate::purge::{PurgeStep, PurgeTarget};
 use crate::{Id, Millis, ShardId, Version};
 
 /// A hash of a `ONCE` key together with the command that carried it. A shard remembers it to recognise a retry.
@@ -48,6 +49,8 @@ pub enum Command {
         /// The highest sequence number to delete.
         through: u64,
     },
+    /// Advances some of the shard's [purges](crate::purge).
+    PurgeSteps(Vec<PurgeStep>),
 }
 
 /// A client's write, with what makes it safe to retry.
@@ -115,6 +118,8 @@ pub enum Operation {
     NewId,
     /// Makes several writes, on any shards, so that all of them take effect or none does.
     Block(Block),
+    /// Starts to clear one list, or deletes an object and starts to clear all of its lists.
+    Purge(PurgeTarget),
 }
 
 /// What the tools that copy, check and reconfigure a cluster ask of one shard.
@@ -221,7 +226,7 @@ pub struct Receipt {
 pub enum Refusal {
     /// The command reached no primary, or not the primary of the term that it named.
     NoPrimary,
-    /// A queue on the way to the log is full.
+    /// A queue on the way to the log is full, or the shard has too many unfinished purges.
     Overloaded,
     /// The write was delayed past [`Write::expires`].
     Expired,
@@ -268,6 +273,7 @@ impl Command {
             Command::OutboxWrites { writes, .. } => {
                 COMMAND_HEADER_BYTES + writes.iter().map(OutboxWrite::size).sum::<usize>()
             }
+            Command::PurgeSteps(steps) => COMMAND_HEADER_BYTES + steps.iter().map(PurgeStep::size).sum::<usize>(),
             Command::Barrier | Command::TrimOutbox { .. } => COMMAND_HEADER_BYTES,
         }
     }

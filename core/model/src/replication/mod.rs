@@ -4,6 +4,7 @@ pub mod block;
 pub mod command;
 pub mod feed;
 pub mod history;
+pub mod purge;
 pub mod recovery;
 pub mod scan;
 pub mod subscriptions;

@@ -6,7 +6,8 @@ use smallvec::SmallVec;
 
 use crate::block::BlockPart;
 use crate::command::{Digest, WRITE_HEADER_BYTES};
-use crate::{Id, Key};
+use crate::purge::PurgeDelete;
+use crate::{Id, Key, TypeId, Version};
 
 /// One row of an outbox. The destination applies a source's rows in order, and each exactly once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +25,8 @@ pub enum OutboxPayload {
     Inverse(InverseWrite),
     /// The writes of a committed block that the destination orders.
     BlockPart(BlockPart),
+    /// A link that a purge has found, and that the destination orders.
+    PurgeDelete(PurgeDelete),
 }
 
 /// Sets or removes one link, whatever the list held before.
@@ -31,6 +34,8 @@ pub enum OutboxPayload {
 pub struct LinkAssignment {
     /// The list that holds the link.
     pub list: Key,
+    /// The inverse of the list's type. The list records it, so that a purge needs no catalog.
+    pub inverse: Option<TypeId>,
     /// The id that the link leads to.
     pub id2: Id,
     /// The link's time and data, or `None` to remove it.
@@ -45,6 +50,8 @@ pub struct InverseWrite {
     pub assignments: SmallVec<[LinkAssignment; 1]>,
     /// Set if the list that the client named is on the destination shard, which must then supply the reply's version.
     pub version_request: Option<VersionRequest>,
+    /// The version that the write had on the source shard. It may be 0 if there are no assignments.
+    pub source_version: Version,
 }
 
 /// Which version the destination of an inverse write should return.
@@ -71,6 +78,7 @@ impl OutboxWrite {
     pub fn size(&self) -> usize {
         match &self.payload {
             OutboxPayload::Inverse(inverse) => inverse.size(),
+            OutboxPayload::PurgeDelete(_) => WRITE_HEADER_BYTES,
             OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.size()).sum(),
         }
     }

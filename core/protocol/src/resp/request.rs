@@ -104,7 +104,7 @@ impl<'w> Request<'w> {
     #[inline]
     pub fn access(&self) -> Access {
         use Control::*;
-        use Operation::{Add, Link, NewId, Object};
+        use Operation::{Add, Link, NewId, Object, Purge};
         match self {
             Request::Read
             | Request::Feed(_)
@@ -114,7 +114,7 @@ impl<'w> Request<'w> {
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
             Request::Control(Multi | Exec | Discard) => Access::Read,
             Request::Write(write)
-                if matches!(write.operation, Add { .. } | NewId | Object { .. } | Link { .. }) =>
+                if matches!(write.operation, Add { .. } | NewId | Object { .. } | Link { .. } | Purge(_)) =>
             {
                 Access::Write
             }

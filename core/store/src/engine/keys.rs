@@ -13,9 +13,10 @@
 //!               shard copy Once          period digest           the reply to a write with a ONCE key
 //!               shard copy FeedSegments                          the change feed's closed segments
 //!               shard copy Feed          version sequence        some entries of the feed, under the last one's id
+//!               shard copy Purge         version                 a purge that has not finished
 //!               shard copy Item          id type                 an object, or a list's head
 //!               shard copy LinkRow       id1 type !time !id2     a long list's link, newest first
-//!               shard copy LinkTime      id1 type id2            that link's time
+//!               shard copy LinkTime      id1 type id2            that link's time and version
 //!
 //! log space     shard                                            the inventory of the shard's copies
 //!               shard copy                                       the log's header
@@ -29,7 +30,7 @@ use liana_model::command::Digest;
 use liana_model::feed::FeedId;
 use liana_model::list::LinkPosition;
 use liana_model::recovery::CopyNumber;
-use liana_model::{Id, Key, ShardId};
+use liana_model::{Id, Key, ShardId, Version};
 use smallvec::SmallVec;
 
 /// No key is longer than this.
@@ -81,6 +82,7 @@ enum Table {
     OutboxCursor,
     Outbox,
     Once,
+    Purge,
     FeedSegments,
     Feed,
     Item,
@@ -152,6 +154,14 @@ impl CopyPrefix {
 
     pub(crate) fn once_before(self, period: u64) -> Range<RawKey> {
         self.table_key(Table::Once, &[])..self.table_key(Table::Once, &[&period.to_be_bytes()])
+    }
+
+    pub(crate) fn purges(self) -> Range<RawKey> {
+        with_prefix(self.table_key(Table::Purge, &[]))
+    }
+
+    pub(crate) fn purge(self, version: Version) -> RawKey {
+        self.table_key(Table::Purge, &[&version.to_be_bytes()])
     }
 
     /// An object's state, or a list's head.
@@ -279,6 +289,10 @@ pub fn item_of_row(key: &[u8]) -> Key {
 pub fn position_of_link_row(key: &[u8]) -> LinkPosition {
     let bits = !key.last_chunk().map_or(0, |bytes| u128::from_be_bytes(*bytes));
     LinkPosition { time: (bits >> 64) as u64, id2: bits as u64 }
+}
+
+pub fn version_of_purge(key: &[u8]) -> Version {
+    key.last_chunk().map_or(0, |bytes| Version::from_be_bytes(*bytes))
 }
 
 /// An inverse write's destination and sequence number.

@@ -9,6 +9,7 @@ use liana_model::query::Query;
 use liana_model::{Id, Key};
 
 use crate::engine::{CopyPrefix, RawKey, Read, Result, Space, decode, keys};
+use crate::state::list_rows::{LinkTime, cached_state};
 
 /// A view of the store as it was after one flush. It is cheap to clone, and may be used on any thread.
 #[derive(Clone)]
@@ -60,7 +61,7 @@ impl Reader {
         let heads = self.read_heads(&keys)?.into_iter().map(Option::unwrap_or_default);
         Ok(wanted
             .zip(heads)
-            .map(|((prefix, key), head)| StoredItem { reader: self, prefix, key, head })
+            .map(|((prefix, key), head)| StoredItem { reader: self, prefix, key, head: cached_state(key, head) })
             .collect())
     }
 
@@ -192,7 +193,7 @@ impl StoredItem<'_> {
         let mut positions = Vec::new();
         for &id2 in ids {
             if let Some(time) = self.reader.view.get(Space::Graph, &self.prefix.link_time(self.key, id2))? {
-                positions.push(LinkPosition { time: decode(&time)?, id2 });
+                positions.push(LinkPosition { time: decode::<LinkTime>(&time)?.time, id2 });
             }
         }
         positions.sort_unstable();

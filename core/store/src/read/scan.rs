@@ -9,6 +9,7 @@ use liana_model::scan::{Cursor, Page};
 
 use crate::engine::{CopyPrefix, Result, Space, keys};
 use crate::read::Reader;
+use crate::state::list_rows::Head;
 
 /// A page ends once it has this many items and links, or this many bytes.
 const PAGE_ENTRIES: usize = 4096;
@@ -61,7 +62,7 @@ impl ShardView {
                 continue;
             }
             let after = if key == from.key { from.after } else { LinkPosition::TOP };
-            let (state, stopped_at) = self.links(key, List::decode(&head), after, &mut size)?;
+            let (state, stopped_at) = self.links(key, Head::decode(&head).list, after, &mut size)?;
             items.push((key, state));
             if let Some(after) = stopped_at {
                 next = Some(Cursor { key, after });

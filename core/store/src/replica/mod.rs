@@ -50,7 +50,7 @@ use crate::event::Event;
 use crate::raft::{LogEntry, RaftNode};
 use crate::read::FeedView;
 use crate::settings::{Settings, StartMode};
-use crate::state::{Members, OutboxBacklog, StateMachine};
+use crate::state::{Members, OutboxBacklog, Purges, StateMachine};
 
 /// What all of a store's replicas know about the node on which they run.
 #[derive(Clone)]
@@ -212,6 +212,11 @@ impl Replica {
     /// Where the replica's rows lie in the engine. The prefix changes when a snapshot is installed.
     pub fn prefix(&self) -> CopyPrefix {
         self.state.prefix()
+    }
+
+    /// The shard's unfinished purges, as of the last entry applied.
+    pub fn purges(&self) -> &Purges {
+        self.state.purges()
     }
 
     /// The inverse writes in the shard's outbox, by destination. No backlog in the map is empty.

@@ -14,6 +14,7 @@ use super::ids::UpcomingIds;
 use super::members::Members;
 use super::outbox::OutboxBacklog;
 use super::prefetch::Rows;
+use super::purges::Purges;
 use crate::engine::{CopyPrefix, Result};
 
 /// The state machine's fields and outputs, borrowed while one entry is applied.
@@ -22,6 +23,7 @@ pub(super) struct Applier<'a> {
     pub applied: &'a mut AppliedState,
     pub members: &'a Members,
     pub backlogs: &'a mut BTreeMap<ShardId, OutboxBacklog>,
+    pub purges: &'a mut Purges,
     pub topology: &'a Topology,
     pub rows: Rows<'a>,
     pub ids: &'a mut UpcomingIds,
@@ -48,6 +50,10 @@ impl Applier<'_> {
             Command::Write(write) => self.write(write),
             Command::OutboxWrites { from, confirmed, first, writes } => {
                 self.receive_outbox_writes(from, confirmed, first, writes)
+            }
+            Command::PurgeSteps(steps) => {
+                self.apply_purge_steps(steps)?;
+                Ok(self.receipt(0, 0).into())
             }
             Command::Barrier => Ok(self.receipt(0, 0).into()),
             Command::TrimOutbox { to, through } => {
@@ -89,6 +95,7 @@ impl Applier<'_> {
             Operation::NewId => self.new_id()?.into(),
             Operation::Block(_) => unreachable!("a block has been decided above"),
             Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
+            Operation::Purge(target) => self.start_purge(target)?.into(),
             Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),
             Operation::Reconfigure { config } => self.reconfigure(config).into(),
             Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command),

@@ -17,7 +17,7 @@ use super::entry::CommandResult;
 use crate::engine::Result;
 
 /// A link's id1, type and id2.
-type LinkId = (Id, LinkType, Id);
+pub type LinkId = (Id, LinkType, Id);
 /// A change of type makes the most assignments: it removes a link and its inverse, and adds another pair.
 type Assignments = SmallVec<[LinkAssignment; 4]>;
 
@@ -25,11 +25,11 @@ type Assignments = SmallVec<[LinkAssignment; 4]>;
 /// inverse.
 pub fn both_directions((id1, kind, id2): LinkId, value: Option<(u64, Bytes)>) -> Assignments {
     let list = Key::list(id1, kind.id);
-    let mut assignments: Assignments = smallvec![LinkAssignment { list, id2, value: value.clone() }];
+    let mut assignments: Assignments = smallvec![LinkAssignment { list, inverse: kind.inverse, id2, value: value.clone() }];
     if let Some(inverse) = kind.inverse
         && Key::list(id2, inverse) != list
     {
-        assignments.push(LinkAssignment { list: Key::list(id2, inverse), id2: id1, value });
+        assignments.push(LinkAssignment { list: Key::list(id2, inverse), inverse: Some(kind.id), id2: id1, value });
     }
     assignments
 }
@@ -75,7 +75,7 @@ impl Applier<'_> {
         }
         let version_request =
             if self.is_local(id1) { None } else { Some(VersionRequest::Version { list: named_list, once }) };
-        let inverse = InverseWrite { assignments: remote.into_iter().collect(), version_request };
+        let inverse = InverseWrite { assignments: remote.into_iter().collect(), version_request, source_version: write_version };
         Ok(self.add_to_outbox(inverse_shard, inverse, receipt))
     }
 
@@ -92,7 +92,7 @@ impl Applier<'_> {
             return receipt.into();
         };
         let version_request = if self.is_local(*id1) { None } else { Some(VersionRequest::Replay(digest)) };
-        let empty = InverseWrite { assignments: SmallVec::new(), version_request };
+        let empty = InverseWrite { version_request, ..InverseWrite::default() };
         self.add_to_outbox(inverse_shard, empty, receipt)
     }
 

@@ -7,15 +7,18 @@
 //!
 //! - A *link row* holds the link's data. Its key has the time and id2, so the rows sort in list order.
 //! - A *link time* holds the link's time. Its key has only id2, so it is the index by which a write finds the link row.
+//!
+//! The head and the link times also hold each link's version. [`super::list_rows`] has their formats.
 
 use bytes::Bytes;
 use liana_model::change::{Change, Effect};
 use liana_model::command::LinkAssignment;
 use liana_model::feed::FeedChange;
 use liana_model::list::{Capacity, Link, LinkPosition, List};
-use liana_model::{Id, Key, Version};
+use liana_model::{Id, Key, TypeId, Version};
 
 use super::applier::Applier;
+use super::list_rows::{Head, LinkTime};
 use crate::engine::Result;
 
 /// A head holds no more than this, since every write to the list rewrites it.
@@ -26,35 +29,53 @@ impl Applier<'_> {
         Ok(List::decode(&self.head(list)?).version)
     }
 
+    pub fn list_length(&self, list: Key) -> Result<u64> {
+        Ok(List::decode(&self.head(list)?).count)
+    }
+
     /// The link's time and data.
     pub fn find_link(&self, list: Key, id2: Id) -> Result<Option<(u64, Bytes)>> {
-        let head = self.head(list)?;
-        let Some(position) = self.position(list, &List::decode(&head), id2)? else { return Ok(None) };
-        let data = match List::decode(&head).links.find(|link| link.position == position) {
-            Some(link) => head.slice_ref(link.data),
+        let row = self.head(list)?;
+        let head = Head::decode(&row);
+        let Some((position, _)) = self.locate(list, &head, id2)? else { return Ok(None) };
+        let data = match head.links().find(|(link, _)| link.position == position) {
+            Some((link, _)) => row.slice_ref(link.data),
             None => self.rows.get(self.prefix.link_row(list, position))?.unwrap_or_default(),
         };
         Ok(Some((position.time, data)))
     }
 
+    /// The version of the write that last set the link, if the link exists.
+    pub fn link_version(&self, list: Key, id2: Id) -> Result<Option<Version>> {
+        Ok(self.locate(list, &Head::decode(&self.head(list)?), id2)?.map(|(_, version)| version))
+    }
+
     /// Sets or removes one link, and returns whether the link existed before. Removing a link that is absent changes
     /// nothing.
-    pub fn assign(
+    pub fn assign(&mut self, assignment: LinkAssignment, version: Version) -> Result<bool> {
+        self.assign_with_link_version(assignment, version, version)
+    }
+
+    /// The same, but the link's version may differ from the list's, as when a damaged list is written again.
+    pub fn assign_with_link_version(
         &mut self,
-        LinkAssignment { list: key, id2, value }: LinkAssignment,
+        LinkAssignment { list: key, inverse, id2, value }: LinkAssignment,
         version: Version,
+        link_version: Version,
     ) -> Result<bool> {
-        let head = self.head(key)?;
-        let old = List::decode(&head);
-        let removed = self.position(key, &old, id2)?;
+        let row = self.head(key)?;
+        let mut old = Head::decode(&row);
+        old.inverse = inverse;
+        let removed = self.locate(key, &old, id2)?.map(|(position, _)| position);
         let added = value.map(|(time, data)| (LinkPosition { time, id2 }, data));
         if removed.is_none() && added.is_none() {
             return Ok(false);
         }
         let link = added.as_ref().map(|(position, data)| Link { position: *position, data });
-        let state = old.patched(version, removed, link, HEAD_CAPACITY);
-        self.update_rows(key, &old, List::decode(&state).is_whole(), removed, link);
-        self.rows.put(self.prefix.item(key), state);
+        let state = old.list.patched(version, removed, link, HEAD_CAPACITY);
+        self.update_rows(key, &old, List::decode(&state).is_whole(), removed, link.map(|link| (link, link_version)));
+        let head = old.encode_successor(state, removed, link.map(|link| (link.position, link_version)));
+        self.rows.put(self.prefix.item(key), head);
         let feed_change = match &added {
             Some((position, data)) => {
                 FeedChange::Link { list: key, id2, time: position.time, data: data.clone() }
@@ -65,7 +86,7 @@ impl Applier<'_> {
         self.changes.push(Change {
             key,
             version,
-            effect: Effect::List { follows: old.version, removed, added },
+            effect: Effect::List { follows: old.list.version, removed, added },
         });
         Ok(removed.is_some())
     }
@@ -74,14 +95,16 @@ impl Applier<'_> {
         Ok(self.rows.get(self.prefix.item(list))?.unwrap_or_default())
     }
 
-    /// Where the link to `id2` is in the list, if it exists.
-    fn position(&self, key: Key, list: &List, id2: Id) -> Result<Option<LinkPosition>> {
-        match list.links.map(|link| link.position).find(|position| position.id2 == id2) {
-            None if !list.is_whole() => {
-                Ok(self.rows.load(self.prefix.link_time(key, id2))?.map(|time| LinkPosition { time, id2 }))
-            }
-            found => Ok(found),
+    /// Where the link to `id2` is in the list, and the link's version, if it exists.
+    fn locate(&self, key: Key, head: &Head, id2: Id) -> Result<Option<(LinkPosition, Version)>> {
+        if let Some((link, version)) = head.links().find(|(link, _)| link.position.id2 == id2) {
+            return Ok(Some((link.position, version)));
         }
+        if head.list.is_whole() {
+            return Ok(None);
+        }
+        let row = self.rows.load(self.prefix.link_time(key, id2))?;
+        Ok(row.map(|LinkTime { time, version, .. }| (LinkPosition { time, id2 }, version)))
     }
 
     /// Keeps the link rows in step with the head. `old` is the head before the write, and `now_fits` says whether the
@@ -89,28 +112,29 @@ impl Applier<'_> {
     fn update_rows(
         &mut self,
         key: Key,
-        old: &List,
+        old: &Head,
         now_fits: bool,
         removed: Option<LinkPosition>,
-        added: Option<Link>,
+        added: Option<(Link, Version)>,
     ) {
-        match (old.is_whole(), now_fits) {
+        match (old.list.is_whole(), now_fits) {
             (true, true) => return,
-            (true, false) => old.links.for_each(|link| self.put_row(key, link)),
-            (false, true) => old.links.for_each(|link| self.delete_row(key, link.position)),
+            (true, false) => old.links().for_each(|link| self.put_row(key, old.inverse, link)),
+            (false, true) => old.links().for_each(|(link, _)| self.delete_row(key, link.position)),
             (false, false) => {}
         }
         if let Some(position) = removed {
             self.delete_row(key, position);
         }
         if !now_fits && let Some(link) = added {
-            self.put_row(key, link);
+            self.put_row(key, old.inverse, link);
         }
     }
 
-    fn put_row(&mut self, list: Key, Link { position, data }: Link) {
+    fn put_row(&mut self, list: Key, inverse: Option<TypeId>, (link, version): (Link, Version)) {
+        let Link { position, data } = link;
         self.rows.put(self.prefix.link_row(list, position), Bytes::copy_from_slice(data));
-        self.rows.save(self.prefix.link_time(list, position.id2), &position.time);
+        self.rows.save(self.prefix.link_time(list, position.id2), &LinkTime { time: position.time, version, inverse });
     }
 
     fn delete_row(&mut self, list: Key, position: LinkPosition) {

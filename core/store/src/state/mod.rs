@@ -7,9 +7,10 @@
 //! rows.
 //!
 //! - [`entry`]: the payload of a log entry, and the result of a command. [`applier`] executes the commands.
-//! - [`objects`], [`ids`], [`links`], [`lists`]: the writes to the graph.
+//! - [`objects`], [`ids`], [`links`], [`lists`], [`list_rows`]: the writes to the graph.
 //! - [`outbox`]: carries a link's inverse, or a block's part, to another shard.
 //! - [`blocks`], [`conditions`]: several writes that take effect together.
+//! - [`purges`]: deletes whole lists in the background.
 //! - [`once`]: recognizes a retried write.
 //! - [`feed`]: records every change for `XREAD`, and trims the oldest.
 //! - [`members`], [`admin_commands`]: the Raft group, and the operator's commands.
@@ -24,6 +25,7 @@ mod entry;
 mod feed;
 mod ids;
 mod links;
+pub(crate) mod list_rows;
 pub(crate) mod lists;
 mod members;
 mod new_history;
@@ -31,6 +33,7 @@ mod objects;
 mod once;
 mod outbox;
 pub mod prefetch;
+pub(crate) mod purges;
 mod salvage;
 #[cfg(test)]
 mod tests;
@@ -53,6 +56,7 @@ pub use self::new_history::NewHistory;
 pub use self::outbox::{OutboxBacklog, OutboxCursor};
 pub use self::prefetch::{FetchedRows, PrefetchQueue};
 use self::prefetch::{Lookahead, Rows};
+pub use self::purges::Purges;
 use crate::engine::{CopyPrefix, RawKey, Read, Result, Space, WriteBatch, decode};
 
 /// A command of a few bytes, such as a merge, can rewrite a megabyte, so the *cost* of an entry is counted in bytes of
@@ -89,6 +93,7 @@ pub struct StateMachine {
     members: Members,
     failover_log: FailoverLog,
     backlogs: BTreeMap<ShardId, OutboxBacklog>,
+    purges: Purges,
     ids: UpcomingIds,
     feed: FeedWriter,
     pub lookahead: Lookahead,
@@ -105,6 +110,7 @@ impl StateMachine {
             applied: load(engine, &prefix.applied_state())?.unwrap_or_default(),
             failover_log: load(engine, &prefix.failover_log())?.unwrap_or_default(),
             backlogs: outbox::read_backlogs(engine, prefix)?,
+            purges: Purges::read(engine, prefix)?,
             ids: UpcomingIds::new(prefix.shard),
             feed: FeedWriter::new(load(engine, &prefix.feed_segments())?.unwrap_or_default()),
             lookahead: Lookahead::default(),
@@ -211,6 +217,7 @@ impl StateMachine {
             applied: &mut self.applied,
             members: &self.members,
             backlogs: &mut self.backlogs,
+            purges: &mut self.purges,
             topology,
             rows: Rows::new(batch, &mut self.lookahead.rows),
             ids: &mut self.ids,

@@ -23,8 +23,8 @@
 //! step 3, so an acknowledged write is in both lists. This module has steps 1, 3 and 5, and `liana-leader` has the
 //! other two.
 //!
-//! The outbox carries the parts of a [block](liana_model::block) in the same way, and numbers them together with the
-//! inverse writes.
+//! The outbox carries the parts of a [block](liana_model::block) and the deletes of a [purge](liana_model::purge) in the
+//! same way, and numbers them together with the inverse writes.
 //!
 //! # Sequence numbers
 //!
@@ -66,6 +66,8 @@ pub struct OutboxCursor {
     /// What `received` was when the source's numbers last jumped. A source that has started a new history renumbers its
     /// outbox, and this tells which of those inverse writes had already arrived under their first numbers.
     pub received_before_jump: u64,
+    /// Every inverse write that had this version or a lower one on the source has been applied.
+    pub source_version: Version,
 }
 
 impl OutboxBacklog {
@@ -152,7 +154,7 @@ impl Applier<'_> {
     ) -> Result<CommandResult> {
         let mut cursor: OutboxCursor = self.rows.load(self.prefix.outbox_cursor(from))?.unwrap_or_default();
         if confirmed > cursor.received {
-            cursor = OutboxCursor { received: confirmed, received_before_jump: cursor.received };
+            cursor = OutboxCursor { received: confirmed, received_before_jump: cursor.received, ..cursor };
         }
         let mut versions = Vec::new();
         let mut parts = Vec::new();
@@ -167,7 +169,9 @@ impl Applier<'_> {
                     continue;
                 }
                 match write.payload {
+                    OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(delete)?,
                     OutboxPayload::Inverse(inverse) => {
+                        cursor.source_version = cursor.source_version.max(inverse.source_version);
                         if let Some(version) = self.apply_inverse_write(inverse)? {
                             versions.push((cursor.received, version));
                         }

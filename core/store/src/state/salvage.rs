@@ -12,10 +12,11 @@ use liana_model::cluster::Topology;
 use liana_model::command::LinkAssignment;
 use liana_model::list::{LinkPosition, List};
 use liana_model::object::Object;
-use liana_model::{Id, Key, Version};
+use liana_model::{Id, Key, TypeId, Version};
 
 use super::StateMachine;
-use crate::engine::{CopyPrefix, RawKey, Read, ReadableRows, Result, Space, WriteBatch, keys};
+use super::list_rows::{Head, LinkTime};
+use crate::engine::{CopyPrefix, RawKey, Read, ReadableRows, Result, Space, WriteBatch, decode, keys};
 
 impl StateMachine {
     /// The highest version in the copy. If the row that records it is missing or may be stale, every item is read.
@@ -64,8 +65,10 @@ impl StateMachine {
         let mut changes = Vec::new();
         let mut applier = self.applier(topology, batch, &mut changes);
         for list in affected {
-            for (LinkPosition { time, id2 }, data) in readable_links(rows, prefix, list)? {
-                applier.assign(LinkAssignment { list, id2, value: Some((time, data)) }, version)?;
+            let SurvivingList { inverse, links } = read_surviving_list(rows, prefix, list)?;
+            for (LinkPosition { time, id2 }, (data, link_version)) in links {
+                let assignment = LinkAssignment { list, inverse, id2, value: Some((time, data)) };
+                applier.assign_with_link_version(assignment, version, link_version)?;
                 applier.changes.clear();
             }
         }
@@ -111,19 +114,31 @@ fn find_long_lists(
     Ok(())
 }
 
-/// The links that survive in a list's head or in its link rows.
-fn readable_links(
-    rows: &ReadableRows,
-    prefix: CopyPrefix,
-    list: Key,
-) -> Result<BTreeMap<LinkPosition, Bytes>> {
-    let head = rows.get(Space::Graph, &prefix.item(list))?.unwrap_or_default();
-    let in_head = List::decode(&head).links.map(|link| (link.position, Bytes::copy_from_slice(link.data)));
-    let mut links: BTreeMap<_, _> = in_head.collect();
+/// What can still be read of a long list.
+struct SurvivingList {
+    inverse: Option<TypeId>,
+    /// Each link's data and version. A link whose version is lost has version 0, so any purge deletes it.
+    links: BTreeMap<LinkPosition, (Bytes, Version)>,
+}
+
+/// A link survives if it is in the list's head, or has its link row.
+fn read_surviving_list(rows: &ReadableRows, prefix: CopyPrefix, list: Key) -> Result<SurvivingList> {
+    let row = rows.get(Space::Graph, &prefix.item(list))?.unwrap_or_default();
+    let head = Head::decode(&row);
+    let mut inverse = head.inverse;
+    let mut links: BTreeMap<_, _> =
+        head.links().map(|(link, version)| (link.position, (row.slice_ref(link.data), version))).collect();
     let range = prefix.link_rows_after(list, LinkPosition::TOP);
     rows.scan(Space::Graph, keys::borrow(&range), &mut |row, data| {
-        links.insert(keys::position_of_link_row(row), Bytes::copy_from_slice(data));
+        links.entry(keys::position_of_link_row(row)).or_default().0 = Bytes::copy_from_slice(data);
         true
     })?;
-    Ok(links)
+    for (position, (_, version)) in &mut links {
+        if let Some(row) = rows.get(Space::Graph, &prefix.link_time(list, position.id2))? {
+            let link_time: LinkTime = decode(&row)?;
+            *version = link_time.version;
+            inverse = link_time.inverse;
+        }
+    }
+    Ok(SurvivingList { inverse, links })
 }

@@ -1,4 +1,4 @@
-//! The routes for the `LINK.*` commands: reads of a list, and writes of one link.
+//! The routes for the `LINK.*` commands: reads of a list, and writes of one link or a whole list.
 
 use axum::Json;
 use axum::response::Response;
@@ -136,6 +136,14 @@ pub async fn retype(
 ) -> Result<Response> {
     let command = on_link("LINK.RETYPE", link).word(body.kind);
     Ok(WriteResult::from_reply(follower.send(options.add_to(command)).await?)?.found_or_not("link"))
+}
+
+pub async fn clear(
+    follower: Follower,
+    list: ListPath,
+    Query(_, options): Query<NoParameters, WriteOptions>,
+) -> Result<Json<WriteResult>> {
+    WriteResult::from_reply(follower.send(options.add_to(on_list("LINK.CLEAR", list))).await?).map(Json)
 }
 
 fn on_list(name: &str, Path((id1, kind)): ListPath) -> Command {

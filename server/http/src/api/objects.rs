@@ -118,6 +118,15 @@ pub async fn delete(follower: Follower, Path(id): Path<Decimal>, query: Conditio
     Ok(write(follower, Command::new("OBJ.DEL").word(id), query).await?.found_or_not("object"))
 }
 
+/// An absent object is no error, since its lists are cleared all the same.
+pub async fn purge(
+    follower: Follower,
+    Path(id): Path<Decimal>,
+    Query(_, options): Query<NoParameters, WriteOptions>,
+) -> Result<Json<WriteResult>> {
+    WriteResult::from_reply(follower.send(options.add_to(Command::new("OBJ.PURGE").word(id))).await?).map(Json)
+}
+
 async fn write(follower: Follower, command: Command, query: Conditional) -> Result<WriteResult> {
     let Query(condition, options) = query;
     WriteResult::from_reply(

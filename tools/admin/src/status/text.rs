@@ -1,11 +1,14 @@
 //! Formats a cluster's status for a terminal.
 
+use std::cmp::Reverse;
+
 use liana_health::{DamageReport, Figures, NodeStatus, ShardState, Status};
 
 use crate::table::table;
 
 /// How many unhealthy nodes are listed without `--nodes`.
 const MAX_NODES: usize = 20;
+const MAX_PURGING_SHARDS: usize = 20;
 const METRIC_HEADINGS: [&str; 8] =
     ["READS/S", "HITS", "READ P99", "WRITES/S", "WRITE P99", "FAILED/S", "LAG", "CORES"];
 
@@ -20,6 +23,7 @@ pub fn render(status: &Status, every_node: bool) -> String {
         sections.push(nodes(&shown));
     }
     sections.extend(damage(status));
+    sections.extend(purges(status));
     sections.extend(shards(status));
     if status.problems.is_empty() {
         sections.push("The cluster is healthy.".into());
@@ -63,6 +67,20 @@ fn damage(status: &Status) -> Option<String> {
         [node.member.name.clone()].into_iter().chain(counts.map(|count| count.to_string())).collect()
     });
     Some(table(&["NODE", "REPLICAS FOUND DAMAGED", "REPAIRED", "REBUILDING", "QUARANTINED COPIES"], rows))
+}
+
+/// Lists the shards on which `LINK.CLEAR` or `OBJ.PURGE` is still deleting links, with the most links left first.
+fn purges(status: &Status) -> Option<String> {
+    let mut shards: Vec<_> =
+        status.shards.iter().filter_map(|shard| Some((shard.shard, shard.purges.as_ref()?))).collect();
+    if shards.is_empty() {
+        return None;
+    }
+    shards.sort_by_key(|(_, purges)| Reverse(purges.links_left));
+    let rows = shards.into_iter().take(MAX_PURGING_SHARDS).map(|(shard, purges)| {
+        vec![shard.to_string(), purges.unfinished.to_string(), purges.links_left.to_string(), purges.oldest_id.clone()]
+    });
+    Some(table(&["SHARD", "UNFINISHED PURGES", "LINKS LEFT", "ID OF THE OLDEST"], rows))
 }
 
 fn shards(status: &Status) -> Option<String> {

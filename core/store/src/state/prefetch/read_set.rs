@@ -1,11 +1,14 @@
 //! Predicts which rows an entry's commands will read. A wrong prediction costs time, and nothing else.
 
+use std::collections::BTreeSet;
+
 use liana_model::block::digest_of_write;
 use liana_model::catalog::LinkType;
 use liana_model::cluster::Topology;
 use liana_model::command::{
     Command, Digest, InverseWrite, LinkEdit, Operation, OutboxPayload, OutboxWrite, VersionRequest, Write,
 };
+use liana_model::purge::PurgeStep;
 use liana_model::{Id, Key, Millis};
 
 use crate::engine::{CopyPrefix, RawKey};
@@ -42,6 +45,7 @@ impl StateMachine {
                     set.lookups.push(Lookup::Row(prefix.outbox_cursor(*from)));
                     writes.iter().for_each(|write| set.add_outbox_write(write));
                 }
+                Command::PurgeSteps(steps) => steps.iter().for_each(|step| set.add_purge_step(step)),
                 Command::Barrier | Command::TrimOutbox { .. } => {}
             }
         }
@@ -69,6 +73,7 @@ impl ReadSet<'_> {
     fn add_outbox_write(&mut self, write: &OutboxWrite) {
         match &write.payload {
             OutboxPayload::Inverse(inverse) => self.add_inverse_write(inverse),
+            OutboxPayload::PurgeDelete(delete) => self.add_local_directions((delete.id1, delete.kind, delete.id2)),
             OutboxPayload::BlockPart(part) => {
                 for (index, write) in &part.writes {
                     match part.once {
@@ -87,6 +92,7 @@ impl ReadSet<'_> {
                 if self.prefix.shard == self.topology.catalog_shard() => {}
             Operation::Add { .. } | Operation::NewId => self.new_objects += 1,
             Operation::Object { id, .. } => self.add_item(Key::object(id)),
+            Operation::Purge(target) => self.add_item(target.key()),
             Operation::Define { .. } => self.add_item(Key::CATALOG),
             Operation::Link { id1, kind, id2, ref edit } => {
                 self.add_local_directions((id1, kind, id2));
@@ -96,6 +102,19 @@ impl ReadSet<'_> {
             }
             Operation::AdminCommand { .. } | Operation::Reconfigure { .. } | Operation::Block(_) => {}
         }
+    }
+
+    fn add_purge_step(&mut self, step: &PurgeStep) {
+        let mut ordering_shards = BTreeSet::new();
+        for &(kind, ref ids) in &step.links {
+            for &id2 in ids {
+                self.add_local_directions((step.id, kind, id2));
+                ordering_shards.insert(self.topology.shards_for_link(step.id, kind, id2).0);
+            }
+        }
+        ordering_shards.remove(&self.prefix.shard);
+        let cursors = ordering_shards.into_iter().map(|shard| Lookup::Row(self.prefix.outbox_cursor(shard)));
+        self.lookups.extend(cursors);
     }
 
     fn add_inverse_write(&mut self, write: &InverseWrite) {

@@ -10,9 +10,9 @@ use bytes::Bytes;
 use liana_model::catalog::LinkType;
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive, Topology};
 use liana_model::command::{Command, LinkEdit, Operation, Outcome, Write};
-use liana_model::list::List;
 use liana_model::{Id, Key, Millis, ShardId};
 
+use super::list_rows::Head;
 use super::{CommandResult, EntryPayload, OutboxBacklog, StateMachine};
 use crate::engine::{CopyPrefix, MemoryEngine, WriteBatch};
 
@@ -95,7 +95,7 @@ impl Shard {
 
     /// The time of each link in the list's head, newest first.
     fn link_times(&self, list: Key) -> Vec<u64> {
-        List::decode(&self.head(list)).links.map(|link| link.position.time).collect()
+        Head::decode(&self.head(list)).list.links.map(|link| link.position.time).collect()
     }
 
     /// An id that lies on this shard.

@@ -1,0 +1,188 @@
+//! Drives the [purges](liana_model::purge) of the shards whose primaries are on this worker.
+//!
+//! On each tick the worker starts at most one read, which finds the next links of as many purges as its budget allows.
+//! When the read is done, the links are proposed to their shards' logs. So a worker deletes at most ten budgets a
+//! second, however many purges it has, and no event-loop iteration applies more than one budget for a shard.
+//!
+//! The shards take turns, and so do the purges of each shard, so a small purge never waits for a large one to finish.
+//! All progress is in the shard's log. This module keeps only whose turn it is, which a new primary does not need.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
+
+use liana_model::command::Command;
+use liana_model::purge::{Purge, PurgeStep};
+use liana_model::{Millis, Now, ShardId, Version};
+use liana_store::engine::{CopyPrefix, Result};
+use liana_store::{OutboxBacklog, Reader, Replica, Store};
+
+use crate::damage::unless_damaged;
+use crate::timeouts::{PURGE_RESEND, PURGE_STEP_TIMEOUT};
+
+/// A purge counts against a read's budget as this many links, besides those that it has.
+const LINKS_PER_PURGE: usize = 4;
+/// A shard's purges pause while its outbox has this many rows, so they cannot fill it while a destination is away.
+const MAX_OUTBOX_ROWS: u64 = 16_384;
+
+/// Reads and proposes the steps of one worker's purges.
+pub struct PurgeDriver {
+    /// How many links one read may look at.
+    budget: usize,
+    /// The shards whose primaries are here, and which have purges.
+    shards: BTreeMap<ShardId, ShardTurn>,
+    /// The shard that the next read starts with.
+    next_shard: ShardId,
+    is_read_due: bool,
+    is_reading: bool,
+    /// How many links the steps that this worker has proposed have named.
+    pub links_proposed: u64,
+}
+
+#[derive(Default)]
+struct ShardTurn {
+    /// The shard's next read starts with the first purge after this one.
+    last_purge: Version,
+    /// Set while proposed steps have not been applied: the replica's count of such commands then, and the time.
+    proposed: Option<(u64, Millis)>,
+    /// For each purge that is only checking, when this primary first saw it do so.
+    checking_since: BTreeMap<Version, Millis>,
+}
+
+/// The next steps of some purges, to be read on any thread.
+pub struct PurgeRead {
+    reader: Reader,
+    budget: usize,
+    started_at: Millis,
+    shards: Vec<ShardRead>,
+}
+
+struct ShardRead {
+    shard: ShardId,
+    term: u64,
+    prefix: CopyPrefix,
+    /// Each purge's version and state, and whether it should wait for the deletes that it has already sent.
+    purges: Vec<(Version, Purge, bool)>,
+}
+
+/// The result of a [`PurgeRead`]. It leaves out the shards that the budget did not reach.
+pub struct PurgeResult {
+    started_at: Millis,
+    shards: Vec<ShardSteps>,
+}
+
+struct ShardSteps {
+    shard: ShardId,
+    term: u64,
+    last_purge: Version,
+    steps: Vec<PurgeStep>,
+}
+
+impl PurgeDriver {
+    pub fn new(budget: usize) -> PurgeDriver {
+        assert!(budget > 0, "a purge must be able to advance");
+        let shards = BTreeMap::new();
+        PurgeDriver { budget, shards, next_shard: 0, is_read_due: false, is_reading: false, links_proposed: 0 }
+    }
+
+    pub fn tick(&mut self) {
+        self.is_read_due = !self.is_reading;
+    }
+
+    /// It must be called straight after the store's flush, so that the read sees every purge that it is given.
+    pub fn start_read(&mut self, store: &Store, now: Now) -> Option<PurgeRead> {
+        if !std::mem::take(&mut self.is_read_due) {
+            return None;
+        }
+        let mut replicas: Vec<_> = store.replicas().filter(|replica| has_purges_to_drive(replica)).collect();
+        self.shards.retain(|&shard, _| store.replica(shard).is_some_and(has_purges_to_drive));
+        let earlier_shards = replicas.partition_point(|replica| replica.shard() < self.next_shard);
+        replicas.rotate_left(earlier_shards);
+
+        let mut room = self.budget.div_ceil(LINKS_PER_PURGE);
+        let mut shards = Vec::new();
+        for replica in replicas {
+            let turn = self.shards.entry(replica.shard()).or_default();
+            if room > 0 && turn.is_ready(replica, now) {
+                let purges = turn.next_purges(replica, room, now);
+                room -= purges.len();
+                let term = replica.primary()?.term;
+                shards.push(ShardRead { shard: replica.shard(), term, prefix: replica.prefix(), purges });
+            }
+        }
+        if shards.is_empty() {
+            return None;
+        }
+        self.is_reading = true;
+        Some(PurgeRead { reader: store.reader(), budget: self.budget, started_at: now.steady, shards })
+    }
+
+    /// Proposes the steps that have been read. Steps that are refused, or lost, are simply read again.
+    pub fn finish(&mut self, result: PurgeResult, store: &mut Store) {
+        self.is_reading = false;
+        for ShardSteps { shard, term, last_purge, steps } in result.shards {
+            self.next_shard = shard.wrapping_add(1);
+            let (Some(turn), Some(replica)) = (self.shards.get_mut(&shard), store.replica(shard)) else { continue };
+            turn.last_purge = last_purge;
+            let applied = replica.purges().commands_applied;
+            let links: usize = steps.iter().map(PurgeStep::link_count).sum();
+            if !steps.is_empty() && store.propose(shard, Some(term), None, Command::PurgeSteps(steps)).is_ok() {
+                turn.proposed = Some((applied, result.started_at));
+                self.links_proposed += links as u64;
+            }
+        }
+    }
+}
+
+fn has_purges_to_drive(replica: &Replica) -> bool {
+    !replica.purges().unfinished.is_empty() && replica.is_primary()
+}
+
+impl ShardTurn {
+    /// A read that began before the last steps were applied would find the same links again.
+    fn is_ready(&self, replica: &Replica, now: Now) -> bool {
+        let awaits_steps = self.proposed.is_some_and(|(applied, at)| {
+            replica.purges().commands_applied == applied && now.since(at) < PURGE_STEP_TIMEOUT
+        });
+        let outbox_rows: u64 = replica.outbox_backlogs().values().map(OutboxBacklog::count).sum();
+        !awaits_steps && outbox_rows < MAX_OUTBOX_ROWS
+    }
+
+    /// At most `limit` purges, in the order of their turns.
+    fn next_purges(&mut self, replica: &Replica, limit: usize, now: Now) -> Vec<(Version, Purge, bool)> {
+        let unfinished = &replica.purges().unfinished;
+        self.checking_since.retain(|version, _| unfinished.get(version).is_some_and(|purge| purge.is_checking));
+        let in_turn = unfinished.range((Excluded(self.last_purge), Unbounded)).chain(unfinished.range(..=self.last_purge));
+        let mut purges = Vec::new();
+        for (&version, &purge) in in_turn.take(limit) {
+            let should_wait = purge.is_checking
+                && now.since(*self.checking_since.entry(version).or_insert(now.steady)) < PURGE_RESEND;
+            purges.push((version, purge, should_wait));
+        }
+        purges
+    }
+}
+
+impl PurgeRead {
+    pub fn run(self) -> Result<PurgeResult> {
+        let mut budget = self.budget;
+        let mut shards = Vec::new();
+        for ShardRead { shard, term, prefix, purges } in self.shards {
+            if budget == 0 {
+                break;
+            }
+            let mut read = ShardSteps { shard, term, last_purge: 0, steps: Vec::new() };
+            for (version, purge, should_wait) in purges {
+                if budget == 0 {
+                    break;
+                }
+                read.last_purge = version;
+                // The store quarantines a damaged copy on its next tick, and the next primary goes on with the purge.
+                let step = unless_damaged(self.reader.purge_step(prefix, (version, &purge), &mut budget))?;
+                read.steps.extend(step.filter(|step| !should_wait || step.links.is_empty()));
+                budget = budget.saturating_sub(LINKS_PER_PURGE);
+            }
+            shards.push(read);
+        }
+        Ok(PurgeResult { started_at: self.started_at, shards })
+    }
+}

@@ -25,6 +25,8 @@ pub const GRAPH_COMMANDS: &[&str] = &[
     "OBJ.ADD name data write",
     "OBJ.ADD name data HOME r0 write",
     "OBJ.ADD name data NEAR id write",
+    "OBJ.NEWID write",
+    "OBJ.NEWID NEAR id write",
     "OBJ.PUT id name data write",
     "OBJ.PUT id name data IFVERSION n write",
     "OBJ.UPDATE id data write",
@@ -39,6 +41,10 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "LINK.DEFINE name",
     "LINK.DEFINE name INVERSE type",
     "LINK.TYPES",
+    "MULTI",
+    "EXEC",
+    "DISCARD",
+    "WATCH id",
     "PING",
     "ECHO data",
     "HELLO n AUTH name data SETNAME name",
@@ -101,6 +107,21 @@ pub fn command(random: &mut SmallRng, templates: &[&str], topology: &Topology) -
         }
     }
     words
+}
+
+/// Draws a whole block, which is usually of writes alone or of reads alone, so that it is not refused.
+pub fn block(random: &mut SmallRng, topology: &Topology) -> Vec<Words> {
+    let options = pick(random, &[" write", " write", " write", " read", ""]);
+    let templates: Vec<_> =
+        GRAPH_COMMANDS.iter().copied().filter(|template| template.ends_with(options)).collect();
+    let length =
+        if random.random_ratio(1, 100) { random.random_range(990..1010) } else { random.random_range(0..6) };
+    // A long block of every kind of write would always have a bad command, or conditions on two shards.
+    let templates = if length > 6 { vec!["LINK.ADD id l n"] } else { templates };
+    let mut commands = vec![vec![b"MULTI".to_vec()]];
+    commands.extend((0..length).map(|_| command(random, &templates, topology)));
+    commands.push(vec![b"EXEC".to_vec()]);
+    commands
 }
 
 fn word(random: &mut SmallRng, part: &str, topology: &Topology) -> Vec<u8> {

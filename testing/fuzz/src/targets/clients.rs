@@ -7,7 +7,7 @@ use liana_protocol::resp::{Access, User, Users};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::commands::{GRAPH_COMMANDS, OTHER_COMMANDS, command, frame, mutate_command};
+use crate::commands::{GRAPH_COMMANDS, OTHER_COMMANDS, block, command, frame, mutate_command};
 use crate::harness::Harness;
 use crate::mutation::{mutate_bytes, pick};
 use crate::runner::Round;
@@ -25,10 +25,15 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
         let well_framed = random.random_range(0..12);
         let mut sent = 0;
         while sent < well_framed && !round.is_over() {
-            let bytes = mutated_command(random, &harness);
+            let is_block = random.random_ratio(1, 6) && !harness.session.is_unauthenticated();
+            let (bytes, commands) = if is_block {
+                mutated_block(random, &harness)
+            } else {
+                (mutated_command(random, &harness), 1)
+            };
             let is_last = harness.session.is_unauthenticated() && bytes.len() > UNAUTHENTICATED_LIMIT;
             round.input(|| send_input(random, &mut harness, &bytes));
-            sent += 1;
+            sent += commands;
             if is_last {
                 break;
             }
@@ -63,6 +68,16 @@ fn mutated_command(random: &mut SmallRng, harness: &Harness) -> Vec<u8> {
     let mut words = command(random, templates, &harness.topology);
     (0..pick(random, &[0, 0, 1, 1, 3])).for_each(|_| mutate_command(random, &mut words, &harness.topology));
     frame(&words)
+}
+
+/// Returns a block, in which one command may be mutated, and the number of its commands.
+fn mutated_block(random: &mut SmallRng, harness: &Harness) -> (Vec<u8>, usize) {
+    let mut commands = block(random, &harness.topology);
+    if random.random_ratio(1, 3) {
+        let at = random.random_range(0..commands.len());
+        mutate_command(random, &mut commands[at], &harness.topology);
+    }
+    (commands.iter().flat_map(frame).collect(), commands.len())
 }
 
 /// Sends the bytes in two pieces. Returns false if they were answered at once with `ERR`.

@@ -8,12 +8,13 @@ use std::collections::BTreeMap;
 
 use liana_model::NodeId;
 use liana_model::cluster::Survive;
-use liana_protocol::peer::{self, ConnectionEvent, Hello, Message};
+use liana_model::command::{Command, Operation, Outcome, Write};
+use liana_protocol::peer::{self, ConnectionEvent, Hello, Message, Proposal};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 
-use crate::commands::{GRAPH_COMMANDS, OTHER_COMMANDS, command, frame};
+use crate::commands::{GRAPH_COMMANDS, OTHER_COMMANDS, block, command, frame};
 use crate::harness::Harness;
 use crate::mutation::{mutate_bytes, number, pick};
 use crate::runner::Round;
@@ -63,8 +64,9 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
 
 fn do_normal_work(random: &mut SmallRng, harness: &mut Harness) {
     let templates = pick(random, &[GRAPH_COMMANDS, GRAPH_COMMANDS, GRAPH_COMMANDS, OTHER_COMMANDS]);
-    match random.random_range(0..4) {
+    match random.random_range(0..5) {
         0 => harness.tick(),
+        4 => harness.send(&block(random, &harness.topology).iter().flat_map(frame).collect::<Vec<_>>()),
         1 => harness.run_until_idle(),
         _ => harness.send(&frame(&command(random, templates, &harness.topology))),
     }
@@ -89,6 +91,14 @@ impl Samples {
                     vec![body[0], 0, body[3]]
                 }
                 Message::Group { .. } | Message::Stream { .. } => vec![body[0], body[2]],
+                Message::Propose(Proposal { command: Command::OutboxWrites { .. }, .. }) => vec![body[0], 0],
+                Message::Propose(Proposal {
+                    command: Command::Write(Write { operation: Operation::Block(_), .. }),
+                    ..
+                }) => vec![body[0], 1],
+                Message::Outcome { outcome: Outcome::BlockDone(_) | Outcome::PartApplied { .. }, .. } => {
+                    vec![body[0], 0]
+                }
                 _ => vec![body[0]],
             };
             let samples = self.0.entry(kind).or_default();

@@ -1,8 +1,10 @@
 //! Checks that every command is answered within five seconds, in a form that the contract describes.
 
+use std::collections::HashSet;
+
 use super::{FIVE_SECONDS, Verdict};
 use crate::history::{
-    Exchange, FailureCode, FaultKind, History, MILLISECOND, Micros, Operation, Purpose, seconds,
+    Exchange, FailureCode, FaultKind, History, MILLISECOND, Micros, Operation, Purpose, Write, seconds,
 };
 
 /// The allowance for the round trip to a follower on another continent, which is not the follower's fault.
@@ -75,6 +77,10 @@ fn connection_opened_at(history: &History, op: &Operation) -> Micros {
 /// Checks the form of every reply. The workload sends no invalid command, so `ERR` is never a correct answer.
 pub fn well_formed(history: &History) -> Verdict {
     let mut verdict = Verdict::new("every reply is well formed");
+    let conditional_blocks = conditional_blocks(history);
+    let may_conflict = |write: &Write| {
+        write.if_version.is_some() || write.block.is_some_and(|block| conditional_blocks.contains(&block))
+    };
     for op in &history.operations {
         let write = match &op.exchange {
             Exchange::Write(write, _) => Some(write),
@@ -83,7 +89,7 @@ pub fn well_formed(history: &History) -> Verdict {
         let wrong_failure = op.failures().find(|failure| match failure.code {
             FailureCode::Err | FailureCode::Malformed => true,
             FailureCode::Unknown => write.is_none(),
-            FailureCode::Conflict => write.is_none_or(|write| write.if_version.is_none()),
+            FailureCode::Conflict => !write.is_some_and(may_conflict),
             _ => false,
         });
         let wrong_ack = op.ack().filter(|ack| {
@@ -96,6 +102,15 @@ pub fn well_formed(history: &History) -> Verdict {
         verdict.case(wrong.map(|reply| format!("{op} got `{reply}`")));
     }
     verdict
+}
+
+/// The blocks in which some write has `IFVERSION`.
+fn conditional_blocks(history: &History) -> HashSet<u64> {
+    let blocks = history.operations.iter().filter_map(|op| match &op.exchange {
+        Exchange::Write(write, _) if write.if_version.is_some() => write.block,
+        _ => None,
+    });
+    blocks.collect()
 }
 
 fn is_token(text: &str) -> bool {

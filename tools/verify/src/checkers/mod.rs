@@ -5,6 +5,7 @@
 //! Promises 1 to 8 are checked here. Promise 9 is checked by `liana-disk-trials`.
 
 mod answers;
+mod blocks;
 mod convergence;
 mod count_and_range;
 mod freshness;
@@ -64,6 +65,7 @@ pub fn check(history: &History, tolerances: Tolerances) -> Report {
         if_version::check(analysis),
         new_ids::check(analysis),
         pipelines::check(analysis),
+        blocks::check(analysis),
         answers::on_time(history),
         answers::well_formed(history),
     ];

@@ -96,6 +96,10 @@ pub struct Write {
     pub if_version: Option<u64>,
     /// Whether the write has the `ONCE` option, which makes a retry safe.
     pub once: bool,
+    /// Identifies the `MULTI` block that holds the write, if there is one. A block's writes share their times, and any
+    /// failure.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub block: Option<u64>,
 }
 
 /// A write command. The data is not recorded, because it is derived from the write's id.

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 
 use super::connection::Connection;
 use super::keys::Keys;
@@ -35,6 +36,15 @@ impl Client {
 
     pub fn any_follower(&mut self) -> usize {
         self.rng.random_range(0..self.connections.len())
+    }
+
+    /// A random follower of the client's own region, because `ONCE` only covers retries within one region.
+    pub fn neighbour(&mut self) -> usize {
+        let Client { recorder, rng, home_follower, .. } = self;
+        let region = &recorder.followers[*home_follower].region;
+        let all = 0..recorder.followers.len();
+        let near: Vec<usize> = all.filter(|&index| recorder.followers[index].region == *region).collect();
+        *near.choose(rng).unwrap_or(home_follower)
     }
 
     /// Draws the queries for one read. A single item gets one query half of the time. Otherwise each item

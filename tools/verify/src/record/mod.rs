@@ -7,6 +7,7 @@
 //! 3. Readers, writers and probes run at every follower, while the nemesis injects faults.
 //! 4. After the last fault has healed, [`read_back`] reads every written item at every follower.
 
+mod block_writer;
 mod client;
 mod commands;
 mod connection;
@@ -73,7 +74,7 @@ pub struct Options {
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub followers: Option<u64>,
     /// The clients for each follower: this many readers without read options, this many readers with read
-    /// options, and twice this many writers.
+    /// options, twice this many writers, and this many writers of blocks.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=64))]
     pub clients: u64,
     /// Enable tickets (out-of-order replies) on half of the connections. The Rust client uses tickets.
@@ -163,6 +164,7 @@ fn start_clients(recorder: &Arc<Recorder>, options: &Options, keys: Keys, rng: &
             clients.spawn(reader::with_options(client()));
             clients.spawn(Writer::new(client()).run());
             clients.spawn(Writer::new(client()).run());
+            clients.spawn(block_writer::run(client()));
         }
         let region = &recorder.followers[home_follower].region;
         let is_first_in_region =

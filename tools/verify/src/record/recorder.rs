@@ -36,7 +36,7 @@ impl Recorder {
     }
 
     pub fn new_write(&self, change: Change, once: bool) -> Write {
-        Write { write_id: self.unique(), change, if_version: None, once }
+        Write { write_id: self.unique(), change, if_version: None, once, block: None }
     }
 
     pub fn is_loading(&self) -> bool {

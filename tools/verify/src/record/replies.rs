@@ -26,6 +26,37 @@ pub fn ack(reply: Result<Value, Failure>) -> Result<Ack, Failure> {
     }
 }
 
+/// Returns one outcome for each write of a block. `queued` has the replies to `MULTI` and to the writes.
+pub fn acks_of_block(
+    queued: Vec<Result<Value, Failure>>,
+    exec: Result<Value, Failure>,
+) -> Vec<Result<Ack, Failure>> {
+    let writes = queued.len() - 1;
+    let is_queued = |(index, reply): (usize, Value)| match error_to_failure(reply)? {
+        Text(text) if text == if index == 0 { "OK" } else { "QUEUED" } => Ok(()),
+        other => Err(malformed(&other)),
+    };
+    let queued = queued.into_iter().flatten().enumerate().try_for_each(is_queued);
+    let outcome = match (queued, exec) {
+        (_, Err(failure)) => Err(failure),
+        // A follower that cannot read the catalog refuses a write at once, and then aborts the block.
+        (Err(refusal), Ok(Value::Error(text))) if text.starts_with("EXECABORT") => Err(refusal),
+        (Err(_), Ok(value)) => Err(malformed(&value)),
+        (Ok(()), Ok(value)) => error_to_failure(value),
+    };
+    match outcome {
+        Ok(Array(replies)) if replies.len() == writes => {
+            // An error in place of one write's reply would say that the block took effect in part.
+            let whole = |reply| {
+                if matches!(reply, Value::Error(_)) { Err(malformed(&reply)) } else { ack(Ok(reply)) }
+            };
+            replies.into_iter().map(whole).collect()
+        }
+        Ok(value) => vec![Err(malformed(&value)); writes],
+        Err(failure) => vec![Err(failure); writes],
+    }
+}
+
 /// The elements of an array. Any other value has none.
 pub fn fields(value: &Value) -> &[Value] {
     if let Array(fields) = value { fields } else { &[] }

@@ -11,8 +11,8 @@ use crate::history::{
     Change, Edge, Exchange, Freshness, Item, LinkType, Operation, Placement, Query, Read, Selection, Write,
 };
 
-const MAX_ATTEMPTS: usize = 12;
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
+pub const MAX_ATTEMPTS: usize = 12;
+pub const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 pub struct Writer {
     client: Client,
@@ -123,7 +123,7 @@ impl Writer {
     /// Sends the same `ONCE` write through two followers of the region at the same moment.
     async fn race_two_attempts(&mut self) {
         let home_follower = self.client.home_follower;
-        let neighbour = self.neighbour();
+        let neighbour = self.client.neighbour();
         let Client { keys, rng, recorder, connections, .. } = &mut self.client;
         let request = Request::Write(recorder.new_write(keys.change(keys.target(rng), rng), true), None);
         match connections.get_disjoint_mut([home_follower, neighbour]) {
@@ -177,7 +177,7 @@ impl Writer {
             {
                 self.read_own_write(&write, operation).await;
                 if write.once && self.client.rng.random_ratio(1, 8) {
-                    let neighbour = self.neighbour();
+                    let neighbour = self.client.neighbour();
                     self.client.connections[neighbour].execute(request).await;
                 }
                 return Some(());
@@ -187,7 +187,7 @@ impl Writer {
                 break;
             }
             tokio::time::sleep(RETRY_PAUSE).await;
-            follower = self.neighbour();
+            follower = self.client.neighbour();
         }
         None
     }
@@ -212,19 +212,10 @@ impl Writer {
             .execute(Request::Read(Read { queries, freshness: Freshness::Any }, Some(token)))
             .await;
     }
-
-    /// A random follower of the writer's own region, because `ONCE` only covers retries within one region.
-    fn neighbour(&mut self) -> usize {
-        let Client { recorder, rng, home_follower, .. } = &mut self.client;
-        let region = &recorder.followers[*home_follower].region;
-        let all = 0..recorder.followers.len();
-        let near: Vec<usize> = all.filter(|&index| recorder.followers[index].region == *region).collect();
-        *near.choose(rng).unwrap_or(home_follower)
-    }
 }
 
 /// One query for each object or link that the change affects, including inverse links.
-fn affected_by(change: &Change) -> Vec<Query> {
+pub fn affected_by(change: &Change) -> Vec<Query> {
     let edges = match *change {
         Change::Link { edge, .. } | Change::Unlink(edge) => vec![edge],
         Change::Retype { edge, to, .. } => vec![edge, Edge { kind: to, ..edge }],

@@ -1,6 +1,7 @@
 //! Tests the checkers on handwritten histories. Each test shows that a checker catches a violation, or that
 //! it accepts behaviour which the contract allows.
 
+mod blocks;
 mod faults;
 mod files;
 mod model;

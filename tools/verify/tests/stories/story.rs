@@ -75,7 +75,10 @@ impl Story {
         change: Change,
         outcome: Result<Ack, Failure>,
     ) -> OperationBuilder<'_> {
-        self.push(Exchange::Write(Write { write_id, change, if_version: None, once: false }, outcome))
+        self.push(Exchange::Write(
+            Write { write_id, change, if_version: None, once: false, block: None },
+            outcome,
+        ))
     }
 
     pub fn read(&mut self, item: Item, answer: Answer) -> OperationBuilder<'_> {
@@ -187,6 +190,10 @@ impl OperationBuilder<'_> {
 
     pub fn if_version(self, version: u64) -> Self {
         self.amend(|write| write.if_version = Some(version))
+    }
+
+    pub fn in_block(self, block: u64) -> Self {
+        self.amend(|write| write.block = Some(block))
     }
 
     fn amend(self, amend: impl FnOnce(&mut Write)) -> Self {

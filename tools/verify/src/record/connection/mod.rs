@@ -1,6 +1,8 @@
 //! A client's connection to one follower. It records every operation, reconnects when needed, and never
 //! retries a command by itself.
 
+mod blocks;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;

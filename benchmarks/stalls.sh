@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # The share of renders on time while machines stall, starve, die or are overloaded, at 70% of the highest rate.
-# Three regions have two leaders, four followers and two copies each, and faults strike Virginia. The replay has one
+# Three regions have two leaders, four followers and two copies each, and faults are injected in Virginia. The replay has one
 # region of 8 leaders and 32 followers, as its recording had. Each row gets a new cluster, and ends with its worst run.
 # A region's followers together have as much cache as in `make bench`, so that misses are as common.
 #
@@ -10,7 +10,7 @@
 #
 #   ROWS          follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload calm
 #                 The overload is twice the highest rate, and the deep one three times.
-#                 The row `none` is a run of the usual length with no fault.
+#                 The row `none` is a run of the usual length with no fault, and `calm` is a long one.
 #   SHARE_CORES   if set, the generators and the servers share all cores
 #   RUNS          3, but the calm row has one
 #   LENGTH        seconds in a run, but for cold, overload and calm  30
@@ -23,44 +23,43 @@
 #   BAD_MACHINE   the machine in it that is starved too          follower-24
 #   RUN_FLAGS     more flags for `liana bench run`, such as --no-hedging; not for cold, overload and calm
 #   KEEP          a folder, to keep each run's report in
-#   PORT, DEV_FLAGS and PEAK_FLAGS are in measure/common.sh.
+#   PORT, DEV_FLAGS and PEAK_FLAGS are in lib/measure.sh.
 . "$(dirname "$0")/lib/measure.sh"
 
-usual_shape="--regions virginia,oregon,frankfurt --leaders 2 --followers 4 --copies 2"
-replay_shape="--regions virginia --leaders 8 --followers 32 --copies 2 --survive nothing"
+usual_cluster="--regions virginia,oregon,frankfurt --leaders 2 --followers 4 --copies 2"
+replay_cluster="--regions virginia --leaders 8 --followers 32 --copies 2 --survive nothing"
 length=${LENGTH:-30} usual_peak=${RATE:-} replay_peak=${REPLAY_RATE:-} overload_peak=${OVERLOAD_RATE:-} results=() usual_threads=$threads
 figure() { benchmarks/python/summary.py "$1" "$scratch/run.json" "${@:2}"; }
 
 # new_cluster FLAGS PEAK_VARIABLE starts a loaded and warm cluster, and sets $peak. It searches for that only once.
 new_cluster() {
-    stop_server
-    rm -rf "$scratch/dev"
+    delete_cluster
     local followers=${1##*--followers }
     follower_kib=$((2 * cache_kib / ${followers%% *})) DEV_FLAGS="$1 ${DEV_FLAGS:-}" start_and_load
     RATE=${!2} find_peak
     printf -v "$2" %s "$peak"
 }
 
-# third_of_need NODE prints a third of the cores that the node uses with no fault.
-third_of_need() {
+# third_of_cpu_used NODE prints a third of the cores that the node uses with no fault.
+third_of_cpu_used() {
     offer 70 10 >/dev/null
     figure cores "$1" 0.3333
 }
 
-# measure is one run under the faults in force. It sets $score, and $outcome for people to read.
+# measure makes one run while the current faults last. It sets $score, and $outcome for people to read.
 # The report ends with the late seconds, each with what the machine and the threads were doing.
 measure() {
-    local warm_up=2 start generator witness
+    local warm_up=2 start generator recorder
     start=$(($(date +%s) + 1))
     offer 70 "$length" --start-at $start --warm-up $warm_up ${RUN_FLAGS:-} >"$scratch/run.txt" &
     generator=$!
     sleep 0.5
-    benchmarks/python/witness.py watch "$scratch" $((length + warm_up + 2)) "$(pgrep -P $generator)" &
-    witness=$!
+    benchmarks/python/late_seconds.py record "$scratch" $((length + warm_up + 2)) "$(pgrep -P $generator)" &
+    recorder=$!
     wait $generator
     fault heal
-    wait $witness
-    benchmarks/python/witness.py tell "$scratch" $((start + warm_up)) >>"$scratch/run.txt"
+    wait $recorder
+    benchmarks/python/late_seconds.py report "$scratch" $((start + warm_up)) >>"$scratch/run.txt"
     score=$(figure worst-region) outcome=$(figure on-time)
 }
 
@@ -72,7 +71,7 @@ run_once() {
         measure
         ;;
     follower-cpu)
-        fault starve "virginia-follower-$((run % 4 + 1))" --cores "$(third_of_need "virginia-follower-$((run % 4 + 1))")"
+        fault starve "virginia-follower-$((run % 4 + 1))" --cores "$(third_of_cpu_used "virginia-follower-$((run % 4 + 1))")"
         measure
         ;;
     leader-disk)
@@ -83,7 +82,7 @@ run_once() {
         local bad=virginia-${BAD_MACHINE:-follower-24}
         gzip -dc "${TRACE:-benchmarks/data/stalls.csv.gz}" >"$scratch/stalls.csv"
         # The bad machine's unrecorded pauses were short.
-        fault starve "$bad" --cores "$(third_of_need "$bad")" --period-ms 10
+        fault starve "$bad" --cores "$(third_of_cpu_used "$bad")" --period-ms 10
         fault replay virginia "$scratch/stalls.csv" --from-second $((${TRACE_FROM:-220} + (run - 1) * length))
         measure
         ;;
@@ -122,7 +121,7 @@ run_row() {
 # A long run's own writes would multiply a small graph, so the calm row has the soak test's larger one.
 calm_row() {
     stop_server
-    DEV_FLAGS="$usual_shape ${DEV_FLAGS:-}" USERS=${USERS:-$((4 * users))} RATE= PORT=$port benchmarks/measure/soak.sh | tee "$scratch/soak.txt"
+    DEV_FLAGS="$usual_cluster ${DEV_FLAGS:-}" USERS=${USERS:-$((4 * users))} RATE= PORT=$port benchmarks/measure/soak.sh | tee "$scratch/soak.txt"
     results+=("calm: $(grep 'on time in the worst region, .* in its worst' "$scratch/soak.txt")")
 }
 
@@ -136,7 +135,7 @@ divide_cores() {
     overload | deep-overload)
         server_cores=$((3 * cores / 8))
         threads=$(((cores - server_cores) / 3))
-        # A client gathers reads only while it is busy, so more clients cost the servers more. The search and the calm
+        # A client gathers reads only while it is busy, so more clients cost the servers more. The search and the period
         # after the flood should therefore have the same number. But that many cannot offer the deep overload.
         [ "$1" = deep-overload ] || flood_threads=$threads
         ;;
@@ -150,13 +149,13 @@ divide_cores() {
 for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload calm}; do
     divide_cores "$row"
     case $row in
-    none | follower-stall | leader-stall | follower-cpu | leader-kill | cold) new_cluster "$usual_shape" usual_peak ;;
-    overload | deep-overload) new_cluster "$usual_shape" overload_peak ;;
+    none | follower-stall | leader-stall | follower-cpu | leader-kill | cold) new_cluster "$usual_cluster" usual_peak ;;
+    overload | deep-overload) new_cluster "$usual_cluster" overload_peak ;;
     leader-disk)
-        [ -n "$usual_peak" ] || new_cluster "$usual_shape" usual_peak
-        new_cluster "$usual_shape --disk-faults" usual_peak
+        [ -n "$usual_peak" ] || new_cluster "$usual_cluster" usual_peak
+        new_cluster "$usual_cluster --disk-faults" usual_peak
         ;;
-    replay) new_cluster "$replay_shape" replay_peak ;;
+    replay) new_cluster "$replay_cluster" replay_peak ;;
     calm) calm_row; continue ;;
     *) echo "error: there is no row called $row" >&2 && exit 2 ;;
     esac

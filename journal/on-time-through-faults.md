@@ -57,7 +57,7 @@ adds five busy threads for two or three seconds. A short run shows the effect, w
 The last row is one run, on a later commit, made straight before the 94.6%. We dropped the idle scheduling class, because its gain was within the noise, and because a thread that holds RocksDB's lock should not be starved.
 
 Nothing else stalled. We ran one region at twice the soak test's writes, with `ONCE` keys expiring every 30 s and the log being truncated. It had no late render in 7 million, and no step over 50 ms. The load generator's tables have a fixed size, and files
-are deleted only by background threads. Nodes now [log any slow step](../server/node/src/slow_steps.rs). The soak test ends by [listing its late seconds](../benchmarks/python/witness.py) beside those log lines, and beside what every thread, the disk and the host were doing.
+are deleted only by background threads. Nodes now [log any slow step](../server/node/src/slow_steps.rs). The soak test ends by [listing its late seconds](../benchmarks/python/late_seconds.py) beside those log lines, and beside what every thread, the disk and the host were doing.
 
 The graph was also too small for the test. Ten minutes of writes made it four times as large, and the misses doubled, so 70% of the first minute's highest rate soon became the whole of the cluster's capacity. With 200,000 users and twenty cores, hits stayed at 96%, and 99.7% of renders were on time. That still
 misses the target. The late renders were bunched in two minutes in which no node logged a slow write, and the machine's other cores were busy with builds and simulations throughout.

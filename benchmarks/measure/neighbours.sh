@@ -12,4 +12,4 @@ port=${PORT:-8000}
 ulimit -n "$(ulimit -Hn)"
 start_server dev --dir "$scratch/dev" --port "$port" --regions a --survive nothing --followers 1 \
     --threads "${THREADS:-1}" --follower-memory 256MiB --leader-memory 256MiB
-python3 -B benchmarks/python/neighbours.py "$port" "$(cat "$scratch/dev/a-follower-1/pid")" "$(cat "$scratch/dev/a-leader-1/pid")"
+python3 benchmarks/python/neighbours.py "$port" "$(cat "$scratch/dev/a-follower-1/pid")" "$(cat "$scratch/dev/a-leader-1/pid")"

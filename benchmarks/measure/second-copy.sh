@@ -15,7 +15,6 @@ for _ in $(seq "${RUNS:-3}"); do
         peak=${EQUAL_RATE:-$((8000 * cores))}
         offer 100 8 >/dev/null
         echo "    At $peak renders/s: $(benchmarks/python/summary.py cost "$scratch/run.json")"
-        stop_server
-        rm -rf "$scratch/dev"
+        delete_cluster
     done
 done

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # What the main job costs the servers when a stock Redis Cluster client drives it, against our own client at the same
-# rate. They take turns on one cluster. The stock client sends each command alone, and then each round as a pipeline.
+# rate. Their runs alternate on one cluster. The stock client sends each command alone, and then each round as a pipeline.
 # The servers have one half of the cores, and the load generators have the other.
 #
 #   RATES    renders/s over all regions, or `peak` to search for each client's highest rate   500 for each core, and peak

@@ -44,6 +44,8 @@ def call(connection, commands):
 
 
 def load():
+    """Writes the items that the neighbours use, and returns the follower's HTTP port."""
+
     def save(commands, at_once):
         for first in range(0, len(commands), at_once):
             while re.search(rb"-[A-Z]+ ", call(connection, b"".join(commands[first : first + at_once]))):
@@ -190,7 +192,7 @@ def read_on_schedule(make, answer, results, send_delays):
 
 
 def peak_mebibytes(pid):
-    """Since the last call."""
+    """Returns the process's peak resident memory since the last call."""
     with open(f"/proc/{pid}/status") as status:
         peak = int(re.search(r"VmHWM:\s*(\d+)", status.read())[1]) >> 10
     with open(f"/proc/{pid}/clear_refs", "w") as counters:
@@ -198,7 +200,7 @@ def peak_mebibytes(pid):
     return peak
 
 
-def try_beside(name, neighbour):
+def measure_beside(name, neighbour):
     """Returns whether the ordinary client was 99.9% on time and was refused nothing."""
     hits, misses, send_delays = [], [], []
     greedy = multiprocessing.get_context("fork").Process(target=neighbour)
@@ -231,7 +233,7 @@ print(f"{'':61}{'worst ms':>18}{'peak MiB':>16}")
 print(f"{'Beside':44}{'on time':>9}{'refused':>8}{'hit':>6}{'miss':>6}{'send':>6}{'follower':>9}{'leader':>7}", flush=True)
 for name, neighbour in everyone.items():
     if any(part in name for part in chosen):
-        missed += not try_beside(name, neighbour)
+        missed += not measure_beside(name, neighbour)
         # What a neighbour has left behind is answered or dropped within five seconds.
         time.sleep(5)
 print(f"{missed} neighbours spoiled the ordinary client's reads")

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Tells why a run's late seconds were late. It needs Linux.
+"""Helps to explain why some seconds of a run had late renders. It needs Linux.
 
-  witness.py watch FOLDER SECONDS GENERATOR_PID   notes each second what the machine and every thread did
-  witness.py tell FOLDER FIRST_SECOND             sets that, and the nodes' warnings, beside the run's late seconds
+  late_seconds.py record FOLDER SECONDS GENERATOR_PID   samples the machine and every thread once a second
+  late_seconds.py report FOLDER FIRST_SECOND            prints each late period with its samples and the nodes' warnings
 
 FOLDER holds the cluster in dev/, and the generator's report in run.json. FIRST_SECOND is a Unix time.
 """
@@ -13,13 +13,13 @@ from collections import Counter, defaultdict
 from datetime import datetime
 from pathlib import Path
 
-SPELLS_SHOWN = 12
+PERIODS_SHOWN = 12
 WARNINGS_SHOWN = 8
-LOOK_EVERY = 0.01
+PROBE_SECONDS = 0.01
 
 
 def machine():
-    """Milliseconds so far: that the host took from all cores, and that some thread waited for each resource."""
+    """Returns the machine's steal time and its pressure stall times so far, in milliseconds."""
     totals = {"stolen": 10 * int(Path("/proc/stat").read_text().split()[8])}
     for path in Path("/proc/pressure").glob("*"):
         totals[path.name] = int(path.read_text().split()[4].removeprefix("total=")) // 1000
@@ -27,7 +27,7 @@ def machine():
 
 
 def threads(processes):
-    """Milliseconds so far that each thread ran, and that it waited for a core. Compactions are counted apart."""
+    """Returns how many ms each thread has run and has waited for a core. Compactions are counted separately."""
     ran, queued, compacted = Counter(), Counter(), Counter()
     for process, pid in processes.items():
         for task in Path(f"/proc/{pid}/task").glob("*"):
@@ -45,25 +45,25 @@ def threads(processes):
 
 
 def longest_pause(until):
-    """This process does next to nothing, so a pause in it is the whole machine's."""
+    """Returns the longest oversleep in ms. This process is nearly idle, so its pauses are the whole machine's."""
     longest = 0
     while (before := time.time()) < until:
-        time.sleep(LOOK_EVERY)
-        longest = max(longest, time.time() - before - LOOK_EVERY)
+        time.sleep(PROBE_SECONDS)
+        longest = max(longest, time.time() - before - PROBE_SECONDS)
     return round(1000 * longest)
 
 
-def watch(folder, seconds, generator):
+def record(folder, seconds, generator):
     processes = {path.parent.name: path.read_text().strip() for path in folder.glob("dev/*/pid")}
     processes["generator"] = generator
     first, before = int(time.time()), (machine(), *threads(processes))
-    with open(folder / "witness.jsonl", "w", buffering=1) as notes:
+    with open(folder / "samples.jsonl", "w", buffering=1) as samples:
         for second in range(first, first + int(seconds)):
             paused, after = longest_pause(second + 1), (machine(), *threads(processes))
             totals, ran, queued, compacted = (new - old for new, old in zip(after, before))
             totals["compacted"] = compacted.total()
             most = [max(((ms, key[0]) for key, ms in each.items()), default=(0, "")) for each in (ran, queued)]
-            print(json.dumps({"second": second, "paused": paused, **totals, "ran": most[0], "queued": most[1]}), file=notes)
+            print(json.dumps({"second": second, "paused": paused, **totals, "ran": most[0], "queued": most[1]}), file=samples)
             before = after
 
 
@@ -78,8 +78,8 @@ def warnings(folder):
     return by_second
 
 
-def spells(seconds):
-    """Runs of adjacent seconds."""
+def periods(seconds):
+    """Groups the seconds into runs of adjacent ones."""
     runs = []
     for second in sorted(seconds):
         if runs and runs[-1][-1] == second - 1:
@@ -89,9 +89,9 @@ def spells(seconds):
     return runs
 
 
-def describe(notes):
+def describe(samples):
     def most(name):
-        return max(note.get(name, 0) for note in notes)
+        return max(sample.get(name, 0) for sample in samples)
 
     (ran, busiest), (queued, starved) = most("ran"), most("queued")
     return (
@@ -101,28 +101,28 @@ def describe(notes):
     )
 
 
-def tell(folder, first):
+def report(folder, first):
     regions = {name: tally["seconds"] for name, tally in json.loads((folder / "run.json").read_text())["regions"].items()}
-    notes = {note["second"] - int(first): note for note in map(json.loads, open(folder / "witness.jsonl"))}
+    samples = {sample["second"] - int(first): sample for sample in map(json.loads, open(folder / "samples.jsonl"))}
     late, logged = defaultdict(Counter), warnings(folder)
     for region, seconds in regions.items():
         for number, second in enumerate(seconds):
             if second["on_time"] < second["renders"]:
                 late[number][region] = second["renders"] - second["on_time"]
 
-    def late_in(spell):
-        return sum((late[number] for number in spell), Counter())
+    def late_in(period):
+        return sum((late[number] for number in period), Counter())
 
-    usual = sorted(notes.values(), key=lambda note: note["ran"])[len(notes) // 2]
+    usual = sorted(samples.values(), key=lambda sample: sample["ran"])[len(samples) // 2]
     print(f"{late_in(list(late)).total()} renders were late, in {len(late)} seconds. In a usual second, {describe([usual])}.")
-    for spell in sorted(sorted(spells(late), key=lambda spell: -late_in(spell).total())[:SPELLS_SHOWN]):
-        around = range(spell[0], spell[-1] + 2)
-        delay = max(seconds[number]["start_delay_ms"] for seconds in regions.values() for number in spell)
-        print(f"seconds {spell[0]} to {spell[-1]}: late", ", ".join(f"{n} in {region}" for region, n in late_in(spell).most_common()))
-        print(f"    at worst, the generator was {delay} ms behind;", describe([notes.get(number, usual) for number in around]))
+    for period in sorted(sorted(periods(late), key=lambda period: -late_in(period).total())[:PERIODS_SHOWN]):
+        around = range(period[0], period[-1] + 2)
+        delay = max(seconds[number]["start_delay_ms"] for seconds in regions.values() for number in period)
+        print(f"seconds {period[0]} to {period[-1]}: late", ", ".join(f"{n} in {region}" for region, n in late_in(period).most_common()))
+        print(f"    at worst, the generator was {delay} ms behind;", describe([samples.get(number, usual) for number in around]))
         for line in [line for number in around for line in sorted(logged[int(first) + number])][:WARNINGS_SHOWN]:
             print("   ", line)
 
 
 action, folder, *more = sys.argv[1:]
-{"watch": watch, "tell": tell}[action](Path(folder), *more)
+{"record": record, "report": report}[action](Path(folder), *more)

@@ -72,7 +72,7 @@ A lower threshold than 64 would cut that, but would hold a closed loop of that m
 
 ## The starved follower
 
-The trial with a follower that is starved of CPU had once been only 98.9% on time. In 35 more runs of 15 s, with up to ten on one cluster, 18 were under 99.9%. Each run now ends with [what the machine did](../benchmarks/python/witness.py) in its late seconds, and that showed three causes.
+The trial with a follower that is starved of CPU had once been only 98.9% on time. In 35 more runs of 15 s, with up to ten on one cluster, 18 were under 99.9%. Each run now ends with [what the machine did](../benchmarks/python/late_seconds.py) in its late seconds, and that showed three causes.
 
 - **The host took up to two of the machine's eight cores.** Every region was then late, with a fault or without. That accounts for the worst runs, all on one machine.
 - **The runs' own writes grow the graph.** After seven runs, misses were 7.4% of reads, against 3.3% in the search. The load was no longer 70% of the highest rate, and a compaction was enough to make it late.

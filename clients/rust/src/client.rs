@@ -1,4 +1,4 @@
-//! The commands.
+//! The client, with one method for each command.
 
 use std::sync::Arc;
 
@@ -8,36 +8,36 @@ use crate::config::Config;
 use crate::error::Result;
 use crate::graph::{Id, LinkType};
 use crate::hedging::Counts;
-use crate::pool::{Lane, Pool};
+use crate::pool::{ConnectionKind, Pool};
 use crate::read::{Batch, List, Read};
 use crate::reply::parse;
 use crate::write::Write;
 use crate::write::verb::{AddLink, AddObject, EditLink, EditObject};
 
-/// The way to one region's followers. Clones share its connections.
+/// A handle to the followers of one region. Clones share the same connections.
 #[derive(Clone)]
 pub struct Client {
     pool: Arc<Pool>,
 }
 
 impl Client {
-    /// Takes a follower's address, or a [`Config`]. It must be called within a Tokio runtime.
+    /// Connects to a cluster, given a follower's address or a [`Config`]. It must be called within a Tokio runtime.
     pub async fn connect(config: impl Into<Config>) -> Result<Client> {
         Ok(Client { pool: Pool::connect(config.into()).await? })
     }
 
-    /// Reads an [`item`](crate::item), or a tuple or `Vec` of any number of them, in one round trip.
-    /// Without options, the answers may lag others' writes by a moment.
+    /// Reads an [`item`](crate::item), or a tuple or `Vec` of any number of items, in one round trip. Without
+    /// options, the answers may miss other users' most recent writes.
     pub fn read<B: Batch>(&self, batch: B) -> Read<'_, B> {
         Read::new(&self.pool, batch)
     }
 
-    /// A list of any length, to [`stream`](Read::stream).
+    /// Reads a whole list, of any length, as a [`stream`](Read::stream).
     pub fn links(&self, id1: Id, kind: &str) -> Read<'_, List> {
         Read::list(&self.pool, id1, kind)
     }
 
-    /// The result is the new object's id.
+    /// Creates an object. The result is its new id.
     pub fn add_object(&self, kind: &str, data: impl AsRef<[u8]>) -> Write<'_, AddObject> {
         Write::new(&self.pool, rand::random(), ("OBJ.ADD", kind, data.as_ref()))
     }
@@ -68,7 +68,7 @@ impl Client {
         Write::new(&self.pool, id, ("OBJ.MERGE", id, patch))
     }
 
-    /// Leaves its links. The result is whether it was found.
+    /// Deletes an object, but not its links. The result is whether the object was found.
     pub fn delete_object(&self, id: Id) -> Write<'_, EditObject> {
         Write::new(&self.pool, id, ("OBJ.DEL", id))
     }
@@ -78,7 +78,7 @@ impl Client {
         Write::new(&self.pool, id1, ("LINK.ADD", id1, kind, id2))
     }
 
-    /// The result is whether it was found.
+    /// Deletes a link and its inverse. The result is whether the link was found.
     pub fn delete_link(&self, id1: Id, kind: &str, id2: Id) -> Write<'_, EditLink> {
         Write::new(&self.pool, id1, ("LINK.DEL", id1, kind, id2))
     }
@@ -88,11 +88,12 @@ impl Client {
         Write::new(&self.pool, id1, ("LINK.RETYPE", id1, kind, id2, new_kind))
     }
 
-    /// Defines a link type, and its inverse, for good. Defining it again in the same way is harmless.
+    /// Permanently defines a link type and its inverse. Repeating the same definition is harmless.
     pub async fn define(&self, kind: &str, inverse: Option<&str>) -> Result<()> {
         self.call(redis::cmd("LINK.DEFINE").arg(kind).arg(inverse.map(|inverse| ("INVERSE", inverse)))).await
     }
 
+    /// Lists the link types that have been defined.
     pub async fn link_types(&self) -> Result<Vec<LinkType>> {
         let types: Vec<Value> = self.call(&redis::cmd("LINK.TYPES")).await?;
         types.into_iter().map(|pair| parse(pair).map(|(name, inverse)| LinkType { name, inverse })).collect()
@@ -103,9 +104,9 @@ impl Client {
         self.pool.reads().counts
     }
 
-    /// Sends any other command, such as `LOCATE`. It is retried, so it must be harmless to repeat. All go
-    /// to one follower, for as long as that is well.
+    /// Sends any other command, such as `LOCATE`. The command may be retried, so it must be idempotent. All such
+    /// commands go to the same follower for as long as it is healthy.
     pub async fn call<T: FromRedisValue>(&self, command: &Cmd) -> Result<T> {
-        parse(self.pool.ask(Lane::Writes, 0.into(), command).await?.reply)
+        parse(self.pool.send_idempotent(ConnectionKind::Writes, 0.into(), command).await?.reply)
     }
 }

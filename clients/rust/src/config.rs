@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-/// It has no `Debug`, since it may hold a password.
+const DEFAULT_RETRY_TIME: Duration = Duration::from_secs(10);
+const MAX_RETRY_TIME: Duration = Duration::from_secs(240);
+
+/// The addresses, credentials and options of a [`Client`](crate::Client). It does not implement `Debug`, because it
+/// may hold a password.
 #[derive(Clone)]
 pub struct Config {
     pub(crate) seeds: Vec<String>,
@@ -15,8 +19,8 @@ pub struct Config {
 }
 
 impl Config {
-    /// `seed` is any follower of the region, as `HOST:PORT` or `redis://[USER:PASSWORD@]HOST:PORT`, or
-    /// `rediss://...` for TLS. Give several, with commas between, in case one is down at the start.
+    /// `seed` is any follower of the region, as `HOST:PORT` or `redis://[USER:PASSWORD@]HOST:PORT`, or `rediss://...`
+    /// for TLS. Give several, separated by commas, in case one is down when the client starts.
     pub fn new(seed: &str) -> Config {
         let seeds = seed.split(',').map(str::to_owned).collect();
         Config {
@@ -24,16 +28,18 @@ impl Config {
             user: None,
             password: None,
             authority: None,
-            retry_for: Duration::from_secs(10),
+            retry_for: DEFAULT_RETRY_TIME,
             gather_reads: true,
             spread_hot_ids: true,
         }
     }
 
+    /// Logs in as this user, overriding any user in the address.
     pub fn user(self, user: impl Into<String>) -> Config {
         Config { user: Some(user.into()), ..self }
     }
 
+    /// Logs in with this password, overriding any password in the address.
     pub fn password(self, password: impl Into<String>) -> Config {
         Config { password: Some(password.into()), ..self }
     }
@@ -43,23 +49,24 @@ impl Config {
         Config { authority: Some(pem.into()), ..self }
     }
 
-    /// Sends each read at once. By default, while 64 batches or more are in flight, reads wait a moment so that those of
-    /// many users share a packet: up to 0.1 ms for each follower of the region, but from 1 ms to
-    /// 8 ms. That saves much of the followers' CPU, but slows a bulk job that keeps only that many in flight.
+    /// Sends each read at once. By default, while 64 or more batches are in flight, reads are delayed so that many
+    /// users' reads share a packet. The delay is up to 0.1 ms for each follower of the region, within bounds of 1 ms
+    /// and 8 ms. It saves much of the followers' CPU, but slows a bulk job that keeps only that many batches in
+    /// flight.
     pub fn without_gathering(self) -> Config {
         Config { gather_reads: false, ..self }
     }
 
-    /// Asks each id of its owner, however often it is read. By default an id that is a large share of the client's reads is
-    /// spread over several followers, and its answers may then go back by a moment.
+    /// Always sends an id's reads to the follower that owns it. By default, an id that makes up a large share of the
+    /// client's reads is spread over several followers, and its answers may then briefly go back in time.
     pub fn without_spreading(self) -> Config {
         Config { spread_hot_ids: false, ..self }
     }
 
-    /// No new attempt at a command begins after this long. The default, ten seconds, outlasts a failover.
-    /// The most is four minutes, since a `ONCE` key is remembered for five.
+    /// Starts no new attempt at a command after this long. The default, ten seconds, outlasts a failover. The maximum
+    /// is four minutes, because a `ONCE` key is remembered for five.
     pub fn retry_for(self, time: Duration) -> Config {
-        Config { retry_for: time.min(Duration::from_secs(240)), ..self }
+        Config { retry_for: time.min(MAX_RETRY_TIME), ..self }
     }
 }
 

@@ -1,9 +1,10 @@
-//! One error for each of the protocol's codes.
+//! The client's errors, with one variant for each of the protocol's error codes.
 
+/// The result of any of the client's operations.
 pub type Result<T> = std::result::Result<T, Error>;
 
-/// What is left when retrying has not helped. After any but [`Error::Unknown`], a write has not taken
-/// effect and never will.
+/// An error that retries did not overcome. After any error except [`Error::Unknown`] and [`Error::Protocol`], a write
+/// has not taken effect and never will.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
@@ -22,17 +23,22 @@ pub enum Error {
     /// `UNKNOWN`: the write may take effect or not. For five minutes from the first attempt, it is safe to
     /// send it again with this key as its [`once`](crate::Write::once).
     #[error("the outcome is unknown: {reason}")]
-    Unknown { reason: String, once: String },
+    Unknown {
+        /// Why no outcome arrived.
+        reason: String,
+        /// The write's `ONCE` key.
+        once: String,
+    },
     /// `NOAUTH`: the cluster wants a password.
     #[error("{0}")]
     NoAuth(String),
-    /// `WRONGPASS`.
+    /// `WRONGPASS`: the user or the password is wrong.
     #[error("{0}")]
     WrongPassword(String),
     /// `NOPERM`: the user's role does not allow the command.
     #[error("{0}")]
     NoPermission(String),
-    /// The reply is not one that the protocol allows. Whether a write took effect is anyone's guess.
+    /// The reply violates the protocol. A write may or may not have taken effect.
     #[error("the server does not answer as Liana does: {0}")]
     Protocol(String),
 }

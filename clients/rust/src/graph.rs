@@ -1,42 +1,57 @@
-//! What the graph is made of.
+//! The objects, links and lists that reads return.
 
-/// From 0 to 2^63-1, like every number in Liana.
+/// An object's id. Like every number in Liana, it is from 0 to 2^63-1.
 pub type Id = u64;
-/// That of the last write that changed an object or a list, or 0 if none has.
+/// The version of the last write that changed an object or a list, or 0 if no write has.
 pub type Version = u64;
 
+/// An object, without its id.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Object {
+    /// The object's version, which [`if_version`](crate::Write::if_version) takes.
     pub version: Version,
+    /// The object's type, such as `post`.
     pub kind: String,
+    /// The application's bytes.
     pub data: Vec<u8>,
 }
 
+/// One link of a list. The list determines the link's `id1` and type.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Link {
+    /// The id that the link points to.
     pub id2: Id,
+    /// The link's sort key, which is by default the Unix time in milliseconds at which it was added.
     pub time: u64,
+    /// The application's bytes, which may be empty.
     pub data: Vec<u8>,
 }
 
 /// The length of a list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Count {
+    /// The list's version.
     pub version: Version,
+    /// How many links the list holds.
     pub count: u64,
 }
 
 /// Some links of one list, newest first.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
+    /// The list's version.
     pub version: Version,
-    /// Of the whole list.
+    /// How many links the whole list holds.
     pub count: u64,
+    /// The links that the read selected.
     pub links: Vec<Link>,
 }
 
+/// A link type's definition.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LinkType {
+    /// The name by which commands refer to the type.
     pub name: String,
+    /// The type of the link that Liana maintains in the other direction, if any.
     pub inverse: Option<String>,
 }

@@ -18,12 +18,23 @@
 //! # Ok(()) }
 //! ```
 //!
-//! Make one [`Client`] for a process, and clone it freely. It finds the followers of its region, and
-//! pipelines the commands of all its callers onto two connections to each. When a follower fails or is
-//! [slow](hedging), it goes on at another. Every write carries a `ONCE` key, so a retry never applies it twice.
+//! Create one [`Client`] for a process, and clone it freely. It discovers the followers of its region, and pipelines
+//! the commands of all its callers onto two connections to each follower. When a follower fails or is
+//! [slow](hedging), the client uses another. Every write carries a `ONCE` key, so a retry never applies it twice.
 //!
-//! Give each of a page's reads the user's [`Session`], even an empty one. An overloaded cluster then refuses some pages whole, with
-//! [`Error::Overloaded`], and serves the others on time. [`Read::priority`] has the details.
+//! Pass the user's [`Session`] to every read of a page, even if the session is empty. An overloaded cluster then
+//! refuses all of some pages, with [`Error::Overloaded`], and serves the other pages on time. [`Read::priority`] has
+//! the details.
+//!
+//! # How a read is served
+//!
+//! 1. The items of a [`Batch`] are divided among the followers that own their ids ([`routing`]).
+//! 2. A busy client waits a moment, so that many callers' reads share a packet. It then sends each follower one `READ`.
+//! 3. The follower answers hits at once. For a miss it sends a ticket, and pushes the answer later.
+//! 4. If the follower is slow, the `READ` is also sent to a second follower, and the first answer wins ([`hedging`]).
+//! 5. If an answer is older than an answer that this client has already returned, the `READ` is sent again.
+
+#![warn(missing_docs)]
 
 mod client;
 mod config;
@@ -47,5 +58,5 @@ pub use session::Session;
 pub use window::{Sequence, Window};
 pub use write::{Write, Written, verb};
 
-/// A command's priority is below this.
+/// The number of priorities. A command's priority is from 0 to 99, and the lowest are refused first.
 pub const PRIORITIES: u8 = 100;

@@ -1,11 +1,11 @@
-//! The shapes of replies.
+//! Decodes replies into the client's types.
 
 use redis::{FromRedisValue, Value};
 
 use crate::error::{Error, Result};
 use crate::graph::{Count, Link, Object, Page};
 
-/// Finds an error reply, or the first error among the items of a `READ`.
+/// Turns an error reply, or the first error among the items of a `READ`, into an [`Error`].
 pub fn checked(reply: Value) -> Result<Value> {
     let parts = if let Value::Array(items) = &reply { items } else { std::slice::from_ref(&reply) };
     match parts.iter().find(|part| matches!(part, Value::ServerError(_))) {

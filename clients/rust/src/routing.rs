@@ -1,5 +1,8 @@
-//! Which follower to ask about an id, by the rule in `docs/protocol.md`. Any of them would answer
-//! rightly, so this only helps their caches.
+//! Chooses the follower to ask about an id, by the rule in `docs/protocol.md`. Every follower would answer correctly,
+//! so routing only improves their hit rates.
+//!
+//! An id normally goes to the owner of its slot. If the owner is down, rendezvous hashing picks the substitute. A
+//! small table of decaying counters detects hot ids, whose reads are spread over several followers.
 
 use std::ops::RangeInclusive;
 use std::sync::LazyLock;
@@ -12,30 +15,34 @@ use crate::graph::Id;
 const SLOTS: u64 = 16_384;
 /// Neighbouring slots have the same owner, so a hot id is spread over slots that are this far apart.
 const STRIDE: usize = 6257;
-/// Counts are halved whenever this many ids for each follower have been noted.
-const WINDOW: usize = 64;
-/// For each follower: enough that few ids share a count with a hot one.
-const COUNTS: usize = 256;
-/// An id that is half of one follower's share hovers between 32 and 64.
-const HOT: u16 = 48;
-const BUSY: usize = 64;
+/// The counters are halved after this many reads for each follower.
+const DECAY_INTERVAL: usize = 64;
+/// The counters for each follower. With this many, few ids share a counter with a hot id.
+const COUNTERS_PER_FOLLOWER: usize = 256;
+/// An id gets one more follower for each multiple of this count. The counter of an id that makes up half of one
+/// follower's share of the reads stays between 32 and 64.
+const HOT_COUNT: u16 = 48;
+/// A client with this many batches in flight gathers its reads.
+const BUSY_BATCHES: usize = 64;
 const GATHER_PER_FOLLOWER: Duration = Duration::from_micros(100);
 /// Tokio's timers fire only on whole milliseconds.
 const SHORTEST_GATHER: Duration = Duration::from_millis(1);
 const LONGEST_GATHER: Duration = Duration::from_millis(8);
 
-/// How some followers divide the ids. Each is known by its place among the names given.
+/// The assignment of ids to a region's followers. A follower is identified by its index among the names given.
 pub struct Routes {
+    /// The hash of each follower's name.
     names: Vec<u64>,
-    /// For each slot.
+    /// The owner of each slot.
     owners: Vec<u16>,
-    /// How often ids were noted lately, by their hash. A lost update does no harm.
+    /// How often ids were read recently, indexed by their hash. A lost update does no harm.
     counts: Vec<AtomicU16>,
-    noted: AtomicUsize,
+    reads_since_decay: AtomicUsize,
 }
 
 impl Routes {
-    /// `slots` has the ranges of `CLUSTER SLOTS`, with their owners' names. A follower that is not among `followers` is passed over.
+    /// `slots` holds the ranges of `CLUSTER SLOTS`, with their owners' names. The slots of an owner that is not among
+    /// `followers` are assigned by rendezvous hashing.
     pub fn new(followers: &[&str], slots: &[(String, RangeInclusive<u16>)]) -> Routes {
         let names: Vec<_> = followers.iter().copied().map(fnv).collect();
         let mut given = vec![None; SLOTS as usize];
@@ -46,56 +53,67 @@ impl Routes {
         let heaviest = |slot| (0..names.len()).max_by_key(|&at| mix(names[at] ^ slot));
         let owner =
             |(slot, given): (u64, Option<usize>)| given.or_else(|| heaviest(slot)).unwrap_or(0) as u16;
-        let counts = (0..(COUNTS * names.len()).next_power_of_two()).map(|_| AtomicU16::new(0)).collect();
-        Routes { owners: (0..).zip(given).map(owner).collect(), names, counts, noted: AtomicUsize::new(0) }
+        let counts = (0..(COUNTERS_PER_FOLLOWER * names.len()).next_power_of_two())
+            .map(|_| AtomicU16::new(0))
+            .collect();
+        Routes {
+            owners: (0..).zip(given).map(owner).collect(),
+            names,
+            counts,
+            reads_since_decay: AtomicUsize::new(0),
+        }
     }
 
+    /// The follower that owns the id's slot.
     pub fn owner(&self, id: Id) -> usize {
         self.owners[slot(id) as usize].into()
     }
 
-    /// The owner is the heaviest. When it is down, the next stands in.
+    /// The follower's rendezvous weight for the id. The owner has the highest weight, and when the owner is down, the
+    /// follower with the next highest replaces it.
     pub fn weight(&self, follower: usize, id: Id) -> u64 {
         if follower == self.owner(id) { u64::MAX } else { mix(self.names[follower] ^ slot(id)) }
     }
 
-    /// Notes a read of the id. Returns its owner, or if it is hot, the one that `lot` picks of as many followers as it
-    /// needs. Each of them must hear its changes, so they are few, and the same for every client.
-    pub fn for_read(&self, id: Id, lot: usize) -> usize {
-        let noted = self.noted.load(Relaxed) + 1;
-        self.noted.store(noted, Relaxed);
-        if noted >= WINDOW * self.names.len() {
-            self.noted.store(0, Relaxed);
+    /// Counts a read of the id, and returns the follower to ask. That is the owner, unless the id is hot. For a hot
+    /// id, `random` picks among just enough followers to carry the reads. Each of them must be sent the id's changes, so
+    /// they are few, and the same for every client.
+    pub fn for_read(&self, id: Id, random: usize) -> usize {
+        let reads_since_decay = self.reads_since_decay.load(Relaxed) + 1;
+        self.reads_since_decay.store(reads_since_decay, Relaxed);
+        if reads_since_decay >= DECAY_INTERVAL * self.names.len() {
+            self.reads_since_decay.store(0, Relaxed);
             self.counts.iter().for_each(|count| count.store(count.load(Relaxed) / 2, Relaxed));
         }
         let count = &self.counts[mix(id) as usize & (self.counts.len() - 1)];
         let reads = count.load(Relaxed).saturating_add(1);
         count.store(reads, Relaxed);
-        match 1 + usize::from(reads / HOT) {
+        match 1 + usize::from(reads / HOT_COUNT) {
             1 => self.owner(id),
-            needed if needed >= self.names.len() => lot % self.names.len(),
-            needed => self.owners[(slot(id) as usize + lot % needed * STRIDE) % self.owners.len()].into(),
+            needed if needed >= self.names.len() => random % self.names.len(),
+            needed => self.owners[(slot(id) as usize + random % needed * STRIDE) % self.owners.len()].into(),
         }
     }
 
     /// Whether reads of the id are being spread over several followers, or were until lately.
     pub fn is_hot(&self, id: Id) -> bool {
-        self.counts[mix(id) as usize & (self.counts.len() - 1)].load(Relaxed) >= HOT / 2
+        self.counts[mix(id) as usize & (self.counts.len() - 1)].load(Relaxed) >= HOT_COUNT / 2
     }
 
-    /// How long a busy client should gather reads for each follower, before it sends them together. A packet costs a
-    /// follower more than the reads in it, and the more followers there are, the fewer reads each gets at a time.
-    /// A client with few batches in flight would only add delay.
+    /// How long a busy client should collect reads before it sends them together. A packet costs a follower more than
+    /// the reads in it, and the more followers there are, the fewer reads each packet holds. A client with few
+    /// batches in flight would gain nothing from a delay.
     pub fn gather_for(&self, batches_in_flight: usize) -> Duration {
-        if batches_in_flight < BUSY {
+        if batches_in_flight < BUSY_BATCHES {
             return Duration::ZERO;
         }
         (GATHER_PER_FOLLOWER * self.names.len() as u32).clamp(SHORTEST_GATHER, LONGEST_GATHER)
     }
 }
 
-/// Redis Cluster's rule: the CRC16 of the id's digits. That CRC is the XOR of what each part of a string contributes, so
-/// a table gives it three digits at a time. Taken byte by byte, it was 5% of a busy client's CPU.
+/// Computes Redis Cluster's slot, which is the CRC16 of the id's decimal digits. That CRC is the XOR of the
+/// contributions of a string's parts, so a table gives it three digits at a time. Computed byte by byte, it took 5%
+/// of a busy client's CPU.
 fn slot(mut id: Id) -> u64 {
     let mut crc = 0;
     for groups in CRC_OF_GROUP.iter() {
@@ -109,7 +127,8 @@ fn slot(mut id: Id) -> u64 {
     unreachable!("no id has more than seven groups of digits")
 }
 
-/// By a group's distance from the end and by its value: what it contributes with its leading zeros, and without them.
+/// The contribution of a group of three digits, with and without its leading zeros. It is indexed by the group's
+/// distance from the end, and then by its value.
 static CRC_OF_GROUP: LazyLock<Vec<[[u16; 2]; 1000]>> = LazyLock::new(|| {
     let table = |distance| {
         let crc = |digits: String| crc16_of(&(digits + &"\0\0\0".repeat(distance)));
@@ -162,10 +181,10 @@ mod tests {
     #[test]
     fn a_hot_id_is_spread_while_the_others_stay_with_their_owners() {
         let (routes, mut asked) = (routes(8), BTreeSet::new());
-        for turn in 1..5000 {
-            asked.insert(routes.for_read(0, turn));
+        for step in 1..5000 {
+            asked.insert(routes.for_read(0, step));
             assert!(
-                routes.for_read(turn as Id, turn) == routes.owner(turn as Id) || shares_count(turn as Id)
+                routes.for_read(step as Id, step) == routes.owner(step as Id) || shares_count(step as Id)
             );
         }
         assert_eq!(asked.len(), 8);
@@ -174,13 +193,13 @@ mod tests {
     #[test]
     fn a_warm_id_goes_to_only_as_many_followers_as_it_needs() {
         let routes = routes(80);
-        let id = |turn: usize| if turn.is_multiple_of(41) { 0 } else { turn as Id };
-        let asked = (1..100_000).map(|turn| (id(turn), routes.for_read(id(turn), turn)));
+        let id = |step: usize| if step.is_multiple_of(41) { 0 } else { step as Id };
+        let asked = (1..100_000).map(|step| (id(step), routes.for_read(id(step), step)));
         let asked: BTreeSet<_> = asked.filter(|&(id, _)| id == 0).collect();
         assert!((3..=6).contains(&asked.len()), "two followers' shares went to {}", asked.len());
     }
 
     fn shares_count(id: Id) -> bool {
-        (mix(id) ^ mix(0)).is_multiple_of(8 * COUNTS as u64)
+        (mix(id) ^ mix(0)).is_multiple_of(8 * COUNTERS_PER_FOLLOWER as u64)
     }
 }

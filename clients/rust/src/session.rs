@@ -1,4 +1,4 @@
-//! A user's claim to see their own writes.
+//! Sessions, which let users see their own writes.
 
 use std::fmt;
 use std::str::FromStr;
@@ -9,15 +9,16 @@ use crate::error::Error;
 
 const MAX_LENGTH: usize = 16 << 10;
 /// A session that is kept in memory changes its priority this often, so that no user is refused throughout an overload.
-const PRIORITY_LASTS: Duration = Duration::from_secs(8);
-/// It has no factor in common with [`PRIORITIES`], so a session visits every priority, and a high one soon after a low one.
+const PRIORITY_LIFETIME: Duration = Duration::from_secs(8);
+/// The amount by which the priority changes. It is coprime with [`PRIORITIES`], so a session visits every priority,
+/// and a low priority is soon followed by a high one.
 const PRIORITY_STEP: u64 = 37;
 
-/// Stands for the writes that were made with it, at any follower in any region. Its text fits in a cookie:
-/// after a write it is at most 1,024 of `A-Z a-z 0-9 _ - .`.
+/// Makes reads see the writes that were made with this session, at any follower in any region. Its text fits in a
+/// cookie: after a write it is at most 1,024 characters from `A-Z a-z 0-9 _ - .`.
 ///
-/// A session also draws a random [priority](crate::Read::priority) when it is made or parsed, and its reads share that.
-/// So an overloaded cluster refuses some users' pages whole, and serves the others on time.
+/// A session also draws a random [priority](crate::Read::priority) when it is created or parsed, and its reads share
+/// that priority. So an overloaded cluster refuses all of some users' pages, and serves the other pages on time.
 #[derive(Clone, Debug)]
 pub struct Session {
     pub(crate) token: String,
@@ -26,6 +27,7 @@ pub struct Session {
 }
 
 impl Session {
+    /// Creates a session that covers no writes yet.
     pub fn new() -> Session {
         Session::with_token(String::new())
     }
@@ -34,21 +36,24 @@ impl Session {
         Session { token, first_priority: rand::random_range(0..PRIORITIES), created_at: Instant::now() }
     }
 
+    /// The session's token, which [`str::parse`] turns back into a session.
     pub fn as_str(&self) -> &str {
         &self.token
     }
 
     pub(crate) fn priority(&self, now: Instant) -> u8 {
-        let changes = now.duration_since(self.created_at).as_secs() / PRIORITY_LASTS.as_secs();
+        let changes = now.duration_since(self.created_at).as_secs() / PRIORITY_LIFETIME.as_secs();
         ((u64::from(self.first_priority) + changes * PRIORITY_STEP) % u64::from(PRIORITIES)) as u8
     }
 
-    /// Makes it stand for the other's writes too, as after concurrent writes with clones of it. It grows,
-    /// until the next write shortens it; the cluster refuses one of over 16 KiB.
+    /// Makes this session cover the other's writes too, for example after concurrent writes with clones of it. The
+    /// token grows until the next write shortens it. The cluster refuses a token of more than 16 KiB.
     pub fn merge(&mut self, other: &Session) {
         for part in other.token.split('.').filter(|part| !part.is_empty()) {
             if !self.token.split('.').any(|held| held == part) {
-                self.token.extend((!self.token.is_empty()).then_some('.'));
+                if !self.token.is_empty() {
+                    self.token.push('.');
+                }
                 self.token.push_str(part);
             }
         }
@@ -70,16 +75,17 @@ impl PartialEq for Session {
 
 impl Eq for Session {}
 
-/// Checks only the form. A token that is garbled, or another cluster's, is [`Error::Invalid`] when used.
+/// Parsing checks only the syntax. A corrupt token, or another cluster's token, causes [`Error::Invalid`] when it is
+/// used.
 impl FromStr for Session {
     type Err = Error;
 
     fn from_str(text: &str) -> Result<Session, Error> {
         let allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
-        match text.len() <= MAX_LENGTH && text.bytes().all(allowed) {
-            true => Ok(Session::with_token(text.into())),
-            false => Err(Error::Invalid("that is not a session token".into())),
+        if text.len() > MAX_LENGTH || !text.bytes().all(allowed) {
+            return Err(Error::Invalid("that is not a session token".into()));
         }
+        Ok(Session::with_token(text.into()))
     }
 }
 

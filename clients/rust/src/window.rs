@@ -1,72 +1,75 @@
-//! How many writes a bulk load should keep unanswered.
+//! A congestion window for bulk loads, which decides how many writes may be unanswered.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// A write has five seconds, and one across the world needs up to one of them.
-const QUEUE: Duration = Duration::from_secs(2);
-/// Enough to find out that a cluster which had stalled is back.
-const LEAST: usize = 64;
-const FIRST: f64 = 4096.0;
+/// How long writes should queue. A write times out after five seconds, and crossing the world takes up to one second.
+const TARGET_DELAY: Duration = Duration::from_secs(2);
+/// The smallest window. It is enough to notice that a stalled cluster has recovered.
+const MIN_WINDOW: usize = 64;
+const INITIAL_WINDOW: f64 = 4096.0;
 
-/// As many as the cluster has saved in about the last two seconds.
+/// Allows as many unanswered writes as the cluster has saved in about the last two seconds.
 ///
-/// Once the cluster is as busy as it can be, the window holds two seconds of its work, however fast or slow it is.
-/// Until then answers come sooner and count for more, so it doubles in each round trip. A write that fails makes
-/// no room, so retries cannot keep a queue long.
+/// When the cluster is saturated, the window therefore holds two seconds of its work, however fast or slow it is.
+/// Before that, answers come sooner and count for more, so the window doubles in each round trip. A failed write does
+/// not enlarge the window, so retries cannot keep a queue long.
 ///
-/// The window slides only past writes that are answered, as TCP's does. With tickets, answers come in any order. If
-/// each made room at once, the whole window would gather on the slowest shard, and wait there for longer than a write may.
+/// As in TCP, the window slides only when its oldest write is answered. With tickets, answers come in any order. If
+/// every answer freed a place at once, the whole window would pile up on the slowest shard, and time out there.
 pub struct Window {
-    /// Each write's part in this fades.
+    /// An exponentially decaying count of saved writes, as of `as_of`.
     saved: f64,
     as_of: Instant,
-    /// Every write from the oldest that is unanswered.
+    /// Every write since the oldest unanswered write.
     sent: VecDeque<Sent>,
-    /// The sequence number of the first of those.
+    /// The sequence number of the first write in `sent`.
     oldest: u64,
 }
 
 struct Sent {
     at: Instant,
-    /// Once it is answered, whether it was saved.
+    /// Whether the write was saved, once it has been answered.
     is_saved: Option<bool>,
 }
 
-/// Names a write to the window that counts it.
+/// A write's sequence number in its [`Window`].
 #[derive(Clone, Copy)]
 pub struct Sequence(u64);
 
 impl Window {
+    /// Creates a window that allows about 4,000 writes.
     pub fn new(now: Instant) -> Window {
-        Window { saved: FIRST, as_of: now, sent: VecDeque::new(), oldest: 0 }
+        Window { saved: INITIAL_WINDOW, as_of: now, sent: VecDeque::new(), oldest: 0 }
     }
 
     /// How many more writes may be sent. It is zero only while some write is unanswered.
     pub fn room(&self, now: Instant) -> usize {
-        (LEAST + self.faded(now) as usize).saturating_sub(self.sent.len())
+        (MIN_WINDOW + self.decayed_count(now) as usize).saturating_sub(self.sent.len())
     }
 
+    /// Records that a write was sent. Pass the result to [`Window::note_answered`].
     pub fn note_sent(&mut self, now: Instant) -> Sequence {
         self.sent.push_back(Sent { at: now, is_saved: None });
         Sequence(self.oldest + self.sent.len() as u64 - 1)
     }
 
-    /// To be called once for each write.
+    /// Records a write's outcome. Call it exactly once for each write.
     pub fn note_answered(&mut self, write: Sequence, is_saved: bool, now: Instant) {
         self.sent[(write.0 - self.oldest) as usize].is_saved = Some(is_saved);
         while let Some(&Sent { at, is_saved: Some(is_saved) }) = self.sent.front() {
             self.sent.pop_front();
             self.oldest += 1;
             if is_saved {
-                let weight = QUEUE.div_duration_f64((now - at).clamp(QUEUE / 2, QUEUE));
-                (self.saved, self.as_of) = (self.faded(now) + weight, now);
+                let weight = TARGET_DELAY.div_duration_f64((now - at).clamp(TARGET_DELAY / 2, TARGET_DELAY));
+                self.saved = self.decayed_count(now) + weight;
+                self.as_of = now;
             }
         }
     }
 
-    fn faded(&self, now: Instant) -> f64 {
-        self.saved * (-now.saturating_duration_since(self.as_of).div_duration_f64(QUEUE)).exp()
+    fn decayed_count(&self, now: Instant) -> f64 {
+        self.saved * (-now.saturating_duration_since(self.as_of).div_duration_f64(TARGET_DELAY)).exp()
     }
 }
 
@@ -142,6 +145,6 @@ mod tests {
     #[test]
     fn it_closes_while_nothing_is_saved() {
         let now = Instant::now();
-        assert_eq!(Window::new(now).room(now + Duration::from_secs(20)), LEAST);
+        assert_eq!(Window::new(now).room(now + Duration::from_secs(20)), MIN_WINDOW);
     }
 }

@@ -1,22 +1,23 @@
 //! A token bucket that limits how many reads are hedged.
 
-/// One hedged read is allowed for this many others.
+/// This many reads earn one hedged read.
 const READS_PER_HEDGE: usize = 20;
 /// The most hedged reads that can be saved up. It covers one stall at a client that makes a million reads a second.
 const BURST: usize = 10_000;
 
-/// It counts items, because a `READ` of many costs more than a `READ` of one.
+/// The hedges that a client has earned. It counts items, because the cost of a `READ` grows with its items.
 #[derive(Default)]
 pub struct Budget {
     reads: usize,
 }
 
 impl Budget {
+    /// Earns credit for a read of that many items.
     pub fn note_reads(&mut self, items: usize) {
         self.reads = (self.reads + items).min(BURST * READS_PER_HEDGE);
     }
 
-    /// Takes the cost of a hedge, if there is enough.
+    /// Pays for a hedge of that many items. Returns false if the credit does not suffice.
     pub fn try_hedge(&mut self, items: usize) -> bool {
         let Some(left) = self.reads.checked_sub(items * READS_PER_HEDGE) else { return false };
         self.reads = left;
@@ -39,7 +40,7 @@ mod tests {
     }
 
     #[test]
-    fn a_long_calm_saves_up_only_one_burst() {
+    fn a_long_time_without_hedges_saves_up_only_one_burst() {
         let mut budget = Budget::default();
         budget.note_reads(100_000_000);
         assert!(budget.try_hedge(BURST) && !budget.try_hedge(1));

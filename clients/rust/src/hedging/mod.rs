@@ -1,19 +1,20 @@
-//! Hedged reads: when a follower is slow, the client asks another.
+//! Hedged reads: when a follower is slow, the client also asks another follower.
 //!
-//! Each id has one follower, and a page reads ids from several. So one stalled machine makes a large share of its
-//! region's pages late. But any follower can answer for any id, and machines rarely stall together.
+//! Each id has one owning follower, and a page reads ids from several followers. So one stalled machine makes a large
+//! share of its region's pages late. But any follower can answer for any id, and machines rarely stall together.
 //!
-//! - The [`Monitor`] finds a follower that has owed a reply for 20 ms. The reads that wait for it are then sent to a second
-//!   follower too, and the first answer wins. New commands avoid it until it has caught up, and for longer each time that
-//!   it is late again soon.
-//! - The [`Budget`] keeps those extra reads within 5% of all reads.
-//! - A hedge is the same command, with the same session token, so it sees the user's own writes. But two followers may be
-//!   at different points in the log. [`Versions`] remembers what the client has returned, so that an older answer can be
-//!   discarded.
+//! - The [`Monitor`] detects a follower whose reply has been outstanding for 20 ms. The reads that wait for it are
+//!   then also sent to a second follower, and the first answer wins. New commands avoid the slow follower until it
+//!   has caught up, and for longer each time that it is soon late again.
+//! - The [`Budget`] keeps the extra reads within 5% of all reads.
+//! - A hedge is the same command with the same session token, so it sees the user's own writes. But two followers may
+//!   be at different points in the log. [`Versions`] remembers what the client has returned, so that an older answer
+//!   can be discarded.
 //!
-//! A miss is not hedged, because its follower answers at once with a ticket. Another follower would wait for the same leader.
+//! A cache miss is not hedged, because its follower replies at once with a ticket, and another follower would wait
+//! for the same leader.
 //!
-//! Nothing here does I/O or reads a clock. The client, the benchmark and the simulator all run this code.
+//! This module does no I/O and reads no clock. The client, the benchmark and the simulator all run it.
 
 mod budget;
 mod monitor;
@@ -23,12 +24,13 @@ pub use budget::Budget;
 pub use monitor::{Advice, Monitor, Progress, TICK};
 pub use versions::{Known, Older, RETRIES_BEFORE_FRESH, Versions};
 
-/// How many items a client has read.
+/// Statistics about hedging, counted in items.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Counts {
+    /// All items that were read.
     pub read: u64,
-    /// Those that were sent to a second follower too.
+    /// The items that were also sent to a second follower.
     pub hedged: u64,
-    /// Those that were sent again, because an answer was older than one that had been returned.
+    /// The items that were sent again, because an answer was older than an answer already returned.
     pub discarded: u64,
 }

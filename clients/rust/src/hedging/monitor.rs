@@ -1,50 +1,57 @@
 //! Decides which followers are late, and which to avoid. This is outlier ejection, as load balancers do it.
 //!
-//! The monitor counts ticks, not time. A client that was itself stalled misses its ticks, so it reads the replies that have
-//! piled up before it can blame a follower for them.
+//! The monitor counts ticks, not time. A client that was itself stalled misses its ticks, so it reads the replies
+//! that have piled up before it can blame a follower for the delay.
 
 use std::time::Duration;
 
+/// How often [`Monitor::tick`] should be called.
 pub const TICK: Duration = Duration::from_millis(5);
-/// A follower is late once it has owed a reply for this many whole ticks, so no read waits over 25 ms to be hedged.
+/// A follower is late once a reply has been outstanding for this many whole ticks, so no read waits more than 25 ms
+/// to be hedged.
 const LATE_AFTER: usize = 4;
-/// A follower that has caught up is avoided for this long still. The time doubles with each ejection.
+/// A follower that has caught up is still avoided for a penalty, in ticks, which doubles with each ejection.
 const SHORTEST_PENALTY: u32 = 10;
 const LONGEST_PENALTY: u32 = 2000;
 /// A penalty reaches this after five ejections in a row. Such a follower is chronically slow.
 const CHRONIC_PENALTY: u32 = 160;
 /// The next penalty halves after this many ticks of prompt service.
 const PENALTY_HALF_LIFE: u32 = 200;
-/// Each tick in which a follower has owed a reply for half that long adds this to its strain, and each other tick takes one off.
-const STRAIN_STEP: u32 = 8;
-/// A follower is busy beyond this strain. It stays so while one tick in nine is slow, and for at most a second after the last.
-const BUSY_STRAIN: u32 = 2 * STRAIN_STEP;
-const MOST_STRAIN: u32 = 200;
-/// An `OVERLOADED` reply stops hedging for this long.
-const OVERLOAD_LASTS: u32 = 200;
+/// A follower's load score rises by this much in each *slow* tick, in which a reply has been outstanding for half of
+/// [`LATE_AFTER`]. It falls by one in every other tick.
+const LOAD_SCORE_STEP: u32 = 8;
+/// A follower is busy above this score. It stays busy while one tick in nine is slow, and for at most a second after
+/// the last slow tick.
+const BUSY_LOAD_SCORE: u32 = 2 * LOAD_SCORE_STEP;
+const MAX_LOAD_SCORE: u32 = 200;
+/// An `OVERLOADED` reply stops hedging for this many ticks.
+const OVERLOAD_TICKS: u32 = 200;
 
 /// Running totals of a client's reads and pings at one follower.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
+    /// Commands that have been sent.
     pub sent: u64,
-    /// Commands that have had a reply, if only a ticket, or that have failed.
+    /// Commands that have had a reply, which may be only a ticket, or that have failed.
     pub replied: u64,
+    /// Commands that were refused with `OVERLOADED`.
     pub overloaded: u64,
-    /// Whether any command still lacks its answer, as one with a ticket does.
+    /// Whether any command still lacks its answer. A ticket does not count as an answer.
     pub is_awaited: bool,
 }
 
 /// What to do about one follower.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Advice {
-    /// Send new commands elsewhere.
+    /// Send new commands to other followers.
     pub avoid: bool,
-    /// Hedge the reads that wait for it now.
+    /// Hedge the reads that are waiting for this follower.
     pub hedge: bool,
-    /// Send it a `PING` now, behind those reads.
+    /// Send this follower a `PING` now. Its reply will show that the follower has caught up.
     pub ping: bool,
 }
 
+/// Tracks the health of a region's followers, which are identified by their indexes.
 pub struct Monitor {
     followers: Vec<Health>,
 }
@@ -53,22 +60,24 @@ pub struct Monitor {
 struct Health {
     /// The follower's progress at each of the last few ticks, oldest first.
     history: [Progress; LATE_AFTER],
-    /// While it is late: the count of replies that shows that it has caught up.
+    /// While the follower is late, the count of replies at which it will have caught up.
     late_until: Option<u64>,
-    /// The ticks left of its last refusal, and of its penalty.
+    /// The ticks for which the follower still counts as overloaded, and the ticks left of its penalty.
     overloaded_for: u32,
     avoided_for: u32,
-    strain: u32,
+    load_score: u32,
     last_penalty: u32,
     prompt_for: u32,
     advice: Advice,
 }
 
 impl Monitor {
+    /// Creates a monitor in which all followers are healthy.
     pub fn new(followers: usize) -> Monitor {
         Monitor { followers: vec![Health::default(); followers] }
     }
 
+    /// What the last tick decided about that follower.
     pub fn advice(&self, follower: usize) -> Advice {
         self.followers[follower].advice
     }
@@ -83,17 +92,19 @@ impl Monitor {
         self.followers.iter().all(is_idle)
     }
 
-    /// To be called once in each [`TICK`], after reading the replies that have come. Ticks that were missed are not made up.
+    /// Updates the advice. Call it every [`TICK`], after reading the replies that have arrived. Do not make up for
+    /// missed ticks.
     pub fn tick(&mut self, progress: impl Fn(usize) -> Progress) {
         for (follower, health) in self.followers.iter_mut().enumerate() {
             health.observe(progress(follower));
         }
         let others = self.followers.len().saturating_sub(1);
-        let (busy, overloaded) =
-            (self.count(Health::is_busy), self.count(|health| health.overloaded_for > 0));
+        let busy = self.count(Health::is_busy);
+        let overloaded = self.count(|health| health.overloaded_for > 0);
         for health in &mut self.followers {
-            // If most of the others are busy, or one sheds load, they cannot take this follower's reads. Each would be a miss.
-            // But the others have been carrying the reads of a chronically slow follower, and that may be why they are busy.
+            // A read that moves to another follower is a miss there. So reads stay if most other followers are busy,
+            // or if any is shedding load. The exception is a chronically slow follower: the others have been carrying
+            // its reads, which may be why they are busy.
             let others_are_busy = busy - usize::from(health.is_busy()) > others / 2;
             let others_shed = overloaded > usize::from(health.overloaded_for > 0);
             health.advise((!others_are_busy || health.is_chronically_slow()) && !others_shed);
@@ -111,7 +122,9 @@ impl Monitor {
             let Some(health) = avoided.min_by_key(|health| (health.is_late(), health.avoided_for)) else {
                 return;
             };
-            (health.avoided_for, health.advice.avoid, health.advice.hedge) = (0, false, false);
+            health.avoided_for = 0;
+            health.advice.avoid = false;
+            health.advice.hedge = false;
         }
     }
 
@@ -126,7 +139,7 @@ impl Health {
     }
 
     fn is_busy(&self) -> bool {
-        self.strain > BUSY_STRAIN
+        self.load_score > BUSY_LOAD_SCORE
     }
 
     fn is_chronically_slow(&self) -> bool {
@@ -135,13 +148,17 @@ impl Health {
 
     fn observe(&mut self, now: Progress) {
         let is_slow = now.replied < self.history[LATE_AFTER / 2].sent;
-        self.strain =
-            if is_slow { MOST_STRAIN.min(self.strain + STRAIN_STEP) } else { self.strain.saturating_sub(1) };
-        let (oldest, latest) = (self.history[0], self.history[LATE_AFTER - 1]);
+        self.load_score = if is_slow {
+            MAX_LOAD_SCORE.min(self.load_score + LOAD_SCORE_STEP)
+        } else {
+            self.load_score.saturating_sub(1)
+        };
+        let oldest = self.history[0];
+        let latest = self.history[LATE_AFTER - 1];
         self.history.rotate_left(1);
         self.history[LATE_AFTER - 1] = now;
         self.overloaded_for = if now.overloaded > latest.overloaded {
-            OVERLOAD_LASTS
+            OVERLOAD_TICKS
         } else {
             self.overloaded_for.saturating_sub(1)
         };
@@ -162,7 +179,8 @@ impl Health {
         self.advice.hedge = self.is_late() && may_move_reads;
         if self.advice.hedge && self.avoided_for == 0 {
             self.last_penalty = (2 * self.last_penalty).clamp(SHORTEST_PENALTY, LONGEST_PENALTY);
-            (self.avoided_for, self.prompt_for) = (self.last_penalty, 0);
+            self.avoided_for = self.last_penalty;
+            self.prompt_for = 0;
         } else if !self.is_late() && self.avoided_for > 0 {
             self.avoided_for -= 1;
         } else if !self.is_late() {

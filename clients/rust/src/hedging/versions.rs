@@ -1,25 +1,28 @@
-//! The newest version that a client has returned of each item, so that it never returns an older one.
+//! Remembers the newest version of each item that the client has returned, so that it never returns an older version.
 //!
-//! Followers differ only in items that were written a moment ago, and those have the highest versions. So the table has a
-//! fixed size, and forgets its lowest versions first.
+//! Followers differ only in recently written items, and those have the highest versions. So the table has a fixed
+//! size, and evicts its lowest versions first.
 //!
-//! An older answer from the follower that gave the newest one is of a read that was sent earlier, since a connection never goes
-//! back. It only has to be as new as what other followers gave before. Discarding such answers made an overload worse.
+//! Versions never go back on one connection. So if the follower that gave the newest answer gives an older answer,
+//! that answer belongs to a read that was sent earlier. It only has to be as new as what other followers gave before.
+//! Discarding such answers made overloads worse.
 //!
-//! An absent object has no version. If the client has returned the object before, then "absent" may be a later delete, or
-//! may come from before the object was made. Only the follower that gave the object can be believed, since a connection never
-//! goes back. In the same way, only the follower that said "absent" can say that the object is back.
+//! An absent object has no version. If the client has returned the object before, then "absent" may mean a later
+//! delete, or a follower that has not yet seen the object's creation. So only the follower that returned the object
+//! is trusted to say that it is gone. Likewise, only the follower that said "absent" is trusted to say that the
+//! object is back.
 
 const BUCKETS: usize = 4096;
 const WAYS: usize = 4;
-/// A discarded read is sent again this many times, to the follower that gave the newer answer. After that it is sent with
-/// `FRESH`, which settles the matter but may cross regions.
+/// A read whose answer was discarded is sent again this many times, to the follower that gave the newer answer. After
+/// that it is sent with `FRESH`, which is authoritative but may cross regions.
 pub const RETRIES_BEFORE_FRESH: u8 = 2;
 
-/// It takes 384 KiB, for 16,384 items.
+/// A set-associative table of 16,384 items' versions, which takes 384 KiB.
 pub struct Versions {
     buckets: Box<[Bucket; BUCKETS]>,
-    /// For each entry, its state before its present follower took over. Few answers need this, so it is kept apart.
+    /// Each entry's state before its current follower took over. Few answers need it, so it is kept out of the
+    /// buckets.
     inherited: Vec<[u64; WAYS]>,
 }
 
@@ -35,14 +38,14 @@ struct Entry {
     state: u64,
 }
 
-/// An answer that must not be returned.
+/// The error for an answer that may be older than an answer already returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Older {
     /// The follower that gave the newer answer.
     pub follower: u16,
 }
 
-/// What the table holds of one item.
+/// A snapshot of the table's entry for one item.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Known {
     state: u64,
@@ -60,8 +63,8 @@ impl Default for Versions {
 }
 
 impl Versions {
-    /// Records an answer, unless it may be older than one before. `item` stands for an object or a list, and `version` is
-    /// `None` for an absent object.
+    /// Records an answer, or fails if it may be older than an earlier answer. `item` identifies an object or a list,
+    /// and `version` is `None` for an absent object.
     #[inline]
     pub fn admit(&mut self, item: u64, version: Option<u64>, follower: u16) -> Result<(), Older> {
         let known = self.known(item);
@@ -81,8 +84,9 @@ impl Versions {
         Ok(())
     }
 
-    /// Records the answer to a `FRESH` read. `before` is what was [`known`](Versions::known) when it was sent, and the answer
-    /// replaces that even if it is lower, as it is after an operator has started the shard again from an old copy.
+    /// Records the answer to a `FRESH` read. `before` is what was [`known`](Versions::known) when the read was sent.
+    /// The answer replaces that state even if its version is lower, as happens after an operator has recovered the
+    /// shard from an old copy.
     pub fn admit_fresh(
         &mut self,
         item: u64,
@@ -102,6 +106,7 @@ impl Versions {
         Ok(())
     }
 
+    /// Returns the item's entry, for a later [`Versions::admit_fresh`].
     #[inline]
     pub fn known(&self, item: u64) -> Known {
         let (bucket, hash) = locate(item);
@@ -112,7 +117,8 @@ impl Versions {
         })
     }
 
-    /// Brings these items into the processor's cache. Many fetches in a row overlap, while one alone waits for memory.
+    /// Loads these items' buckets into the CPU's cache. Consecutive loads overlap, whereas a single load waits for
+    /// memory.
     #[inline]
     pub fn prefetch(&self, items: impl Iterator<Item = u64>) {
         std::hint::black_box(items.fold(0, |sum, item| sum ^ self.buckets[locate(item).0].0[0].state));
@@ -147,7 +153,7 @@ impl Entry {
 }
 
 impl Known {
-    /// The state that an answer stands for. An object that was never returned is absent at version 0.
+    /// The state that an answer represents. An object that was never returned is absent at version 0.
     fn after(self, version: Option<u64>) -> u64 {
         match version {
             Some(version) => 2 * version,

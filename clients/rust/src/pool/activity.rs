@@ -3,15 +3,14 @@
 use std::sync::Mutex;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use tokio::sync::Notify;
 
+use super::timeouts::SHEDDING_LASTS;
 use crate::hedging::Progress;
 
-/// A follower counts as shedding load for this long after it has refused a read.
-const SHEDDING_LASTS: Duration = Duration::from_secs(1);
-
+/// The counters of one follower's reads, which all callers share.
 #[derive(Default)]
 pub struct Activity {
     sent: AtomicU64,
@@ -20,10 +19,11 @@ pub struct Activity {
     last_refusal: Mutex<Option<Instant>>,
     awaited: AtomicUsize,
     is_avoided: AtomicBool,
+    /// Notified when the reads that wait for this follower should be hedged.
     pub hedge_due: Notify,
 }
 
-/// One command, from before it is sent until its caller has the answer or has given up.
+/// Counts one command as awaited, from before it is sent until its caller has the answer or has given up.
 pub struct Tracked<'a> {
     activity: &'a Activity,
     has_reply: bool,
@@ -66,7 +66,8 @@ impl Activity {
 
 impl Tracked<'_> {
     pub fn note_reply(&mut self) {
-        if !std::mem::replace(&mut self.has_reply, true) {
+        if !self.has_reply {
+            self.has_reply = true;
             self.activity.replied.fetch_add(1, Relaxed);
         }
     }

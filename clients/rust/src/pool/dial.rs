@@ -1,8 +1,7 @@
-//! Opens connections, with the TLS and the password that the caller gave.
+//! Opens connections, with the configured TLS settings and password.
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use redis::aio::MultiplexedConnection;
 use redis::{
@@ -11,13 +10,14 @@ use redis::{
 };
 
 use super::tickets::Tickets;
+use super::timeouts::CONNECT_WITHIN;
 use crate::config::Config;
 use crate::error::{Error, Result};
 
-const CONNECT_WITHIN: Duration = Duration::from_secs(2);
-/// Commands that are waiting for the socket. They go out together, and callers wait once it is full.
-const QUEUE: usize = 4096;
+/// How many commands may wait for the socket. They are sent together, and callers wait while the queue is full.
+const MAX_QUEUED_COMMANDS: usize = 4096;
 
+/// A pipelined connection that many callers share.
 #[derive(Clone)]
 pub struct Connection {
     shared: MultiplexedConnection,
@@ -25,8 +25,9 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// Calls `on_reply` when the follower first replies, if only with tickets.
-    pub async fn ask(&mut self, command: &Cmd, on_reply: impl FnOnce()) -> RedisResult<Value> {
+    /// Sends a command and waits for its whole answer. Calls `on_reply` when the follower first replies, even if that
+    /// reply holds only tickets.
+    pub async fn call(&mut self, command: &Cmd, on_reply: impl FnOnce()) -> RedisResult<Value> {
         let reply = self.shared.send_packed_command(command).await?;
         on_reply();
         let has_items = matches!(command.args_iter().next(), Some(Arg::Simple(b"READ")));
@@ -37,6 +38,7 @@ impl Connection {
     }
 }
 
+/// Everything that is needed to connect to one follower.
 #[derive(Clone)]
 pub struct Dialer {
     info: ConnectionInfo,
@@ -46,7 +48,7 @@ pub struct Dialer {
 impl Dialer {
     pub fn new(seed: &str, config: &Config) -> Result<Dialer> {
         let url = if seed.contains("://") { seed.to_owned() } else { format!("redis://{seed}") };
-        // The error does not quote it, since it may hold a password.
+        // The error does not quote the address, because the address may hold a password.
         let info = url.into_connection_info().map_err(|_| not_an_address())?;
         let mut settings =
             info.redis_settings().clone().set_skip_set_lib_name().set_protocol(ProtocolVersion::RESP3);
@@ -62,20 +64,19 @@ impl Dialer {
         Dialer { info, authority: config.authority.clone() }.at(&address)
     }
 
-    /// The same for another `HOST:PORT`.
+    /// Returns a dialer with the same settings for another `HOST:PORT`.
     pub fn at(&self, address: &str) -> Result<Dialer> {
         let (host, port) = address.rsplit_once(':').ok_or_else(not_an_address)?;
-        let (host, port) =
-            (host.trim_matches(['[', ']']).into(), port.parse().map_err(|_| not_an_address())?);
-        let address =
-            match self.authority.is_some() || matches!(self.info.addr(), ConnectionAddr::TcpTls { .. }) {
-                true => {
-                    // Fails only if the program has chosen its own provider, which will do as well.
-                    let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-                    ConnectionAddr::TcpTls { host, port, insecure: false, tls_params: None }
-                }
-                false => ConnectionAddr::Tcp(host, port),
-            };
+        let host = host.trim_matches(['[', ']']).into();
+        let port = port.parse().map_err(|_| not_an_address())?;
+        let uses_tls = self.authority.is_some() || matches!(self.info.addr(), ConnectionAddr::TcpTls { .. });
+        let address = if uses_tls {
+            // This fails only if the program has already installed a provider, which works just as well.
+            let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+            ConnectionAddr::TcpTls { host, port, insecure: false, tls_params: None }
+        } else {
+            ConnectionAddr::Tcp(host, port)
+        };
         Ok(Dialer { info: self.info.clone().set_addr(address), ..self.clone() })
     }
 
@@ -93,18 +94,18 @@ impl Dialer {
         };
         let client = client.map_err(|error| Error::Invalid(error.to_string()))?;
         let tickets = Arc::new(Tickets::new());
-        let hearer = tickets.clone();
+        let push_receiver = tickets.clone();
         let config = AsyncConnectionConfig::new()
             .set_connection_timeout(None)
             .set_response_timeout(None)
             .set_push_sender(move |push| {
-                hearer.hear(push);
+                push_receiver.handle_push(push);
                 Ok::<_, ()>(())
             })
-            .set_pipeline_buffer_size(QUEUE);
+            .set_pipeline_buffer_size(MAX_QUEUED_COMMANDS);
         let open = async {
             let mut shared = client.get_multiplexed_async_connection_with_config(&config).await?;
-            // If this is refused, replies are simply in order.
+            // If the follower refuses tickets, its replies simply come in order.
             shared.send_packed_command(redis::cmd("CLIENT").arg("TICKETS")).await?;
             Ok(Connection { shared, tickets })
         };

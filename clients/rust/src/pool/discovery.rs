@@ -1,33 +1,37 @@
-//! Asks a follower who the others in its region are, and which slots each owns.
+//! Asks a follower for the followers of its region, and for the slots that each owns.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use super::follower::{ANSWER_WITHIN, Follower, Lane};
+use super::follower::{ConnectionKind, Follower};
+use super::timeouts::ANSWER_WITHIN;
 use crate::error::{Error, Result};
 use crate::reply::parse;
 use crate::routing::Routes;
 
-/// Name, role, region, client address and HTTP address.
+/// A row of `TOPOLOGY`: name, role, region, client address and HTTP address.
 type Node = (String, String, String, Option<String>, String);
 
 pub struct Region {
-    /// Never empty.
+    /// The region's followers, of which there is at least one.
     pub followers: Vec<Arc<Follower>>,
     pub routes: Routes,
 }
 
-/// Those that are `known` already keep their connections.
+/// Fetches the region from `asked`. Followers that are already `known` keep their connections.
 pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Arc<Region>> {
-    let ask = async |name| asked.send(Lane::Reads, &redis::cmd(name), ANSWER_WITHIN).await;
+    let ask = async |name| asked.send(ConnectionKind::Reads, &redis::cmd(name), ANSWER_WITHIN).await;
     let info: String = parse(ask("INFO").await?)?;
     let (me, region) = (field(&info, "node")?, field(&info, "region")?);
     let mut followers = Vec::new();
     for node in parse::<Vec<redis::Value>>(ask("TOPOLOGY").await?)? {
         let (name, _, its_region, address, _): Node = parse(node)?;
-        let Some(address) = address.filter(|_| its_region == region) else { continue };
+        if its_region != region {
+            continue;
+        }
+        let Some(address) = address else { continue };
         let old = known.iter().find(|old| old.name == name);
-        // An address that works is kept: behind a tunnel or a container's port, the listed one does not.
+        // Keep an address that works. Behind a tunnel or a container's port mapping, the listed address does not.
         followers.push(match old.filter(|old| !old.is_suspect() || old.dialer.address() == address) {
             Some(old) => old.clone(),
             None if name == me => Arc::new(Follower::new(name, asked.dialer.clone())),
@@ -37,8 +41,9 @@ pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Arc<R
     if followers.is_empty() {
         return Err(Error::Protocol(format!("TOPOLOGY lists no follower in {region}")));
     }
-    let slots =
-        asked.send(Lane::Reads, redis::cmd("CLUSTER").arg("SLOTS").arg(region), ANSWER_WITHIN).await?;
+    let slots = asked
+        .send(ConnectionKind::Reads, redis::cmd("CLUSTER").arg("SLOTS").arg(region), ANSWER_WITHIN)
+        .await?;
     let slots =
         parse::<Vec<redis::Value>>(slots)?.into_iter().map(owned_range).collect::<Result<Vec<_>>>()?;
     let names: Vec<_> = followers.iter().map(|follower| follower.name.as_str()).collect();

@@ -1,4 +1,4 @@
-//! The connections to one follower, and whether it is worth using.
+//! The two connections to one follower, and the follower's health.
 
 use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -9,47 +9,47 @@ use tokio::sync::OnceCell;
 
 use super::activity::{Activity, Tracked};
 use super::dial::{Connection, Dialer};
+use super::timeouts::ANSWER_WITHIN;
 use crate::error::{Error, Result};
 use crate::reply;
 
-/// A follower answers every command within five seconds, unless it has failed.
-pub const ANSWER_WITHIN: Duration = Duration::from_secs(6);
-
-/// A command that may cross regions needs more patience, and many writes can make a follower stop taking commands.
+/// Selects one of a follower's two connections. Plain reads have their own, because commands that cross regions need
+/// a longer timeout, and because many writes can make a follower stop reading from a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum ConnectionKind {
     Reads,
-    /// For `FRESH` reads too.
+    /// Writes, and reads that may cross regions.
     Writes,
 }
 
-/// Dialled once, for all who wait, and then shared until it fails.
-type Line = Arc<OnceCell<Result<Connection>>>;
+/// A connection that is dialled once for all waiting callers, and then shared until it fails.
+type LazyConnection = Arc<OnceCell<Result<Connection>>>;
 
 pub struct Follower {
     pub name: String,
     number: AtomicU16,
     pub dialer: Dialer,
     pub activity: Activity,
-    lines: [Mutex<Line>; 2],
+    connections: [Mutex<LazyConnection>; 2],
     suspect: AtomicBool,
 }
 
 impl Follower {
     pub fn new(name: String, dialer: Dialer) -> Follower {
-        let (number, activity) = (new_number().into(), Activity::default());
+        let number = new_number().into();
+        let activity = Activity::default();
         Follower {
             name,
             number,
             dialer,
             activity,
-            lines: Default::default(),
+            connections: Default::default(),
             suspect: AtomicBool::new(false),
         }
     }
 
-    /// Identifies the follower, whatever its position in the region. It changes when a connection breaks, because answers may go
-    /// back on a new one.
+    /// Identifies the follower, whatever its index in the region. The number changes when a connection breaks,
+    /// because versions may go back on a new connection.
     pub fn number(&self) -> u16 {
         self.number.load(Relaxed)
     }
@@ -58,64 +58,72 @@ impl Follower {
         !self.is_suspect() && !self.activity.is_avoided()
     }
 
-    /// A command to this follower has failed or timed out, and the follower has not answered a probe since.
+    /// Whether a command to this follower has failed or timed out, and the follower has not answered a probe since.
     pub fn is_suspect(&self) -> bool {
         self.suspect.load(Relaxed)
     }
 
-    pub fn suspect(&self) {
+    pub fn mark_suspect(&self) {
         self.suspect.store(true, Relaxed);
     }
 
     pub async fn probe(&self) {
-        if self.send(Lane::Reads, &redis::cmd("PING"), ANSWER_WITHIN).await.is_ok() {
+        if self.send(ConnectionKind::Reads, &redis::cmd("PING"), ANSWER_WITHIN).await.is_ok() {
             self.suspect.store(false, Relaxed);
         }
     }
 
-    /// A command that was sent and not answered is [`Error::Unknown`], whether it is a write or not.
-    pub async fn send(&self, lane: Lane, command: &Cmd, patience: Duration) -> Result<Value> {
-        let mut tracked = (lane == Lane::Reads).then(|| self.activity.track());
+    /// Makes one attempt at a command. Any command that was sent but not answered fails with [`Error::Unknown`], even
+    /// a read.
+    pub async fn send(
+        &self,
+        connection_kind: ConnectionKind,
+        command: &Cmd,
+        timeout: Duration,
+    ) -> Result<Value> {
+        let mut tracked =
+            if connection_kind == ConnectionKind::Reads { Some(self.activity.track()) } else { None };
         let on_reply = || tracked.iter_mut().for_each(Tracked::note_reply);
-        let line = self.line(lane).clone();
-        let dialled = line.get_or_init(|| self.dialer.dial()).await.clone();
-        let mut connection = dialled.inspect_err(|_| self.hang_up(lane, &line))?;
-        let reason = match tokio::time::timeout(patience, connection.ask(command, on_reply)).await {
+        let lazy_connection = self.lazy_connection(connection_kind).clone();
+        let dialled = lazy_connection.get_or_init(|| self.dialer.dial()).await.clone();
+        let mut connection = dialled.inspect_err(|_| self.disconnect(connection_kind, &lazy_connection))?;
+        let reason = match tokio::time::timeout(timeout, connection.call(command, on_reply)).await {
             Ok(Ok(reply)) => {
                 let outcome = reply::checked(reply);
-                if lane == Lane::Reads && matches!(outcome, Err(Error::Overloaded(_))) {
+                if connection_kind == ConnectionKind::Reads && matches!(outcome, Err(Error::Overloaded(_))) {
                     self.activity.note_overloaded();
                 }
                 return outcome;
             }
             Ok(Err(error)) => {
-                self.hang_up(lane, &line);
+                self.disconnect(connection_kind, &lazy_connection);
                 format!("the connection to {} broke: {error}", self.dialer.address())
             }
             Err(_) => {
-                // Until its five seconds are up, the follower may be well, and the connection too.
-                if patience < ANSWER_WITHIN {
-                    self.suspect()
+                // A follower has five seconds to answer. Until then, it may be healthy, so keep the connection.
+                if timeout < ANSWER_WITHIN {
+                    self.mark_suspect()
                 } else {
-                    self.hang_up(lane, &line)
+                    self.disconnect(connection_kind, &lazy_connection)
                 }
-                format!("{} did not answer within {patience:?}", self.dialer.address())
+                format!("{} did not answer within {timeout:?}", self.dialer.address())
             }
         };
         Err(Error::Unknown { reason, once: String::new() })
     }
 
-    fn line(&self, lane: Lane) -> std::sync::MutexGuard<'_, Line> {
-        self.lines[lane as usize].lock().expect("nothing panics while holding it")
+    fn lazy_connection(&self, connection_kind: ConnectionKind) -> std::sync::MutexGuard<'_, LazyConnection> {
+        self.connections[connection_kind as usize].lock().expect("nothing panics while holding it")
     }
 
-    /// Many commands fail with one connection, and only the first may replace it.
-    fn hang_up(&self, lane: Lane, failed: &Line) {
-        let mut line = self.line(lane);
-        if Arc::ptr_eq(&line, failed) {
-            *line = Line::default();
+    /// Discards a failed connection. Many commands fail together, and only the first of them may replace the
+    /// connection.
+    fn disconnect(&self, connection_kind: ConnectionKind, failed: &LazyConnection) {
+        let mut lazy_connection = self.lazy_connection(connection_kind);
+        if Arc::ptr_eq(&lazy_connection, failed) {
+            *lazy_connection = LazyConnection::default();
             self.number.store(new_number(), Relaxed);
-            self.suspect();
+            self.mark_suspect();
         }
     }
 }

@@ -1,4 +1,4 @@
-//! One attempt at a command, which asks a second follower if the first is late.
+//! One attempt at a command, which is hedged at a second follower if the first follower is late.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -8,9 +8,10 @@ use futures_util::future::{BoxFuture, Either, select};
 use redis::{Cmd, Value};
 
 use super::discovery::Region;
-use super::{Aim, Lane, Pool};
+use super::{ConnectionKind, Pool, Target};
 use crate::error::Result;
 
+/// A successful reply, and where it came from.
 pub struct Answer {
     pub reply: Value,
     /// The [`number`](super::follower::Follower::number) of the follower that gave it.
@@ -21,20 +22,20 @@ pub struct Answer {
 pub struct Attempt<'a> {
     pub pool: &'a Pool,
     pub region: &'a Region,
-    pub lane: Lane,
-    pub aim: Aim,
+    pub connection_kind: ConnectionKind,
+    pub target: Target,
     pub command: &'a Cmd,
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 impl<'a> Attempt<'a> {
-    /// Gives the first answer that either follower gives. If both fail, the error is the first follower's.
+    /// Returns the first answer from either follower. If both fail, it returns the first follower's error.
     pub async fn send_to(self, chosen: usize) -> Result<Answer> {
         let follower = &self.region.followers[chosen];
         let number = follower.number();
-        let sent = follower.send(self.lane, self.command, self.patience);
+        let sent = follower.send(self.connection_kind, self.command, self.timeout);
         let mut original = pin!(sent.map(|reply| Ok(Answer { reply: reply?, follower: number })));
-        if self.aim.items == 0 || self.lane != Lane::Reads {
+        if self.target.items == 0 || self.connection_kind != ConnectionKind::Reads {
             return original.await;
         }
         let second = match select(&mut original, pin!(self.await_second_follower(chosen))).await {
@@ -53,17 +54,17 @@ impl<'a> Attempt<'a> {
         self.pool.read_began.notify_one();
         loop {
             self.region.followers[first].activity.hedge_due.notified().await;
-            let second = self.region.choose(self.aim, &[first]);
+            let second = self.region.choose(self.target, &[first]);
             let is_usable = second != first && self.region.followers[second].is_healthy();
             let mut reads = self.pool.reads();
-            if is_usable && reads.budget.try_hedge(self.aim.items) {
-                reads.counts.hedged += self.aim.items as u64;
+            if is_usable && reads.budget.try_hedge(self.target.items) {
+                reads.counts.hedged += self.target.items as u64;
                 return second;
             }
         }
     }
 
-    /// A hedge may be hedged in its turn, so its future is boxed.
+    /// A hedge may itself be hedged, and that recursion needs a boxed future.
     fn hedge_at(self, second: usize) -> BoxFuture<'a, Result<Answer>> {
         Box::pin(self.send_to(second))
     }

@@ -1,4 +1,7 @@
-//! The region's followers: finding them, choosing one, and going on to another.
+//! The connection pool. It discovers the region's followers, chooses one for each command, and retries at another.
+//!
+//! Three background tasks run until the pool is dropped. One fetches the list of followers again, one pings the
+//! followers that have failed, and one runs the hedging monitor ([`watch`]).
 
 mod activity;
 mod dial;
@@ -7,6 +10,7 @@ mod follower;
 mod hedge;
 mod priority;
 mod tickets;
+mod timeouts;
 mod watch;
 
 use std::collections::HashMap;
@@ -20,47 +24,45 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use self::dial::Dialer;
 use self::discovery::{Region, discover};
-pub use self::follower::Lane;
-use self::follower::{ANSWER_WITHIN, Follower};
+pub use self::follower::ConnectionKind;
+use self::follower::Follower;
 pub use self::hedge::Answer;
 use self::hedge::Attempt;
 pub use self::priority::Priority;
+use self::timeouts::{
+    ANSWER_WITHIN, DISCOVER_EVERY, INITIAL_BACKOFF, MAX_BACKOFF, PROBE_EVERY, READ_TIMEOUT,
+};
 use crate::config::Config;
 use crate::error::{Error, Result};
 use crate::graph::Id;
 use crate::hedging::{Budget, Counts, Versions};
 
-/// A plain read that takes this long is tried at another follower, if there is one.
-const READ_PATIENCE: Duration = Duration::from_secs(1);
-const FIRST_PAUSE: Duration = Duration::from_millis(5);
-const LONGEST_PAUSE: Duration = Duration::from_millis(500);
-const PROBE_EVERY: Duration = Duration::from_millis(500);
-const DISCOVER_EVERY: Duration = Duration::from_secs(5);
-
-/// Where a command is best sent: to the follower named first, if any, and then by the id's weights.
+/// How a command is routed: to the follower `first` if that is given and healthy, and otherwise by the weights of
+/// `id`.
 #[derive(Clone, Copy)]
-pub struct Aim {
+pub struct Target {
     pub id: Id,
     pub first: Option<usize>,
     pub priority: Priority,
-    /// How many items it reads. A command with none is never hedged.
+    /// How many items the command reads. A command that reads none is never hedged.
     pub items: usize,
 }
 
-impl From<Id> for Aim {
-    fn from(id: Id) -> Aim {
-        Aim { id, first: None, priority: Priority::None, items: 0 }
+impl From<Id> for Target {
+    fn from(id: Id) -> Target {
+        Target { id, first: None, priority: Priority::None, items: 0 }
     }
 }
 
+/// The state that all clones of a client share.
 pub struct Pool {
     region: RwLock<Arc<Region>>,
     seeds: Vec<Dialer>,
     retry_for: Duration,
     spreads_hot_ids: bool,
-    /// If reads gather, the moment from which their departures are counted.
-    timetable: Option<Instant>,
-    /// Each batch in flight holds a clone.
+    /// If reads are gathered, the time from which the gathering periods are counted.
+    gathering_origin: Option<Instant>,
+    /// Each batch in flight holds a clone, so the reference count is the number of batches plus one.
     batches: Arc<()>,
     reads: Mutex<Reads>,
     read_began: Arc<Notify>,
@@ -80,50 +82,55 @@ impl Drop for Pool {
     }
 }
 
-/// The last error, and whether any attempt was left without an outcome.
+/// The last attempt's error, and whether the outcome of any attempt is unknown.
 pub struct Failure {
     pub error: Error,
-    pub in_doubt: bool,
+    pub has_unknown_attempt: bool,
 }
 
 impl Pool {
     pub async fn connect(config: Config) -> Result<Arc<Pool>> {
         let seeds = config.seeds.iter().map(|seed| Dialer::new(seed, &config)).collect::<Result<Vec<_>>>()?;
         let region = RwLock::new(ask_seeds(&seeds, &[]).await?);
-        let timetable = config.gather_reads.then(Instant::now);
+        let gathering_origin = if config.gather_reads { Some(Instant::now()) } else { None };
         let pool = Arc::new(Pool {
             region,
             seeds,
             retry_for: config.retry_for,
             spreads_hot_ids: config.spread_hot_ids,
-            timetable,
+            gathering_origin,
             batches: Arc::default(),
             reads: Mutex::default(),
             read_began: Arc::default(),
         });
         tokio::spawn(watch::watch(Arc::downgrade(&pool), pool.read_began.clone()));
-        tokio::spawn(every(PROBE_EVERY, Arc::downgrade(&pool), Pool::probe));
-        tokio::spawn(every(DISCOVER_EVERY, Arc::downgrade(&pool), Pool::rediscover));
+        tokio::spawn(run_periodically(PROBE_EVERY, Arc::downgrade(&pool), Pool::probe));
+        tokio::spawn(run_periodically(DISCOVER_EVERY, Arc::downgrade(&pool), Pool::rediscover));
         Ok(pool)
     }
 
-    /// Gives the follower to ask first about each id of one batch, and the same each time for one id.
+    /// Returns a function that chooses the follower for each id of one batch. It always gives one id the same
+    /// follower.
     pub fn router(&self) -> impl FnMut(Id) -> usize + use<> {
-        let (region, lot, mut chosen) = (self.region(), rand::random::<u32>() as usize, HashMap::new());
+        let region = self.region();
+        let random = rand::random::<u32>() as usize;
+        let mut chosen = HashMap::new();
         let spreads = self.spreads_hot_ids;
         move |id| {
-            let first = || if spreads { region.routes.for_read(id, lot) } else { region.routes.owner(id) };
-            let choose = || region.choose(Aim { first: Some(first()), ..id.into() }, &[]);
+            let first = || if spreads { region.routes.for_read(id, random) } else { region.routes.owner(id) };
+            let choose = || region.choose(Target { first: Some(first()), ..id.into() }, &[]);
             *chosen.entry(id).or_insert_with(choose)
         }
     }
 
-    /// Counts a batch as in flight until the result is dropped. If many are, it waits until the next packet is due, since
-    /// commands that are sent together on a connection share a packet.
+    /// Counts a batch as in flight until the result is dropped. If many batches are in flight, it first waits for the
+    /// end of the current gathering period, so that their commands share packets.
     pub async fn gather(&self) -> Arc<()> {
         let batch = self.batches.clone();
         let period = self.region().routes.gather_for(Arc::strong_count(&batch) - 1).as_micros();
-        if let Some(began) = self.timetable.filter(|_| period > 0) {
+        if let Some(began) = self.gathering_origin
+            && period > 0
+        {
             let next_packet = (began.elapsed().as_micros() / period + 1) * period;
             sleep_until(began + Duration::from_micros(next_packet as u64)).await;
         }
@@ -138,45 +145,64 @@ impl Pool {
         self.region().routes.is_hot(id)
     }
 
-    /// The place of the follower with that number, if it is still in the region.
-    pub fn place_of(&self, number: u16) -> Option<usize> {
+    /// The index of the follower with that number, if it is still in the region.
+    pub fn index_of(&self, number: u16) -> Option<usize> {
         self.region().followers.iter().position(|follower| follower.number() == number)
     }
 
-    /// Tries until there is an answer, an error that will not pass, or no more time.
-    pub async fn send(&self, lane: Lane, aim: Aim, command: &Cmd) -> std::result::Result<Answer, Failure> {
-        let (deadline, mut pause) = (Instant::now() + self.retry_for, FIRST_PAUSE);
-        let (mut tried, mut in_doubt) = (Vec::new(), false);
+    /// Retries a command until it gets an answer or a permanent error, or until the time for retries is up.
+    pub async fn send(
+        &self,
+        connection_kind: ConnectionKind,
+        target: Target,
+        command: &Cmd,
+    ) -> std::result::Result<Answer, Failure> {
+        let deadline = Instant::now() + self.retry_for;
+        let mut backoff = INITIAL_BACKOFF;
+        let mut tried = Vec::new();
+        let mut has_unknown_attempt = false;
         loop {
             let region = self.region();
-            let (followers, chosen) = (&region.followers, region.choose(aim, &tried));
+            let followers = &region.followers;
+            let chosen = region.choose(target, &tried);
             tried.push(chosen);
             let has_alternative =
                 (0..followers.len()).any(|at| !tried.contains(&at) && !followers[at].is_suspect());
-            let patience = if lane == Lane::Reads && has_alternative { READ_PATIENCE } else { ANSWER_WITHIN };
-            let attempt = Attempt { pool: self, region: &region, lane, aim, command, patience };
+            let timeout = if connection_kind == ConnectionKind::Reads && has_alternative {
+                READ_TIMEOUT
+            } else {
+                ANSWER_WITHIN
+            };
+            let attempt = Attempt { pool: self, region: &region, connection_kind, target, command, timeout };
             let error = match attempt.send_to(chosen).await {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
-            in_doubt |= matches!(error, Error::Unknown { .. });
+            has_unknown_attempt |= matches!(error, Error::Unknown { .. });
             let others_have_room = || has_alternative && !region.has_others_shedding(chosen);
             let accepts_refusal =
-                matches!(error, Error::Overloaded(_)) && !aim.priority.allows_retry(others_have_room);
+                matches!(error, Error::Overloaded(_)) && !target.priority.allows_retry(others_have_room);
             if accepts_refusal || !error.is_transient() || Instant::now() >= deadline {
-                return Err(Failure { error, in_doubt });
+                return Err(Failure { error, has_unknown_attempt });
             }
             if !has_alternative {
                 tried.clear();
             }
-            sleep(pause.mul_f64(rand::random_range(0.5..1.0))).await;
-            pause = LONGEST_PAUSE.min(pause * 2);
+            sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            backoff = MAX_BACKOFF.min(backoff * 2);
         }
     }
 
-    /// For a command that is harmless to repeat, so that an attempt with no outcome does not matter.
-    pub async fn ask(&self, lane: Lane, aim: Aim, command: &Cmd) -> Result<Answer> {
-        self.send(lane, aim, command).await.map_err(|failure| harmless(failure.error))
+    /// Like [`Pool::send`], for an idempotent command, where an attempt with an unknown outcome does not matter.
+    pub async fn send_idempotent(
+        &self,
+        connection_kind: ConnectionKind,
+        target: Target,
+        command: &Cmd,
+    ) -> Result<Answer> {
+        self.send(connection_kind, target, command)
+            .await
+            .map_err(|failure| unknown_to_unavailable(failure.error))
     }
 
     fn region(&self) -> Arc<Region> {
@@ -193,7 +219,8 @@ impl Pool {
 
     async fn rediscover(self: Arc<Pool>) {
         let region = self.region();
-        let (known, any) = (&region.followers, region.choose(rand::random::<Id>().into(), &[]));
+        let known = &region.followers;
+        let any = region.choose(rand::random::<Id>().into(), &[]);
         let found = match discover(&known[any], known).await {
             Ok(found) => Ok(found),
             Err(_) => ask_seeds(&self.seeds, known).await,
@@ -212,15 +239,21 @@ impl Region {
             .any(|(at, follower)| at != except && follower.activity.is_shedding())
     }
 
-    fn choose(&self, aim: Aim, tried: &[usize]) -> usize {
+    /// Picks a follower. In order of importance, it should not be suspect, not have been tried, and not be avoided.
+    fn choose(&self, target: Target, tried: &[usize]) -> usize {
         let fitness = |at: usize| {
             let follower = &self.followers[at];
             (!follower.is_suspect(), !tried.contains(&at), !follower.activity.is_avoided())
         };
-        let first = aim.first.filter(|&at| at < self.followers.len() && fitness(at) == (true, true, true));
-        let best =
-            || (0..self.followers.len()).max_by_key(|&at| (fitness(at), self.routes.weight(at, aim.id)));
-        first.or_else(best).expect("there is always a follower")
+        if let Some(first) = target.first
+            && first < self.followers.len()
+            && fitness(first) == (true, true, true)
+        {
+            return first;
+        }
+        (0..self.followers.len())
+            .max_by_key(|&at| (fitness(at), self.routes.weight(at, target.id)))
+            .expect("there is always a follower")
     }
 }
 
@@ -229,21 +262,25 @@ async fn ask_seeds(seeds: &[Dialer], known: &[Arc<Follower>]) -> Result<Arc<Regi
     for seed in seeds {
         match discover(&Follower::new(String::new(), seed.clone()), known).await {
             Ok(region) => return Ok(region),
-            Err(error) => last = harmless(error),
+            Err(error) => last = unknown_to_unavailable(error),
         }
     }
     Err(last)
 }
 
-fn harmless(error: Error) -> Error {
+fn unknown_to_unavailable(error: Error) -> Error {
     match error {
         Error::Unknown { reason, .. } => Error::Unavailable(reason),
         other => other,
     }
 }
 
-/// Ends once the pool is dropped.
-async fn every<F: Future<Output = ()>>(period: Duration, pool: Weak<Pool>, task: fn(Arc<Pool>) -> F) {
+/// Runs `task` periodically until the pool is dropped.
+async fn run_periodically<F: Future<Output = ()>>(
+    period: Duration,
+    pool: Weak<Pool>,
+    task: fn(Arc<Pool>) -> F,
+) {
     loop {
         sleep(period).await;
         let Some(pool) = pool.upgrade() else { return };

@@ -18,8 +18,9 @@ impl Priority {
         }
     }
 
-    /// Whether to try again after `OVERLOADED`. A retry is a miss at another follower, so it deepens a general overload.
-    /// But a follower that refuses alone, as while it catches up, should not cost the user a page.
+    /// Whether to retry after `OVERLOADED`. A retry is a cache miss at another follower, so it makes a general
+    /// overload worse. But if only one follower refuses reads, for example while it catches up, the user should not
+    /// lose a page.
     pub fn allows_retry(self, others_have_room: impl FnOnce() -> bool) -> bool {
         match self {
             Priority::None => true,

@@ -1,45 +1,45 @@
-//! A follower answers whatever must wait with a ticket, and pushes its answer later. So on a shared
-//! connection, one user's hits do not wait behind another's miss.
+//! Matches pushed answers with the callers that hold their tickets.
+//!
+//! A follower replies to anything that must wait with a ticket, and pushes the answer later. So on a shared
+//! connection, one user's hits do not wait behind another user's miss.
 
 use std::collections::HashMap;
 use std::sync::{Mutex, MutexGuard};
-use std::time::Duration;
 
 use redis::{PushInfo, PushKind, Value};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// A caller that has not come for an answer by then has given up.
-const KEPT_FOR: Duration = Duration::from_secs(10);
+use super::timeouts::TICKET_LIFETIME;
 
-/// Of one connection. None once that has broken.
-pub struct Tickets(Mutex<Option<Counter>>);
+/// The open tickets of one connection. It holds `None` once the connection has broken.
+pub struct Tickets(Mutex<Option<OpenTickets>>);
 
-struct Counter {
-    /// Either the answer or its caller may come first, and leaves the other's end here.
-    open: HashMap<i64, (Instant, End)>,
+struct OpenTickets {
+    /// Either the answer or its caller may arrive first, and then waits here for the other.
+    open: HashMap<i64, (Instant, Arrival)>,
     swept_at: Instant,
 }
 
-enum End {
+enum Arrival {
     Answer(Value),
     Caller(oneshot::Sender<Value>),
 }
 
 impl Tickets {
     pub fn new() -> Tickets {
-        Tickets(Mutex::new(Some(Counter { open: HashMap::new(), swept_at: Instant::now() })))
+        Tickets(Mutex::new(Some(OpenTickets { open: HashMap::new(), swept_at: Instant::now() })))
     }
 
-    pub fn hear(&self, push: PushInfo) {
+    pub fn handle_push(&self, push: PushInfo) {
         match (push.kind, <[Value; 2]>::try_from(push.data)) {
-            (PushKind::Disconnection, _) => *self.counter() = None,
-            (_, Ok([Value::Int(ticket), answer])) => self.meet(ticket, End::Answer(answer)),
+            (PushKind::Disconnection, _) => *self.state() = None,
+            (_, Ok([Value::Int(ticket), answer])) => self.rendezvous(ticket, Arrival::Answer(answer)),
             _ => {}
         }
     }
 
-    /// Puts the answers in place of the tickets in a reply. Returns None if the connection breaks first.
+    /// Replaces the tickets in a reply with their answers. Returns `None` if the connection breaks first.
     pub async fn redeem(&self, mut reply: Value, has_items: bool) -> Option<Value> {
         let items = match &mut reply {
             Value::Array(items) if has_items => items,
@@ -48,27 +48,29 @@ impl Tickets {
         for item in items {
             let Value::Int(ticket) = *item else { continue };
             let (caller, answer) = oneshot::channel();
-            self.meet(ticket, End::Caller(caller));
+            self.rendezvous(ticket, Arrival::Caller(caller));
             *item = answer.await.ok()?;
         }
         Some(reply)
     }
 
-    fn meet(&self, ticket: i64, end: End) {
-        let (now, mut counter) = (Instant::now(), self.counter());
-        let Some(Counter { open, swept_at }) = &mut *counter else { return };
-        match (open.remove(&ticket), end) {
-            (Some((_, End::Answer(answer))), End::Caller(caller))
-            | (Some((_, End::Caller(caller))), End::Answer(answer)) => _ = caller.send(answer),
-            (_, end) => _ = open.insert(ticket, (now, end)),
+    /// Delivers the answer if both the answer and its caller have now arrived. Otherwise stores the first of them.
+    fn rendezvous(&self, ticket: i64, arrival: Arrival) {
+        let now = Instant::now();
+        let mut state = self.state();
+        let Some(OpenTickets { open, swept_at }) = &mut *state else { return };
+        match (open.remove(&ticket), arrival) {
+            (Some((_, Arrival::Answer(answer))), Arrival::Caller(caller))
+            | (Some((_, Arrival::Caller(caller))), Arrival::Answer(answer)) => _ = caller.send(answer),
+            (_, arrival) => _ = open.insert(ticket, (now, arrival)),
         }
-        if now - *swept_at > KEPT_FOR {
-            open.retain(|_, (since, _)| now - *since < KEPT_FOR);
+        if now - *swept_at > TICKET_LIFETIME {
+            open.retain(|_, (since, _)| now - *since < TICKET_LIFETIME);
             *swept_at = now;
         }
     }
 
-    fn counter(&self) -> MutexGuard<'_, Option<Counter>> {
+    fn state(&self) -> MutexGuard<'_, Option<OpenTickets>> {
         self.0.lock().expect("nothing panics while holding it")
     }
 }
@@ -86,11 +88,11 @@ mod tests {
     #[test]
     fn an_answer_may_come_before_its_caller_or_after() {
         let tickets = Tickets::new();
-        tickets.hear(push(2, Value::Okay));
+        tickets.handle_push(push(2, Value::Okay));
         let mut whole =
             Box::pin(tickets.redeem(Value::Array(vec![Value::Int(1), Value::Nil, Value::Int(2)]), true));
         assert_eq!((&mut whole).now_or_never(), None);
-        tickets.hear(push(1, Value::Nil));
+        tickets.handle_push(push(1, Value::Nil));
         assert_eq!(whole.now_or_never(), Some(Some(Value::Array(vec![Value::Nil, Value::Nil, Value::Okay]))));
     }
 
@@ -99,7 +101,7 @@ mod tests {
         let (tickets, reply) = (Tickets::new(), || Value::Int(1));
         let mut before = Box::pin(tickets.redeem(reply(), false));
         assert_eq!((&mut before).now_or_never(), None);
-        tickets.hear(PushInfo { kind: PushKind::Disconnection, data: Vec::new() });
+        tickets.handle_push(PushInfo { kind: PushKind::Disconnection, data: Vec::new() });
         assert_eq!(
             (before.now_or_never(), tickets.redeem(reply(), false).now_or_never()),
             (Some(None), Some(None))

@@ -9,9 +9,10 @@ use super::Pool;
 use super::follower::Follower;
 use crate::hedging::{Monitor, TICK};
 
-/// Ends once the pool is dropped. `read_began` is notified by each read, and by that drop.
+/// Runs until the pool is dropped. Each read notifies `read_began`, and so does dropping the pool.
 pub async fn watch(pool: Weak<Pool>, read_began: Arc<Notify>) {
-    let (mut watched, mut monitor) = (Vec::<Arc<Follower>>::new(), Monitor::new(0));
+    let mut watched = Vec::<Arc<Follower>>::new();
+    let mut monitor = Monitor::new(0);
     loop {
         if monitor.is_idle() {
             read_began.notified().await;
@@ -20,7 +21,8 @@ pub async fn watch(pool: Weak<Pool>, read_began: Arc<Notify>) {
         }
         let Some(region) = pool.upgrade().map(|pool| pool.region()) else { return };
         if !watched.iter().map(Arc::as_ptr).eq(region.followers.iter().map(Arc::as_ptr)) {
-            (watched, monitor) = (region.followers.clone(), Monitor::new(region.followers.len()));
+            watched = region.followers.clone();
+            monitor = Monitor::new(watched.len());
         }
         monitor.tick(|at| watched[at].activity.progress());
         for (at, follower) in watched.iter().enumerate() {

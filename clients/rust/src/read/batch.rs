@@ -1,16 +1,17 @@
-//! Gives a batch's answers the shape of its questions.
+//! Flattens a batch into queries, and arranges the answers in the same structure as the batch.
 
 use redis::Value;
 
-use super::item::{Item, Question};
+use super::item::{Item, Query};
 use crate::error::{Error, Result};
 
 /// An [`Item`], or a tuple or `Vec` of batches.
 pub trait Batch: Send + Sync {
+    /// The batch's answers: a tuple for a tuple, and a `Vec` for a `Vec`.
     type Answer;
 
     #[doc(hidden)]
-    fn ask<'b>(&'b self, questions: &mut Vec<&'b Question>);
+    fn collect_queries<'b>(&'b self, queries: &mut Vec<&'b Query>);
 
     #[doc(hidden)]
     fn answer(&self, replies: &mut dyn Iterator<Item = Value>) -> Result<Self::Answer>;
@@ -19,8 +20,8 @@ pub trait Batch: Send + Sync {
 impl<T> Batch for Item<T> {
     type Answer = T;
 
-    fn ask<'b>(&'b self, questions: &mut Vec<&'b Question>) {
-        questions.push(&self.question);
+    fn collect_queries<'b>(&'b self, queries: &mut Vec<&'b Query>) {
+        queries.push(&self.query);
     }
 
     fn answer(&self, replies: &mut dyn Iterator<Item = Value>) -> Result<T> {
@@ -31,8 +32,8 @@ impl<T> Batch for Item<T> {
 impl<B: Batch> Batch for Vec<B> {
     type Answer = Vec<B::Answer>;
 
-    fn ask<'b>(&'b self, questions: &mut Vec<&'b Question>) {
-        self.iter().for_each(|batch| batch.ask(questions));
+    fn collect_queries<'b>(&'b self, queries: &mut Vec<&'b Query>) {
+        self.iter().for_each(|batch| batch.collect_queries(queries));
     }
 
     fn answer(&self, replies: &mut dyn Iterator<Item = Value>) -> Result<Self::Answer> {
@@ -45,8 +46,8 @@ macro_rules! tuple {
         impl<$($part: Batch),+> Batch for ($($part,)+) {
             type Answer = ($($part::Answer,)+);
 
-            fn ask<'b>(&'b self, questions: &mut Vec<&'b Question>) {
-                $(self.$at.ask(questions);)+
+            fn collect_queries<'b>(&'b self, queries: &mut Vec<&'b Query>) {
+                $(self.$at.collect_queries(queries);)+
             }
 
             fn answer(&self, replies: &mut dyn Iterator<Item = Value>) -> Result<Self::Answer> {

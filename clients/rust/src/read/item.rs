@@ -8,23 +8,24 @@ use crate::error::Result;
 use crate::graph::{Count, Id, Link, Object, Page};
 use crate::reply;
 
-/// A question whose answer is a `T`.
+/// A read of one object or list, whose answer is a `T`.
 #[derive(Clone, Debug)]
 pub struct Item<T> {
-    pub(super) question: Question,
+    pub(super) query: Query,
     pub(super) decode: fn(Value) -> Result<T>,
 }
 
+/// One item of a `READ` command.
 #[derive(Clone, Debug)]
-pub struct Question {
-    form: &'static str,
+pub struct Query {
+    keyword: &'static str,
     pub(super) id: Id,
     kind: Option<String>,
     numbers: Vec<u64>,
 }
 
-impl Question {
-    /// Identifies the object or the list that the item reads.
+impl Query {
+    /// A hash that identifies the object or the list that the query reads.
     pub(super) fn item(&self) -> u64 {
         let mut hasher = DefaultHasher::new();
         (self.id, &self.kind).hash(&mut hasher);
@@ -32,43 +33,46 @@ impl Question {
     }
 
     pub(super) fn append_to(&self, command: &mut Cmd) {
-        command.arg(self.form).arg(self.id).arg(&self.kind).arg(&self.numbers);
+        command.arg(self.keyword).arg(self.id).arg(&self.kind).arg(&self.numbers);
     }
 }
 
 fn of_list<T>(
-    form: &'static str,
+    keyword: &'static str,
     id: Id,
     kind: &str,
     numbers: &[u64],
     decode: fn(Value) -> Result<T>,
 ) -> Item<T> {
-    Item { question: Question { form, id, kind: Some(kind.into()), numbers: numbers.into() }, decode }
+    Item { query: Query { keyword, id, kind: Some(kind.into()), numbers: numbers.into() }, decode }
 }
 
+/// Reads an object. The answer is `None` if the object does not exist.
 pub fn object(id: Id) -> Item<Option<Object>> {
-    Item { question: Question { form: "OBJ", id, kind: None, numbers: Vec::new() }, decode: reply::object }
+    Item { query: Query { keyword: "OBJ", id, kind: None, numbers: Vec::new() }, decode: reply::object }
 }
 
+/// Reads the number of links in a list.
 pub fn count(id1: Id, kind: &str) -> Item<Count> {
     of_list("COUNT", id1, kind, &[], reply::count)
 }
 
-/// Links by their place in the list, where the newest is at 0. A `limit` is at most 10,000.
+/// Reads links by their offset in the list, where the newest is at offset 0. `limit` is at most 10,000.
 pub fn range(id1: Id, kind: &str, offset: u64, limit: u64) -> Item<Page> {
     of_list("RANGE", id1, kind, &[offset, limit], reply::page)
 }
 
-/// The newest links whose time is in `times`.
+/// Reads the newest links whose time is in `times`.
 pub fn time_range(id1: Id, kind: &str, times: std::ops::RangeInclusive<u64>, limit: u64) -> Item<Page> {
     of_list("TIMERANGE", id1, kind, &[*times.end(), *times.start(), limit], reply::page)
 }
 
-/// The links that follow `last`, which need not be in the list any more.
+/// Reads the links that follow `last`, which need not be in the list any more.
 pub fn after(id1: Id, kind: &str, last: &Link, limit: u64) -> Item<Page> {
     of_list("PAGE", id1, kind, &[last.time, last.id2, limit], reply::page)
 }
 
+/// Reads one link. The answer is `None` if the link does not exist.
 pub fn link(id1: Id, kind: &str, id2: Id) -> Item<Option<Link>> {
     of_list("LINK", id1, kind, &[id2], |reply| Ok(reply::page(reply)?.links.pop()))
 }

@@ -1,4 +1,5 @@
-//! A batch on its way: one `READ` for each follower that it concerns, all at once.
+//! The builder for reads. A batch becomes one `READ` for each follower that it concerns, and they are sent
+//! concurrently.
 
 use std::time::{Duration, Instant};
 
@@ -7,24 +8,26 @@ use futures_util::{Stream, TryStreamExt, stream};
 use redis::Value;
 
 use super::batch::Batch;
-use super::item::{self, Question};
+use super::item::{self, Query};
 use crate::error::{Error, Result};
 use crate::graph::{Id, Link};
 use crate::hedging::{Known, Older, RETRIES_BEFORE_FRESH};
-use crate::pool::{Aim, Answer, Lane, Pool, Priority};
+use crate::pool::{Answer, ConnectionKind, Pool, Priority, Target};
 use crate::reply::{self, parse};
 use crate::session::Session;
 
-/// The most that one `READ` takes.
+/// The most items that one `READ` may have.
 const MAX_ITEMS: usize = 1000;
-/// Even with the largest data, a page is within the limit on a reply.
-const PAGE: u64 = 1000;
+/// The links in one page of a stream. Even with the largest data, such a page is within the limit on a reply's size.
+const PAGE_LINKS: u64 = 1000;
+/// A follower serves a `MAXAGE` below this in the same way as `FRESH`, so the read may cross regions.
+const SHORT_MAX_AGE: Duration = Duration::from_secs(1);
 
-/// Await it for the answers. Items that name the same object or list are answered from one version.
+/// A read that is sent when it is awaited. Items that name the same object or list are answered from one version.
 #[must_use = "a read does nothing until it is awaited"]
 pub struct Read<'a, B> {
-    asker: Asker<'a>,
-    what: B,
+    reader: Reader<'a>,
+    request: B,
 }
 
 /// A whole list, for [`Read::stream`].
@@ -33,8 +36,9 @@ pub struct List {
     kind: String,
 }
 
+/// Sends reads with one set of options.
 #[derive(Clone, Copy)]
-struct Asker<'a> {
+struct Reader<'a> {
     pool: &'a Pool,
     session: Option<&'a Session>,
     max_age: Option<Duration>,
@@ -44,42 +48,43 @@ struct Asker<'a> {
 }
 
 impl<'a, B> Read<'a, B> {
-    pub(crate) fn new(pool: &'a Pool, what: B) -> Self {
-        Read { asker: Asker { pool, session: None, max_age: None, fresh: false, priority: None }, what }
+    pub(crate) fn new(pool: &'a Pool, request: B) -> Self {
+        Read { reader: Reader { pool, session: None, max_age: None, fresh: false, priority: None }, request }
     }
 
     /// Sees every write that was made with the session, and by default has the session's [priority](Read::priority).
     pub fn session(mut self, session: &'a Session) -> Self {
-        self.asker.session = Some(session);
+        self.reader.session = Some(session);
         self
     }
 
     /// Sees every write that was acknowledged, to anyone, more than this long ago.
     pub fn max_age(mut self, age: Duration) -> Self {
-        self.asker.max_age = Some(age);
+        self.reader.max_age = Some(age);
         self
     }
 
     /// Sees every write that has been acknowledged to anyone. It may cross regions.
     pub fn fresh(mut self) -> Self {
-        self.asker.fresh = true;
+        self.reader.fresh = true;
         self
     }
 
-    /// Under overload, the lowest priorities are refused first, and are not tried again. Give all of a page's reads
-    /// the same, below [`PRIORITIES`](crate::PRIORITIES), so that pages are served whole.
+    /// Sets the priority, which must be below [`PRIORITIES`](crate::PRIORITIES). Under overload, reads with the
+    /// lowest priorities are refused first, and are not retried. Give all of a page's reads the same priority, so
+    /// that a page is either served completely or refused.
     ///
-    /// By default a read has the priority that its session drew. If that is refused, the read is tried at one more follower,
-    /// unless the others are refusing reads too. A read with no session has no priority.
+    /// By default a read has its session's priority. If such a read is refused, it is retried at another follower,
+    /// unless other followers are refusing reads too. A read without a session has no priority.
     pub fn priority(mut self, priority: u8) -> Self {
-        self.asker.priority = Some(Priority::Chosen(priority));
+        self.reader.priority = Some(Priority::Chosen(priority));
         self
     }
 
     /// Prefers a late answer to a refusal, as a bulk job does, even with a session. The read is refused only in a long
     /// overload, and is then tried again.
     pub fn without_priority(mut self) -> Self {
-        self.asker.priority = Some(Priority::None);
+        self.reader.priority = Some(Priority::None);
         self
     }
 }
@@ -89,19 +94,23 @@ impl<'a> Read<'a, List> {
         Read::new(pool, List { id1, kind: kind.into() })
     }
 
-    /// Every link, newest first, read a page at a time. A link that is not written meanwhile comes exactly
-    /// once, whatever happens to the others. A stream does not take its session's priority, since one refusal would waste
-    /// all the pages before it.
+    /// Yields every link, newest first, reading one page at a time. A link that is not written meanwhile appears
+    /// exactly once, whatever happens to the other links. A stream does not use its session's priority, because one
+    /// refusal would waste all the earlier pages.
     pub fn stream(self) -> impl Stream<Item = Result<Link>> + Send + Unpin + 'a {
-        let Read { mut asker, what: List { id1, kind } } = self;
-        asker.priority.get_or_insert(Priority::None);
+        let Read { mut reader, request: List { id1, kind } } = self;
+        reader.priority.get_or_insert(Priority::None);
         let pages = stream::try_unfold(
-            (Some(item::range(id1, &kind, 0, PAGE)), kind),
+            (Some(item::range(id1, &kind, 0, PAGE_LINKS)), kind),
             move |(page, kind)| async move {
                 let Some(page) = page else { return Ok::<_, Error>(None) };
-                let links = asker.read(page).await?.links;
-                let last = links.last().filter(|_| links.len() as u64 == PAGE);
-                let next = last.map(|last| item::after(id1, &kind, last, PAGE));
+                let links = reader.read(page).await?.links;
+                let next = match links.last() {
+                    Some(last) if links.len() as u64 == PAGE_LINKS => {
+                        Some(item::after(id1, &kind, last, PAGE_LINKS))
+                    }
+                    _ => None,
+                };
                 Ok(Some((stream::iter(links.into_iter().map(Ok)), (next, kind))))
             },
         );
@@ -114,56 +123,59 @@ impl<'a, B: Batch + 'a> IntoFuture for Read<'a, B> {
     type IntoFuture = BoxFuture<'a, Self::Output>;
 
     fn into_future(self) -> Self::IntoFuture {
-        Box::pin(self.asker.read(self.what))
+        Box::pin(self.reader.read(self.request))
     }
 }
 
-/// A question, with its follower and its place in the batch.
+/// A query, with its follower and its index in the batch.
 struct Routed<'q> {
     follower: usize,
-    place: usize,
-    question: &'q Question,
+    batch_index: usize,
+    query: &'q Query,
 }
 
-impl Asker<'_> {
+impl Reader<'_> {
     async fn read<B: Batch>(self, batch: B) -> Result<B::Answer> {
-        let mut questions = Vec::new();
-        batch.ask(&mut questions);
+        let mut queries = Vec::new();
+        batch.collect_queries(&mut queries);
         let _in_flight = self.pool.gather().await;
         let mut route = self.pool.router();
-        let mut routed: Vec<_> = (questions.into_iter().enumerate())
-            .map(|(place, question)| Routed { follower: route(question.id), place, question })
+        let mut routed: Vec<_> = (queries.into_iter().enumerate())
+            .map(|(batch_index, query)| Routed { follower: route(query.id), batch_index, query })
             .collect();
-        routed.sort_by_key(|routed| (routed.follower, routed.question.id));
+        routed.sort_by_key(|routed| (routed.follower, routed.query.id));
         let answers = try_join_all(commands(&routed).into_iter().map(|part| self.send(part))).await?;
         let mut replies = vec![Value::Nil; routed.len()];
         for (routed, reply) in routed.iter().zip(answers.into_iter().flatten()) {
-            replies[routed.place] = reply;
+            replies[routed.batch_index] = reply;
         }
         batch.answer(&mut replies.into_iter())
     }
 
-    /// Asks until no answer is older than one that the client has returned.
+    /// Repeats a `READ` until none of its answers is older than an answer that the client has already returned.
     async fn send(self, part: &[Routed<'_>]) -> Result<Vec<Value>> {
         {
             let mut reads = self.pool.reads();
             reads.budget.note_reads(part.len());
             reads.counts.read += part.len() as u64;
         }
-        let (mut first, mut discards) = (part[0].follower, 0);
+        let mut first = part[0].follower;
+        let mut discards = 0;
         loop {
             let fresh = self.fresh || discards > RETRIES_BEFORE_FRESH;
-            let known = |routed: &Routed| self.pool.reads().versions.known(routed.question.item());
-            let before_fresh: Option<Vec<Known>> = fresh.then(|| part.iter().map(known).collect());
-            let (replies, follower) = Asker { fresh, ..self }.ask(part, first).await?;
+            let known = |routed: &Routed| self.pool.reads().versions.known(routed.query.item());
+            let before_fresh: Option<Vec<Known>> =
+                if fresh { Some(part.iter().map(known).collect()) } else { None };
+            let (replies, follower) = Reader { fresh, ..self }.send_once(part, first).await?;
             let Err(older) = self.admit(part, &replies, follower, before_fresh) else { return Ok(replies) };
             self.pool.reads().counts.discarded += part.len() as u64;
-            (first, discards) =
-                (self.pool.place_of(older.follower).unwrap_or(first), discards.saturating_add(1));
+            first = self.pool.index_of(older.follower).unwrap_or(first);
+            discards = discards.saturating_add(1);
         }
     }
 
-    /// A hot id is exempt. It is read from several followers on purpose, and one of them is nearly always a little behind.
+    /// Records the replies' versions, and fails if a reply is too old. Hot ids are exempt: they are read from several
+    /// followers on purpose, and one of those is nearly always slightly behind.
     fn admit(
         self,
         part: &[Routed<'_>],
@@ -172,13 +184,13 @@ impl Asker<'_> {
         before_fresh: Option<Vec<Known>>,
     ) -> std::result::Result<(), Older> {
         let versions = &mut self.pool.reads().versions;
-        for (at, (Routed { question, .. }, reply)) in part.iter().zip(replies).enumerate() {
-            let (item, version) = (question.item(), reply::version(reply));
+        for (at, (Routed { query, .. }, reply)) in part.iter().zip(replies).enumerate() {
+            let (item, version) = (query.item(), reply::version(reply));
             let outcome = match &before_fresh {
                 Some(before) => versions.admit_fresh(item, version, follower, before[at]),
                 None => versions.admit(item, version, follower),
             };
-            if outcome.is_err() && !self.pool.is_hot(question.id) {
+            if outcome.is_err() && !self.pool.is_hot(query.id) {
                 return outcome;
             }
         }
@@ -193,21 +205,27 @@ impl Asker<'_> {
         }
     }
 
-    /// Gives the replies, and the number of the follower that they came from.
-    async fn ask(self, part: &[Routed<'_>], first: usize) -> Result<(Vec<Value>, u16)> {
+    /// Sends one `READ`. Returns the replies, and the number of the follower that gave them.
+    async fn send_once(self, part: &[Routed<'_>], first: usize) -> Result<(Vec<Value>, u16)> {
         let mut command = redis::cmd("READ");
-        part.iter().for_each(|routed| routed.question.append_to(&mut command));
-        let token = self.session.map(Session::as_str).filter(|token| !token.is_empty());
-        command.arg(token.map(|token| ("SESSION", token)));
-        command.arg(self.max_age.map(|age| ("MAXAGE", age.as_millis().min(i64::MAX as u128) as u64)));
-        command.arg(self.fresh.then_some("FRESH"));
+        part.iter().for_each(|routed| routed.query.append_to(&mut command));
+        if let Some(session) = self.session
+            && !session.as_str().is_empty()
+        {
+            command.arg("SESSION").arg(session.as_str());
+        }
+        if let Some(age) = self.max_age {
+            command.arg("MAXAGE").arg(age.as_millis().min(i64::MAX as u128) as u64);
+        }
+        if self.fresh {
+            command.arg("FRESH");
+        }
         let priority = self.priority();
         command.arg(priority.number().map(|number| ("PRIORITY", number)));
-        // A short `MAXAGE` is met in the same way as `FRESH`.
-        let may_cross = self.fresh || self.max_age.is_some_and(|age| age < Duration::from_secs(1));
-        let lane = if may_cross { Lane::Writes } else { Lane::Reads };
-        let aim = Aim { id: part[0].question.id, first: Some(first), priority, items: part.len() };
-        let Answer { reply, follower } = self.pool.ask(lane, aim, &command).await?;
+        let may_cross_regions = self.fresh || self.max_age.is_some_and(|age| age < SHORT_MAX_AGE);
+        let connection_kind = if may_cross_regions { ConnectionKind::Writes } else { ConnectionKind::Reads };
+        let target = Target { id: part[0].query.id, first: Some(first), priority, items: part.len() };
+        let Answer { reply, follower } = self.pool.send_idempotent(connection_kind, target, &command).await?;
         let replies: Vec<Value> = parse(reply)?;
         if replies.len() != part.len() {
             return Err(Error::Protocol("READ left out an item".into()));
@@ -216,14 +234,14 @@ impl Asker<'_> {
     }
 }
 
-/// Cuts sorted questions into commands. Those about one id stay together, and so get one version, unless
-/// they alone are too many.
+/// Splits sorted queries into `READ` commands. The queries of one id stay in one command, and so see one version,
+/// unless there are too many of them.
 fn commands<'r, 'q>(mut rest: &'r [Routed<'q>]) -> Vec<&'r [Routed<'q>]> {
     let mut commands = Vec::new();
     while let Some(first) = rest.first() {
         let mut end = rest.partition_point(|routed| routed.follower == first.follower);
         if end > MAX_ITEMS {
-            let is_boundary = |&at: &usize| rest[at - 1].question.id != rest[at].question.id;
+            let is_boundary = |&at: &usize| rest[at - 1].query.id != rest[at].query.id;
             end = (1..=MAX_ITEMS).rfind(is_boundary).unwrap_or(MAX_ITEMS);
         }
         commands.extend(rest.split_off(..end));

@@ -1,0 +1,30 @@
+//! The timeouts and intervals of the connection pool. Those of hedging are in [`crate::hedging`].
+
+use std::time::Duration;
+
+/// How long connecting and logging in may take.
+pub const CONNECT_WITHIN: Duration = Duration::from_secs(2);
+
+/// A follower answers every command within five seconds, unless it has failed.
+pub const ANSWER_WITHIN: Duration = Duration::from_secs(6);
+
+/// A plain read that takes this long is retried at another follower, if there is one.
+pub const READ_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The delay before the first retry. It doubles with each retry, and has random jitter.
+pub const INITIAL_BACKOFF: Duration = Duration::from_millis(5);
+
+/// The longest delay between two attempts.
+pub const MAX_BACKOFF: Duration = Duration::from_millis(500);
+
+/// How often a suspect follower is pinged.
+pub const PROBE_EVERY: Duration = Duration::from_millis(500);
+
+/// How often the region's followers and their slots are fetched again.
+pub const DISCOVER_EVERY: Duration = Duration::from_secs(5);
+
+/// A follower counts as shedding load for this long after it has refused a read.
+pub const SHEDDING_LASTS: Duration = Duration::from_secs(1);
+
+/// An answer to a ticket is dropped if no caller has claimed it within this time, and so is a caller that got no answer.
+pub const TICKET_LIFETIME: Duration = Duration::from_secs(10);

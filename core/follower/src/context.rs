@@ -1,8 +1,10 @@
-//! What a partition's parts share: the queues to the leaders, to the other partitions, and back to the sessions.
+//! The state that all parts of one partition use: the shards' sources, and the outgoing queues to leaders, to
+//! other partitions and to sessions.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use liana_model::cluster::{Role, Topology};
 use liana_model::command::Command;
 use liana_model::{Key, NodeId, Now, ShardId, Version};
 use liana_protocol::peer::{Connections, Message, Proposal};
@@ -10,66 +12,115 @@ use liana_protocol::peer::{Connections, Message, Proposal};
 use crate::admission::{Admission, LARGE_ANSWER};
 use crate::job::{Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob};
 use crate::monitoring::Activity;
-use crate::shared::{PartitionView, RouteStatus, Shared, Usage};
-use crate::source::seen_versions::{SeenVersion, SeenVersions};
+use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
+use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion, SeenVersions};
 use crate::source::{HeartbeatRequests, Outage, Source};
 use crate::subscriptions::ActiveShards;
 
-/// Once this much has been answered in a turn, further reads wait for the next tick. Up to four partitions divide it.
+/// Once this many bytes have been answered in one iteration, further large reads wait for the next tick. The
+/// budget is divided among the partitions, but by no more than four.
 const ANSWER_BYTES_PER_ITERATION: usize = 16 << 20;
-/// At this pace, 4,096 shards are each asked about once in 100 seconds.
+/// How many inactive shards are polled on each tick. At this pace, each of 4,096 shards is polled about once
+/// in 100 seconds.
 const INACTIVE_PER_TICK: usize = 2;
 
+/// Reads, writes and the auditor are each passed this, so that they need not know of each other.
 pub struct PartitionContext {
     pub me: NodeId,
     pub shared: Arc<Shared>,
+    /// The number of this partition.
     pub partition: usize,
     pub usage: Usage,
-    /// The jobs for other partitions.
+    /// Outgoing jobs for other partitions.
     pub jobs: Vec<PartitionJob>,
-    /// A shard has been given a route, and the other partitions have yet to hear of it.
+    /// A shard has gained a route, and the other partitions have not been told yet.
     pub has_new_route: bool,
+    /// Outgoing messages for the leaders.
     pub connections: Connections,
-    /// The region's leaders. The follower keeps a link to each, so that a shard that wakes need not wait for a dial.
+    /// The region's leaders. The follower stays connected to all of them, so that a shard that is activated
+    /// need not wait for a connection.
     pub local_leaders: Vec<NodeId>,
-    /// For every shard, though only the partition's own are used.
+    /// Indexed by shard. Only the sources of this partition's shards are used.
     pub sources: Vec<Source>,
     /// Whether any shard has two replicas in this region.
     pub has_second_copies: bool,
     pub active_shards: ActiveShards,
-    /// The shards whose sources the next flush must look at.
+    /// The shards whose sources the next flush must poll.
     pub to_poll: BTreeSet<ShardId>,
+    /// The cursor with which ticks go round the inactive shards.
     pub next_inactive: usize,
     pub heartbeat_requests: HeartbeatRequests,
-    /// The writes to its shards that this follower has acknowledged, which every reader over HTTP must see.
+    /// The writes to this partition's shards that the follower has acknowledged. Every read over HTTP must
+    /// see them.
     pub written: SeenVersions,
     pub admission: Admission,
+    /// Outgoing answers for sessions.
     pub answers: Vec<Answer>,
+    /// The size of the replies to reads in this iteration.
     pub answer_bytes: usize,
     pub hit_counts: HitCounts,
     pub activity: Activity,
-    /// The latest time that the follower was told, by which waits are measured.
+    /// The time of the latest call into the partition.
     pub now: Now,
-    /// The numbers of the requests made so far.
+    /// The numbers of all the requests that this partition has made since the process started.
     pub requests: std::ops::Range<u64>,
 }
 
 impl PartitionContext {
+    pub fn new(
+        topology: &Topology,
+        me: NodeId,
+        shared: Arc<Shared>,
+        partition: usize,
+        nonce: u64,
+        now: Now,
+    ) -> PartitionContext {
+        let stream_policy = shared.settings.stream_policy;
+        let owns = |shard| shared.layout.partition_of(shard) == partition;
+        let source = |shard| Source::new(topology, shard, me, !stream_policy.connects_lazily(), now);
+        let sources: Vec<Source> = topology.shards().map(source).collect();
+        PartitionContext {
+            me,
+            connections: Connections::new(topology.nodes().len()),
+            local_leaders: topology.present_in(topology.region_of(me), Role::Leader).collect(),
+            has_second_copies: sources.iter().any(Source::has_second_copy),
+            sources,
+            active_shards: ActiveShards::new(stream_policy, topology, owns, now),
+            to_poll: BTreeSet::new(),
+            next_inactive: 0,
+            heartbeat_requests: HeartbeatRequests::default(),
+            written: SeenVersions::new(CONNECTION_ITEMS.max(FOLLOWER_ITEMS / shared.partitions())),
+            admission: Admission::new(shared.settings.window_bytes, shared.partitions()),
+            answers: Vec::new(),
+            answer_bytes: 0,
+            hit_counts: HitCounts::default(),
+            activity: Activity::default(),
+            now,
+            requests: PartitionLayout::first_requests(partition, nonce),
+            usage: Usage::default(),
+            jobs: Vec::new(),
+            has_new_route: false,
+            partition,
+            shared,
+        }
+    }
+
     pub fn source(&self, shard: ShardId) -> &Source {
         &self.sources[usize::from(shard)]
     }
 
+    /// Whether the shard belongs to this partition.
     #[inline]
     pub fn owns(&self, shard: ShardId) -> bool {
         self.shared.layout.partition_of(shard) == self.partition
     }
 
-    /// The shard may belong to any partition.
+    /// Whether writes can reach the shard, which may belong to any partition.
     pub fn route_status(&self, shard: ShardId) -> RouteStatus {
         if !self.owns(shard) {
             return self.shared.route_status(shard);
         }
-        // A shard that is asleep is given time to find a route when it wakes.
+        // An inactive shard reports no outage, so that it gets time to find a route once it is activated.
         if !self.active_shards.contains(shard) {
             return RouteStatus::default();
         }
@@ -82,7 +133,7 @@ impl PartitionContext {
         }
     }
 
-    /// A job needs the shard's stream.
+    /// Notes that a job needs the shard's stream, and activates the shard if streams are opened on demand.
     #[inline]
     pub fn need_stream(&mut self, shard: ShardId) {
         if !self.shared.settings.stream_policy.is_on_demand() {
@@ -91,14 +142,15 @@ impl PartitionContext {
         if !self.owns(shard) {
             self.jobs.push(PartitionJob(JobKind::Activate(shard)));
         } else if self.active_shards.activate(shard, self.now) {
-            // The catalog's stream is always open, so it is the first to know.
+            // The last shard is the catalog. Its stream is always open, so it already knows whether the
+            // region is cut off.
             let cut_off = self.route_status((self.sources.len() - 1) as ShardId).is_cut_off;
             self.sources[usize::from(shard)].activate(cut_off, self.now);
             self.to_poll.insert(shard);
         }
     }
 
-    /// Has every shard that is awake polled, and the next few that are asleep.
+    /// Schedules a poll of every active shard, and of the next few inactive ones.
     pub fn tick(&mut self) {
         for &leader in &self.local_leaders {
             self.connections.want(leader);
@@ -139,16 +191,20 @@ impl PartitionContext {
         }
     }
 
+    /// Lets the other threads see the shard's present route.
     pub fn publish_route_status(&mut self, shard: ShardId) {
         let route_status = self.route_status(shard);
         let before = self.shared.set_route_status(shard, route_status);
         self.has_new_route |= route_status.has_route && !before.has_route;
     }
 
+    /// Asks the shard's source to send its watermark as soon as that reaches `version`. The shard may belong
+    /// to any partition.
     pub fn await_watermark(&mut self, shard: ShardId, version: Version) {
-        match self.owns(shard) {
-            true => self.sources[usize::from(shard)].await_watermark(version, &mut self.connections),
-            false => self.jobs.push(PartitionJob(JobKind::AwaitWatermark(shard, version))),
+        if self.owns(shard) {
+            self.sources[usize::from(shard)].await_watermark(version, &mut self.connections)
+        } else {
+            self.jobs.push(PartitionJob(JobKind::AwaitWatermark(shard, version)))
         }
     }
 
@@ -157,12 +213,13 @@ impl PartitionContext {
         self.requests.end - 1
     }
 
-    /// Sends to the shard's source, if it has one.
+    /// Sends a message to the shard's source. Returns false if it could not be sent, as when the shard has no
+    /// open stream.
     pub fn send(&mut self, shard: ShardId, message: &Message) -> bool {
         self.source(shard).node().is_some_and(|peer| self.connections.send(peer, message))
     }
 
-    /// Returns the request's number.
+    /// Proposes a command through the shard's source, and returns the number of the request.
     pub fn propose(&mut self, shard: ShardId, term: Option<u64>, command: Command) -> u64 {
         let request = self.next_request();
         self.send(shard, &Message::Propose(Proposal { shard, origin: self.me, request, term, command }));
@@ -176,7 +233,8 @@ impl PartitionContext {
         self.answers.push(Answer { client, content });
     }
 
-    /// To be called before the client is told of that version of the item.
+    /// Has the client's session record the version, unless it is stable. Call this before queueing the reply
+    /// that shows the version.
     #[inline]
     pub fn note_shown(&mut self, client: ClientId, key: Key, seen: SeenVersion) {
         fail::fail_point!("miss-not-recorded", |_| ());
@@ -185,7 +243,8 @@ impl PartitionContext {
         }
     }
 
-    /// The same for a write. Returns whether the client's session must record it too.
+    /// Records a write that is about to be acknowledged, unless its version is stable. Returns whether the
+    /// client's session must record it too.
     pub fn note_written(&mut self, key: Key, seen: SeenVersion) -> bool {
         fail::fail_point!("write-not-recorded", |_| false);
         let is_unstable = seen.version > self.source(seen.shard).stable();
@@ -195,7 +254,8 @@ impl PartitionContext {
         is_unstable
     }
 
-    /// Small answers go on for longer than large ones, so that one client's large answers do not put off everyone's.
+    /// Whether a reply of this size should wait for the next tick. Small replies have a larger budget, so
+    /// that one client's large replies do not delay everyone else.
     #[inline]
     pub fn should_defer(&self, bytes: usize) -> bool {
         self.is_over_answer_budget()

@@ -1,60 +1,108 @@
-//! Every timer that takes part in the choice of a source. `docs/failover.md` shows how they fit together.
+//! The follower's timeouts and periods, and the reason for the length of each.
+//!
+//! All are measured on the steady clock, except [`WRITE_EXPIRY`]. Most are checked only on a [`TICK`]. The
+//! tuning constants of a feedback loop stay beside that loop: see [`overload`](crate::overload), the write
+//! window, and the detection of slow leaders. The timeouts of connections are in
+//! [`liana_protocol::peer::timing`].
 
 use liana_model::Millis;
 
-/// How often a follower asks a leader for a heartbeat.
-pub const HEARTBEAT_EVERY: Millis = 250;
-
-/// A replica is silent once its last heartbeat is this old. A stream that has not advanced for this long has stalled.
-pub const SILENT_AFTER: Millis = 1500;
-
-/// After a heal, the region's own replica has this long to become current before the follower moves to a far one.
-pub const MOVE_REMOTE_AFTER: Millis = 2000;
-
-/// A follower that could have been current for this long, and is not, makes its reads wait. Promise 4 allows five
-/// seconds, and the rest is slack for a dial that began just before the heal.
-pub const HOLD_READS_AFTER: Millis = 3000;
-
-/// With no current replica for this long, the follower falls back on an older one. It must outlast an election, and a
-/// dial with a heartbeat at round trips of 600 ms. A replica can go on saying that it is current for 1.9 s into a
-/// partition, so a longer wait would not leave a read time to be answered.
-pub const FALL_BACK_AFTER: Millis = 2400;
-
-/// A follower that has left a slow replica for another in its region tries it again after this long.
-pub const AVOID_FOR: Millis = 30_000;
-
+/// How often the owner of a [`Partition`](crate::Partition) must call its `tick` method.
 pub const TICK: Millis = 50;
 
+// The deadlines of commands. Every command is answered within five seconds of its arrival.
+
+/// A write times out before a read does, so that a read which is pipelined behind the write still has time
+/// for a miss.
 pub const WRITE_TIMEOUT: Millis = 4200;
 
+/// A read fails after this long. The rest of the five seconds is slack for noticing the timeout and sending
+/// the error.
 pub const READ_TIMEOUT: Millis = 4600;
 
+// The choice of a source. `docs/failover.md` shows how these fit together.
+
+/// How often a follower asks a replica for a heartbeat.
+pub const HEARTBEAT_EVERY: Millis = 250;
+
+/// A replica is *silent* once its last heartbeat is this old. A stream that has not advanced for this long
+/// has *stalled*.
+pub const SILENT_AFTER: Millis = 1500;
+
+/// After a network partition heals, the local replica has this long to become current before the follower
+/// moves to a remote one.
+pub const MOVE_REMOTE_AFTER: Millis = 2000;
+
+/// A follower that could have been current for this long, and is not, makes its reads wait. Promise 4 allows
+/// five seconds. The rest is slack for a connection attempt that began just before the network healed.
+pub const HOLD_READS_AFTER: Millis = 3000;
+
+/// With no current replica for this long, the follower falls back on an older replica. The wait must outlast
+/// an election, and also a new connection and a heartbeat at round trips of 600 ms. It cannot be longer: a
+/// replica may claim to be current for 1.9 s into a network partition, and a read must still be answered
+/// before its deadline.
+pub const FALL_BACK_AFTER: Millis = 2400;
+
+/// After leaving a slow replica for another in its region, the follower avoids the slow one for this long.
+pub const AVOID_FOR: Millis = 30_000;
+
+// Writes.
+
+/// A write is refused once the shard of its inverse has had no route for this long.
 pub const INVERSE_OUTAGE: Millis = 1000;
 
+/// A write with less than this left before its deadline is refused and not sent. A refusal tells the client
+/// that nothing was written, whereas a timeout leaves the outcome unknown.
 pub const TIME_TO_COMMIT: Millis = 1400;
 
+/// A shard that has had no route for this long is not just holding an election, so its writes are refused at
+/// once.
 pub const LONG_OUTAGE: Millis = 4000;
 
+/// A shard refuses a write that was sent this long ago, by the shard's own age. That bounds how late a write
+/// with an unknown outcome can take effect.
 pub const WRITE_EXPIRY: Millis = 60_000;
 
+// Reads.
+
+/// A version or a barrier that a read has awaited for this long may never come, so the follower sends a new
+/// barrier. A barrier changes no data, so a needless one is harmless.
 pub const BARRIER_AFTER: Millis = 500;
 
+/// A miss that has waited this long is sent to the region's second copy too. A render of three rounds is
+/// still on time if every round waits this long.
 pub const HEDGE_AFTER: Millis = 20;
 
+/// The waiting misses are searched for overdue ones at most this often.
 pub const HEDGE_SEARCH_EVERY: Millis = 2;
 
+/// A hedge that has had no answer for this long is forgotten.
 pub const HEDGE_EXPIRY: Millis = 1000;
 
+// Streams that are opened on demand.
+
+/// A stream is closed when its shard has had no job for this long, plus [`LINGER_PER_FILL`] for each fill.
 pub const STREAM_LINGER: Millis = 300_000;
 
+/// A stream that has brought no fill was needed only for writes. Closing it loses no cached entry, so it
+/// closes sooner.
 pub const UNFILLED_STREAM_LINGER: Millis = 5000;
 
+/// Closing a stream invalidates its fills, and hits do not count as jobs. So each fill keeps the stream open
+/// this much longer.
 pub const LINGER_PER_FILL: Millis = 100;
 
+/// A shard that was activated less than this long ago is not reported as unhealthy for lacking a stream.
 pub const STREAM_OPENING_TIME: Millis = 1000;
 
+// Other periods.
+
+/// How often each partition compares one cached entry with the leader's.
 pub const AUDIT_EVERY: Millis = 500;
 
+/// A connection to the cluster port is answered with `MOVED` at most this often.
 pub const REDIRECT_EVERY: Millis = 1000;
 
+/// Admission forgets the estimated cost of a connection's reads when the connection has had no read for this
+/// long.
 pub const FLOW_EXPIRY: Millis = 5000;

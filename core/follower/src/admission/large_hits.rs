@@ -1,4 +1,4 @@
-//! Large hits that wait for a later turn of their partition, because this one has copied enough. Connections take turns.
+//! Queues the large hits that an iteration has no time to copy. Their connections are served round-robin.
 
 use std::collections::VecDeque;
 
@@ -6,9 +6,10 @@ use liana_model::Map;
 
 use crate::job::{ClientId, ReadJob};
 
-/// An answer of this size takes longer to copy than to find.
+/// An answer of this size takes longer to copy than to look up.
 pub const LARGE_ANSWER: usize = 16 << 10;
 
+/// A connection is in `round_robin` exactly if it has a queue, and no queue is empty.
 #[derive(Default)]
 pub struct LargeHits {
     queues: Map<ClientId, VecDeque<ReadJob>>,
@@ -32,11 +33,12 @@ impl LargeHits {
 
     pub fn pop(&mut self) -> Option<ReadJob> {
         let client = self.round_robin.pop_front()?;
-        let queue = self.queues.get_mut(&client).expect("it has a turn");
+        let queue = self.queues.get_mut(&client).expect("a scheduled client has a queue");
         let read = queue.pop_front();
-        match queue.is_empty() {
-            true => _ = self.queues.remove(&client),
-            false => self.round_robin.push_back(client),
+        if queue.is_empty() {
+            self.queues.remove(&client);
+        } else {
+            self.round_robin.push_back(client);
         }
         self.len -= 1;
         read
@@ -45,7 +47,7 @@ impl LargeHits {
     pub fn take_if(&mut self, is_taken: impl Fn(&ReadJob) -> bool) -> Vec<ReadJob> {
         let mut taken = Vec::new();
         for client in std::mem::take(&mut self.round_robin) {
-            for read in self.queues.remove(&client).expect("it has a turn") {
+            for read in self.queues.remove(&client).expect("a scheduled client has a queue") {
                 self.len -= 1;
                 if is_taken(&read) { taken.push(read) } else { self.push(read) }
             }

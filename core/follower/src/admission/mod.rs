@@ -1,16 +1,19 @@
-//! Shares each leader fairly among a follower's connections.
+//! Fair queueing: shares each leader among a follower's connections.
 //!
-//! A leader answers misses in the order in which they come. If one connection could send it everything at once, every other
-//! connection's misses would wait behind those. So the queue is kept here, one for each connection and leader, and only a
-//! *window* of work is at the leader: a few milliseconds' worth. The connections that have a queue divide the window equally.
-//! A connection that asks for little never fills its part, so its reads go out at once and wait for one window at most.
+//! A leader answers misses in the order in which they arrive. If one connection could send it everything at
+//! once, every other connection's misses would wait behind those. So the queues are kept in the follower, one
+//! for each *flow*, which is one connection's reads from one leader. Only a *window* of a few milliseconds'
+//! work is at the leader. The flows that have a queue divide the window equally, and are served round-robin.
+//! A connection that asks for little never fills its share, so its reads are sent at once and wait behind one
+//! window at most.
 //!
-//! Work is counted in bytes, but the size of an answer is unknown until it comes. So a read is taken to cost what its
-//! connection's recent reads did. A new connection's reads are taken to be large, and its part opens within a round trip
-//! if they prove small.
+//! Work is counted in bytes, but the size of an answer is unknown until it arrives. So a read is assumed to
+//! cost what its flow's recent reads did. A new flow's reads are assumed to be large, and the estimate falls
+//! within a few answers if they prove small.
 //!
-//! Each leader has a window of its own, so that a leader which has stalled holds up no read of another's shards.
+//! Each leader has its own window, so a leader that has stalled delays no read from another leader.
 
+mod flow;
 mod large_hits;
 #[cfg(test)]
 mod tests;
@@ -19,101 +22,43 @@ use std::collections::{BTreeSet, VecDeque};
 
 use liana_model::{Map, Millis, NodeId, ShardId};
 
+use self::flow::{Flow, MIN_COST, SHORT_QUEUE};
 pub use self::large_hits::{LARGE_ANSWER, LargeHits};
 use crate::job::{ClientId, ReadJob};
 use crate::timeouts::FLOW_EXPIRY;
 
-/// A far leader gets one more window for each multiple of this time in the round trip.
+/// A remote leader's window grows by one local window for each multiple of this time in the round trip.
 const WINDOW_TIME: Millis = 5;
-/// A leader takes about as long over the smallest read as over this many bytes of a large one.
-const MIN_COST: usize = 4 << 10;
-const INITIAL_COST: usize = 1 << 20;
-const MAX_COST: usize = 4 << 20;
-/// However many connections have a queue, each may have this much at the leader, and always one read.
-const MIN_SHARE: usize = 8 * MIN_COST;
-/// Each answer moves the estimate of a connection's cost by this fraction of the difference.
-const COST_WEIGHT: usize = 16;
-/// Until an answer confirms the first estimate, each answer divides the estimate by at least this, and leaves it at most this
-/// many times the answer's own cost.
-const CALIBRATION_FACTOR: usize = 4;
-/// A connection with a shorter queue than this goes before the others, and may have this many small reads at the leader.
-const SHORT_QUEUE: usize = 32;
 
 type FlowId = (ClientId, NodeId);
-
-/// One connection's reads from one leader.
-struct Flow {
-    /// The reads are boxed, so that a long queue grows and empties without copying megabytes in one turn.
-    queue: VecDeque<Box<ReadJob>>,
-    in_flight: usize,
-    cost: usize,
-    is_calibrating: bool,
-    /// When a read last left the queue while the flow was opening. Until then, reads waited for the estimate to fall.
-    calibrated_at: Millis,
-    /// It has a queue but no room, so it has no turn until one of its reads ends.
-    is_blocked: bool,
-    /// No queued read has an earlier deadline.
-    first_deadline: Millis,
-    window: usize,
-    used_at: Millis,
-}
 
 /// The flows that have a queue for one leader.
 #[derive(Default)]
 struct Backlog {
-    /// How many there are.
+    /// How many flows have a queue.
     queued_flows: usize,
-    /// Those that are not blocked, in the order of their turns.
+    /// The flows that are not blocked, in the order in which they will be served.
     round_robin: VecDeque<ClientId>,
     /// Every queued read is of one of these shards.
     shards: BTreeSet<ShardId>,
-    /// How many of the reads that have left these queues are in flight. It matters only if there are so many flows that
-    /// their least parts would add up to more than the window.
+    /// How many reads that have left these queues are in flight. This limits the flows only if there are so
+    /// many that their minimum shares add up to more than the window.
     in_flight: usize,
 }
 
+/// The flows of one partition.
 pub struct Admission {
-    /// This partition's part of a near leader's window.
+    /// This partition's share of a local leader's window.
     window: usize,
     flows: Map<FlowId, Flow>,
     backlogs: Map<NodeId, Backlog>,
-    /// The leaders whose backlogs may be able to move.
+    /// The leaders for which a queued read may now have room.
     ready_leaders: VecDeque<NodeId>,
     queued: usize,
 }
 
-impl Flow {
-    #[inline]
-    fn note_cost(&mut self, cost: usize) {
-        let cost = cost.clamp(MIN_COST, MAX_COST);
-        self.is_calibrating &= cost <= self.cost / CALIBRATION_FACTOR;
-        self.cost = match self.is_calibrating {
-            true => (self.cost / CALIBRATION_FACTOR).min(cost * CALIBRATION_FACTOR),
-            false => (self.cost * (COST_WEIGHT - 1) + cost) / COST_WEIGHT,
-        };
-    }
-
-    /// Moves the reads that may not stay in the queue to `leaving`.
-    fn keep_queued(&mut self, stays: impl Fn(&ReadJob) -> bool, leaving: &mut VecDeque<Box<ReadJob>>) {
-        // Reads mostly leave in the order in which they came, and then the others need not be moved.
-        let first_to_stay = self.queue.iter().position(|read| stays(read)).unwrap_or(self.queue.len());
-        leaving.extend(self.queue.drain(..first_to_stay));
-        if !self.queue.iter().all(|read| stays(read)) {
-            let (kept, left): (VecDeque<_>, VecDeque<_>) = self.queue.drain(..).partition(|read| stays(read));
-            self.queue = kept;
-            leaving.extend(left);
-        }
-        self.first_deadline = self.queue.iter().map(|read| read.deadline).min().unwrap_or(Millis::MAX);
-    }
-
-    fn has_room(&self, queued_flows: usize) -> bool {
-        let least = if self.queue.len() < SHORT_QUEUE { SHORT_QUEUE * MIN_COST } else { MIN_SHARE };
-        let share = (self.window / queued_flows.max(1)).max(least);
-        self.in_flight == 0 || (self.in_flight + 1) * self.cost <= share
-    }
-}
-
 impl Backlog {
+    /// Puts the flow into the round-robin: at the front if its queue is short, and otherwise at the back.
     fn schedule(&mut self, client: ClientId, flow: &Flow) {
         if flow.queue.len() < SHORT_QUEUE {
             self.round_robin.push_front(client);
@@ -122,7 +67,7 @@ impl Backlog {
         }
     }
 
-    /// The flow's queue has become empty.
+    /// Notes that the flow's queue has become empty, and frees it.
     fn remove(&mut self, flow: &mut Flow) {
         flow.queue = VecDeque::new();
         flow.is_blocked = false;
@@ -132,11 +77,17 @@ impl Backlog {
 }
 
 impl Admission {
-    /// Up to four partitions divide the window. A follower with more has leaders with many threads too.
+    /// The window is divided among the partitions, but by no more than four: a larger follower has leaders
+    /// with many threads too.
     pub fn new(window: usize, partitions: usize) -> Admission {
-        let (flows, backlogs, ready_leaders) = Default::default();
         let window = window / partitions.min(4);
-        Admission { window, flows, backlogs, ready_leaders, queued: 0 }
+        Admission {
+            window,
+            flows: Map::default(),
+            backlogs: Map::default(),
+            ready_leaders: VecDeque::new(),
+            queued: 0,
+        }
     }
 
     pub fn queued(&self) -> usize {
@@ -152,7 +103,8 @@ impl Admission {
         !self.ready_leaders.is_empty()
     }
 
-    /// Returns whether the read may go on at once. If not, it must be queued or ended. `round_trip` is to the leader.
+    /// Returns whether the read may proceed at once. If not, the caller must queue or end it. `round_trip` is
+    /// to the leader.
     #[inline]
     pub fn admit(&mut self, read: &mut ReadJob, leader: NodeId, round_trip: impl Fn() -> Millis) -> bool {
         let queued_flows = if self.queued > 0 { self.queued_flows(leader) } else { 0 };
@@ -161,13 +113,15 @@ impl Admission {
         let is_admitted = flow.queue.is_empty() && flow.has_room(queued_flows);
         if is_admitted {
             flow.in_flight += 1;
-            (read.admitted_to, read.queued_at) = (Some(leader), None);
+            read.admitted_to = Some(leader);
+            read.queued_at = None;
         }
         is_admitted
     }
 
     pub fn queue(&mut self, mut read: ReadJob, leader: NodeId, round_trip: impl Fn() -> Millis, now: Millis) {
-        let (client, shard) = (read.client, read.shard);
+        let client = read.client;
+        let shard = read.shard;
         read.queued_at = Some(now);
         let flow = self.flow((client, leader), round_trip);
         flow.first_deadline = flow.first_deadline.min(read.deadline);
@@ -183,9 +137,11 @@ impl Admission {
         self.queued += 1;
     }
 
-    /// Admits a queued read whose connection has room. The leaders take turns, and so do each leader's connections.
+    /// Admits a queued read whose flow has room. Leaders are served round-robin, and so are the flows of each
+    /// leader.
     ///
-    /// The read's `queued_at` leaves out its wait for a new connection's first answers, which is no sign of a backlog.
+    /// The read's `queued_at` excludes its wait for a new flow's calibration, because that wait is no sign of
+    /// a backlog.
     pub fn next(&mut self, now: Millis) -> Option<ReadJob> {
         while let Some(leader) = self.ready_leaders.pop_front() {
             if let Some(read) = self.next_for(leader, now) {
@@ -226,14 +182,15 @@ impl Admission {
         }
     }
 
-    /// The read has cost this much so far, and goes on.
+    /// Notes what an unfinished read has cost so far.
     pub fn note_cost(&mut self, read: &ReadJob, cost: usize) {
         if let Some(flow) = read.admitted_to.and_then(|leader| self.flows.get_mut(&(read.client, leader))) {
             flow.note_cost(cost);
         }
     }
 
-    /// To be called once for each read that ends, with its cost if it was answered.
+    /// Frees the read's place in the window. Call this once for each read that ends, with its cost if it was
+    /// answered.
     #[inline]
     pub fn release(&mut self, read: &ReadJob, cost: Option<usize>) {
         let Some(leader) = read.admitted_to else { return };
@@ -256,9 +213,11 @@ impl Admission {
         }
     }
 
-    /// Gives back the queued reads whose time is up, or whose shard has another source by now. Forgets idle connections.
+    /// Returns the queued reads that have passed their deadline, or whose shard has changed its source.
+    /// Forgets idle flows.
     ///
-    /// To look at every queued read can take tens of milliseconds, so a queue is searched only if it may hold such a read.
+    /// Looking at every queued read can take tens of milliseconds, so a queue is searched only if it may hold
+    /// such a read.
     pub fn tick(
         &mut self,
         source_of: impl Fn(ShardId) -> Option<NodeId>,
@@ -298,20 +257,9 @@ impl Admission {
 
     #[inline]
     fn flow(&mut self, id: FlowId, round_trip: impl Fn() -> Millis) -> &mut Flow {
-        self.flows.entry(id).or_insert_with(|| {
-            let window = self.window * (1 + round_trip() / WINDOW_TIME) as usize;
-            Flow {
-                queue: VecDeque::new(),
-                in_flight: 0,
-                cost: INITIAL_COST,
-                is_calibrating: true,
-                calibrated_at: 0,
-                is_blocked: false,
-                first_deadline: Millis::MAX,
-                window,
-                used_at: 0,
-            }
-        })
+        self.flows
+            .entry(id)
+            .or_insert_with(|| Flow::new(self.window * (1 + round_trip() / WINDOW_TIME) as usize))
     }
 
     fn mark_ready(&mut self, leader: NodeId) {

@@ -21,9 +21,10 @@ impl Follower {
         let before = self.sent.len();
         for _ in 0..count {
             let mut read = ReadJob::new(client, Default::default(), 0, Key::object(1), 0);
-            match self.admission.admit(&mut read, leader, || 0) {
-                true => self.sent.push_back(read),
-                false => self.admission.queue(read, leader, || 0, 0),
+            if self.admission.admit(&mut read, leader, || 0) {
+                self.sent.push_back(read)
+            } else {
+                self.admission.queue(read, leader, || 0, 0)
             }
         }
         self.sent.len() - before
@@ -41,7 +42,9 @@ impl Follower {
 fn a_light_connection_waits_behind_one_window_however_many_crawlers_there_are() {
     for crawlers in [1, 4, 50, 500] {
         let mut follower = Follower::new();
-        (1..=crawlers).for_each(|crawler| _ = follower.ask(crawler, LEADER, 100_000 / crawlers as usize));
+        for crawler in 1..=crawlers {
+            follower.ask(crawler, LEADER, 100_000 / crawlers as usize);
+        }
         follower.answer(50_000, 100);
         assert!((900..=1024).contains(&follower.sent.len()), "{}", follower.sent.len());
         assert_eq!(follower.ask(999, LEADER, 1), 1);
@@ -51,7 +54,9 @@ fn a_light_connection_waits_behind_one_window_however_many_crawlers_there_are() 
 #[test]
 fn a_connection_with_a_short_queue_keeps_its_place_before_the_crawlers_while_it_has_no_room() {
     let mut follower = Follower::new();
-    (1..=500).for_each(|crawler| _ = follower.ask(crawler, LEADER, 200));
+    for crawler in 1..=500 {
+        follower.ask(crawler, LEADER, 200);
+    }
     follower.answer(5000, 100);
     follower.ask(999, LEADER, 20);
     // Its first read shows that its reads are small, and the others follow that answer at once.

@@ -1,9 +1,9 @@
-//! Keeps checking a few of the cache's entries against the leader's.
+//! Continually compares a sample of the cache's entries with the leaders' data.
 //!
-//! It asks for an ordinary fill of an item that the cache already has. A fill is true at the point of the
-//! stream where it arrives, and so is the cache, so the two must agree however fast the item is changing.
-//! There is no race to excuse a difference: each one is a bug or bad memory. The fill then takes the
-//! entry's place, as any fill does, and that is the repair.
+//! The auditor requests an ordinary fill of an item that is already cached. The fill and the cache are both
+//! true at the point of the stream where the fill arrives, so they must agree however fast the item is
+//! changing. No race can explain a difference: each one is a bug or bad memory. The fill then replaces the
+//! entry, as any fill does, which repairs it.
 
 use liana_model::list::List;
 use liana_model::{Key, Millis, Now, ShardId};
@@ -14,11 +14,14 @@ use crate::random;
 use crate::shared::PartitionView;
 use crate::timeouts::AUDIT_EVERY;
 
+/// Audits one entry of its partition at a time.
 pub struct Auditor {
     random: u64,
     asked_at: Millis,
+    /// The item whose fill has been requested.
     awaited: Option<Key>,
-    /// Patching is where an entry can go wrong, so every other audit is of one that has just changed.
+    /// The item that changed last. Applying a change is the likeliest way to corrupt an entry, so every other
+    /// audit picks this item.
     changed: Option<Key>,
     audits: u64,
     pub mismatches: u64,
@@ -33,24 +36,27 @@ impl Auditor {
         self.changed = Some(key);
     }
 
-    /// A question that gets no answer is forgotten.
+    /// Starts an audit if one is due. An earlier audit that has had no answer is forgotten.
     pub fn tick(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
         if now.since(self.asked_at) < AUDIT_EVERY {
             return;
         }
-        (self.asked_at, self.random, self.audits) = (now.steady, random::next(self.random), self.audits + 1);
+        self.asked_at = now.steady;
+        self.random = random::next(self.random);
+        self.audits += 1;
         let cached = |key: Key| Some((key, view.cache.peek(view.topology.shard_of(key.id), key)?));
         let changed = self.changed.take_if(|_| self.audits.is_multiple_of(2)).and_then(cached);
         let Some((key, state)) = changed.or_else(|| view.cache.any_key(self.random).and_then(cached)) else {
             return;
         };
-        // As deep as the entry, which the fill will replace.
+        // The fill will replace the entry, so it must hold as many links.
         let depth = if key.is_object() { 0 } else { List::decode(state).held };
         context.send(view.topology.shard_of(key.id), &Message::Fetch { key, depth });
         self.awaited = Some(key);
     }
 
-    /// To be called with every fill, before it enters the cache. Returns whether it was the audit of an entry.
+    /// Compares a fill with the cached entry, if the fill is for an audit, and returns whether it is. Call
+    /// this with every fill, before the fill is cached.
     #[inline]
     pub fn check(
         &mut self,
@@ -81,12 +87,13 @@ impl Auditor {
     }
 }
 
-/// Two states of a list may hold different amounts of it, and are compared as far as both go.
+/// Two states of a list may hold different numbers of links, so only the links that both hold are compared.
 fn agree(key: Key, cached: &[u8], fill: &[u8]) -> bool {
     if key.is_object() {
         return cached == fill;
     }
-    let (cached, fill) = (List::decode(cached), List::decode(fill));
+    let cached = List::decode(cached);
+    let fill = List::decode(fill);
     (cached.version, cached.count) == (fill.version, fill.count)
         && cached.links.zip(fill.links).all(|(ours, theirs)| ours == theirs)
 }

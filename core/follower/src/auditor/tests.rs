@@ -1,4 +1,4 @@
-//! A real follower, with the test as its leader.
+//! Tests the auditor inside a real partition. The test plays the leader.
 
 use std::sync::Arc;
 
@@ -25,17 +25,17 @@ struct Fixture {
 }
 
 impl Fixture {
-    /// With the shard's stream open, and one entry in the cache.
+    /// A partition with the shard's stream open, and one entry in its cache.
     fn holding(key: Key, state: &[u8]) -> Fixture {
         let topology = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
-        let (topology, settings) = (Arc::new(topology), Settings::for_one_thread(1 << 20));
+        let topology = Arc::new(topology);
+        let settings = Settings::for_one_thread(1 << 20);
         let shared = Shared::new(topology.clone(), 1, PartitionLayout::from_table(&[0, 0]), settings);
-        let (view, now) = (
-            PartitionView::new(topology, 1, settings.cache_bytes, settings.unsubscribe_policy, 1),
-            Now::default(),
-        );
+        let view = PartitionView::new(topology, 1, settings.cache_bytes, settings.unsubscribe_policy, 1);
+        let now = Now::default();
         let mut fixture = Fixture { partition: PartitionState::new(&view, shared, 0, 1, now), view, now };
-        let (watermark, health) = (Watermark { version: 100, ..Watermark::default() }, Health::Current);
+        let watermark = Watermark { version: 100, ..Watermark::default() };
+        let health = Health::Current;
         fixture.receive(ConnectionEvent::Up);
         let position = history::ShardPosition { version: 100, ..Default::default() };
         let replicas = vec![HeartbeatEntry { shard: 0, position, health, may_answer: true }];
@@ -62,7 +62,7 @@ impl Fixture {
         assert!(messages.any(|message| matches!(message, Message::Fetch { key: asked, .. } if asked == key)));
     }
 
-    /// Returns how many audits and mismatches that made.
+    /// Delivers a fill, and returns how many audits and mismatches it caused.
     fn fill(&mut self, key: Key, state: &[u8]) -> (u64, u64) {
         self.stream(StreamEvent::Fill { key, depth: 0, state: Bytes::copy_from_slice(state) });
         let activity = self.partition.take_activity();
@@ -74,7 +74,7 @@ fn post(version: u64, text: &str) -> Vec<u8> {
     Object { version, kind: b"post", data: text.as_bytes() }.encode()
 }
 
-/// Oldest first. Each is one write.
+/// A list that was built by one write for each id, oldest first.
 fn likes(by: &[u64]) -> Vec<u8> {
     (1..).zip(by).fold(Vec::new(), |state, (time, &id2)| {
         let link = Link { position: LinkPosition { time, id2 }, data: b"" };
@@ -104,7 +104,8 @@ fn a_planted_entry_is_found_counted_and_repaired() {
 
 #[test]
 fn a_write_that_lands_during_an_audit_is_no_mismatch() {
-    let (mut fixture, edited) = (Fixture::holding(POST, &post(5, "hello")), post(101, "edited"));
+    let mut fixture = Fixture::holding(POST, &post(5, "hello"));
+    let edited = post(101, "edited");
     fixture.wait_until_asked_for(POST);
     fixture.stream(StreamEvent::Advance {
         follows: 100,

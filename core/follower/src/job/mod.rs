@@ -1,4 +1,5 @@
-//! What passes between sessions and partitions.
+//! The messages between threads: a session sends a [`PartitionJob`] to a partition, and gets [`Answer`]s
+//! back.
 
 mod reply_bytes;
 
@@ -12,17 +13,22 @@ pub(crate) use self::reply_bytes::ReplyBytes;
 use crate::source::seen_versions::SeenVersion;
 use crate::timeouts::READ_TIMEOUT;
 
-/// Names a session. It is never used twice.
+/// Identifies a session. The caller must never reuse an id, because answers for a closed session may still
+/// arrive.
 pub type ClientId = u64;
-/// Names a gap in a session's replies.
+/// Identifies a pending reply of a session. Ids rise in the order of the session's commands.
 pub(crate) type ReplyId = u64;
-/// A hole with this bit is a ticket. Tickets therefore sort after all other holes, which is the order in which they are made.
+/// A [`ReplyId`] with this bit is a ticket. A session never switches tickets off, so ids still rise in the
+/// order of commands.
 pub(crate) const TICKET_BIT: ReplyId = 1 << 63;
 
+/// Work that only one partition can do. [`Shared::partition_for`](crate::Shared::partition_for) names that
+/// partition.
 pub struct PartitionJob(pub(crate) JobKind);
 
 impl PartitionJob {
-    /// Whether its client's later replies must wait for it. They need not if it was answered with a ticket.
+    /// Whether the client's later replies must wait for this job. They need not wait if the client was given
+    /// a ticket.
     pub fn blocks_its_client(&self) -> bool {
         let reply_id = match &self.0 {
             JobKind::Read(read) => read.parts.first().map(|part| part.0),
@@ -35,45 +41,51 @@ impl PartitionJob {
     }
 }
 
+/// Sessions make the first three kinds. The others pass between partitions, for a write whose inverse is in
+/// another partition.
 pub(crate) enum JobKind {
     Read(ReadJob),
     Write(WriteJob),
     Scan(Box<ScanJob>),
-    /// The rest pass between partitions, for a write whose inverse belongs to that shard. Its stream is wanted.
+    /// A write needs this shard's stream to be open.
     Activate(ShardId),
-    /// The write will wait for this version.
+    /// A write is about to wait for this version, so the shard's source should send the watermark without
+    /// delay.
     AwaitWatermark(ShardId, Version),
-    /// The write is visible in its ordering shard, and is to be acknowledged once it is visible in this one.
+    /// The write is visible in its ordering shard. It is to be acknowledged once it is visible in this shard
+    /// too.
     Acknowledge(ShardId, Box<(PendingWrite, Receipt)>),
-    /// Another partition's shard has a new route, which the writes that were held may have been waiting for.
+    /// A shard of another partition has a new route, so this partition should retry its held writes.
     Retry {
         partition: usize,
     },
 }
 
-/// All that one command asks of one item. It is answered from one version.
+/// All the queries that one command makes of one item. They are answered from a single version of the item.
 pub(crate) struct ReadJob {
     pub client: ClientId,
     pub protocol: Protocol,
     pub shard: ShardId,
     pub key: Key,
-    /// None, for a check of the catalog.
+    /// Each query, with the pending reply that it fills. A check of the catalog has no parts.
     pub parts: SmallVec<[(ReplyId, Query); 1]>,
     pub required: RequiredFreshness,
-    /// What its connection's [record](crate::source::seen_versions) had for the item. The answer must not be older.
+    /// The newest version of the item that the connection had seen. The answer must not be older.
     pub seen: SeenVersion,
-    /// Nor may it be older than any write that this follower has acknowledged.
+    /// If set, the answer must also include every write that this follower has acknowledged, on any
+    /// connection.
     pub sees_all_writes: bool,
-    /// It has had its one chance of a [hedge](crate::reads::hedges).
+    /// The read has been considered for a hedge. Each read is considered only once.
     pub is_hedged: bool,
     pub deadline: Millis,
-    /// The leader whose [window](crate::admission::Admission) it counts against, and when it began to wait for room there.
+    /// The leader whose [admission window](crate::admission) the read counts against.
     pub admitted_to: Option<NodeId>,
+    /// When the read began to wait for admission, if it had to wait.
     pub queued_at: Option<Millis>,
 }
 
 impl ReadJob {
-    /// It has no parts yet, and any copy is fresh enough for it.
+    /// Creates a read that has no parts yet, and that accepts any watermark.
     #[inline]
     pub fn new(
         client: ClientId,
@@ -102,7 +114,7 @@ impl ReadJob {
         self.parts.iter().map(|part| part.1.clone()).collect()
     }
 
-    /// The most links that a leader would walk to answer it.
+    /// The most links that a leader would have to walk to answer the read.
     pub fn links_walked(&self) -> u64 {
         Query::links_walked(self.parts.iter().map(|part| &part.1))
     }
@@ -112,31 +124,35 @@ impl ReadJob {
     }
 }
 
+/// A parsed write, on its way from its session to the partition of its ordering shard.
 pub(crate) struct WriteJob {
     pub client: ClientId,
     pub reply_id: ReplyId,
     pub request: Box<WriteRequest>,
-    /// The shard that orders it, and the shard of its inverse.
+    /// The shard whose log orders the write.
     pub shard: ShardId,
+    /// The shard that holds the write's inverse link, if that is a different shard.
     pub inverse_shard: Option<ShardId>,
-    /// It is small, and its connection has few other writes unanswered.
+    /// The connection has few bytes of unanswered writes, so this write may use the memory that is reserved
+    /// for such connections.
     pub is_light: bool,
     pub deadline: Millis,
 }
 
-/// A write that a partition has taken, and not yet answered.
+/// A write that a partition has accepted, and has not yet answered.
 pub(crate) struct PendingWrite {
     pub write: WriteJob,
+    /// This and `inverse_shard` are copied from `write`.
     pub shard: ShardId,
-    /// The shard that must mirror it.
     pub inverse_shard: Option<ShardId>,
-    /// The memory that the write takes. Every tick adds these up, which is quicker if it need not follow a pointer.
+    /// The memory that the write takes. It is cached here because every tick adds it up for all writes.
     pub footprint: usize,
     pub sent_at: Millis,
-    /// What its session must record before the client is told.
+    /// The versions that the session must record before it passes the acknowledgment to the client.
     pub unstable: Vec<(Key, SeenVersion)>,
 }
 
+/// A request for one page of a `SHARD.SCAN`.
 #[derive(Clone, Copy)]
 pub(crate) struct ScanJob {
     pub client: ClientId,
@@ -146,14 +162,15 @@ pub(crate) struct ScanJob {
     pub deadline: Millis,
 }
 
-/// How fresh a copy of one shard must be for a read.
+/// How far a shard's watermark must have come before a read may be answered.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RequiredFreshness {
-    /// A version that the shard has committed. Nothing will do but a watermark that has reached it.
+    /// A version that the shard has committed. The watermark must reach it.
     pub version: Version,
-    /// These are met by a watermark that has reached them, or else by a barrier, which covers every
-    /// acknowledged write whatever the clocks say.
+    /// A version that this shard may never commit. Either the watermark reaches it, or a barrier is
+    /// committed. A barrier covers every acknowledged write, whatever the clocks say.
     pub floor: Version,
+    /// The oldest wall-clock time that the watermark may have, for `MAXAGE`. A barrier meets this too.
     pub wall_us: u64,
 }
 
@@ -166,25 +183,29 @@ impl RequiredFreshness {
         self.version <= watermark.version && !self.wants_barrier(watermark)
     }
 
+    /// Whether the watermark falls short in a way that waiting alone may never fix.
     #[inline]
     pub fn wants_barrier(&self, watermark: &Watermark) -> bool {
         self.floor > watermark.version || self.wall_us > watermark.wall_us
     }
 }
 
+/// A partition's message to a session. Pass it to [`Session::deliver`](crate::Session::deliver).
 pub struct Answer {
+    /// The session to deliver the answer to.
     pub client: ClientId,
     pub(crate) content: AnswerContent,
 }
 
 impl Answer {
-    /// The size of the reply to a read, if that is what it holds.
+    /// The size of the reply, if this answers a read. Otherwise zero.
     #[inline]
     pub fn read_bytes(&self) -> usize {
         if let AnswerContent::Read(_, bytes) = &self.content { bytes.len() } else { 0 }
     }
 
-    /// Puts a refusal in place of the reply to a read.
+    /// Replaces the reply to a read with an `OVERLOADED` error, to free its memory. Other answers are left
+    /// alone.
     pub fn refuse_read(&mut self) {
         if let AnswerContent::Read(_, bytes) = &mut self.content {
             let error = Code::Overloaded.because("too many large replies are unread; try again later");
@@ -194,23 +215,30 @@ impl Answer {
 }
 
 pub(crate) enum AnswerContent {
+    /// The encoded reply to one query of a read, or to a scan.
     Read(ReplyId, ReplyBytes),
+    /// The encoded reply to a write.
     Write(ReplyId, Vec<u8>),
-    /// Comes before an answer that tells of a version which is not yet stable.
+    /// A version that the session must record. It comes before the reply that shows that version.
     Seen(Key, SeenVersion),
-    /// One of the connection's reads has waited this long behind its own earlier ones.
+    /// One of the connection's reads has waited this long for admission, behind the connection's own earlier
+    /// reads.
     Queued(Millis),
-    /// The view's catalog now has every type defined before the check began; or why that is unknown.
+    /// A check of the catalog has ended. On success, the catalog has every type that was defined before the
+    /// check began.
     Catalog(Result<(), Error>),
 }
 
-/// Counts items read.
+/// Counts the items that clients have read. A command that reads ten items counts ten times.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct HitCounts {
+    /// The items that were answered from the cache.
     pub hits: u64,
+    /// The items that were answered by a leader, or that failed after they had reached a partition.
     pub misses: u64,
 }
 
+/// Encodes an error. RESP2 and RESP3 encode errors alike.
 pub(crate) fn error_reply(error: &Error) -> Vec<u8> {
     let mut bytes = Vec::new();
     Reply::new(&mut bytes, Protocol::Resp2).error(error);

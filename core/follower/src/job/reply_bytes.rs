@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-/// A reply can be 64 MiB, and to copy that much would hold up every other connection of the thread. So a large reply stays in
-/// the pieces in which it was made until the socket takes it, and the repeated items of a command share those pieces.
+/// A reply can be 64 MiB, and copying that much would hold up the thread's other connections. So a large
+/// reply stays in the pieces in which it was built until the socket takes it. If a command repeats an item,
+/// the replies share those pieces.
 #[derive(Clone)]
 pub(crate) enum ReplyBytes {
     Whole(Vec<u8>),
@@ -31,7 +32,7 @@ impl ReplyBytes {
         }
     }
 
-    /// None of the pieces is empty.
+    /// The reply's bytes, in order. No piece is empty.
     #[inline]
     pub fn pieces(&self) -> &[Vec<u8>] {
         match self {

@@ -7,9 +7,10 @@ use liana_model::cluster::Topology;
 /// The status of one partition, or the sum for all partitions.
 #[derive(Clone, Default)]
 pub struct Status {
-    /// Every shard that is awake streams from the nearest replica, and is led from its home.
+    /// Every active shard streams from its nearest replica, and has its primary in its home region.
     pub is_ready: bool,
-    /// The furthest position that this follower has been shown, for each shard that it has ever heard.
+    /// The furthest position that this follower has been shown of each shard. A recovery uses these to tell
+    /// what was lost.
     pub seen: Vec<SeenPosition>,
     /// How many shards should have a stream by now.
     pub(crate) expected: usize,
@@ -17,6 +18,7 @@ pub struct Status {
 }
 
 impl Status {
+    /// Combines the statuses of several partitions.
     pub fn sum(parts: impl Iterator<Item = Status>) -> Status {
         let mut sum = Status { is_ready: true, ..Status::default() };
         for Status { is_ready, seen, expected, report } in parts {
@@ -36,9 +38,10 @@ impl Status {
         sum
     }
 
+    /// The follower's part of the cluster's health report.
     pub fn report(&self, topology: &Topology) -> FollowerReport {
         let mut report = self.report.clone();
-        // If no stream that is wanted can be had, neither could the others.
+        // If no active shard has a stream, the inactive shards could not get one either.
         if report.unreadable == self.expected {
             report.unreadable = topology.shards().len();
         }

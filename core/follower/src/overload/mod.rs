@@ -1,23 +1,40 @@
 //! Decides when to shed load, and which commands to refuse.
 //!
-//! A long queue alone is no reason: a client that sends a million commands at once makes one, and wants
-//! every answer. But a queue that stays long means that more comes in than can ever go out. From then on
-//! only a short queue is allowed, since an answer that is late is of no more use to a page than none.
+//! # When
 //!
-//! A page needs all of its reads, so refusing any half of them would spoil nearly every page. Instead there is
-//! a *bar*, which rises until the queue is short, and the commands with a priority below it are refused. A command
-//! that names no priority has its connection's, drawn at random, so a page that stays on one connection is also served whole.
+//! A long queue alone is no reason to shed: a client that pipelines a million commands makes one, and wants
+//! every answer. But a queue that *stays* long means that more is arriving than can ever be served. From then
+//! on only a short queue is allowed, because a late answer is of no more use to a page than no answer. This
+//! is the idea of CoDel.
 //!
-//! A wait is charged to whoever causes it. Connections take turns at the thread and at the
-//! [leaders](crate::admission::Admission), so a command's wait has two parts:
+//! # What
 //!
-//! - The *common* wait is the length of a turn, and the time that leaders take over misses. It is long only if very many
-//!   connections together ask for too much, and its bars hold for everyone.
-//! - A connection's *own* wait is behind its own earlier commands. It raises bars that hold only for that connection, or for
-//!   the connections that have such a backlog too.
+//! A page needs all of its reads, so refusing a random half of the reads would spoil nearly every page.
+//! Instead, a [`PriorityThreshold`] rises until the queue is short, and the commands with a priority below it
+//! are refused. A client gives all the reads of one page the same priority. A command that names no priority
+//! gets its connection's, which is drawn at random, so a page that stays on one connection is also served or
+//! refused whole.
 //!
-//! Below a bar, a read is refused if it needs a leader. A read that the cache can answer is refused only while the thread
-//! itself is short of time.
+//! Below a threshold, a read is refused if it needs a leader. A read that the cache could answer is refused
+//! only while the thread itself is saturated. A write is refused only while reads are being refused.
+//!
+//! # Whose
+//!
+//! A wait is charged to whoever causes it. Connections are served round-robin, both by the thread and at the
+//! [leaders](crate::admission), so a command's wait has two parts:
+//!
+//! - The *common* wait is the length of an iteration, plus the time that leaders take over misses. It is long
+//!   only if very many connections together ask for too much.
+//! - A connection's *own* wait is the time that a command spends behind that connection's earlier commands.
+//!
+//! Four thresholds follow these waits:
+//!
+//! | Threshold | Follows | Applies to |
+//! |---|---|---|
+//! | `Overload::with_priority` | the common wait | commands that name a priority |
+//! | `Overload::without_priority` | the common wait | other commands |
+//! | `Overload::backlogged` | the longest wait of any connection | other commands of backlogged connections |
+//! | `ClientLoad::threshold` | one connection's wait | that connection's commands that name a priority |
 
 mod miss_wait;
 #[cfg(test)]
@@ -31,36 +48,40 @@ pub use self::miss_wait::MissWait;
 use self::threshold::{PriorityThreshold, QUIET_PERIOD, SheddingPolicy};
 use crate::job::ClientId;
 
-/// The thread is short of time if commands wait this long for it.
+/// The thread is saturated if commands wait this long for it.
 const SATURATED_WAIT: Millis = 5;
-/// Backlogged connections fill every turn and every window, and can so add this much to the common wait. Only they are shed for it.
+/// Backlogged connections fill every iteration and every admission window, which can add this much to the
+/// common wait. Only those connections are shed for it.
 const BACKLOG_COST: Millis = 80;
-/// The bar is moved this often.
+/// How often the thresholds are adjusted.
 const STEP_EVERY: Millis = 10;
-/// A connection's priority is drawn again this often, so that none is refused throughout.
+/// A connection's random priority is drawn again this often, so that no connection is refused throughout an
+/// overload.
 const REDRAW_EVERY: Millis = 8000;
 
-/// To name a priority is to say that an early refusal is better than a late answer.
+/// A client that names a priority prefers an early refusal to a late answer, so shedding starts quickly.
 const WITH_PRIORITY: SheddingPolicy =
     SheddingPolicy { start_wait: 60, start_after: 200, max_dip: 100, target_wait: 18 };
+/// Other clients may be sending a large batch, which should be served whole, so shedding starts slowly.
 const WITHOUT_PRIORITY: SheddingPolicy =
     SheddingPolicy { start_wait: 150, start_after: 2000, max_dip: 700, target_wait: 18 };
-/// The two above must allow more than the common wait at the highest load that can be carried, or shedding would never end there. A
-/// connection's own bar falls whenever its backlog is gone, so it can aim lower, and leave a page time for its other rounds.
+/// The two policies above must tolerate the common wait at the highest sustainable load, or shedding would
+/// never end at that load. A connection's own threshold falls whenever its backlog is gone, so its target can
+/// be lower, which leaves a page time for its other rounds.
 const OWN_BACKLOG: SheddingPolicy = SheddingPolicy { target_wait: 10, ..WITH_PRIORITY };
 
-/// One thread's bars.
+/// The thresholds of one thread.
 #[derive(Default)]
 pub struct Overload {
-    /// These follow the common wait, for the commands that name a priority and for the others.
+    /// The module's table says what these three thresholds follow, and which commands they apply to.
     with_priority: PriorityThreshold,
     without_priority: PriorityThreshold,
-    /// This follows the longest wait of any connection, for the commands of backlogged connections that name no priority.
     backlogged: PriorityThreshold,
-    /// The common wait of the last turn.
+    /// The common wait of the last iteration.
     common_wait: Millis,
-    /// The longest in this turn: of a connection's input, and of its input and its misses together.
+    /// The longest that any connection's input has waited in this iteration.
     input_wait: Millis,
+    /// The longest own wait of any connection in this iteration, which includes its wait for admission.
     own_wait: Millis,
     saturated_until: Millis,
     has_backlog_until: Millis,
@@ -68,13 +89,13 @@ pub struct Overload {
     refused_read_at: Option<Millis>,
 }
 
-/// How one connection has lately been held up by its own commands.
+/// How long one connection has lately waited behind its own commands.
 pub struct ClientLoad {
     client: ClientId,
-    /// The bar for this connection's commands that name a priority.
+    /// The threshold for this connection's commands that name a priority.
     threshold: PriorityThreshold,
     stepped_at: Millis,
-    /// The wait of the last read that left its queue for a leader, and until when that counts.
+    /// How long the last admitted read had waited, and the time until which that wait counts.
     queued: (Millis, Millis),
     backlogged_until: Millis,
 }
@@ -106,17 +127,18 @@ impl ClientLoad {
         }
     }
 
-    /// The bar moves only while the connection sends, so an old height means nothing.
+    /// The threshold moves only while the connection sends commands, so an old level is ignored.
     fn is_below_threshold(&self, priority: Priority, now: Now) -> bool {
         self.threshold.is_above(priority) && now.since(self.stepped_at) <= QUIET_PERIOD
     }
 }
 
 impl Overload {
-    /// The connection's latest input had waited this long behind its own earlier input.
+    /// Notes that the connection's latest input had waited this long behind its own earlier input.
     #[inline]
     pub fn note_backlog(&mut self, load: &mut ClientLoad, input_wait: Millis, now: Now) {
-        let own_wait = input_wait + if now.steady < load.queued.1 { load.queued.0 } else { 0 };
+        let (admission_wait, counts_until) = load.queued;
+        let own_wait = if now.steady < counts_until { input_wait + admission_wait } else { input_wait };
         if own_wait == 0 && !load.threshold.is_on {
             return;
         }
@@ -128,7 +150,7 @@ impl Overload {
         load.step(if own_wait > 0 { own_wait + self.common_wait } else { 0 }, now);
     }
 
-    /// To be called after each turn, with its length.
+    /// Adjusts the thread's thresholds. Call this after each iteration, with its length.
     pub fn note_iteration(&mut self, length: Millis, miss_wait: Millis, now: Now) {
         self.common_wait = length + miss_wait;
         if self.own_wait > 0 {
@@ -151,12 +173,13 @@ impl Overload {
         }
     }
 
-    /// Whether to refuse a read without a look at the cache.
+    /// Whether to refuse a read without even looking in the cache.
     #[inline]
     pub fn refuses_hit(&mut self, priority: Option<Priority>, load: &ClientLoad, now: Now) -> bool {
         now.steady < self.saturated_until && self.refuses_miss(priority, load, now)
     }
 
+    /// Whether to refuse a read that the cache could not answer.
     #[inline]
     pub fn refuses_miss(&mut self, priority: Option<Priority>, load: &ClientLoad, now: Now) -> bool {
         let refused = self.is_below_threshold(priority, load, now);
@@ -166,7 +189,8 @@ impl Overload {
         refused
     }
 
-    /// Writes take the leaders' time from misses. While no read suffers, they have only their own limits.
+    /// Writes compete with misses for the leaders' time. While no read is being refused, writes are subject
+    /// only to their own limits.
     pub fn refuses_write(&self, priority: Option<Priority>, load: &ClientLoad, now: Now) -> bool {
         self.refused_read_at.is_some_and(|at| now.since(at) < QUIET_PERIOD)
             && self.is_below_threshold(priority, load, now)

@@ -23,7 +23,8 @@ impl Default for Follower {
 impl Follower {
     /// Returns the priorities that were refused, and the last wait.
     fn offer(&mut self, each_ms: usize, time: Millis) -> (Vec<Priority>, Millis) {
-        let (mut refused, mut wait) = (Vec::new(), 0);
+        let mut refused = Vec::new();
+        let mut wait = 0;
         for _ in 0..time {
             self.now.steady += 1;
             self.queue.extend((0..PRIORITIES).cycle().take(each_ms).map(|it| (self.now.steady, it)));
@@ -33,22 +34,27 @@ impl Follower {
             {
                 wait = self.now.since(at);
                 let named = self.names_priorities.then_some(priority);
-                match self.overload.refuses_hit(named, &self.loads[usize::from(priority)], self.now) {
-                    true => refused.push(priority),
-                    false => served += 1,
+                if self.overload.refuses_hit(named, &self.loads[usize::from(priority)], self.now) {
+                    refused.push(priority)
+                } else {
+                    served += 1
                 }
             }
-            self.loads.iter_mut().for_each(|load| self.overload.note_backlog(load, wait, self.now));
+            for load in &mut self.loads {
+                self.overload.note_backlog(load, wait, self.now);
+            }
             self.overload.note_iteration(0, 0, self.now);
         }
         (refused, wait)
     }
 }
 
-/// Bars that have risen all the way, because leaders take half a second over misses.
+/// Thresholds that have risen all the way, because leaders take half a second over misses.
 fn waiting_for_leaders() -> (Overload, Now) {
     let mut overload = Overload::default();
-    (0..5000).step_by(10).for_each(|steady| overload.note_iteration(0, 500, Now { steady, wall_us: 0 }));
+    for steady in (0..5000).step_by(10) {
+        overload.note_iteration(0, 500, Now { steady, wall_us: 0 });
+    }
     (overload, Now { steady: 5000, wall_us: 0 })
 }
 
@@ -63,8 +69,8 @@ fn a_burst_that_takes_two_seconds_is_served_whole() {
 #[test]
 fn the_backlog_of_other_connections_costs_a_neighbour_nothing() {
     for names_priorities in [false, true] {
-        let (mut follower, neighbour) =
-            (Follower { names_priorities, ..Follower::default() }, ClientLoad::new(1));
+        let mut follower = Follower { names_priorities, ..Follower::default() };
+        let neighbour = ClientLoad::new(1);
         follower.offer(500_000, 1);
         for _ in 0..500 {
             follower.offer(200, 10);
@@ -78,7 +84,8 @@ fn the_backlog_of_other_connections_costs_a_neighbour_nothing() {
 
 #[test]
 fn a_hit_is_not_refused_because_leaders_are_slow() {
-    let ((mut overload, now), load) = (waiting_for_leaders(), ClientLoad::new(1));
+    let (mut overload, now) = waiting_for_leaders();
+    let load = ClientLoad::new(1);
     assert!(overload.refuses_miss(Some(50), &load, now) && !overload.refuses_hit(Some(50), &load, now));
 }
 
@@ -112,8 +119,11 @@ fn after_a_flood_a_burst_is_served_whole_again() {
 
 #[test]
 fn a_quick_miss_does_not_bring_back_the_wait_of_a_stall_that_is_over() {
-    let (mut wait, at) = (MissWait::default(), |steady| Now { steady, wall_us: 0 });
-    (0..1000).rev().for_each(|still_waiting| wait.note(4000, true, still_waiting, at(4000)));
+    let mut wait = MissWait::default();
+    let at = |steady| Now { steady, wall_us: 0 };
+    for still_waiting in (0..1000).rev() {
+        wait.note(4000, true, still_waiting, at(4000));
+    }
     assert!(wait.get(at(4000)) > Some(WITHOUT_PRIORITY.start_wait));
     wait.note(1, true, 0, at(4200));
     assert_eq!(wait.get(at(4200)), Some(0));
@@ -121,16 +131,22 @@ fn a_quick_miss_does_not_bring_back_the_wait_of_a_stall_that_is_over() {
 
 #[test]
 fn a_slow_wan_is_no_overload_until_very_many_misses_wait_for_it() {
-    let (mut wait, now) = (MissWait::default(), Now::default());
-    (0..1000).for_each(|_| wait.note(1000, false, 1000, now));
+    let mut wait = MissWait::default();
+    let now = Now::default();
+    for _ in 0..1000 {
+        wait.note(1000, false, 1000, now);
+    }
     assert_eq!(wait.get(now), Some(0));
-    (0..1000).for_each(|_| wait.note(1000, false, 10_000, now));
+    for _ in 0..1000 {
+        wait.note(1000, false, 10_000, now);
+    }
     assert!(wait.get(now) > Some(WITHOUT_PRIORITY.start_wait));
 }
 
 #[test]
 fn a_write_is_refused_only_while_reads_are() {
-    let ((mut overload, now), load) = (waiting_for_leaders(), ClientLoad::new(1));
+    let (mut overload, now) = waiting_for_leaders();
+    let load = ClientLoad::new(1);
     assert!(!overload.refuses_write(Some(0), &load, now));
     assert!(overload.refuses_miss(Some(0), &load, now));
     assert!(overload.refuses_write(Some(0), &load, now));

@@ -1,20 +1,23 @@
-//! The priority below which commands are refused. A proportional-integral controller moves it until waits are short.
+//! The priority below which commands are refused. A proportional-integral controller moves it until waits are
+//! short.
 
 use liana_model::{Millis, Now};
 use liana_protocol::resp::{PRIORITIES, Priority};
 
-/// A wait that is this much too long would raise the bar all the way at once. It also creeps, by as much in this
-/// many milliseconds, so that it comes to rest where the wait is short. The excess counts for that only up to a
-/// limit, or an old backlog would leave the bar far too high.
+/// The proportional term: a wait that exceeds the target by this many milliseconds raises the threshold all
+/// the way.
 const FULL_EXCESS: f32 = 100.0;
+/// In this many milliseconds, the integral term grows by as much as the proportional term.
 const INTEGRAL_TIME: f32 = 200.0;
+/// Only this much of the excess is integrated, or an old backlog would leave the threshold far too high.
 const MAX_INTEGRATED_EXCESS: f32 = 30.0;
-/// Shedding ends when the bar has rested this low for this long.
+/// Shedding ends when the integral term has stayed this low for [`QUIET_PERIOD`].
 const OFF_LEVEL: f32 = 0.02;
+/// How long there must be no sign of overload before an overload counts as over.
 pub const QUIET_PERIOD: Millis = 500;
 
-/// Shedding starts once waits have been `long` for as long as `sustained`, with no dip longer than `dip`. It then keeps
-/// them `short`.
+/// Shedding starts once waits have been at least `start_wait` for as long as `start_after`, with no dip that
+/// lasts longer than `max_dip`. The controller then keeps waits at `target_wait`.
 pub struct SheddingPolicy {
     pub start_wait: Millis,
     pub start_after: Millis,
@@ -22,15 +25,17 @@ pub struct SheddingPolicy {
     pub target_wait: Millis,
 }
 
+/// One controller. It refuses nothing until it has been switched on by sustained long waits.
 #[derive(Default)]
 pub struct PriorityThreshold {
     /// The longest wait since the last step.
     wait: Millis,
     /// When waits were first and last seen to be long.
-    start_wait: Option<(Millis, Millis)>,
+    long_waits: Option<(Millis, Millis)>,
     pub is_on: bool,
-    /// As shares of all priorities: where it is, and where it would be if waits were just short.
+    /// The fraction of all priorities that is being refused.
     level: f32,
+    /// The integral term, which is what `level` would be if waits were exactly on target.
     integral: f32,
     raised_at: Millis,
 }
@@ -40,17 +45,19 @@ impl PriorityThreshold {
         self.wait = self.wait.max(wait);
     }
 
+    /// Whether a command with this priority is refused.
     #[inline]
     pub fn is_above(&self, priority: Priority) -> bool {
         self.is_on && f32::from(priority) + 0.5 < self.level * f32::from(PRIORITIES)
     }
 
+    /// Adjusts the threshold for the longest wait since the last step, which was `elapsed` ago.
     pub fn step(&mut self, policy: &SheddingPolicy, elapsed: Millis, now: Now) {
         let wait = std::mem::take(&mut self.wait);
         if wait >= policy.start_wait {
-            let unbroken = self.start_wait.filter(|&(_, last)| now.since(last) < policy.max_dip + wait);
+            let unbroken = self.long_waits.filter(|&(_, last)| now.since(last) < policy.max_dip + wait);
             let since = unbroken.map_or(now.steady, |(first, _)| first);
-            self.start_wait = Some((since, now.steady));
+            self.long_waits = Some((since, now.steady));
             self.is_on |= now.since(since) >= policy.start_after;
         }
         if self.is_on {
@@ -65,7 +72,7 @@ impl PriorityThreshold {
 
     fn adjust(&mut self, excess: f32, elapsed: Millis) {
         let increment = excess.min(MAX_INTEGRATED_EXCESS) / FULL_EXCESS * elapsed as f32 / INTEGRAL_TIME;
-        // While the excess alone keeps everything out, nothing is learnt about where the bar should rest.
+        // Anti-windup: while everything is being refused, a long wait says nothing about the right level.
         if self.level < 1.0 || increment < 0.0 {
             self.integral = (self.integral + increment).clamp(0.0, 1.0);
         }

@@ -1,10 +1,12 @@
-//! Divides the cache's memory among the partitions, as one cache would have divided it.
+//! Divides the cache's memory among the partitions, as a single cache would have divided it.
 //!
-//! Traffic is uneven: a region reads its own shards most, and clients that route send a follower only some shards. One cache
-//! keeps every entry for as long as it takes to append the cache's size, wherever the entry belongs. Partitions do the same if
-//! each has memory in proportion to what it has lately appended, which is its *demand*. A partition that has more than that
-//! evicts and returns the rest to a pool, and one that has less takes from the pool. So the limits never add up to more than
-//! the setting.
+//! Traffic is uneven: a region reads its own shards most, and clients that route by slot send a follower only
+//! some shards. A single cache keeps every entry for as long as it takes to append the cache's size,
+//! whichever shard the entry belongs to. Partitions behave the same way if each has memory in proportion to
+//! what it has lately appended, which is its *demand*.
+//!
+//! A partition that has more than its proportion evicts entries and returns the memory to a pool. A partition
+//! that has less takes memory from the pool. So the limits never add up to more than the setting.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,13 +14,15 @@ use liana_cache::Cache;
 
 use crate::shared::{Gauge, Shared, Usage};
 
-/// Every partition keeps this fraction of an equal share, and its demand is counted as that much greater.
+/// Every partition keeps at least this fraction of an equal share, and the same amount is added to its
+/// demand.
 const FLOOR_ONE_IN: usize = 8;
 /// A limit that is within this fraction of an equal share of its target is left alone.
 const TOLERANCE_ONE_IN: usize = 64;
-/// No more is evicted in one tick, to bound the pause.
+/// The most bytes that are evicted in one tick, which bounds how long the view is withdrawn.
 const MAX_STEP: usize = 2 << 20;
 
+/// Tracks one partition's demand for memory.
 #[derive(Default)]
 pub struct CacheShare {
     demand: usize,
@@ -27,14 +31,17 @@ pub struct CacheShare {
 }
 
 impl CacheShare {
-    /// To be called on each tick. Returns the limit that the cache should have, if that is a change.
+    /// Returns a new limit for the cache, if it should have one. Call this on each tick, and pass the result
+    /// to `set_limit`.
     pub fn next_limit(&mut self, cache: &Cache, usage: &mut Usage, shared: &Shared) -> Option<usize> {
-        let (total, partitions) = (shared.settings.cache_bytes, shared.layout.partitions());
+        let total = shared.settings.cache_bytes;
+        let partitions = shared.layout.partitions();
         if partitions == 1 {
             return None;
         }
         self.follow_demand(cache, usage, shared);
-        let (floor, limit) = (total / partitions / FLOOR_ONE_IN, cache.limit());
+        let floor = total / partitions / FLOOR_ONE_IN;
+        let limit = cache.limit();
         let all_demand = self.demand + usage.others(Gauge::CacheDemand) + partitions * floor;
         let target = floor + scale(total - partitions * floor, self.demand + floor, all_demand);
         if target.abs_diff(limit) <= total / partitions / TOLERANCE_ONE_IN {
@@ -49,16 +56,19 @@ impl CacheShare {
         }
     }
 
+    /// Applies the limit, and returns any memory that this frees to the pool.
     pub fn set_limit(cache: &mut Cache, limit: usize, shared: &Shared) {
         let before = cache.limit();
         cache.set_limit(limit);
         shared.spare_cache_bytes.fetch_add(before.saturating_sub(cache.limit()), Relaxed);
     }
 
-    /// Old demand fades as the node appends, and not with time, so an idle node changes nothing.
+    /// Old demand decays as the node appends, and not with time, so the shares of an idle node stay as they
+    /// are.
     fn follow_demand(&mut self, cache: &Cache, usage: &mut Usage, shared: &Shared) {
         usage.report(Gauge::Appended, cache.appended(), &shared.totals);
-        let (own, all) = (cache.appended(), cache.appended().wrapping_add(usage.others(Gauge::Appended)));
+        let own = cache.appended();
+        let all = cache.appended().wrapping_add(usage.others(Gauge::Appended));
         let (own_before, all_before) = std::mem::replace(&mut self.appended, (own, all));
         let total = shared.settings.cache_bytes;
         let kept = scale(self.demand, total, total + all.wrapping_sub(all_before));
@@ -84,7 +94,8 @@ mod tests {
     #[test]
     fn memory_moves_to_the_partition_that_is_filled_and_the_limits_never_exceed_the_setting() {
         let spec = ClusterSpec { shards: 3, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) };
-        let (topology, layout) = (Topology::new(spec).unwrap(), PartitionLayout::from_table(&[0, 1, 2, 3]));
+        let topology = Topology::new(spec).unwrap();
+        let layout = PartitionLayout::from_table(&[0, 1, 2, 3]);
         let shared = Shared::new(topology.into(), 1, layout, Settings::for_one_thread(TOTAL));
         let mut partitions =
             [(); 4].map(|()| (Cache::new(TOTAL / 4, 4, 1), CacheShare::default(), Usage::default()));

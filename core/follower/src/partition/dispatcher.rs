@@ -1,4 +1,4 @@
-//! Passes each message of a follower's links to the partition that it concerns.
+//! Routes each message from a leader to the partition that it concerns.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -10,13 +10,16 @@ use super::{Input, Output};
 use crate::shared::directory::FollowerDirectory;
 use crate::shared::{PartitionLayout, Shared, lock};
 
+/// Connects all of a follower's partitions to the node's one connection to each leader.
 pub struct Dispatcher {
+    /// Holds the real connections' buffers, and each partition's queue of [`Input`].
     pub mux: Multiplexer<Input>,
     layout: PartitionLayout,
     directory: Arc<Mutex<FollowerDirectory>>,
 }
 
 impl Dispatcher {
+    /// Creates a dispatcher that is connected to no leader yet.
     pub fn new(shared: &Shared) -> Dispatcher {
         let layout = shared.layout.clone();
         Dispatcher {
@@ -26,6 +29,7 @@ impl Dispatcher {
         }
     }
 
+    /// Queues a message for the partition that it concerns, or a change of connection for all partitions.
     #[inline]
     pub fn handle(&mut self, peer: NodeId, event: ConnectionEvent) {
         match event {
@@ -53,7 +57,8 @@ impl Dispatcher {
         }
     }
 
-    /// Each partition's outputs must come in the order in which it made them.
+    /// Queues a partition's messages for sending. Each partition's outputs must be collected in the order in
+    /// which it made them.
     pub fn collect(&mut self, output: Output) {
         self.mux.forward(output.outgoing, output.wanted);
     }
@@ -73,7 +78,7 @@ impl Dispatcher {
         }
     }
 
-    /// A peer may name a shard that does not exist.
+    /// Returns `None` if the peer has named a shard that does not exist.
     #[inline]
     fn partition_of(&self, shard: ShardId) -> Option<usize> {
         self.mux.topology().shards().contains(&shard).then(|| self.layout.partition_of(shard))

@@ -1,22 +1,40 @@
 //! How one follower runs on many threads, with no lock over its whole cache.
 //!
-//! The shards are divided among *partitions*. A [`Partition`] has the cache, the streams, the misses and the writes of its
-//! shards, and one thread *owns* it. Sessions run on every thread.
+//! The shards are divided among *cache partitions*. A [`Partition`] has the cache, the streams, the misses
+//! and the writes of its shards, and one thread *owns* it. Sessions run on every thread, and a session's
+//! commands may concern any partition.
 //!
-//! - **Hits.** A session reads every partition's [`PartitionView`](crate::shared::View) directly, through a [`NodeView`]. While an owner
-//!   changes its view, the view is [withdrawn](lock) from the sessions. They do not wait: an item of that partition becomes
-//!   a job, as a miss does, and the owner answers it from the cache a moment later.
-//! - **Jobs** go to the partition of their shard, and **answers** to the thread of their session. Each queue keeps the order
-//!   of each sender. Every promise about order concerns one shard, so that is enough.
-//! - **Links.** One [`Dispatcher`] holds the node's real links and gossips. It passes [`Input`] to each partition, and takes
-//!   each partition's [`Output`]. So a follower has one connection to a leader, however many threads it has.
-//! - **A write with an inverse** concerns two shards. The partition of the ordering shard sends it, and judges the other
-//!   shard by the [`RouteStatus`](shared::Standing) that its owner publishes. Once the write is committed and visible in the
-//!   first shard, it passes as a job to the other partition, which acknowledges it when it is visible there too.
-//! - **The catalog and the shape** that sessions use are published by the catalog's partition, before it gives any answer
-//!   that depends on them.
-//! - **Limits** hold for the whole node, since one hot shard may need all of a limit. Each partition adds its [`usage`] to the
-//!   node's totals once in a turn. The cache's memory [moves](cache_share) to the partitions that need it.
+//! ```text
+//!             thread 0                      thread 1
+//!     +----------------------+      +----------------------+
+//!     | sessions             |      | sessions             |   hits: read any partition's view
+//!     |    |       \         |      |        /        |    |
+//!     |    |        +--------|-jobs-|--------+        |    |   other commands: jobs and answers
+//!     |    v       /         |      |        \        v    |
+//!     | Partition 0          |      |          Partition 1 |   one writer for each view
+//!     +----------|-----------+      +-----------|----------+
+//!                +--------- Dispatcher ---------+              one connection to each leader
+//! ```
+//!
+//! - **Hits.** A session reads every partition's [`PartitionView`](crate::shared::PartitionView) directly,
+//!   through a [`NodeView`](crate::NodeView). While an owner changes its view, the view is *withdrawn* from
+//!   the sessions. They do not wait for it. A read of that partition becomes a job, as a miss does, and the
+//!   owner answers it from the cache a moment later.
+//! - **Jobs and answers.** A job goes to the partition of its shard, and an answer to the thread of its
+//!   session. The caller's queues must keep the order of each sender. Every promise about order concerns one
+//!   shard, so no more is needed.
+//! - **Connections to leaders.** One [`Dispatcher`] holds the node's real connections, and gossips. It passes
+//!   [`Input`] to each partition, and collects each partition's [`Output`]. So a follower has one connection
+//!   to a leader, however many threads it has.
+//! - **A write with an inverse** concerns two shards. The partition of the ordering shard sends it, after
+//!   checking the [`RouteStatus`](crate::shared::RouteStatus) that the other shard's owner publishes. Once
+//!   the write is visible in the first shard, it passes as a job to the other partition, which acknowledges
+//!   it when it is visible there too.
+//! - **The catalog and the cluster config** that sessions use are published by the catalog's partition,
+//!   before that partition gives any answer that depends on them.
+//! - **Limits** apply to the whole node, since one hot shard may need all of a limit. Each partition adds its
+//!   [`Usage`](crate::shared::Usage) to the node's totals once in each iteration. The cache's memory
+//!   [moves](cache_share) to the partitions that need it.
 
 mod cache_share;
 mod dispatcher;
@@ -33,10 +51,10 @@ use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing, 
 pub use self::dispatcher::Dispatcher;
 pub use self::owner::Partition;
 
-/// What the dispatcher tells a partition.
+/// A message or connection event that the [`Dispatcher`] passes to a partition.
 pub type Input = ConnectionInput;
 
-/// What a partition's turn leaves for the dispatcher.
+/// The messages that a partition has for leaders, and the leaders that it wants to be connected to.
 #[derive(Default)]
 pub struct Output {
     outgoing: Vec<Outgoing>,
@@ -60,6 +78,7 @@ pub fn input_size(input: &Input) -> usize {
 }
 
 impl Output {
+    /// Whether there is nothing to pass to [`Dispatcher::collect`].
     pub fn is_empty(&self) -> bool {
         self.outgoing.is_empty() && self.wanted.is_empty()
     }

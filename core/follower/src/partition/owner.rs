@@ -1,5 +1,4 @@
-//! One partition, as its owner drives it. A turn is: [`Partition::handle`], [`Partition::publish`], any number of jobs, a tick
-//! if one is due, and [`Partition::flush`].
+//! The interface through which a thread drives the partition that it owns.
 
 use std::sync::Arc;
 
@@ -12,10 +11,17 @@ use crate::monitoring::{Activity, Status};
 use crate::partition::state::PartitionState;
 use crate::shared::{PartitionView, Shared};
 
+/// One share of a follower's shards, with their cache.
+///
+/// In each iteration the owner calls [`handle`](Partition::handle), [`publish`](Partition::publish),
+/// [`submit`](Partition::submit) for each job, [`tick`](Partition::tick) if a tick is due, and
+/// [`flush`](Partition::flush). It then collects [`take_jobs`](Partition::take_jobs) and
+/// [`take_output`](Partition::take_output).
 pub struct Partition {
     shared: Arc<Shared>,
     number: usize,
     state: PartitionState,
+    /// Sessions hold clones of this while it is published. It is changed only while it is withdrawn.
     view: Arc<PartitionView>,
     is_published: bool,
     /// The partition has been given inputs, jobs or a tick since the last flush.
@@ -24,7 +30,8 @@ pub struct Partition {
 }
 
 impl Partition {
-    /// `nonce` must be random, and new at every start.
+    /// Creates the partition with that `number` in the layout. `nonce` must be random, and new at every
+    /// start.
     pub fn new(shared: &Arc<Shared>, number: usize, nonce: u64, now: Now) -> Partition {
         let cache_bytes = shared.settings.cache_bytes / shared.partitions();
         let topology = shared.schema().topology.clone();
@@ -43,16 +50,21 @@ impl Partition {
         partition
     }
 
-    /// Leaves the view withdrawn from the sessions, until [`Partition::publish`].
+    /// Applies what the leaders have sent. If there is any input, the view stays withdrawn until
+    /// [`Partition::publish`]. The calling thread must not hold a [`NodeView`](crate::NodeView), or it would
+    /// wait for itself.
     pub fn handle(&mut self, inputs: impl IntoIterator<Item = Input>, now: Now) {
         let mut inputs = inputs.into_iter().peekable();
         if inputs.peek().is_some() {
             self.is_unflushed = true;
             let (state, view) = self.withdraw();
-            inputs.for_each(|input| state.handle(input, view, now));
+            for input in inputs {
+                state.handle(input, view, now);
+            }
         }
     }
 
+    /// Gives the view back to the sessions, and then answers the reads whose fills have just arrived.
     pub fn publish(&mut self) {
         if self.is_published {
             return;
@@ -67,13 +79,15 @@ impl Partition {
         self.state.answer_fills(&self.view);
     }
 
+    /// Starts a job from a session or from another partition. Its answers come out of a later
+    /// [`Partition::flush`].
     #[inline]
     pub fn submit(&mut self, job: PartitionJob, now: Now) {
         self.is_unflushed = true;
         self.state.submit(job, &self.view, now);
     }
 
-    /// To be called every [`TICK`](crate::TICK).
+    /// Runs the timers, and adjusts the cache's share of memory. Call this every [`TICK`](crate::TICK).
     pub fn tick(&mut self, now: Now) {
         self.is_unflushed = true;
         self.state.tick(&self.view, now);
@@ -85,50 +99,54 @@ impl Partition {
         shared.set_status(self.number, self.status(now));
     }
 
-    /// Ends a turn. The answers must reach each session in this order.
+    /// Ends an iteration, and returns its answers. They must reach each session in this order.
     pub fn flush(&mut self, now: Now) -> std::vec::Drain<'_, Answer> {
-        assert!(self.is_published, "an answer may tell of what only the new view or catalog has");
+        assert!(self.is_published, "the view must be published before any answer that depends on it");
         self.is_unflushed = false;
         self.state.flush(&self.view, now)
     }
 
-    /// Whether a flush could do anything. After a turn of nothing but hits it cannot, unless a miss is waiting, since
-    /// that may have become due for a hedge.
+    /// Whether a flush could do anything. After an iteration of nothing but hits it cannot, unless a miss is
+    /// waiting and may have become due for a hedge.
     pub fn needs_flush(&self) -> bool {
         self.is_unflushed || self.state.is_busy() || self.state.has_misses()
     }
 
-    /// Whether it should be given another turn at once.
+    /// Whether the partition has deferred work, so that its thread should start another iteration without
+    /// sleeping.
     pub fn is_busy(&self) -> bool {
         self.state.is_busy()
     }
 
-    /// The jobs that the turn has left for other partitions.
+    /// Removes the jobs that this partition has made for other partitions.
     pub fn take_jobs(&mut self) -> std::vec::Drain<'_, PartitionJob> {
         self.state.take_jobs()
     }
 
+    /// Removes what this partition has for the [`Dispatcher`](crate::Dispatcher).
     pub fn take_output(&mut self) -> Output {
         let connections = self.state.connections();
         Output { outgoing: connections.take_outgoing(), wanted: connections.take_wanted() }
     }
 
-    /// Counts the reads that came as jobs, since the last call.
+    /// Returns and resets the counts of the reads that came as jobs.
     pub fn take_hit_counts(&mut self) -> HitCounts {
         self.state.take_hit_counts()
     }
 
-    /// Returns what has been counted since the last call.
+    /// Returns and resets the counters for the metrics.
     pub fn take_activity(&mut self) -> Activity {
         self.state.take_activity()
     }
 
+    /// The present status of this partition's shards.
     pub fn status(&self, now: Now) -> Status {
         self.state.status(&self.view, now)
     }
 
     fn withdraw(&mut self) -> (&mut PartitionState, &mut PartitionView) {
-        if std::mem::take(&mut self.is_published) {
+        if self.is_published {
+            self.is_published = false;
             self.shared.views.withdraw(self.number);
         }
         (&mut self.state, Arc::get_mut(&mut self.view).expect("no reader holds a withdrawn view"))

@@ -1,4 +1,4 @@
-//! Works out a partition's [`Status`] from its sources and watermarks.
+//! Computes a partition's [`Status`] from its sources and watermarks.
 
 use liana_health::FollowerReport;
 use liana_health::admin::SeenPosition;
@@ -10,14 +10,20 @@ use crate::monitoring::Status;
 use crate::shared::PartitionView;
 
 pub fn status_of_shards(context: &PartitionContext, view: &PartitionView, now: Now) -> Status {
-    let (topology, mut report) = (&view.topology, FollowerReport::default());
+    let topology = &view.topology;
+    let mut report = FollowerReport::default();
     let mut lags = vec![None; topology.regions().len()];
     for (shard, source) in context.active_shards.expected(now).map(|shard| (shard, context.source(shard))) {
         let worst = &mut lags[usize::from(topology.home(shard))];
         *worst = Some(view.watermark(shard).lag(now)).max(*worst);
-        report.unreadable += usize::from(source.node().is_none());
-        report.remote += usize::from(source.node().is_some_and(|peer| topology.distance(view.me, peer) > 0));
-        report.unwritable += usize::from(source.route(now).is_none());
+        match source.node() {
+            None => report.unreadable += 1,
+            Some(node) if topology.distance(view.me, node) > 0 => report.remote += 1,
+            Some(_) => {}
+        }
+        if source.route(now).is_none() {
+            report.unwritable += 1;
+        }
     }
     let homes = topology.regions().iter().zip(lags);
     report.lag_ms = homes.filter_map(|(home, lag)| Some((home.clone(), lag?))).collect();
@@ -28,9 +34,11 @@ pub fn status_of_shards(context: &PartitionContext, view: &PartitionView, now: N
 fn is_ready(context: &PartitionContext, view: &PartitionView, now: Now) -> bool {
     let topology = &view.topology;
     context.active_shards.shards().all(|shard| {
-        let (source, home) = (context.source(shard), &topology.regions()[usize::from(topology.home(shard))]);
-        let leader = source.primary().and_then(|primary| topology.nodes().get(usize::from(primary.node)));
-        source.is_ideal(now) && leader.is_some_and(|node| node.region == *home)
+        let source = context.source(shard);
+        let home = &topology.regions()[usize::from(topology.home(shard))];
+        let primary_node =
+            source.primary().and_then(|primary| topology.nodes().get(usize::from(primary.node)));
+        source.is_ideal(now) && primary_node.is_some_and(|node| node.region == *home)
     })
 }
 

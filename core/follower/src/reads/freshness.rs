@@ -1,12 +1,13 @@
 //! Holds a shard's reads until its watermark is fresh enough for them.
 //!
-//! A token names a committed version, so it only has to be waited for. `FRESH` names none, so the
-//! follower commits a *barrier*, an empty command, and waits for that command's version. A barrier goes
-//! through the log like a write, so a deposed leader cannot grant one.
+//! A token names a committed version, so its read only has to wait for the watermark. `FRESH` names no
+//! version. For that, the follower commits a *barrier*, which is an empty command, and waits for the
+//! barrier's version. A barrier goes through the Raft log like a write, so a deposed primary cannot grant
+//! one. One barrier serves all the reads that arrived before it was sent.
 //!
-//! A barrier covers every acknowledged write that the shard has, so it meets any need. That matters for the token of a
-//! write that a recovery has lost, whose version may lie minutes ahead of the new history if a clock was wrong. A read
-//! whose version is overdue therefore asks for a barrier too.
+//! A barrier covers every acknowledged write that the shard has, so it meets any requirement. That matters
+//! for the token of a write that a recovery has lost: if a clock was wrong, its version may lie minutes ahead
+//! of the new history. So a read whose version is overdue asks for a barrier too.
 
 use liana_model::command::Command;
 use liana_model::{Millis, Now, ShardId, Version, Watermark};
@@ -16,11 +17,13 @@ use crate::context::PartitionContext;
 use crate::job::{ReadJob, RequiredFreshness};
 use crate::timeouts::BARRIER_AFTER;
 
+/// The reads that wait for one shard's watermark.
 #[derive(Default)]
 pub struct FreshnessQueue {
-    /// Each with the first request made after it came. No earlier barrier is of use to it.
+    /// Each read, with the number of the first request that was made after it arrived. An earlier barrier is
+    /// of no use to it.
     waiting: Vec<(u64, ReadJob)>,
-    /// The last barrier's request, and when it was sent.
+    /// The request number of the last barrier, and when it was sent.
     last_barrier: Option<(u64, Millis)>,
 }
 
@@ -37,7 +40,8 @@ impl FreshnessQueue {
         self.waiting.drain(..).map(|(_, read)| read)
     }
 
-    /// The command of that request was committed, at or before that version.
+    /// Notes that the command of `request` was committed at or before `version`. The reads that it covers now
+    /// need only that version.
     pub fn committed(&mut self, request: u64, version: Version, watermark: &Watermark) {
         for (after, read) in &mut self.waiting {
             if was_sent_after_read(request, *after)
@@ -48,7 +52,7 @@ impl FreshnessQueue {
         }
     }
 
-    /// Returns the reads that may go on, and sends one barrier for all the rest that need one.
+    /// Returns the reads that may proceed, and sends one barrier for all the others that need one.
     pub fn release(
         &mut self,
         shard: ShardId,
@@ -77,6 +81,7 @@ impl FreshnessQueue {
         released
     }
 
+    /// Fails the reads that have passed their deadline.
     pub fn expire(&mut self, context: &mut PartitionContext, now: Now) {
         for (_, read) in self.waiting.extract_if(.., |(_, read)| read.deadline <= now.steady) {
             let reason =

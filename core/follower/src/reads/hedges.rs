@@ -1,37 +1,49 @@
 //! Asks the region's second copy for a miss that the shard's source is slow to answer.
 //!
-//! Machines stall independently, so the second copy nearly always answers. A read is *hedged* once it has waited
-//! [`HEDGE_AFTER`]: it stays where it is, and whichever replica answers first ends it. If the source has sent nothing at all
-//! in that time, later misses are *diverted*: they go to the second copy at once, and to the source only if that fails. A
-//! diverted miss is no extra work for the leaders, so only hedges are charged to the [budget](super::leader_health).
+//! Machines stall independently, so the second copy nearly always answers. A read is *hedged* once it has
+//! waited [`HEDGE_AFTER`]: it keeps waiting for the source too, and the first answer wins. If the source has
+//! sent nothing at all in that time, later misses are *diverted*: they go to the second copy at once, and to
+//! the source only if that fails. A diverted miss is no extra work for the leaders, so only hedges are
+//! charged to the [budget](super::leader_health).
 //!
-//! The second copy's answer does not come on the stream, so it is never cached, and it is used only if the stream could have
-//! given it. The question names the follower's position, and the copy answers only if it has passed through that. So the
-//! state is true from the item's own version until some version at or above that position. If the item's version is not above
-//! the follower's watermark, the state was true at a watermark that the follower had while the read waited. An absent
-//! object has no version and may have just been deleted, so it counts as the second copy's watermark. Any other answer is
-//! dropped, since a later read from the stream could go back from it.
+//! # Why the answer is safe
+//!
+//! The second copy's answer does not come on the stream, so it is never cached, and it is used only if the
+//! stream could have given it.
+//!
+//! 1. The hedge names the follower's position, and the second copy answers only if it has passed through that
+//!    position.
+//! 2. So the answer is true from the item's own version until some version at or above that position.
+//! 3. If the item's version is not above the follower's watermark, the answer was therefore true at a
+//!    watermark that the follower had while the read waited.
+//!
+//! An absent object has no version and may have just been deleted, so it counts as the second copy's
+//! watermark. Any newer answer is dropped, because a later read from the stream could go back from it.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use liana_protocol::peer::{Hedge, HedgeAnswer, Message};
 
 use super::leader_health::LeaderHealth;
-use super::misses::{Misses, RequestState};
+use super::misses::{Misses, RequestStatus};
 use crate::context::PartitionContext;
 use crate::job::{ClientId, ReadJob, ReplyId};
 use crate::shared::{ItemState, PartitionView};
 use crate::source::seen_versions::SeenVersion;
 use crate::timeouts::{HEDGE_AFTER, HEDGE_EXPIRY, HEDGE_SEARCH_EVERY};
 
-/// With this many misses waiting the leaders are overloaded, and a hedge would add to that.
+/// With this many misses waiting, the leaders are overloaded, and hedges would make that worse.
 const MAX_MISSES_FOR_HEDGING: usize = 2048;
 
+/// The hedges that one partition has sent.
 #[derive(Default)]
 pub struct Hedges {
     pub leaders: LeaderHealth,
+    /// Keyed by request number.
     sent: BTreeMap<u64, SentHedge>,
+    /// When the misses may next be searched for overdue ones.
     search_at: Millis,
 }
 
@@ -40,12 +52,12 @@ struct SentHedge {
     key: Key,
     waiting_at: WaitingAt,
     source: Option<NodeId>,
-    /// The follower's watermark when it asked.
+    /// The follower's watermark when the hedge was sent.
     from: Version,
     sent_at: Millis,
 }
 
-/// Where the read waits for its source.
+/// Where to find the hedged read among the misses.
 #[derive(Clone, Copy)]
 enum WaitingAt {
     Fetch { client: ClientId, reply_id: ReplyId },
@@ -67,7 +79,8 @@ impl SentHedge {
 }
 
 impl Hedges {
-    /// To be called with each new miss, and the number of reads `waiting`. Returns whether to keep it from the source.
+    /// Counts a new miss, and returns whether to send it to the second copy in place of the source. `waiting`
+    /// is the number of misses.
     pub fn diverts(&mut self, read: &ReadJob, waiting: usize, context: &PartitionContext) -> bool {
         let source = context.source(read.shard);
         let Some(leader) = source.node().filter(|_| source.has_second_copy()) else { return false };
@@ -85,13 +98,16 @@ impl Hedges {
         self.sent.retain(|_, hedge| hedge.shard != shard);
     }
 
+    /// Forgets unanswered hedges, and moves streams away from the leaders that stay slow.
     pub fn tick(&mut self, context: &mut PartitionContext) {
         let now = context.now;
         self.sent.retain(|_, hedge| now.since(hedge.sent_at) < HEDGE_EXPIRY);
         for leader in self.leaders.take_slow(now) {
             tracing::debug!(leader, "a leader stays slow; moving to the second copy");
             context.activity.slow_leaders += 1;
-            context.sources.iter_mut().for_each(|source| source.avoid(leader, now));
+            for source in &mut context.sources {
+                source.avoid(leader, now);
+            }
         }
     }
 
@@ -100,28 +116,30 @@ impl Hedges {
         copies.find(|&copy| !read.parts.is_empty() && !self.leaders.is_silent(copy))
     }
 
-    /// Asks the second copy, if the read is due for that and has not been considered before.
+    /// Sends the read to the second copy, if it is due for that and has not been considered before.
     fn consider(
         &mut self,
         read: &mut ReadJob,
         waiting_at: WaitingAt,
-        (progress, asked_at): (RequestState, Millis),
+        (status, asked_at): (RequestStatus, Millis),
         context: &mut PartitionContext,
     ) {
-        let is_due = match progress {
-            RequestState::Sent => context.now.since(asked_at) >= HEDGE_AFTER,
-            RequestState::Diverted | RequestState::Unsent => true,
-            RequestState::Shed => false,
+        let is_due = match status {
+            RequestStatus::Sent => context.now.since(asked_at) >= HEDGE_AFTER,
+            RequestStatus::Diverted | RequestStatus::Unsent => true,
+            RequestStatus::Shed => false,
         };
-        if !is_due || std::mem::replace(&mut read.is_hedged, true) {
+        if !is_due || read.is_hedged {
             return;
         }
-        let (source, from) = (context.source(read.shard).node(), context.source(read.shard).position());
+        read.is_hedged = true;
+        let source = context.source(read.shard).node();
+        let from = context.source(read.shard).position();
         let Some(copy) = self.second_copy(read, context) else { return };
         if let Some(source) = source {
             self.leaders.note_overdue(source, asked_at);
         }
-        if progress != RequestState::Sent {
+        if status != RequestStatus::Sent {
             context.activity.hedges.diverted += 1;
         } else if self.leaders.spend_budget() {
             context.activity.hedges.sent += 1;
@@ -129,7 +147,8 @@ impl Hedges {
             context.activity.hedges.over_budget += 1;
             return;
         }
-        let (request, key) = (context.next_request(), read.key);
+        let request = context.next_request();
+        let key = read.key;
         context
             .connections
             .send(copy, &Message::Hedge(Hedge { request, key, queries: read.queries(), from }));
@@ -142,7 +161,7 @@ impl Hedges {
 }
 
 impl Misses {
-    /// To be called at the end of each turn.
+    /// Hedges the misses that are overdue or diverted. Call this at the end of each iteration.
     #[inline]
     pub fn hedge(&mut self, context: &mut PartitionContext) {
         let is_due = context.has_second_copies && context.now.steady >= self.hedges.search_at;
@@ -154,6 +173,8 @@ impl Misses {
         }
     }
 
+    /// Answers the hedged read, unless the source has answered first or the second copy's answer cannot be
+    /// used.
     pub fn hedge_answered(
         &mut self,
         answer: HedgeAnswer,
@@ -163,8 +184,9 @@ impl Misses {
         let Some(hedge) = self.hedges.sent.remove(&answer.request) else { return };
         let watermark = view.watermark(hedge.shard).version;
 
-        let usable = answer.states.first().filter(|state| hedge.is_usable(state, &answer, watermark));
-        let Some(bytes) = usable.filter(|_| !context.is_over_answer_budget()) else {
+        let is_usable =
+            |state: &&Bytes| hedge.is_usable(state, &answer, watermark) && !context.is_over_answer_budget();
+        let Some(bytes) = answer.states.first().filter(is_usable) else {
             context.activity.hedges.unusable += 1;
             return self.send_diverted(hedge.key, hedge.waiting_at, context);
         };
@@ -177,11 +199,13 @@ impl Misses {
         read.answer_from_second_copy(state, &answer.states, context);
     }
 
-    /// To be called on each tick, even if the region no longer has a second copy: only this ends every diversion.
+    /// Sends the diverted misses that have had no answer to the source. Call this on each tick, even if the
+    /// region no longer has a second copy, or a diverted miss could wait for nothing.
     pub(super) fn end_overdue_diversions(&mut self, context: &mut PartitionContext) {
-        let (now, mut overdue) = (context.now, Vec::new());
-        self.visit_waiting(|_, read, waiting_at, (progress, asked_at)| {
-            if progress == RequestState::Diverted && now.since(asked_at) >= HEDGE_AFTER {
+        let now = context.now;
+        let mut overdue = Vec::new();
+        self.visit_waiting(|_, read, waiting_at, (status, asked_at)| {
+            if status == RequestStatus::Diverted && now.since(asked_at) >= HEDGE_AFTER {
                 overdue.push((read.key, waiting_at));
             }
         });
@@ -192,12 +216,12 @@ impl Misses {
 
     fn visit_waiting(
         &mut self,
-        mut visit: impl FnMut(&mut Hedges, &mut ReadJob, WaitingAt, (RequestState, Millis)),
+        mut visit: impl FnMut(&mut Hedges, &mut ReadJob, WaitingAt, (RequestStatus, Millis)),
     ) {
         for fetch in self.fetches.values_mut() {
             for read in &mut fetch.readers {
                 let waiting_at = WaitingAt::Fetch { client: read.client, reply_id: first_reply_id(read) };
-                visit(&mut self.hedges, read, waiting_at, (fetch.progress, fetch.asked_at));
+                visit(&mut self.hedges, read, waiting_at, (fetch.status, fetch.asked_at));
             }
         }
         for (&request, query) in &mut self.uncached_queries {
@@ -205,12 +229,12 @@ impl Misses {
                 &mut self.hedges,
                 &mut query.read,
                 WaitingAt::UncachedQuery { request },
-                (query.progress, query.asked_at),
+                (query.status, query.asked_at),
             );
         }
     }
 
-    /// The second copy has failed the read, so the source is asked after all, if it has not been.
+    /// Sends a diverted miss to the source, because the second copy has not answered it.
     fn send_diverted(&mut self, key: Key, waiting_at: WaitingAt, context: &mut PartitionContext) {
         match waiting_at {
             WaitingAt::Fetch { .. } => self.send_diverted_fetch(key, context),
@@ -231,7 +255,8 @@ impl Misses {
     }
 }
 
-/// With its client, this identifies a read. A check of the catalog has none, and is never hedged.
+/// Together with the client, this identifies a read. A check of the catalog has no reply id, and is never
+/// hedged.
 fn first_reply_id(read: &ReadJob) -> ReplyId {
     read.parts.first().map_or(ReplyId::MAX, |part| part.0)
 }

@@ -1,20 +1,25 @@
-//! What a partition's misses show of its region's leaders, and how many more of them it may [hedge](super::hedges).
+//! Detects slow local leaders from a partition's misses, and keeps the budget for [hedges](super::hedges).
 
 use liana_model::{Millis, NodeId, Now};
 
-/// This many misses pay for one hedge, so hedges add at most 5% to the leaders' reads.
+/// The budget is a token bucket in which this many misses earn one hedge. So hedges add at most 5% to the
+/// leaders' reads.
 const MISSES_PER_HEDGE: u32 = 20;
-/// The most that can be saved up. It must cover a leader that is slow, until the follower has left it.
+/// The most hedges that can be saved up. They must last from when a leader becomes slow until the follower
+/// has left it.
 const BURST: u32 = 4096;
 
-/// A leader is slow in a period if more than a tenth of its misses were overdue, and the second copy won most of the
-/// races. It *stays* slow after this many such periods in a row, which a stall of one period cannot cause.
+/// A leader is slow in a period if more than a tenth of its misses were overdue, and the second copy won most
+/// of the races.
 const PERIOD: Millis = 250;
+/// A leader *stays slow* after this many slow periods in a row. A single stall of one period cannot cause
+/// that.
 const SLOW_PERIODS: u32 = 3;
 
+/// How each leader has lately answered this partition's misses.
 #[derive(Default)]
 pub struct LeaderHealth {
-    /// By node id.
+    /// Indexed by node id.
     leaders: Vec<Leader>,
     /// How many misses it will take to pay for the hedges that have been sent.
     debt: u32,
@@ -24,9 +29,9 @@ pub struct LeaderHealth {
 #[derive(Clone, Default)]
 struct Leader {
     heard_at: Millis,
-    /// A miss is overdue, and nothing at all has come from the leader since that miss was sent.
+    /// A miss is overdue, and nothing at all has arrived from the leader since that miss was sent.
     is_silent: bool,
-    /// In this period.
+    /// This and the next two counts are for the present period.
     misses: u32,
     overdue: u32,
     lost_races: u32,
@@ -37,7 +42,8 @@ impl LeaderHealth {
     #[inline]
     pub fn note_heard(&mut self, leader: NodeId, now: Now) {
         if let Some(leader) = self.leaders.get_mut(usize::from(leader)) {
-            (leader.heard_at, leader.is_silent) = (now.steady, false);
+            leader.heard_at = now.steady;
+            leader.is_silent = false;
         }
     }
 
@@ -57,7 +63,7 @@ impl LeaderHealth {
         self.of(leader).lost_races += 1;
     }
 
-    /// A leader has shed a miss, so hedges must be paid for in advance from now on.
+    /// A leader has shed a miss, so the hedges that were saved up are cancelled.
     pub fn note_overload(&mut self) {
         self.debt = BURST * MISSES_PER_HEDGE;
     }
@@ -75,7 +81,7 @@ impl LeaderHealth {
         is_affordable
     }
 
-    /// To be called on each tick. Returns the leaders that have just proved to stay slow.
+    /// Returns the leaders that have just proved to stay slow. Call this on each tick.
     pub fn take_slow(&mut self, now: Now) -> Vec<NodeId> {
         let mut slow = Vec::new();
         if now.steady < self.period_ends_at {
@@ -85,7 +91,9 @@ impl LeaderHealth {
         for (node, leader) in (0..).zip(&mut self.leaders).filter(|(_, leader)| leader.misses > 0) {
             let is_slow = 10 * leader.overdue > leader.misses && 2 * leader.lost_races > leader.overdue;
             leader.slow_periods = if is_slow { leader.slow_periods + 1 } else { 0 };
-            (leader.misses, leader.overdue, leader.lost_races) = (0, 0, 0);
+            leader.misses = 0;
+            leader.overdue = 0;
+            leader.lost_races = 0;
             if leader.slow_periods == SLOW_PERIODS {
                 leader.slow_periods = 0;
                 slow.push(node);
@@ -95,11 +103,11 @@ impl LeaderHealth {
     }
 
     fn of(&mut self, leader: NodeId) -> &mut Leader {
-        let place = usize::from(leader);
-        if place >= self.leaders.len() {
-            self.leaders.resize(place + 1, Leader::default());
+        let index = usize::from(leader);
+        if index >= self.leaders.len() {
+            self.leaders.resize(index + 1, Leader::default());
         }
-        &mut self.leaders[place]
+        &mut self.leaders[index]
     }
 }
 
@@ -119,7 +127,9 @@ mod tests {
                 .count() as u32
         };
         assert!(hedges_in(&mut health, 1_000_000) <= 50_000 + BURST);
-        (0..1_000_000).for_each(|_| health.note_miss(0));
+        for _ in 0..1_000_000 {
+            health.note_miss(0);
+        }
         health.note_overload();
         assert_eq!(hedges_in(&mut health, 1000), 50);
     }

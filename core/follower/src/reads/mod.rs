@@ -1,3 +1,29 @@
+//! The path of a miss: what a partition does with a read that its session could not answer.
+//!
+//! ```text
+//!  ReadJob --> FreshnessQueue --> Admission --> cache --(hit)--------------------> reply
+//!              waits for the      waits for       |                                  ^
+//!              watermark          a fair share    +--> Fetch (shared, cached) -------+
+//!                                 of the leader   +--> UncachedQuery (in pages) -----+
+//!                                                        | after 20 ms               |
+//!                                                        +--> hedge to second copy --+
+//! ```
+//!
+//! 1. The read waits in its shard's [`FreshnessQueue`] until the watermark meets its token, `MAXAGE` or
+//!    `FRESH`.
+//! 2. It waits for [admission](crate::admission) if its connection already has its share of the leader's
+//!    time.
+//! 3. [`Misses`] looks in the cache again, since the entry may have arrived meanwhile, or the read may have
+//!    become a job only because of step 1.
+//! 4. If the cache cannot answer, the read joins the item's one *fetch*. The leader sends a fill on the
+//!    stream, which is cached and answers all the readers. Links that lie too deep in a list to be cached are
+//!    requested by an *uncached query* instead, in [pages] if they are large.
+//! 5. If the source is slow and the region has a second copy, the miss is [hedged](hedges).
+//! 6. [`replies`] checks that the answer is no older than what the connection has seen, and encodes it.
+//!
+//! A miss survives a change of source: it is sent again on the new stream, or starts again at step 1 after a
+//! fallback. Every queue is bounded, and every read fails at its deadline.
+
 mod freshness;
 mod hedges;
 mod leader_health;
@@ -5,6 +31,7 @@ mod misses;
 mod pages;
 mod replies;
 mod scans;
+mod uncached_queries;
 
 pub(crate) use freshness::FreshnessQueue;
 pub(crate) use misses::Misses;

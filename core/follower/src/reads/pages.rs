@@ -1,11 +1,13 @@
-//! Takes a large answer from a leader in pages.
+//! Fetches a large answer from a leader in pages.
 //!
-//! An answer may be 64 MiB. In one piece it would hold up the leader's thread, the link and the follower's thread for a
-//! quarter of a second, and take several times its size in memory. So a question names the room that its answer may take,
-//! and the leader cuts the answer short there. The follower turns each page into its part of the reply, and asks for the rest.
+//! An answer may be 64 MiB. In one piece it would block the leader's thread, the connection and the
+//! follower's thread for a quarter of a second, and take several times its size in memory. So a query names
+//! the most bytes that its answer may have, and the leader truncates the answer there. The follower encodes
+//! each page as part of the reply, and requests the rest.
 //!
-//! The leader keeps nothing between pages. The pages make one answer only if they are all of one version of the list. If the
-//! list has changed, the follower starts again with more room, so a list that keeps changing is in the end read in one piece.
+//! The leader keeps nothing between pages, so the pages make one answer only if they all have the same
+//! version of the list. If the list has changed, the follower starts again with larger pages. A list that
+//! keeps changing is therefore read in one piece in the end.
 
 use bytes::Bytes;
 use liana_model::list::List;
@@ -15,24 +17,28 @@ use liana_protocol::resp::Reply;
 
 use crate::job::{ReadJob, ReplyBytes};
 
-/// A far leader's pages get one more page's room for each multiple of this time in the round trip.
+/// A remote leader's pages grow by one local page for each multiple of this many milliseconds in the round
+/// trip.
 const ROOM_TIME: u64 = 4;
-/// The room doubles each time that the leader has taken this long over the pages, so that a slow one still finishes in time.
+/// Pages double in size each time that the leader has spent this long on them, so that a slow leader still
+/// finishes in time.
 const DOUBLING_TIME: Millis = 400;
 /// A link takes about this many more bytes in a reply than in a list.
 const ENCODING_BYTES: usize = 64;
 
+/// The part of one read's answer that has arrived.
 #[derive(Default)]
 pub struct Pages {
-    /// How often the list has changed between two pages, and how long the leader has taken over them all.
+    /// How often the list has changed between two pages.
     restarts: u32,
+    /// How long the leader has taken over all the pages.
     taken: Millis,
     version: Version,
     /// The size of the links so far.
     bytes: usize,
-    /// The replies to the first parts of the read.
+    /// The finished replies to the first parts of the read.
     replies: Vec<ReplyBytes>,
-    /// The next part, if it was cut short.
+    /// The next part, if its answer was truncated.
     unfinished: Option<Unfinished>,
 }
 
@@ -40,9 +46,11 @@ struct Unfinished {
     links: u64,
     /// The encoded links of each page so far.
     pieces: Vec<Vec<u8>>,
+    /// The query for the remaining links.
     rest: Query,
 }
 
+/// The state of an answer after a page has been added.
 pub enum Paging {
     Done(Vec<ReplyBytes>),
     More,
@@ -54,15 +62,16 @@ impl Pages {
         self.bytes
     }
 
+    /// The most bytes that the next page may have.
     pub fn room(&self, page_bytes: usize, round_trip: u64) -> usize {
         let first = page_bytes * (1 + round_trip / ROOM_TIME) as usize;
-        // Many questions may be asked at once before any is known to be large.
+        // The first page is small, because many queries may be sent at once before any is known to be large.
         let first = if self.bytes == 0 && self.restarts == 0 { first / 4 } else { first };
         let doublings = 2 * self.restarts + (self.taken / DOUBLING_TIME) as u32;
         first.saturating_mul(2usize.saturating_pow(doublings)).min(MAX_ANSWER)
     }
 
-    /// What is still to be asked.
+    /// The queries that remain to be answered.
     pub fn queries(&self, read: &ReadJob) -> Vec<Query> {
         let mut queries: Vec<_> =
             read.parts[self.replies.len()..].iter().map(|part| part.1.clone()).collect();
@@ -72,7 +81,7 @@ impl Pages {
         queries
     }
 
-    /// Takes a leader's answer to [`Pages::queries`], which took that long.
+    /// Adds a leader's answer to [`Pages::queries`]. `took` is how long the leader took over it.
     pub fn add(&mut self, read: &ReadJob, states: &[Bytes], is_truncated: bool, took: Millis) -> Paging {
         self.taken += took;
         let Some(version) = states.first().map(|state| List::decode(state).version) else {

@@ -1,4 +1,4 @@
-//! Ends a read, well or badly.
+//! Ends a read, with its replies or with an error.
 
 use liana_model::query::{MAX_ANSWER, Query};
 use liana_model::{Key, Version};
@@ -13,7 +13,7 @@ use crate::source::seen_versions::SeenVersion;
 
 /// A leader takes about as long to walk past a link as to send this many bytes.
 const BYTES_PER_LINK_WALKED: u64 = 160;
-/// The least room that a reply starts with. A reply that outgrows its room is copied.
+/// The smallest initial capacity of a reply. A reply that outgrows its capacity is copied.
 const REPLY_BYTES: usize = 1024;
 /// The reply for an object is at most this much longer than the object's state.
 const OBJECT_FRAMING: usize = 64;
@@ -26,7 +26,8 @@ pub enum Origin {
 }
 
 impl ReadJob {
-    /// Answers every part from the one state, or none.
+    /// Answers every part from `state`. Returns false, and answers none, if the state holds too few of the
+    /// list's links.
     pub fn answer_from(&self, state: ItemState, origin: Origin, context: &mut PartitionContext) -> bool {
         if self.parts.len() > 1 && state.bytes.len() > LARGE_ANSWER {
             return self.answer_sharing_replies(state, origin, context);
@@ -65,10 +66,11 @@ impl ReadJob {
         Reply::new(&mut bytes, self.protocol).answer(query, state.bytes).then_some(bytes)
     }
 
-    /// `replies` has one for each part, made from a leader's answers. `state` is one of those answers.
+    /// Answers with `replies`, one for each part, which were built from a leader's answers. `state` is one of
+    /// those answers.
     pub fn answer_each(&self, replies: Vec<ReplyBytes>, state: ItemState, context: &mut PartitionContext) {
-        let (walk, mut replies) =
-            (self.links_walked().saturating_mul(BYTES_PER_LINK_WALKED), replies.into_iter());
+        let walk = self.links_walked().saturating_mul(BYTES_PER_LINK_WALKED);
+        let mut replies = replies.into_iter();
         let answered = self.answer_with(state, Origin::Stream, walk as usize, context, |_| replies.next());
         assert!(answered, "there is a reply for each part");
     }
@@ -90,7 +92,7 @@ impl ReadJob {
         }
     }
 
-    /// The watermark below which the item must not be shown, whatever its state.
+    /// The lowest watermark at which the item may be shown to this reader, whatever its state.
     pub fn min_version(&self, context: &PartitionContext) -> Version {
         let seen = if self.seen.is_absent { 0 } else { self.seen.version };
         let written =
@@ -98,7 +100,8 @@ impl ReadJob {
         seen.max(written)
     }
 
-    /// The follower has fallen back, and its copy of the item is older than one that this reader has written or seen.
+    /// Fails the read, because the follower has fallen back to an older version of the item than this reader
+    /// has written or seen.
     pub fn refuse_older(&self, context: &mut PartitionContext) {
         let reason = format!(
             "shard {} has no current copy within reach, and this item was written or read at a newer version; try again",
@@ -113,12 +116,13 @@ impl ReadJob {
         }
         context.hit_counts.misses += self.parts.len() as u64;
         self.finish(Err(error.code), context);
-        self.parts.iter().for_each(|(reply_id, _)| {
+        for (reply_id, _) in &self.parts {
             context.answer(self.client, AnswerContent::Read(*reply_id, error_reply(error).into()))
-        });
+        }
     }
 
-    /// `state` tells the version that is shown.
+    /// Answers each part with `reply_to`, or refuses the read if `state` would take its connection back.
+    /// Returns false, and answers nothing, if `reply_to` has no reply for some part.
     fn answer_with(
         &self,
         state: ItemState,
@@ -127,7 +131,8 @@ impl ReadJob {
         context: &mut PartitionContext,
         mut reply_to: impl FnMut(&Query) -> Option<ReplyBytes>,
     ) -> bool {
-        let (mark, mut size) = (context.answers.len(), 0);
+        let mark = context.answers.len();
+        let mut size = 0;
         let seen = SeenVersion::in_state(self.shard, self.key, state.bytes, state.true_at);
         if self.seen.version > state.true_at && !(seen.is_absent && self.seen.is_absent) {
             self.refuse_older(context);
@@ -149,14 +154,16 @@ impl ReadJob {
         if self.key == Key::CATALOG {
             context.answer(self.client, AnswerContent::Catalog(Ok(())));
         }
-        let hit_counts = &mut context.hit_counts;
-        *(if origin == Origin::Cache { &mut hit_counts.hits } else { &mut hit_counts.misses }) +=
-            self.parts.len() as u64;
+        match origin {
+            Origin::Cache => context.hit_counts.hits += self.parts.len() as u64,
+            Origin::Stream => context.hit_counts.misses += self.parts.len() as u64,
+        }
         self.finish(Ok(walk_cost.saturating_add(size.max(state.bytes.len()))), context);
         true
     }
 
-    /// An answered read comes with its cost.
+    /// Releases the read's place in the admission window, and counts it. A read that was answered reports its
+    /// cost in bytes.
     fn finish(&self, result: Result<usize, Code>, context: &mut PartitionContext) {
         context.admission.release(self, result.ok());
         context.activity.read(self.parts.len(), context.now.since(self.arrived_at()), result.err());

@@ -1,4 +1,4 @@
-//! Passes each `SHARD.SCAN` to a replica, and its page back. Nothing of it is cached.
+//! Passes each `SHARD.SCAN` to a replica, and its page back to the client. Scans bypass the cache.
 
 use std::collections::BTreeMap;
 
@@ -15,12 +15,13 @@ use crate::context::PartitionContext;
 use crate::job::{AnswerContent, ScanJob, error_reply};
 use crate::shared::Gauge;
 
-/// With this many pages unanswered, more are shed.
+/// With this many pages unanswered in all partitions, further scans are shed.
 const MAX_SCANS: usize = 64;
 
 #[derive(Default)]
 pub struct Scans {
-    /// By request, and whether it has been sent. One to a far replica must wait for a link.
+    /// Each scan by its request number, and whether it has been sent. A scan of a remote replica may have to
+    /// wait for a connection.
     waiting: BTreeMap<u64, (ScanJob, bool)>,
 }
 
@@ -52,10 +53,9 @@ impl Scans {
     pub fn scanned(&mut self, request: u64, page: Result<Page, ScanError>, context: &mut PartitionContext) {
         let Some((job, _)) = self.waiting.remove(&request) else { return };
         let page = page.map_err(|reason| match reason {
-            ScanError::Behind => Code::Unavailable.because("the replica has not yet come to the pin"),
-            ScanError::Gone => {
-                Code::Err.because("the replica no longer holds the pin; start again from SHARD.READVIEW")
-            }
+            ScanError::Behind => Code::Unavailable.because("the replica has not yet reached the read view"),
+            ScanError::Gone => Code::Err
+                .because("the replica no longer holds the read view; start again from SHARD.READVIEW"),
             ScanError::Busy => busy(),
         });
         let schema = context.shared.schema();
@@ -99,8 +99,8 @@ fn render(job: &ScanJob, Page { items, checksum, next }: Page, catalog: &Catalog
     let names: Vec<_> = catalog.names().collect();
     for (key, state) in lists {
         let unknown = || Code::Unavailable.because("this follower has not yet heard of a link type");
-        let (&(name, inverse), list) =
-            (names.get(usize::from(key.kind) - 1).ok_or_else(unknown)?, List::decode(&state));
+        let &(name, inverse) = names.get(usize::from(key.kind) - 1).ok_or_else(unknown)?;
+        let list = List::decode(&state);
         reply
             .array(6)
             .integer(key.id)

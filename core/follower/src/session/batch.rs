@@ -1,6 +1,8 @@
-//! Reads that are parsed and not yet answered. A hit is mostly waiting for memory, so their entries are
-//! fetched together: each slot as its item is parsed, then the start of every entry, and then the rest of
-//! each entry while the few before it are being answered.
+//! Batches reads, so that their cache lookups overlap.
+//!
+//! A hit spends most of its time waiting for memory, so the entries are prefetched in three stages: each hash
+//! bucket as its item is parsed, then the start of every entry, and then the rest of each entry while the few
+//! before it are being answered.
 
 use liana_cache::Hint;
 use liana_model::ShardId;
@@ -11,26 +13,27 @@ use smallvec::SmallVec;
 
 use crate::shared::{NodeView, PartitionView, ShardFreshness};
 
-/// How many items ahead the rest of an entry is fetched.
+/// How many items ahead the rest of an entry is prefetched.
 const PREFETCH_DISTANCE: usize = 3;
-/// How much of it. The processor notices any more for itself.
+/// How much of an entry is prefetched. The processor's own prefetcher takes over from there.
 const PREFETCH_BYTES: u16 = 1024;
 
+/// Reads that have been parsed and not yet answered.
 #[derive(Default)]
 pub(super) struct Batch {
-    /// The first `len` are in use. The rest are kept for their memory.
+    /// The first `len` are in use. The rest are kept so that their allocations can be reused.
     reads: Vec<ReadRequest>,
     len: usize,
     items: usize,
-    /// There is one for each item.
+    /// The shard and hash slot of each item.
     shards: Vec<(ShardId, HashSlot)>,
 }
 
 pub(super) type PrefetchedItems<'a> = SmallVec<[PrefetchedItem<'a>; 64]>;
 
-/// Where an item's entry probably is, and how much of it to fetch.
+/// Where an item's entry probably is, and how much of it to prefetch.
 pub(super) struct PrefetchedItem<'a> {
-    /// There is none if the item is certainly absent, or if its partition's view is withdrawn.
+    /// `None` if the item is certainly not cached, or if its partition's view is withdrawn.
     found: Option<(&'a PartitionView, Hint)>,
     shard: ShardId,
     hash_slot: HashSlot,
@@ -41,11 +44,12 @@ pub(super) struct PrefetchedItem<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct BatchedRead<'a> {
     pub request: &'a ReadRequest,
-    /// Of its items, and of those that come after.
+    /// The items of this read, followed by those of the later reads.
     prefetched: &'a [PrefetchedItem<'a>],
 }
 
 impl Batch {
+    /// The buffer into which the next command should be parsed.
     #[inline]
     pub fn next_request_buffer(&mut self) -> &mut ReadRequest {
         if self.len == self.reads.len() {
@@ -54,11 +58,11 @@ impl Batch {
         &mut self.reads[self.len]
     }
 
-    /// Keeps what was parsed into the vacancy.
+    /// Adds the read that was parsed into [`Batch::next_request_buffer`] to the batch.
     #[inline]
     pub fn keep(&mut self, view: &NodeView) {
         let items = &self.reads[self.len].items;
-        for &(key, _) in items.iter() {
+        for &(key, _) in items {
             let hash_slot = slot_of(key.id);
             let shard = view.topology().shard_of_slot(hash_slot);
             self.shards.push((shard, hash_slot));
@@ -66,28 +70,33 @@ impl Batch {
                 view.cache.prefetch_bucket(key);
             }
         }
-        (self.len, self.items) = (self.len + 1, self.items + items.len());
+        self.len += 1;
+        self.items += items.len();
     }
 
-    /// Keeps its place, as a read of no items.
+    /// Adds a read that has been shed, as a read of no items, so that its error keeps its place among the
+    /// replies.
     pub fn keep_shed(&mut self) {
         self.reads[self.len].items.clear();
-        (self.len, self.items) = (self.len + 1, self.items + 1);
+        self.len += 1;
+        self.items += 1;
     }
 
     pub fn items(&self) -> usize {
         self.items
     }
 
-    /// Empties the batch. `sightings` must be empty.
+    /// Empties the batch, and prefetches the start of every entry. `prefetched` must be empty.
     #[inline]
     pub fn take<'a, 'v: 'a>(
         &'a mut self,
         view: &'v NodeView,
         prefetched: &'a mut PrefetchedItems<'v>,
     ) -> impl Iterator<Item = BatchedRead<'a>> + use<'a> {
-        let (reads, mut shards) = (&self.reads[..self.len], self.shards.drain(..));
-        (self.len, self.items) = (0, 0);
+        let reads = &self.reads[..self.len];
+        let mut shards = self.shards.drain(..);
+        self.len = 0;
+        self.items = 0;
         for read in reads {
             prefetched.extend(read.items.iter().zip(&mut shards).map(
                 |((key, query), (shard, hash_slot))| PrefetchedItem {
@@ -111,7 +120,9 @@ impl Batch {
 impl PrefetchedItem<'_> {
     #[inline]
     fn fetch(&self) {
-        if let Some((view, hint)) = self.found.filter(|_| self.bytes > 0) {
+        if let Some((view, hint)) = self.found
+            && self.bytes > 0
+        {
             view.cache.prefetch_rest(hint, self.bytes.into());
         }
     }
@@ -123,10 +134,13 @@ impl<'a> BatchedRead<'a> {
         self.request.items.is_empty()
     }
 
-    /// The shard of the item at that position. Returns `None` if the item cannot be a hit.
+    /// The shard of the item at that position, or `None` if the item cannot be a hit. Also prefetches a later
+    /// item.
     #[inline]
     pub fn shard(&self, position: usize) -> Option<(ShardId, &'a ShardFreshness)> {
-        self.prefetched.get(position + PREFETCH_DISTANCE).inspect(|next| next.fetch());
+        if let Some(later) = self.prefetched.get(position + PREFETCH_DISTANCE) {
+            later.fetch();
+        }
         let PrefetchedItem { found, shard, .. } = self.prefetched[position];
         Some((shard, found?.0.shard(shard)))
     }

@@ -1,16 +1,20 @@
-//! Commands that the view's catalog cannot answer. A type may have been defined in another region a moment ago,
-//! or before this follower started, so it is missing only after a fresh read of the catalog.
+//! Handles the commands that the follower's copy of the catalog cannot answer.
 //!
-//! Each returns false if the command must wait for that read.
+//! A link type may have been defined in another region a moment ago, or before this follower started. So a
+//! type is reported as undefined only after a `FRESH` read of the catalog. The session pauses during that
+//! check, and then parses the command again.
 
 use liana_model::Key;
 use liana_protocol::resp::{Code, Error};
 
-use super::state::{CatalogCheck, Session, ThreadState};
+use super::state::{CatalogCheck, Session};
+use super::thread_state::ThreadState;
 use crate::job::{JobKind, PartitionJob, ReadJob, RequiredFreshness};
 use crate::shared::NodeView;
 
 impl Session {
+    /// Replies that the type is not defined. Returns false if the command must first wait for a check of the
+    /// catalog.
     pub(super) fn undefined_type(&mut self, name: &str, view: &NodeView, thread: &mut ThreadState) -> bool {
         let error = match self.check_catalog(view, thread) {
             None => return false,
@@ -25,6 +29,8 @@ impl Session {
         true
     }
 
+    /// Replies with an empty list of types. Returns false if the command must first wait for a check of the
+    /// catalog.
     pub(super) fn no_link_types(&mut self, view: &NodeView, thread: &mut ThreadState) -> bool {
         match self.check_catalog(view, thread) {
             None => return false,
@@ -34,6 +40,7 @@ impl Session {
         true
     }
 
+    /// Returns the result of the check, or starts a check if none is running and returns `None`.
     fn check_catalog(&mut self, view: &NodeView, thread: &mut ThreadState) -> Option<Result<(), Error>> {
         match &self.catalog_check {
             CatalogCheck::Done(result) => return Some(result.clone()),
@@ -57,15 +64,17 @@ mod tests {
     use super::*;
     use crate::{PartitionLayout, Settings, Shared};
 
-    /// What stays in the socket has no deadline yet, so it would be answered late.
+    /// A command that stays in the socket has no deadline yet, so it would be answered late.
     #[test]
     fn a_pipeline_is_taken_from_its_socket_while_it_waits_for_the_catalog() {
         let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
         let layout = PartitionLayout::balanced(&topology, 1, 0);
         let shared = Shared::new(topology.into(), 1, layout, Settings::for_one_thread(0));
         let mut view = NodeView::open(&shared, 0);
-        let (mut session, mut thread) = (Session::new(0), ThreadState::default());
-        let (command, mut taken) = (b"LINK.COUNT 1 likes\r\n".repeat(1000), 0);
+        let mut session = Session::new(0);
+        let mut thread = ThreadState::default();
+        let command = b"LINK.COUNT 1 likes\r\n".repeat(1000);
+        let mut taken = 0;
         while session.wants_input() && taken < 16 << 20 {
             session.receive(&command, &mut view, &mut thread);
             taken += command.len();

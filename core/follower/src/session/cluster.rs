@@ -1,17 +1,18 @@
 //! Lets a stock Redis Cluster client send each id to the follower that caches it.
 //!
-//! To such a client, the region's [working](crate::shared::directory) followers are the masters of a Redis Cluster.
-//! Any follower can answer for any id, so nothing here is needed for a right answer. But a client asks for the table of
-//! slots again only when a connection fails or it gets `MOVED`, so without `MOVED` it would never find a follower that
-//! has been added, or has come back.
+//! To such a client, the region's [working](crate::shared::directory) followers are the masters of a Redis
+//! Cluster. Any follower can answer for any id, so nothing here is needed for a right answer. But a client
+//! reloads the table of slots only when a connection fails or it gets `MOVED`. Without `MOVED` it would never
+//! find a follower that has been added or has come back.
 //!
-//! A plain client takes `MOVED` for an error, and the two kinds cannot be told apart by what they send. So `CLUSTER`
-//! names a second port on each follower, the *cluster port*, and only that port redirects. It does so sparingly:
+//! A plain client treats `MOVED` as an error, and the two kinds of client cannot be told apart by what they
+//! send. So `CLUSTER` names a second port on each follower, the *cluster port*, and only that port redirects.
+//! It does so sparingly:
 //!
 //! - Only a read of one id is redirected. A write is never sent twice for the sake of a cache.
-//! - A connection is redirected at most once a second, and is served in between. Some clients route our commands at
-//!   random, and would otherwise pay for a redirect and a new table on most reads. It also ends any loop between two
-//!   followers that disagree about an owner.
+//! - A connection is redirected at most once a second, and is served in between. Some clients route Liana's
+//!   commands at random, and would otherwise pay for a redirect and a new table on most reads. The limit also
+//!   breaks any loop between two followers that disagree about an owner.
 
 use std::fmt::Write;
 
@@ -40,7 +41,7 @@ impl Session {
         }
         let slot = slot_of(id);
         let owner = view.working_owners().of(slot).filter(|&owner| owner != view.me())?;
-        // The clock is in whole milliseconds, so one more makes sure of a whole second.
+        // The clock counts whole milliseconds, so one more guarantees a whole second.
         self.may_redirect_at = now.steady + REDIRECT_EVERY + 1;
         let (host, port) = cluster_address(view.topology(), owner);
         Some(Code::Moved.because(format!("{slot} {host}:{port}")))
@@ -49,7 +50,8 @@ impl Session {
     pub(super) fn answer_cluster(&mut self, request: ClusterRequest, view: &NodeView) {
         // A cluster has passwords exactly when it has TLS.
         let has_tls = self.config.users.is_some();
-        let (reply, topology) = (&mut self.reply(), &**view.topology());
+        let reply = &mut self.reply();
+        let topology = &**view.topology();
         match request {
             ClusterRequest::Slots => slots(reply, view.working_owners(), |follower| {
                 (cluster_address(topology, follower), node_id(topology, follower))
@@ -85,7 +87,9 @@ pub(super) fn answer_command(reply: &mut Reply, request: CommandRequest) {
 
 fn command_info(reply: &mut Reply, command: &CommandInfo) {
     reply.array(10).bulk(command.name).negative(command.least_words).array(command.flags.len());
-    command.flags.iter().for_each(|flag| _ = reply.status(flag));
+    for flag in command.flags.iter() {
+        reply.status(flag);
+    }
     // The first key, the last key, and the step between keys.
     reply.integer(command.key).integer(command.key).integer(command.key.min(1));
     // No ACL categories, tips, key specifications or subcommands.
@@ -120,10 +124,11 @@ fn shards(reply: &mut Reply, view: &NodeView, has_tls: bool) {
 }
 
 fn nodes(view: &NodeView) -> String {
-    let (mut text, epoch) = (String::new(), view.topology().epoch());
+    let mut text = String::new();
+    let epoch = view.topology().epoch();
     for (follower, ranges) in view.working_owners().by_follower() {
-        let (id, (host, port)) =
-            (node_id(view.topology(), follower), cluster_address(view.topology(), follower));
+        let id = node_id(view.topology(), follower);
+        let (host, port) = cluster_address(view.topology(), follower);
         let flags = if follower == view.me() { "myself,master" } else { "master" };
         _ = write!(text, "{id} {host}:{port}@0 {flags} - 0 0 {epoch} connected");
         for (first, last) in ranges.into_iter().map(|slots| slots.into_inner()) {
@@ -135,7 +140,8 @@ fn nodes(view: &NodeView) -> String {
 }
 
 fn info(view: &NodeView) -> String {
-    let (followers, epoch) = (view.working_owners().by_follower().len(), view.topology().epoch());
+    let followers = view.working_owners().by_follower().len();
+    let epoch = view.topology().epoch();
     format!(
         "cluster_state:ok\r\ncluster_slots_assigned:{SLOTS}\r\ncluster_slots_ok:{SLOTS}\r\n\
          cluster_slots_pfail:0\r\ncluster_slots_fail:0\r\ncluster_known_nodes:{followers}\r\n\
@@ -143,7 +149,8 @@ fn info(view: &NodeView) -> String {
     )
 }
 
-/// A follower without a cluster port is named by its ordinary one, which serves as well but never redirects.
+/// A follower without a cluster port is named by its client port, which serves the same commands but never
+/// redirects.
 fn cluster_address(topology: &Topology, follower: NodeId) -> (&str, u16) {
     let node = topology.node(follower);
     host_and_port(node.cluster_client.as_ref().or(node.client.as_ref()).expect("followers have one"))

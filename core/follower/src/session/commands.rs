@@ -1,80 +1,25 @@
-//! Takes a session's commands in order, and its answers as they come.
+//! Runs a session's commands in order, and takes their answers as they arrive.
 
 use liana_model::ShardId;
 use liana_model::command::Operation;
-use liana_protocol::buffer::discard;
 use liana_protocol::resp::{
-    Access, Code, Control, Frame, Framing, ObjectPlacement, ParseError, ReadRequest, Request, ScanRequest,
-    WriteRequest,
+    Access, Code, Control, ObjectPlacement, ParseError, ReadRequest, Request, ScanRequest, WriteRequest,
 };
 
-use super::read_ahead::ReadAheadBuffer;
 use super::reads::{not_reading, too_busy};
-use super::state::{CatalogCheck, FEW_COMMANDS, Session, ThreadState};
+use super::state::{CatalogCheck, FEW_COMMANDS, Session};
+use super::thread_state::ThreadState;
 use crate::job::{Answer, AnswerContent, JobKind, PartitionJob, ScanJob, WriteJob, error_reply};
 use crate::shared::NodeView;
 use crate::timeouts::{READ_TIMEOUT, WRITE_TIMEOUT};
 
-/// A session stops for other sessions once it has made this many bytes of replies in a turn.
-const ITERATION_BYTES: usize = 1 << 20;
-/// One command's hits may take this much. Its other items are passed on as if they had missed, and so take turns too.
-const COMMAND_BYTES: usize = 2 << 20;
-/// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
+/// A connection with no more bytes than this in unanswered writes is not the reason why the memory for writes
+/// is full.
 const LIGHT_WRITES: usize = 16 << 10;
 
 impl Session {
-    pub fn receive(&mut self, bytes: &[u8], view: &mut NodeView, thread: &mut ThreadState) {
-        if !self.is_open() {
-            return;
-        }
-        if self.paused {
-            return self.read_ahead_buffer.push(bytes, thread.now.steady);
-        }
-        self.arrived_at = thread.now.steady;
-        self.catalog_check.outdate();
-        self.seen_versions.prune(|shard| view.stable(shard));
-        self.take_input(bytes, view, thread);
-    }
-
-    pub fn resume(&mut self, view: &mut NodeView, thread: &mut ThreadState) {
-        self.take_kept_input(view, thread);
-        while !self.paused
-            && !self.ended
-            && let Some(piece) = self.read_ahead_buffer.pop()
-        {
-            self.arrived_at = self.arrived_at.max(piece.arrived_at);
-            // With a check for each piece, a long pipeline would fall ever further behind.
-            let check_stands = match self.catalog_check {
-                CatalogCheck::Done(Err(_)) => thread.now.since(self.arrived_at) >= READ_TIMEOUT,
-                _ => piece.is_checked,
-            };
-            if !check_stands {
-                self.catalog_check.outdate();
-            }
-            self.take_input(&piece.bytes, view, thread);
-        }
-    }
-
-    #[inline]
-    fn take_input(&mut self, bytes: &[u8], view: &mut NodeView, thread: &mut ThreadState) {
-        if self.input.is_empty() {
-            let taken = self.take_commands(bytes, view, thread);
-            self.input.extend_from_slice(&bytes[taken..]);
-        } else {
-            self.input.extend_from_slice(bytes);
-            self.take_kept_input(view, thread);
-        }
-    }
-
-    fn take_kept_input(&mut self, view: &mut NodeView, thread: &mut ThreadState) {
-        if self.input.len() >= self.needed {
-            let mut input = std::mem::take(&mut self.input);
-            let taken = self.take_commands(&input, view, thread);
-            discard(&mut input, taken);
-            self.input = input;
-        }
-    }
-
+    /// Takes a partition's answer. Each partition's answers must be delivered in the order in which it gave
+    /// them.
     pub fn deliver(&mut self, answer: Answer, thread: &mut ThreadState) {
         if matches!(answer.content, AnswerContent::Read(..) | AnswerContent::Write(..)) {
             self.note_reply_size(answer.read_bytes());
@@ -101,7 +46,7 @@ impl Session {
         }
     }
 
-    /// Lets go the reads that have no unanswered write before them.
+    /// Turns into jobs the blocked reads that no longer have an unanswered write before them.
     fn release_blocked_reads(&mut self, thread: &mut ThreadState) {
         let oldest = self.own_writes.first().copied();
         while self
@@ -113,65 +58,23 @@ impl Session {
         }
     }
 
-    /// Returns how many bytes it took.
-    fn take_commands(&mut self, input: &[u8], view: &mut NodeView, thread: &mut ThreadState) -> usize {
-        self.still_sending = input.len() + self.read_ahead_buffer.bytes() >= FEW_COMMANDS;
-        let unsent = self.output.bytes();
-        self.yield_above_bytes = unsent + ITERATION_BYTES;
-        self.hit_bytes_limit =
-            self.output.text_bytes() + COMMAND_BYTES.min(self.size_limits.replies.saturating_sub(unsent));
-        let taken = self.parse_commands(input, view, thread);
-        self.answer_batch(view, thread);
-        taken
-    }
-
-    /// May leave reads in the desk's batch.
-    fn parse_commands(&mut self, input: &[u8], view: &mut NodeView, thread: &mut ThreadState) -> usize {
-        let (mut frame, mut taken) = (Frame::new(), 0);
-        (self.paused, self.has_yielded, self.needed) = (false, false, 0);
-        self.read_ahead_limit = FEW_COMMANDS;
-        loop {
-            let length = match Framing::split(&input[taken..], &mut frame) {
-                Ok(length) | Err(Framing::Incomplete(length)) if length > self.size_limits.request => {
-                    self.close_with_protocol_error(
-                        &format!("a command may be at most {} bytes", self.size_limits.request),
-                        view,
-                        thread,
-                    );
-                    return input.len();
-                }
-                Ok(length) => length,
-                Err(Framing::Incomplete(needed)) => {
-                    self.needed = needed;
-                    return taken;
-                }
-                Err(Framing::Broken(reason)) => {
-                    self.close_with_protocol_error(reason, view, thread);
-                    return input.len();
-                }
-            };
-            if !frame.is_empty() && !self.take_command(&frame, view, thread) {
-                self.paused = true;
-                return taken;
-            }
-            if self.ended {
-                return input.len();
-            }
-            taken += length;
-        }
-    }
-
-    #[cold]
-    fn close_with_protocol_error(&mut self, reason: &str, view: &mut NodeView, thread: &mut ThreadState) {
-        self.answer_batch(view, thread);
-        self.output.begin();
-        self.reply().error(&Code::Err.because(format!("Protocol error: {reason}")));
-        (self.ended, self.read_ahead_buffer) = (true, ReadAheadBuffer::default());
-    }
-
-    /// Returns false if the command must wait.
+    /// Runs one command. Returns false if the command must wait, and be parsed again later.
     #[inline]
-    fn take_command(&mut self, words: &[&[u8]], view: &mut NodeView, thread: &mut ThreadState) -> bool {
+    pub(super) fn take_command(
+        &mut self,
+        words: &[&[u8]],
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) -> bool {
+        if !self.may_take_command(words[0], thread) {
+            return false;
+        }
+        self.run_command(words, view, thread)
+    }
+
+    /// Applies the session's limits. If one has been reached, notes how the session should pause.
+    #[inline]
+    fn may_take_command(&mut self, name: &[u8], thread: &ThreadState) -> bool {
         if self.has_too_much_unsent() {
             // Time that the client loses by not reading is not counted against its commands.
             self.arrived_at = thread.now.steady;
@@ -182,18 +85,26 @@ impl Session {
             return false;
         }
         if self.output.unanswered_writes() > thread.pipeline_limits.write_bytes
-            || !(self.defines.is_empty() || words[0].eq_ignore_ascii_case(b"LINK.DEFINE"))
+            || !(self.defines.is_empty() || name.eq_ignore_ascii_case(b"LINK.DEFINE"))
         {
             return false;
         }
-        // With tickets, replies do not pile up behind a slow one, and no hit may wait for other commands.
+        // With tickets, replies do not pile up behind a slow reply, so the limit that depends on their size
+        // does not apply.
         let max_pending_replies =
             if self.output.gives_tickets { usize::MAX } else { self.max_pending_replies };
         if self.output.pending_replies() > thread.pipeline_limits.pending_replies.min(max_pending_replies) {
-            // A command's deadline runs only once it has left the socket, so the session goes on taking input.
+            // A command's deadline starts only once it has left the socket, so the session keeps taking
+            // input.
             self.read_ahead_limit = thread.pipeline_limits.read_ahead_limit.max(FEW_COMMANDS);
             return false;
         }
+        true
+    }
+
+    /// Returns false if the command must wait for a check of the catalog.
+    #[inline]
+    fn run_command(&mut self, words: &[&[u8]], view: &mut NodeView, thread: &mut ThreadState) -> bool {
         let mut request = self.parse(words, view, thread.batch.next_request_buffer());
         if matches!(request, Ok(Request::Read))
             && let Some(moved) = self.redirect(thread.batch.next_request_buffer(), view, thread.now)
@@ -227,8 +138,8 @@ impl Session {
         true
     }
 
-    /// Puts the read that has just been parsed into the batch, even if it is shed. To refuse it here would cut the
-    /// batch short, and make hits dearer just when there is no time to spare.
+    /// Puts the read that has just been parsed into the batch, even if it is shed. Refusing it here would end
+    /// the batch early, and make hits more expensive just when there is no time to spare.
     #[inline]
     fn admit_read(&mut self, view: &NodeView, thread: &mut ThreadState) {
         let ThreadState { now, overload, refusals, batch, .. } = thread;
@@ -269,7 +180,8 @@ impl Session {
         })));
     }
 
-    /// Picks the shard of a new object. A retry must meet its first attempt, so with `ONCE` the key picks it.
+    /// Picks the shard of a new object. A retry must reach the same shard as its first attempt, so a `ONCE`
+    /// key decides if there is one.
     fn place(&self, request: &WriteRequest, view: &NodeView, thread: &mut ThreadState) -> ShardId {
         let topology = view.topology();
         let home = match request.place {
@@ -285,7 +197,8 @@ impl Session {
     }
 
     fn scan(&mut self, request: ScanRequest, thread: &mut ThreadState) {
-        let (reply_id, deadline) = (self.output.reserve(), self.arrived_at + READ_TIMEOUT);
+        let reply_id = self.output.reserve();
+        let deadline = self.arrived_at + READ_TIMEOUT;
         let job = ScanJob { client: self.client, protocol: self.protocol, reply_id, request, deadline };
         thread.jobs.push(PartitionJob(JobKind::Scan(Box::new(job))));
     }

@@ -1,29 +1,33 @@
-//! The terms on which a client is served: who it must be, and how much it may cost.
+//! The settings of a session: who may use it, and how much memory it may take.
 
 use liana_protocol::resp::Users;
 
+/// Depends on the node's options and on the port through which the client connected.
 #[derive(Clone, Debug, Default)]
 pub struct SessionConfig {
-    /// With none, everyone is an admin.
+    /// The accounts that may log in. If `None`, no password is needed and every client is an admin.
     pub users: Option<Users>,
+    /// The limits that apply once the client has logged in.
     pub size_limits: SizeLimits,
-    /// Its reads see every write that this follower has acknowledged, on any connection. HTTP promises that.
+    /// The session's reads see every write that this follower has acknowledged, on any connection. The HTTP
+    /// API promises that.
     pub sees_all_writes: bool,
-    /// It came to the cluster port, so it understands `MOVED`.
+    /// The client connected to the cluster port, so it understands `MOVED`.
     pub is_cluster_port: bool,
 }
 
+/// Limits on one session's input and output, in bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct SizeLimits {
-    /// A longer command ends the connection.
+    /// The longest command. A longer one ends the connection.
     pub request: usize,
-    /// With a third of this unsent, a session takes no more commands. With all of it, even the reads
-    /// that it has taken are answered with an error.
+    /// The most unsent replies. With a third of this unsent, a session takes no more commands. With all of it
+    /// unsent, even the reads that it has already taken are answered with an error.
     pub replies: usize,
 }
 
 impl SizeLimits {
-    /// Enough to log in.
+    /// Just enough to log in.
     pub(super) const UNAUTHENTICATED: SizeLimits = SizeLimits { request: 16 << 10, replies: 16 << 10 };
 }
 

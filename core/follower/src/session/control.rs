@@ -1,4 +1,4 @@
-//! Commands about the connection and the cluster.
+//! Answers the commands about the connection and the cluster, none of which needs a leader.
 
 use liana_model::cluster::Survive;
 use liana_model::{Id, ShardId};
@@ -17,7 +17,8 @@ impl Session {
             self.reply().error(&error);
             return;
         }
-        let (client, protocol) = (self.client, self.protocol);
+        let client = self.client;
+        let protocol = self.protocol;
         let mode = if self.config.is_cluster_port { "cluster" } else { "standalone" };
         let reply = &mut self.reply();
         match control {
@@ -38,8 +39,10 @@ impl Session {
         }
     }
 
+    /// Applies `HELLO`, `TICKETS` and `QUIT`. A combination that is not allowed changes nothing.
     fn apply_connection_options(&mut self, control: &Control) -> Result<(), Error> {
-        let (mut protocol, mut tickets) = (self.protocol, self.output.gives_tickets);
+        let mut protocol = self.protocol;
+        let mut tickets = self.output.gives_tickets;
         match *control {
             Control::Hello(Some(wanted), _) => protocol = wanted,
             Control::Tickets => tickets = true,
@@ -49,7 +52,8 @@ impl Session {
         if tickets && protocol == Protocol::Resp2 {
             return Err(Code::Err.because("tickets are answered by pushes, so they need HELLO 3"));
         }
-        (self.protocol, self.output.gives_tickets) = (protocol, tickets);
+        self.protocol = protocol;
+        self.output.gives_tickets = tickets;
         Ok(())
     }
 }
@@ -61,7 +65,8 @@ fn hello(reply: &mut Reply, client: u64, protocol: Protocol, mode: &str) {
 }
 
 fn info(view: &NodeView) -> String {
-    let (spec, node) = (view.topology().spec(), view.topology().node(view.me()));
+    let spec = view.topology().spec();
+    let node = view.topology().node(view.me());
     let survive = match spec.survive {
         Survive::Region => "region",
         Survive::Node => "node",
@@ -83,7 +88,9 @@ fn info(view: &NodeView) -> String {
 
 fn link_types(reply: &mut Reply, view: &NodeView) {
     reply.array(view.catalog().names().len());
-    view.catalog().names().for_each(|(name, inverse)| _ = reply.array(2).bulk(name).bulk_or_nil(inverse));
+    for (name, inverse) in view.catalog().names() {
+        reply.array(2).bulk(name).bulk_or_nil(inverse);
+    }
 }
 
 fn topology(reply: &mut Reply, view: &NodeView) {
@@ -95,7 +102,8 @@ fn topology(reply: &mut Reply, view: &NodeView) {
 }
 
 fn locate(reply: &mut Reply, id: Id, view: &NodeView) {
-    let (topology, shard) = (view.topology(), view.topology().shard_of(id));
+    let topology = view.topology();
+    let shard = view.topology().shard_of(id);
     let primary = view.primary_of(shard).map(|node| node.name.as_str());
     reply
         .array(3)
@@ -107,5 +115,7 @@ fn locate(reply: &mut Reply, id: Id, view: &NodeView) {
 fn replicas(reply: &mut Reply, shard: ShardId, view: &NodeView) {
     let replicas = view.topology().replicas_near(shard, view.me());
     reply.array(replicas.len());
-    replicas.into_iter().for_each(|node| _ = reply.bulk(&view.topology().node(node).name));
+    for node in replicas {
+        reply.bulk(&view.topology().node(node).name);
+    }
 }

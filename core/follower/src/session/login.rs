@@ -1,4 +1,4 @@
-//! Lets a client make only the commands that its role allows.
+//! Authenticates a client, and allows it only the commands of its role.
 
 use liana_protocol::resp::{Access, Code, Control, Error, Login, ParseError, ReadRequest, Request};
 
@@ -6,12 +6,12 @@ use super::state::Session;
 use crate::shared::NodeView;
 
 impl Session {
-    /// Whether the client has yet to log in.
+    /// Whether the client must still log in.
     pub fn is_unauthenticated(&self) -> bool {
         self.access.is_none()
     }
 
-    /// Parses a command, if the client may make it.
+    /// Parses a command, and checks that the client may run it.
     #[inline]
     pub(super) fn parse<'w>(
         &mut self,
@@ -28,7 +28,8 @@ impl Session {
         Ok(request)
     }
 
-    /// Refuses a stranger's command before it is parsed, since even an error tells which types exist.
+    /// Refuses an unauthenticated client's command before it is parsed, because even a parse error reveals
+    /// which link types exist.
     #[inline]
     fn check_authenticated(&self, command: &[u8]) -> Result<(), Error> {
         let is = |name: &str| command.eq_ignore_ascii_case(name.as_bytes());
@@ -39,8 +40,8 @@ impl Session {
         }
     }
 
-    /// Logs the client in, if the request has a password, and says whether the request may go on. A wrong
-    /// password leaves the client as it was.
+    /// Logs the client in if the request has a password, and otherwise checks the client's role. A wrong
+    /// password changes nothing.
     #[inline]
     fn check_allowed(&mut self, request: &Request) -> Result<(), Error> {
         match *request {
@@ -53,7 +54,8 @@ impl Session {
     fn log_in(&mut self, login: Login) -> Result<(), Error> {
         let access =
             self.config.users.as_ref().map_or(Ok(Access::Admin), |users| users.authenticate(login))?;
-        (self.access, self.size_limits) = (Some(access), self.config.size_limits);
+        self.access = Some(access);
+        self.size_limits = self.config.size_limits;
         Ok(())
     }
 }

@@ -1,8 +1,8 @@
-//! Refuses a `MULTI` block whole, since several writes cannot yet be made at once.
+//! Refuses a `MULTI` block whole, since Liana cannot make several writes atomically.
 //!
-//! Clients send a whole block before they read any reply, so an error for `MULTI` alone would leave the commands
-//! behind it to take effect one by one. The block is therefore opened as in Redis, its commands are dropped, and
-//! `EXEC` fails with `EXECABORT`, which every client takes to mean that nothing was done.
+//! Clients send a whole block before they read any reply, so an error for `MULTI` alone would let the
+//! commands behind it take effect one by one. The block is therefore opened as in Redis, its commands are
+//! dropped, and `EXEC` fails with `EXECABORT`, which every client takes to mean that nothing was done.
 
 use liana_protocol::resp::{Code, Control, Error};
 

@@ -1,23 +1,27 @@
-//! How much one session may have unanswered. Past that it takes no more commands, and TCP holds its client back.
+//! Limits how much one session may have unanswered. At a limit it takes no more commands, and TCP holds its
+//! client back.
 
-/// A far shard can commit about this many bytes, and this many writes, before they expire.
+/// A remote shard can commit about this many bytes, and [`MAX_PENDING_REPLIES`] writes, before they time out.
 const MAX_WRITE_BYTES: usize = 8 << 20;
 const MAX_PENDING_REPLIES: usize = 32_768;
-/// An unanswered command takes about this much memory, beside its data.
+/// An unanswered command takes about this much memory, apart from its data.
 const PENDING_REPLY_BYTES: usize = 512;
 /// A read of one item takes about this much input.
 const READ_BYTES: usize = 64;
 
+/// The limits on each session's unanswered commands. The node lowers them when its clients together take too
+/// much memory.
 #[derive(Clone, Copy, Debug)]
 pub struct PipelineLimits {
     pub(super) pending_replies: usize,
     pub(super) write_bytes: usize,
-    /// The input that a session takes while it has too many holes. A command takes far less room there than as a hole.
+    /// How much input a session takes while it has too many pending replies. A command takes far less memory
+    /// as input than as a job.
     pub(super) read_ahead_limit: usize,
 }
 
 impl PipelineLimits {
-    /// The allowance that keeps a session's unanswered commands to about that much memory.
+    /// The limits that keep one session's unanswered commands to about that much memory.
     pub fn within(bytes: usize) -> PipelineLimits {
         PipelineLimits {
             pending_replies: (bytes / 2 / PENDING_REPLY_BYTES).min(MAX_PENDING_REPLIES),

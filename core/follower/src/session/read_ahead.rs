@@ -1,17 +1,22 @@
-//! What comes while a session is paused. Left in the socket, its five seconds would pass uncounted.
+//! Stores the input that arrives while a session is paused, with its time of arrival.
+//!
+//! A command must be answered within five seconds. If it were left in the socket, its wait there would not be
+//! counted.
 
 use std::collections::VecDeque;
 
 use liana_model::Millis;
 
-/// Bytes that come within this time of a piece's first share its time of arrival.
+/// Bytes that arrive within this time of a piece's first byte join that piece, and share its time of arrival.
 const MERGE_WITHIN: Millis = 20;
-/// Enough for five seconds. Only a client that does not read is paused for longer, and its wait is not counted.
+/// Enough pieces for five seconds. Only a client that does not read is paused for longer, and its wait is not
+/// counted.
 const MAX_PIECES: usize = 256;
 
+/// Input that arrived at about the same time.
 pub struct Piece {
     pub arrived_at: Millis,
-    /// All of it had come when the last check of the catalog began.
+    /// All of the piece had arrived when the last check of the catalog began, so that check covers it.
     pub is_checked: bool,
     pub bytes: Vec<u8>,
 }
@@ -40,12 +45,16 @@ impl ReadAheadBuffer {
     }
 
     pub fn pop(&mut self) -> Option<Piece> {
-        self.pieces.pop_front().inspect(|piece| self.bytes -= piece.bytes.len())
+        let piece = self.pieces.pop_front()?;
+        self.bytes -= piece.bytes.len();
+        Some(piece)
     }
 
-    /// A check of the catalog begins.
+    /// Call this when a check of the catalog begins.
     pub fn mark_checked(&mut self) {
-        self.pieces.iter_mut().for_each(|piece| piece.is_checked = true);
+        for piece in &mut self.pieces {
+            piece.is_checked = true;
+        }
     }
 }
 
@@ -55,9 +64,11 @@ mod tests {
 
     #[test]
     fn an_endless_trickle_is_kept_in_order_in_few_pieces() {
-        let (mut read_ahead_buffer, sent) =
-            (ReadAheadBuffer::default(), (0..=u8::MAX).cycle().take(10_000).collect::<Vec<_>>());
-        (0..).step_by(1000).zip(&sent).for_each(|(now, &byte)| read_ahead_buffer.push(&[byte], now));
+        let mut read_ahead_buffer = ReadAheadBuffer::default();
+        let sent = (0..=u8::MAX).cycle().take(10_000).collect::<Vec<_>>();
+        for (now, &byte) in (0..).step_by(1000).zip(&sent) {
+            read_ahead_buffer.push(&[byte], now);
+        }
 
         let pieces: Vec<_> =
             std::iter::from_fn(|| read_ahead_buffer.pop()).map(|piece| piece.bytes).collect();

@@ -1,4 +1,15 @@
-//! The hit path.
+//! The path of a hit, which takes no lock that another reader takes, and normally allocates nothing.
+//!
+//! 1. Reads are parsed into a [batch](super::batch), so that their cache lookups overlap in memory.
+//! 2. For each item, the session checks the shard's watermark against the read's token and other options.
+//! 3. It encodes the cached entry straight into the reply buffer.
+//! 4. If the entry's version is not yet stable, it records the version, so that a fallback cannot take the
+//!    connection back.
+//!
+//! An item that fails any check is *deferred*: it gets a pending reply, and becomes a job for its partition.
+//! That happens if it is not cached, if the watermark is too old, if its partition's view is withdrawn, or if
+//! the connection has an unanswered write. The partition may well answer it from the cache a moment later.
+//! See [`crate::reads`].
 
 use liana_model::token::Token;
 use liana_model::{Key, Now, ShardId, Version};
@@ -6,24 +17,28 @@ use liana_protocol::resp::{Code, Error, Freshness, ReadRequest};
 use smallvec::{SmallVec, smallvec};
 
 use super::batch::{BatchedRead, PrefetchedItems};
-use super::state::{Session, ThreadState};
+use super::state::Session;
+use super::thread_state::ThreadState;
 use crate::job::{JobKind, PartitionJob, ReadJob, RequiredFreshness};
 use crate::shared::{NodeView, ShardFreshness};
 use crate::source::seen_versions::SeenVersion;
 
-/// About as many fetches from memory as a processor can have under way.
+/// About as many memory accesses as a processor can have in flight.
 const BATCH_ITEMS: usize = 24;
-/// Items this large gain nothing from a batch, and a batch of them is made whether or not the client reads.
+/// Items this large gain nothing from a batch. They are answered one at a time, so that the session can pause
+/// between them.
 const LARGE_ITEM: usize = 64 << 10;
 
 /// The items of one command that must go to their partitions.
 type Deferred = SmallVec<[ReadJob; 4]>;
 
 impl Session {
+    /// Answers or defers every read of the thread's batch, and empties the batch.
     pub(super) fn answer_batch(&mut self, view: &mut NodeView, thread: &mut ThreadState) {
         view.renew();
         let ThreadState { now, jobs, hit_counts, sampler, batch, overload, refusals, .. } = thread;
-        let (items, before) = (batch.items(), self.output.bytes());
+        let items = batch.items();
+        let before = self.output.bytes();
         let mut prefetched = PrefetchedItems::new();
         for read in batch.take(view, &mut prefetched) {
             if read.is_shed() {
@@ -31,8 +46,9 @@ impl Session {
                 continue;
             }
             sampler.observe(read.request);
-            let (request, mut deferred) = (read.request, Deferred::new());
-            let blocked_reads = self.read(read, &mut deferred, view, *now);
+            let request = read.request;
+            let mut deferred = Deferred::new();
+            let is_blocked = self.read(read, &mut deferred, view, *now);
             if deferred.is_empty() {
                 hit_counts.hits += request.items.len() as u64;
             } else if overload.refuses_miss(request.priority, &self.load, *now) {
@@ -42,7 +58,7 @@ impl Session {
             } else {
                 let missed: usize = deferred.iter().map(|read| read.parts.len()).sum();
                 hit_counts.hits += (request.items.len() - missed) as u64;
-                self.pass_on(deferred, blocked_reads, jobs);
+                self.pass_on(deferred, is_blocked, jobs);
             }
         }
         if items > 0 {
@@ -54,44 +70,49 @@ impl Session {
         }
     }
 
+    /// After a large reply, allows only as many pending replies as would fit if all were that large. Small
+    /// replies lift the limit again.
     #[inline]
     pub(super) fn note_reply_size(&mut self, bytes: usize) {
-        self.max_pending_replies = match bytes < LARGE_ITEM {
-            true => self.max_pending_replies.saturating_mul(2),
-            false => (self.size_limits.replies / 3 / bytes).max(1),
+        self.max_pending_replies = if bytes < LARGE_ITEM {
+            self.max_pending_replies.saturating_mul(2)
+        } else {
+            (self.size_limits.replies / 3 / bytes).max(1)
         };
     }
 
-    /// Returns whether the items that it has deferred must wait for the connection's own writes.
+    /// Answers the read's hits, and puts its other items in `deferred`. Returns whether those must wait for
+    /// the connection's own writes.
     #[inline]
     fn read(&mut self, read: BatchedRead, deferred: &mut Deferred, view: &NodeView, now: Now) -> bool {
         let request = read.request;
         self.output.begin();
-        let blocked_reads = request.freshness.session.is_none() && !self.own_writes.is_empty();
-        while !self.answer_items(read, blocked_reads, deferred, view, now) {
+        let is_blocked = request.freshness.session.is_none() && !self.own_writes.is_empty();
+        while !self.answer_items(read, is_blocked, deferred, view, now) {
             self.output.rewind();
             *deferred =
                 repeated_items(request).map(|key| self.defer(key, &request.freshness, view, now)).collect();
         }
-        blocked_reads
+        is_blocked
     }
 
-    fn pass_on(&mut self, deferred: Deferred, blocked_reads: bool, jobs: &mut Vec<PartitionJob>) {
+    fn pass_on(&mut self, deferred: Deferred, is_blocked: bool, jobs: &mut Vec<PartitionJob>) {
         let reads = deferred.into_iter().filter(|read| !read.parts.is_empty());
-        if blocked_reads {
+        if is_blocked {
             self.blocked_reads.extend(reads);
         } else {
             jobs.extend(reads.map(|read| self.job_for(read)));
         }
     }
 
-    /// Writes each item's answer, or a hole for it. Items of one object or list must be of one version, so if one of them
-    /// has been answered and another cannot be, it stops and returns false.
+    /// Writes each item's reply, or reserves a pending reply for it. All the queries of one item must be
+    /// answered from one version. So if one query has been answered and another of the same item cannot be,
+    /// this stops and returns false.
     #[inline]
     fn answer_items(
         &mut self,
         read: BatchedRead,
-        blocked_reads: bool,
+        is_blocked: bool,
         deferred: &mut Deferred,
         view: &NodeView,
         now: Now,
@@ -103,8 +124,8 @@ impl Session {
         for (position, &(key, ref query)) in request.items.iter().enumerate() {
             if let Some(earlier) = deferred.iter_mut().find(|earlier| earlier.key == key) {
                 earlier.parts.push((self.output.reserve(), query.clone()));
-            } else if blocked_reads || !self.answer_item(read, position, view, now) {
-                if !blocked_reads && request.items[..position].iter().any(|item| item.0 == key) {
+            } else if is_blocked || !self.answer_item(read, position, view, now) {
+                if !is_blocked && request.items[..position].iter().any(|item| item.0 == key) {
                     return false;
                 }
                 let parts = smallvec![(self.output.reserve(), query.clone())];
@@ -114,6 +135,7 @@ impl Session {
         true
     }
 
+    /// Answers one query from the cache, and returns whether it could.
     #[inline]
     fn answer_item(&mut self, read: BatchedRead, position: usize, view: &NodeView, now: Now) -> bool {
         let (key, query) = &read.request.items[position];
@@ -142,14 +164,16 @@ impl Session {
         }
     }
 
-    /// If so, its partition must judge the read.
+    /// Whether a hit might be older than what the connection has seen. If so, the partition decides how to
+    /// answer.
     #[cold]
     fn may_go_back(&self, shard: ShardId, key: Key, watermark: Version) -> bool {
         fail::fail_point!("hit-ignores-seen-versions", |_| false);
         self.config.sees_all_writes || self.seen_versions.get(shard, key).version > watermark
     }
 
-    /// The writes that the read must see have been answered.
+    /// Turns a deferred read into a job. The connection's earlier writes must have been answered, so that
+    /// their versions are recorded.
     pub(super) fn job_for(&self, read: ReadJob) -> PartitionJob {
         PartitionJob(JobKind::Read(ReadJob { seen: self.last_seen(&read), ..read }))
     }
@@ -170,13 +194,15 @@ impl Session {
     }
 }
 
-/// With all of these deferred, a second attempt cannot fail. One at a time, there could be 500 attempts.
+/// The items that the read names more than once. With all of them deferred, a second attempt cannot fail.
+/// Deferring one at a time could take 500 attempts.
 fn repeated_items(request: &ReadRequest) -> impl Iterator<Item = Key> {
     let earlier = |position, key| request.items[..position].iter().filter(|item| item.0 == key).count();
     let keys = request.items.iter().map(|item| item.0).enumerate();
     keys.filter(move |&(position, key)| earlier(position, key) == 1).map(|(_, key)| key)
 }
 
+/// Translates a read's options into what one shard's watermark must meet.
 #[inline]
 fn required(freshness: &Freshness, shard: ShardId, view: &NodeView, now: Now) -> RequiredFreshness {
     let mut required = RequiredFreshness::default();

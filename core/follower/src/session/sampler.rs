@@ -1,18 +1,18 @@
-//! Notes what a few of a thread's reads ask for, so that hot items can be named. Any other read pays one
+//! Samples a thread's reads, so that hot items can be reported. A read that is not sampled costs one
 //! subtraction.
 
 use liana_model::Key;
 use liana_protocol::resp::ReadRequest;
 
-/// How many samples to aim for between one drain and the next, and the most to keep.
+/// The sampling rate adapts so that there are about this many samples between two drains.
 const TARGET_SAMPLES: usize = 16;
 const MAX_SAMPLES: usize = 256;
 
 #[derive(Default)]
 pub struct Sampler {
-    /// How many more commands to pass over.
+    /// How many more commands to skip before the next sample.
     skip: u64,
-    /// One command in about 2^rarity is taken.
+    /// About one command in two to this power is sampled.
     period_log2: u32,
     random: u64,
     samples: Vec<(Key, u64)>,
@@ -27,7 +27,7 @@ impl Sampler {
         }
     }
 
-    /// The samples since the last call, each with the number of reads that it stands for.
+    /// Removes the samples since the last call. Each has the number of reads that it stands for.
     pub fn drain(&mut self) -> std::vec::Drain<'_, (Key, u64)> {
         if self.samples.len() < TARGET_SAMPLES / 2 {
             self.period_log2 = self.period_log2.saturating_sub(1);
@@ -36,11 +36,13 @@ impl Sampler {
         self.samples.drain(..)
     }
 
-    /// The gaps are random, or a client that repeats itself could always be caught at the same place.
+    /// The gaps between samples are random, or a client that repeats a fixed sequence could always be sampled
+    /// at the same command.
     #[cold]
     fn take(&mut self, request: &ReadRequest) {
         self.random = crate::random::next(self.random);
-        let (items, gap) = (request.items.len() as u64, 1 << self.period_log2);
+        let items = request.items.len() as u64;
+        let gap = 1 << self.period_log2;
         if self.samples.len() < MAX_SAMPLES {
             self.samples.push((request.items[(self.random >> 40) as usize % items as usize].0, gap * items));
         }
@@ -63,9 +65,13 @@ mod tests {
             let items = ids.iter().map(|&id| (Key::object(id), Query::Object)).collect();
             ReadRequest { items, ..ReadRequest::default() }
         };
-        let (round, mut sampler, mut samples) = ([read(&[1]), read(&[2, 3, 4])], Sampler::default(), vec![]);
+        let round = [read(&[1]), read(&[2, 3, 4])];
+        let mut sampler = Sampler::default();
+        let mut samples = vec![];
         for _ in 0..200 {
-            round.iter().cycle().take(10_000).for_each(|request| sampler.observe(request));
+            for request in round.iter().cycle().take(10_000) {
+                sampler.observe(request);
+            }
             samples.extend(sampler.drain());
         }
         assert!(samples.len() < 200 * 3 * TARGET_SAMPLES);

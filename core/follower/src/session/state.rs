@@ -1,68 +1,33 @@
-//! One client's connection. Its behaviour is in the sibling modules.
+//! The state of a session. Its behaviour is in the sibling modules.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use liana_model::{Millis, Now};
+use liana_model::Millis;
 use liana_protocol::resp::{Access, Error, Protocol, Reply};
 
-use super::batch::Batch;
 use super::config::{SessionConfig, SizeLimits};
 use super::multi::MultiBlock;
-use super::pipeline_limits::PipelineLimits;
 use super::read_ahead::ReadAheadBuffer;
 use super::reply_buffer::ReplyBuffer;
-use super::sampler::Sampler;
-use super::time_slice::TimeSlice;
-use crate::job::{ClientId, HitCounts, PartitionJob, ReadJob, ReplyId};
-use crate::monitoring::Activity;
-use crate::overload::{ClientLoad, Overload};
-use crate::shared::Shared;
+use crate::job::{ClientId, ReadJob, ReplyId};
+use crate::overload::ClientLoad;
 use crate::source::seen_versions::{self, SeenVersions};
 
-/// How much is taken from the socket of a session that waits for the catalog.
+/// How much input a session takes while it waits for the catalog.
 const READ_AHEAD: usize = 8 << 20;
-/// Less input than this can wait for the client to read, and then only this much is kept ready for it.
+/// A client with less input waiting than this has finished sending, and so can be expected to read its
+/// replies.
 pub(super) const FEW_COMMANDS: usize = 64 << 10;
+/// How many bytes of replies are prepared for a client that has finished sending, before its session pauses.
 const KEPT_READY: usize = 1 << 20;
 
-/// What the sessions of one thread share.
-#[derive(Default)]
-pub struct ThreadState {
-    pub now: Now,
-    /// For the partitions, in this order.
-    pub jobs: Vec<PartitionJob>,
-    pub hit_counts: HitCounts,
-    pub sampler: Sampler,
-    /// The commands that were shed before they became jobs.
-    pub refusals: Activity,
-    /// Spreads new objects over their home's shards. It should start at random.
-    pub placement_counter: u64,
-    pub(super) batch: Batch,
-    pub(super) overload: Overload,
-    pub pipeline_limits: PipelineLimits,
-    pub time_slice: TimeSlice,
-}
-
-impl ThreadState {
-    /// The input that the session has just been given had waited this long, behind its own earlier input.
-    #[inline]
-    pub fn note_backlog(&mut self, session: &mut Session, wait: Millis) {
-        self.overload.note_backlog(&mut session.load, wait, self.now);
-    }
-
-    /// To be called after each turn, with its length. What came just after it began has waited for all of it.
-    pub fn note_iteration(&mut self, length: Millis, shared: &Shared) {
-        self.overload.note_iteration(length, shared.miss_wait(), self.now);
-    }
-}
-
-/// Whether the link types that the view's catalog lacks are known to be undefined.
+/// The state of the `FRESH` read that confirms that a link type is undefined.
 pub(super) enum CatalogCheck {
     None,
-    /// It speaks for the input that had come when it began.
+    /// The check covers the input that had arrived when it began.
     Running,
-    /// It still runs, but the input that is now being taken came after it began.
+    /// The check is still running, but the input that is now being taken arrived after it began.
     Outdated,
     Done(Result<(), Error>),
 }
@@ -79,58 +44,69 @@ impl CatalogCheck {
     }
 }
 
+/// One client connection.
+///
+/// The caller passes input to [`receive`](Session::receive) and answers to [`deliver`](Session::deliver). It
+/// writes [`sendable`](Session::sendable) to the socket, and reports progress with
+/// [`consume`](Session::consume).
 pub struct Session {
     pub(super) client: ClientId,
     pub(super) protocol: Protocol,
     pub(super) config: Arc<SessionConfig>,
-    /// None until the client has logged in, and then its role. The sizes in force change with it.
+    /// The client's role, or `None` until it has logged in.
     pub(super) access: Option<Access>,
+    /// The limits in force, which are small until the client has logged in.
     pub(super) size_limits: SizeLimits,
-    /// Commands not yet taken, and how long this must be before it is worth looking at again.
+    /// Input that has not been parsed yet.
     pub(super) input: Vec<u8>,
+    /// How long `input` must be before it can hold a whole command.
     pub(super) needed: usize,
+    /// When the input that is being taken arrived. Its commands' deadlines count from then.
     pub(super) arrived_at: Millis,
     pub(super) read_ahead_buffer: ReadAheadBuffer,
     /// There is a whole command in `input` that cannot be taken yet.
     pub(super) paused: bool,
-    /// No more input will come. What has come is still answered.
+    /// No more input will arrive. The input that has arrived is still answered.
     pub(super) has_hung_up: bool,
-    /// No more input will be looked at, even if it has come.
+    /// No more input is parsed, even if it has arrived, because of `QUIT` or a protocol error.
     pub(super) ended: bool,
-    /// It has more than [`FEW_COMMANDS`] waiting, and may not read before it has sent the rest.
+    /// The client has more than [`FEW_COMMANDS`] waiting, and might not read until it has sent the rest.
     pub(super) still_sending: bool,
-    /// How many items are answered together. It is one until they have proved small.
+    /// How many items are answered in one batch. It is one until the items have proved small.
     pub(super) batch_items: usize,
-    /// With more replies unsent than this, it takes no further command in this turn.
+    /// With more bytes unsent than this, the session takes no further command in this iteration.
     pub(super) yield_above_bytes: usize,
-    /// Once its output's text is longer than this, it passes further items on as if they had missed.
+    /// Once the reply buffer's text is longer than this, further items are deferred like misses.
     pub(super) hit_bytes_limit: usize,
-    /// How many unanswered items it may have, so that their replies fit even if they are as large as its recent ones.
+    /// How many pending replies the session may have, so that they fit even if they are as large as its
+    /// recent replies.
     pub(super) max_pending_replies: usize,
-    /// How much input it takes while it is paused. A command's deadline runs only once the session has taken its bytes.
+    /// How much input the session takes while it is paused.
     pub(super) read_ahead_limit: usize,
-    /// It is paused only so that other sessions have their turn.
+    /// The session is paused only so that other sessions can run.
     pub(super) has_yielded: bool,
     pub(super) load: ClientLoad,
     pub(super) output: ReplyBuffer,
-    /// Unanswered writes without `SESSION`. The reads behind them are parked until they are answered.
+    /// The unanswered writes without `SESSION`. Later reads without `SESSION` wait in `blocked_reads` until
+    /// these are answered.
     pub(super) own_writes: BTreeSet<ReplyId>,
     pub(super) blocked_reads: VecDeque<ReadJob>,
     pub(super) seen_versions: SeenVersions,
-    /// Unanswered `LINK.DEFINE`s. Any other command may depend on them, so it waits.
+    /// The unanswered `LINK.DEFINE`s. Any other command may depend on them, so it waits.
     pub(super) defines: BTreeSet<ReplyId>,
     pub(super) catalog_check: CatalogCheck,
     pub(super) multi: MultiBlock,
-    /// When a read may next be answered with `MOVED`. On an ordinary port, that time never comes.
+    /// When a read may next be answered with `MOVED`. On the client port, that time never comes.
     pub(super) may_redirect_at: Millis,
 }
 
 impl Session {
-    /// For a client that needs no password.
+    /// Creates a session with the default config, which needs no password.
     pub fn new(client: ClientId) -> Session {
         Session::with_config(client, Arc::default())
     }
 
+    /// Creates the session for a new connection.
     pub fn with_config(client: ClientId, config: Arc<SessionConfig>) -> Session {
         Session {
             access: config.users.is_none().then_some(Access::Admin),
@@ -168,18 +144,22 @@ impl Session {
         }
     }
 
-    /// While this is false, the client's bytes should be left in its socket.
+    /// Whether the session will take more input. While it will not, the client's bytes should be left in the
+    /// socket.
     pub fn wants_input(&self) -> bool {
         let awaits_catalog = || self.catalog_check.is_running() || !self.defines.is_empty();
-        let has_room = || match awaits_catalog() {
-            true => self.read_ahead_buffer.bytes() < READ_AHEAD,
-            false => self.input.len() + self.read_ahead_buffer.bytes() < self.read_ahead_limit,
+        let has_room = || {
+            if awaits_catalog() {
+                self.read_ahead_buffer.bytes() < READ_AHEAD
+            } else {
+                self.input.len() + self.read_ahead_buffer.bytes() < self.read_ahead_limit
+            }
         };
         self.is_open() && (!self.paused || has_room())
     }
 
-    /// Whether the next command should wait for the client to read. Replies that nobody reads cost the
-    /// thread's time, but a client that sends a long pipeline before it reads must not be left stuck.
+    /// Whether the next command should wait for the client to read. Replies that nobody reads waste the
+    /// thread's time, but a client that sends a long pipeline before it reads must not deadlock.
     #[inline]
     pub(super) fn has_too_much_unsent(&self) -> bool {
         let unsent = self.output.bytes();
@@ -187,17 +167,18 @@ impl Session {
             || (unsent > KEPT_READY && !self.still_sending && self.output.pending_replies() == 0)
     }
 
-    /// Such a session needs [`Session::resume`] after it has been sent from or answered, and on each tick.
+    /// Whether a command is waiting. A paused session needs [`Session::resume`] after each send, each answer
+    /// and each tick.
     pub fn is_paused(&self) -> bool {
         self.paused
     }
 
-    /// Whether it is paused only until the next turn.
+    /// Whether the session is paused only until the next iteration.
     pub fn has_yielded(&self) -> bool {
         self.has_yielded
     }
 
-    /// The client has stopped sending. What it sent before is still answered.
+    /// Notes that the client has stopped sending. The commands that it has sent are still answered.
     pub fn end_input(&mut self) {
         self.has_hung_up = true;
     }
@@ -207,15 +188,17 @@ impl Session {
         !self.has_hung_up && !self.ended
     }
 
+    /// Whether the input has ended and every reply has been sent, so that the connection can be closed.
     pub fn is_finished(&self) -> bool {
         !self.is_open() && !self.paused && self.output.pending_replies() == 0 && self.output.bytes() == 0
     }
 
+    /// Whether a partition still owes the session an answer.
     pub fn awaits_answers(&self) -> bool {
         self.output.pending_replies() > 0 || self.catalog_check.is_running()
     }
 
-    /// About how much memory its unanswered commands, its unsent replies and its record take.
+    /// About how much memory the session's unanswered commands, unsent replies and seen versions take.
     #[inline]
     pub fn bytes(&self) -> usize {
         self.input.len()
@@ -225,42 +208,43 @@ impl Session {
             + self.output.pending_replies() * size_of::<ReadJob>()
     }
 
-    /// The room that its buffers keep for later commands.
+    /// The unused capacity that the session's buffers keep for later commands.
     #[inline]
     pub fn spare_bytes(&self) -> usize {
         self.input.capacity().saturating_sub(2 * self.input.len()) + self.output.spare_bytes()
     }
 
+    /// Shrinks the buffers, to free what [`Session::spare_bytes`] counts.
     pub fn free_spare_bytes(&mut self) {
         self.input.shrink_to(2 * self.input.len());
         self.blocked_reads.shrink_to_fit();
         self.output.free_spare_bytes();
     }
 
-    /// How many bytes of replies it has made itself, from the start.
+    /// How many bytes of replies the session has encoded by itself since it began.
     #[inline]
     pub fn replied_bytes(&self) -> usize {
         self.output.text_bytes()
     }
 
-    /// The memory of its unanswered writes, which the partitions hold.
+    /// The memory of the session's unanswered writes, which the partitions hold.
     #[inline]
     pub fn write_bytes(&self) -> usize {
         self.output.unanswered_writes()
     }
 
-    /// Frees the memory of its [record](crate::source::seen_versions), and returns whether there was any. After a fallback, the
-    /// connection may then be refused more than it must be.
+    /// Frees the table of the versions that the connection has seen, and returns whether that freed any
+    /// memory. After a fallback, the connection may then be refused more reads than necessary.
     pub fn collapse_seen_versions(&mut self) -> bool {
         self.seen_versions.collapse()
     }
 
-    /// The replies that may go out now, in pieces.
+    /// The replies that may be sent now, in pieces for a vectored write.
     pub fn sendable(&self) -> impl Iterator<Item = &[u8]> {
         self.output.sendable()
     }
 
-    /// The first `count` sendable bytes have gone.
+    /// Notes that the first `count` sendable bytes have been sent.
     pub fn consume(&mut self, count: usize) {
         self.output.consume(count);
     }

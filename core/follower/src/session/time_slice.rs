@@ -11,7 +11,8 @@ pub type Micros = u64;
 /// A connection's share of input for one iteration takes a quarter of this if its commands are plain hits.
 const LENGTH: Micros = 1000;
 
-/// Until [`TimeSlice::start`] is called, no clock is read and no session yields for lack of time.
+/// The time that the running session has left. Until [`TimeSlice::start`] is called, no clock is read and no
+/// session yields for lack of time.
 #[derive(Default)]
 pub struct TimeSlice {
     running: Option<Running>,

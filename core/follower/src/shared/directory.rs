@@ -1,11 +1,14 @@
-//! Which of the region's followers are working, and so which of them a cluster client should ask about each slot.
+//! Tracks which of the region's followers are working, and so which follower a cluster client should ask
+//! about each slot.
 //!
-//! Followers have no links to each other, but each keeps a link to every leader of its region, and a link that falls
-//! silent is closed. So each leader tells its followers which of them it is linked to, whenever that changes. A follower
-//! counts as working while any of this follower's leaders is linked to it, so the loss of one leader, or of one path,
-//! moves no slot. A follower that has no leader left keeps its last opinion.
+//! Followers are not connected to each other. But each stays connected to every leader of its region, and a
+//! connection that falls silent is closed. So each leader tells its followers which followers are connected
+//! to it, whenever that changes. A follower counts as working while any of this follower's leaders reports
+//! it, so the loss of one leader or one connection moves no slot. A follower that has lost all of its leaders
+//! keeps its last opinion.
 //!
-//! Followers may disagree for a while. That costs a few misses, since any of them answers for any id.
+//! Followers may disagree for a while. That costs only a few misses, since any follower can answer for any
+//! id.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,16 +18,18 @@ use liana_model::owners::SlotOwners;
 
 #[derive(Default)]
 pub(crate) struct FollowerDirectory {
-    /// For each leader that is linked to this follower, the followers that it has named.
+    /// For each leader that is connected to this follower, the followers that the leader last named.
     reports: BTreeMap<NodeId, Vec<NodeId>>,
-    /// It is `None` until a leader has reported, and then every follower counts as working.
+    /// `None` until a leader has reported. Until then, every follower counts as working.
     working: Option<BTreeSet<NodeId>>,
-    /// The last result of [`FollowerDirectory::owners`], with the epoch of its shape.
+    /// The last result of [`FollowerDirectory::owners`], with the epoch of the cluster config that it was
+    /// computed for.
     owners: Option<(u64, Arc<SlotOwners>)>,
 }
 
 impl FollowerDirectory {
-    /// `followers` is `None` when the link to that leader has ended.
+    /// Notes a leader's report. `followers` is `None` when the connection to that leader has changed, which
+    /// voids its last report.
     pub fn note(&mut self, leader: NodeId, followers: Option<Vec<NodeId>>) {
         match followers {
             Some(followers) => self.reports.insert(leader, followers),
@@ -32,15 +37,18 @@ impl FollowerDirectory {
         };
         let working = Some(self.reports.values().flatten().copied().collect());
         if !self.reports.is_empty() && working != self.working {
-            (self.working, self.owners) = (working, None);
+            self.working = working;
+            self.owners = None;
         }
     }
 
-    /// `all` has the owners in the shape of that epoch, were every follower working.
+    /// The slots' owners among the working followers. `all` has the owners that the config of that `epoch`
+    /// gives if every follower works.
     pub fn owners(&mut self, all: &SlotOwners, epoch: u64, me: NodeId) -> Arc<SlotOwners> {
         self.owners.take_if(|(made_for, _)| *made_for != epoch);
-        let is_working =
-            |follower| follower == me || self.working.as_ref().is_none_or(|it| it.contains(&follower));
+        let is_working = |follower| {
+            follower == me || self.working.as_ref().is_none_or(|working| working.contains(&follower))
+        };
         self.owners.get_or_insert_with(|| (epoch, Arc::new(all.among(is_working)))).1.clone()
     }
 }
@@ -52,7 +60,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_follower_keeps_its_slots_until_no_leader_is_linked_to_it() {
+    fn a_follower_keeps_its_slots_until_no_leader_is_connected_to_it() {
         let all =
             SlotOwners::new(&Topology::new(ClusterSpec::uniform(1, 2, 3, Survive::Nothing)).unwrap(), 0);
         let mut directory = FollowerDirectory::default();

@@ -1,15 +1,18 @@
-//! Which partition has which shard. It is fixed while the node runs, and no other node knows of it.
+//! Assigns the shards to cache partitions.
 
 use std::ops::Range;
 
 use liana_model::ShardId;
 use liana_model::cluster::Topology;
 
-/// A smaller cache could not hold the largest items, and would lose much of its room to half-filled segments.
+/// A smaller cache could not hold the largest items, and would lose much of its memory to half-filled
+/// segments.
 const MIN_CACHE_BYTES: usize = 16 << 20;
-/// A request's number has its partition above these bits.
+/// A request's number has its partition above these bits, so that a response which names no shard can still
+/// be routed.
 const REQUEST_BITS: u32 = 48;
 
+/// Which partition owns each shard. It is fixed while the process runs, and no other node knows of it.
 #[derive(Clone, Debug)]
 pub struct PartitionLayout {
     partitions: usize,
@@ -21,36 +24,39 @@ impl PartitionLayout {
     pub fn balanced(topology: &Topology, partitions: usize, cache_bytes: usize) -> PartitionLayout {
         let useful = usize::from(topology.catalog_shard()).min(cache_bytes / MIN_CACHE_BYTES);
         let partitions = partitions.min(useful).max(1);
-        // Each round starts one further on, since a region's or a leader's shards are often every nth.
+        // Each round starts one partition further on, because the shards of one region or leader are often
+        // every nth shard.
         let deal = |shard: usize| ((shard + shard / partitions) % partitions) as u16;
         PartitionLayout { partitions, partition_of: (0..topology.shards().len()).map(deal).collect() }
     }
 
-    /// Names the partition of each shard, in order.
+    /// Creates a layout from the partition of each shard, in the order of the shards.
     pub fn from_table(partition_of: &[u16]) -> PartitionLayout {
         let partitions = partition_of.iter().max().map_or(1, |&last| usize::from(last) + 1);
         PartitionLayout { partitions, partition_of: partition_of.into() }
     }
 
+    /// How many partitions there are, which is at least one.
     pub fn partitions(&self) -> usize {
         self.partitions
     }
 
-    /// The shard must exist.
+    /// The partition that owns the shard. Panics if the shard does not exist.
     #[inline]
     pub fn partition_of(&self, shard: ShardId) -> usize {
         self.partition_of[usize::from(shard)].into()
     }
 
-    /// An empty range, from which the partition numbers its requests. It starts at random, so that an outcome meant for
-    /// an earlier run of this node matches none.
+    /// An empty range, from which the partition numbers its requests. It starts at random, so that a response
+    /// to an earlier process on this node matches no request.
     pub(crate) fn first_requests(partition: usize, nonce: u64) -> Range<u64> {
         let first = (partition as u64) << REQUEST_BITS | nonce >> (u64::BITS + 1 - REQUEST_BITS);
         first..first
     }
 
     pub(crate) fn partition_of_request(&self, request: u64) -> Option<usize> {
-        Some((request >> REQUEST_BITS) as usize).filter(|&partition| partition < self.partitions)
+        let partition = (request >> REQUEST_BITS) as usize;
+        if partition < self.partitions { Some(partition) } else { None }
     }
 }
 

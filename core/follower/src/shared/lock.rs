@@ -1,19 +1,23 @@
 //! A big-reader lock for each of several values, whose readers never wait.
 //!
-//! Each reading thread has a slot of its own for each value: a mutex, on its own cache line, that holds a reference to the
-//! value. So readers share no memory that they write. To change a value, its one owner raises a flag, takes the reference
-//! out of every slot, and is then the value's only holder. Readers look at the flags between batches, let go of what is
-//! wanted, and do without it until it is back. The owner therefore waits for one batch at most, and for all readers at once.
+//! Each reading thread has its own slot for each value. A slot is a mutex, on its own cache line, that holds
+//! an `Arc` of the value. So no two readers write to the same memory.
 //!
-//! The usual reader-writer locks make a reader wait instead. A reader needs every value, and with sixteen owners some value is
-//! nearly always being changed, so the readers would do little but wait.
+//! To change a value, its one owner sets a flag and takes the `Arc` out of every slot, which leaves the owner
+//! with the only reference. Readers check the flags between batches. They release any value that is wanted,
+//! and do without it until it is published again. The owner therefore waits for one batch at most, and for
+//! all readers in parallel.
+//!
+//! An ordinary reader-writer lock would make the readers wait. A reader needs every value, and with sixteen
+//! owners some value is nearly always being changed, so the readers would do little else.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use smallvec::SmallVec;
 
-/// About as long as a reader takes for a batch, which is less than it takes to sleep and be woken.
+/// An owner spins for about as long as a reader's batch takes, because sleeping and being woken would take
+/// longer.
 const SPINS: usize = 500;
 
 #[repr(align(64))]
@@ -21,14 +25,17 @@ struct Slot<T>(Mutex<Option<Arc<T>>>);
 
 type Guard<'a, T> = MutexGuard<'a, Option<Arc<T>>>;
 
+/// The locks of all values, for all readers.
 pub struct BigReaderLocks<T> {
-    /// For each value. The flags only say when to let go: the mutexes alone make the access exclusive.
+    /// Indexed by value. A flag only tells readers when to release: the mutexes alone make the access
+    /// exclusive.
     is_withdrawn: Box<[AtomicBool]>,
-    /// For each reader, and then for each value.
+    /// Indexed by reader, and then by value.
     slots: Box<[Box<[Slot<T>]>]>,
 }
 
-/// The values that one reader holds. A thread must drop this before it withdraws a value of its own.
+/// The values that one reader holds. A thread must drop this before it withdraws a value, or it would
+/// deadlock.
 pub struct ReadGuards<'a, T> {
     is_withdrawn: &'a [AtomicBool],
     slots: &'a [Slot<T>],
@@ -45,6 +52,7 @@ impl<T> BigReaderLocks<T> {
         }
     }
 
+    /// Locks every value that is published. Each thread must use its own `reader` number.
     pub fn read(&self, reader: usize) -> ReadGuards<'_, T> {
         let slots = &self.slots[reader];
         let mut held = ReadGuards {
@@ -64,6 +72,7 @@ impl<T> BigReaderLocks<T> {
         }
     }
 
+    /// Makes the value available to the readers again.
     pub fn publish(&self, number: usize, value: &Arc<T>) {
         for slots in &self.slots {
             *slots[number].lock() = Some(value.clone());
@@ -85,7 +94,7 @@ impl<T> Slot<T> {
 }
 
 impl<T> ReadGuards<'_, T> {
-    /// Lets go of the values that their owners want, and takes those that have come back.
+    /// Releases the values that their owners want, and locks those that have been published again.
     #[inline]
     pub fn renew(&mut self) {
         for ((guard, slot), is_withdrawn) in self.guards.iter_mut().zip(self.slots).zip(self.is_withdrawn) {
@@ -97,6 +106,7 @@ impl<T> ReadGuards<'_, T> {
         }
     }
 
+    /// Returns `None` while the value is withdrawn.
     #[inline]
     pub fn get(&self, number: usize) -> Option<&T> {
         self.guards[number].as_ref()?.as_deref()
@@ -109,8 +119,11 @@ mod tests {
 
     #[test]
     fn a_reader_does_without_a_withdrawn_value_and_keeps_the_others() {
-        let (locks, values) = (BigReaderLocks::new(2, 1), [Arc::new("first"), Arc::new("second")]);
-        (0..2).for_each(|number| locks.publish(number, &values[number]));
+        let locks = BigReaderLocks::new(2, 1);
+        let values = [Arc::new("first"), Arc::new("second")];
+        for (number, value) in values.iter().enumerate() {
+            locks.publish(number, value);
+        }
         locks.withdraw(0);
         let mut held = locks.read(0);
         assert_eq!((held.get(0), held.get(1)), (None, Some(&"second")));
@@ -122,10 +135,13 @@ mod tests {
 
     #[test]
     fn an_owner_gets_sole_access_though_its_readers_never_stop() {
-        let (locks, is_done) = (BigReaderLocks::new(1, 3), AtomicBool::new(false));
+        let locks = BigReaderLocks::new(1, 3);
+        let is_done = AtomicBool::new(false);
         std::thread::scope(|scope| {
             for reader in 0..3 {
-                let (mut last, locks, is_done) = (0, &locks, &is_done);
+                let mut last = 0;
+                let locks = &locks;
+                let is_done = &is_done;
                 scope.spawn(move || {
                     let mut held = locks.read(reader);
                     while !is_done.load(Ordering::Relaxed) {

@@ -1,4 +1,8 @@
-//! All that a follower's threads share in memory.
+//! The memory that all of a follower's threads share.
+//!
+//! Each piece has a single writer or is a plain counter, so no thread ever waits long for another. The
+//! largest pieces are the partitions' [views](PartitionView), which sessions read through a [`NodeView`]
+//! under a [big-reader lock](lock).
 
 pub(crate) mod directory;
 mod layout;
@@ -30,22 +34,27 @@ use crate::monitoring::Status;
 use crate::source::Outage;
 use crate::subscriptions::{StreamPolicy, UnsubscribePolicy};
 
+/// The sizes and policies that are fixed when a follower starts.
 #[derive(Clone, Copy, Debug)]
 pub struct Settings {
-    /// For all partitions together.
+    /// The memory for the cache, in all partitions together.
     pub cache_bytes: usize,
-    /// For the writes that are unanswered, in all partitions together.
+    /// The memory for unanswered writes, in all partitions together.
     pub write_bytes: usize,
-    /// How much work a near leader is [given at once](crate::admission::Admission), and how large a page of an answer is.
+    /// How many bytes of answers a local leader may be working on for this follower at once.
     pub window_bytes: usize,
+    /// The size of the pages in which a large answer is fetched from a local leader.
     pub page_bytes: usize,
     /// How many threads run sessions.
     pub readers: usize,
+    /// Which shards have a stream before they are needed.
     pub stream_policy: StreamPolicy,
+    /// When a subscription that is no longer read is dropped.
     pub unsubscribe_policy: UnsubscribePolicy,
 }
 
 impl Settings {
+    /// The default settings, for a follower whose sessions all run on one thread.
     pub fn for_one_thread(cache_bytes: usize) -> Settings {
         Settings {
             cache_bytes,
@@ -59,37 +68,39 @@ impl Settings {
     }
 }
 
+/// The state that a follower's partitions, sessions and dispatcher all refer to.
 pub struct Shared {
     pub(crate) me: NodeId,
     pub(crate) layout: PartitionLayout,
     pub(crate) settings: Settings,
+    /// Indexed by partition.
     pub(crate) views: BigReaderLocks<PartitionView>,
     schema: RwLock<Arc<Schema>>,
     pub(crate) directory: Arc<Mutex<FollowerDirectory>>,
-    /// There is one for each shard.
+    /// Indexed by shard.
     route_statuses: Box<[Mutex<RouteStatus>]>,
-    /// For each partition, as of its last tick.
+    /// Each partition's status as of its last tick.
     statuses: Box<[Mutex<Status>]>,
     pub(crate) totals: Totals,
     pub(crate) write_window: WriteWindow,
-    /// The part of the cache's memory that no partition has.
+    /// The part of the cache's memory that no partition has been given.
     pub(crate) spare_cache_bytes: AtomicUsize,
 }
 
-/// What a command is parsed against.
+/// The cluster config and the link types, against which commands are parsed.
 pub struct Schema {
     pub topology: Arc<Topology>,
     pub catalog: Catalog,
-    /// For each region, once a client has asked.
+    /// For each region, which follower owns each slot. It is computed when a client first asks.
     owners: Arc<[OnceLock<SlotOwners>]>,
 }
 
-/// What other threads may know of a shard's source. It is at most one tick old.
+/// What other threads know about a shard's source. It is at most one tick old.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RouteStatus {
     pub primary: Option<Primary>,
     pub has_route: bool,
-    /// Set if the shard is not about to get a route.
+    /// Set if the shard is not expected to get a route soon.
     pub outage: Option<Outage>,
     pub is_cut_off: bool,
 }
@@ -100,11 +111,12 @@ impl Schema {
         Arc::new(Schema { topology, catalog, owners })
     }
 
-    /// The slots' owners take a millisecond to compute, so they are kept for as long as the shape stays.
+    /// The slots' owners take a millisecond to compute, so they are kept until the cluster config changes.
     pub(crate) fn updated(&self, topology: Arc<Topology>, catalog: Catalog) -> Arc<Schema> {
-        match Arc::ptr_eq(&topology, &self.topology) {
-            true => Arc::new(Schema { topology, catalog, owners: self.owners.clone() }),
-            false => Schema::new(topology, catalog),
+        if Arc::ptr_eq(&topology, &self.topology) {
+            Arc::new(Schema { topology, catalog, owners: self.owners.clone() })
+        } else {
+            Schema::new(topology, catalog)
         }
     }
 
@@ -114,6 +126,7 @@ impl Schema {
 }
 
 impl Shared {
+    /// Creates the shared state of the follower `me`. Every partition of `layout` must then be created.
     pub fn new(
         topology: Arc<Topology>,
         me: NodeId,
@@ -135,11 +148,12 @@ impl Shared {
         })
     }
 
+    /// How many cache partitions the follower has.
     pub fn partitions(&self) -> usize {
         self.layout.partitions()
     }
 
-    /// The partition that must be given the job.
+    /// The partition to which the job must be submitted.
     #[inline]
     pub fn partition_for(&self, job: &PartitionJob) -> usize {
         let shard = match &job.0 {
@@ -154,6 +168,7 @@ impl Shared {
         self.layout.partition_of(shard)
     }
 
+    /// The cluster config and the link types that were last published.
     pub fn schema(&self) -> Arc<Schema> {
         self.schema.read().expect("a panic ends the process").clone()
     }
@@ -166,7 +181,7 @@ impl Shared {
         *lock(&self.route_statuses[usize::from(shard)])
     }
 
-    /// Returns the one that it replaces.
+    /// Publishes the shard's status, and returns the previous one.
     pub(crate) fn set_route_status(&self, shard: ShardId, route_status: RouteStatus) -> RouteStatus {
         std::mem::replace(&mut lock(&self.route_statuses[usize::from(shard)]), route_status)
     }
@@ -175,7 +190,7 @@ impl Shared {
         *lock(&self.statuses[partition]) = status;
     }
 
-    /// Whether every shard that is awake streams from the nearest replica, and is led from its home.
+    /// Whether every active shard streams from its nearest replica, and has its primary in its home region.
     pub fn is_ready(&self) -> bool {
         self.statuses.iter().all(|status| lock(status).is_ready)
     }
@@ -185,15 +200,18 @@ impl Shared {
         Status::sum(self.statuses.iter().map(|status| lock(status).clone()))
     }
 
-    /// The mean among the partitions whose misses are being answered.
+    /// How long leaders have lately taken over misses, averaged over the partitions that have had an answer
+    /// lately.
     pub(crate) fn miss_wait(&self) -> Millis {
         (self.totals.get(Gauge::MissWait) / self.totals.get(Gauge::MissWaits).max(1)) as Millis
     }
 
+    /// The memory that the caches of all partitions are using.
     pub fn cache_bytes(&self) -> usize {
         self.totals.get(Gauge::CacheBytes)
     }
 
+    /// How many entries the caches of all partitions hold.
     pub fn cache_entries(&self) -> usize {
         self.totals.get(Gauge::CacheEntries)
     }

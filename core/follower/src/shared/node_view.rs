@@ -12,17 +12,21 @@ use super::lock::ReadGuards;
 use super::usage::Gauge;
 use super::{PartitionView, Schema, Shared, lock};
 
-/// It holds up every partition's owner, so a thread must not keep it while it does anything but run sessions.
+/// Read access to every partition's cache, and to the schema.
+///
+/// No partition can apply a change while a thread holds this, except between the batches of a session. So a
+/// thread must hold it only while it runs sessions.
 pub struct NodeView<'a> {
     shared: &'a Shared,
     schema: Arc<Schema>,
     views: ReadGuards<'a, PartitionView>,
-    /// Fetched only if a cluster client needs it.
+    /// Computed only if a cluster client needs it.
     working_owners: OnceCell<Arc<SlotOwners>>,
 }
 
 impl<'a> NodeView<'a> {
-    /// Each thread has a `reader` number of its own.
+    /// Locks the published views for reading. Each thread must use its own `reader` number, below
+    /// [`Settings::readers`](crate::Settings::readers).
     pub fn open(shared: &'a Shared, reader: usize) -> NodeView<'a> {
         NodeView {
             shared,
@@ -32,7 +36,7 @@ impl<'a> NodeView<'a> {
         }
     }
 
-    /// To be called between batches, so that the owners can change their views.
+    /// Call this between batches, so that the partitions can change their views.
     #[inline]
     pub(crate) fn renew(&mut self) {
         self.views.renew();
@@ -48,11 +52,13 @@ impl<'a> NodeView<'a> {
         self.shared.me
     }
 
+    /// The cluster config as it was when this view was opened.
     #[inline]
     pub fn topology(&self) -> &Arc<Topology> {
         &self.schema.topology
     }
 
+    /// The link types as they were when this view was opened.
     #[inline]
     pub fn catalog(&self) -> &Catalog {
         &self.schema.catalog
@@ -70,14 +76,16 @@ impl<'a> NodeView<'a> {
         })
     }
 
-    /// It may be lower than the truth, which only puts off the pruning of a record.
+    /// The shard's stable version, or zero while its view is withdrawn. A low value only delays the pruning
+    /// of seen versions.
     pub(crate) fn stable(&self, shard: ShardId) -> Version {
         let Some(view) = self.of(shard) else { return 0 };
         fail::fail_point!("seen-versions-pruned-early", |_| view.watermark(shard).version);
         view.shard(shard).stable
     }
 
-    /// A node may come to lead a moment before this follower has the shape that names it.
+    /// Returns `None` if no primary is known, or if this follower's cluster config does not have the
+    /// primary's node yet.
     pub(crate) fn primary_of(&self, shard: ShardId) -> Option<&NodeSpec> {
         self.topology().nodes().get(usize::from(self.shared.route_status(shard).primary?.node))
     }

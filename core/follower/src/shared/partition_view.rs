@@ -1,4 +1,4 @@
-//! What one partition of a follower knows of the graph.
+//! One partition's cache, with the watermarks and subscriptions that say what the cache is valid for.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -14,20 +14,24 @@ use crate::source::Source;
 use crate::source::seen_versions::SeenVersion;
 use crate::subscriptions::UnsubscribePolicy;
 
-/// Every entry that the cache returns is its item's state at the shard's watermark.
+/// The part of a partition that sessions may read. Every entry that the cache returns is its item's state at
+/// the shard's watermark.
 pub struct PartitionView {
     pub(crate) me: NodeId,
     pub(crate) topology: Arc<Topology>,
     pub(crate) cache: Cache,
-    /// Kept apart from the cache, since it must never be evicted. It is empty in all but the catalog's partition.
+    /// The link types, which must never be evicted and so are kept outside the cache. Only the catalog's
+    /// partition has any.
     pub(crate) catalog: Catalog,
-    /// The catalog or the shape has changed since they were last published.
+    /// The catalog or the cluster config has changed since they were last published.
     pub(crate) has_new_schema: bool,
     shards: Vec<ShardFreshness>,
-    /// For each shard. Its source keeps the same, and a new source is handed these.
+    /// What the follower has subscribed to in each shard. The source keeps an identical copy, and a new
+    /// source is sent this one.
     subscriptions: Vec<Subscriptions>,
     pub(crate) unsubscribe_policy: UnsubscribePolicy,
-    /// For each shard, the versions that it streamed before it fell back and that are known to be of its present history.
+    /// For each shard, the versions that were streamed before a fallback, and are known to belong to the
+    /// present history.
     before_fallback: Vec<StreamedVersions>,
 }
 
@@ -46,13 +50,14 @@ struct StreamedVersions {
     through: Version,
 }
 
-/// The state of a shard that a session needs to answer a cache hit.
+/// What a session must check before it serves a hit of one shard.
 #[derive(Clone, Default)]
 pub(crate) struct ShardFreshness {
     pub watermark: Watermark,
     /// Connections [record](crate::source::seen_versions) only the versions above this.
     pub stable: Version,
-    /// The watermark is lower than it has been, so a connection may have seen newer than the cache holds.
+    /// The watermark is lower than it has been, so a connection may have seen a newer version than the cache
+    /// holds.
     pub has_fallen_back: bool,
     /// See [`Source::reads_held`].
     pub reads_held: Range<Millis>,
@@ -67,7 +72,8 @@ impl PartitionView {
         seed: u64,
     ) -> PartitionView {
         let shards = topology.shards().len();
-        let (cache, catalog) = (Cache::new(cache_bytes, shards, seed), Catalog::default());
+        let cache = Cache::new(cache_bytes, shards, seed);
+        let catalog = Catalog::default();
         PartitionView {
             me,
             topology,
@@ -82,12 +88,14 @@ impl PartitionView {
     }
 
     pub(crate) fn adopt_config(&mut self, topology: Arc<Topology>) {
-        (self.topology, self.has_new_schema) = (topology, true);
+        self.topology = topology;
+        self.has_new_schema = true;
     }
 
     /// A new history may have other link types.
     pub(crate) fn forget_catalog(&mut self) {
-        (self.catalog, self.has_new_schema) = (Catalog::default(), true);
+        self.catalog = Catalog::default();
+        self.has_new_schema = true;
     }
 
     #[inline]
@@ -100,7 +108,8 @@ impl PartitionView {
         &self.shards[usize::from(shard)]
     }
 
-    /// To be called whenever a stream or a heartbeat has told the shard's source something.
+    /// Copies what sessions need to know from the shard's source. Call this whenever the source has handled
+    /// an event.
     pub(crate) fn sync_with_source(&mut self, shard: ShardId, source: &Source) {
         let view = &mut self.shards[usize::from(shard)];
         view.stable = source.stable();
@@ -108,7 +117,8 @@ impl PartitionView {
         view.reads_held = source.reads_held();
     }
 
-    /// `changes` are all those since the last watermark.
+    /// Applies `changes`, which must be all the subscribed changes since the last watermark, and sets the new
+    /// watermark.
     pub(crate) fn advance(&mut self, shard: ShardId, watermark: Watermark, changes: &[Change], now: Now) {
         for change in changes {
             self.apply_to_cache(shard, change);
@@ -116,7 +126,7 @@ impl PartitionView {
                 self.update_catalog(change.key, state);
             }
         }
-        // A proposer whose clock runs ahead must not make this copy look fresh for longer than it is.
+        // A primary whose clock runs ahead must not make this cache look fresh for longer than it is.
         self.shards[usize::from(shard)].watermark =
             Watermark { wall_us: watermark.wall_us.min(now.wall_us), ..watermark };
     }
@@ -127,6 +137,8 @@ impl PartitionView {
         self.cache.apply(shard, change);
     }
 
+    /// Caches a fill. After a fallback, an invalidated entry that is newer is kept instead, for the
+    /// connections that have seen it.
     pub(crate) fn fill(&mut self, shard: ShardId, key: Key, state: &[u8]) {
         if !self.shard(shard).has_fallen_back || self.state_before_fallback(shard, key).is_none() {
             self.cache.insert(shard, key, state);
@@ -134,26 +146,30 @@ impl PartitionView {
         self.update_catalog(key, state);
     }
 
-    /// Must come with every fill of an item that the cache lacks.
+    /// Notes that the source now sends the item's changes. This must accompany every fill of an item that the
+    /// cache lacks.
     pub(crate) fn subscribe(&mut self, shard: ShardId, key: Key) {
         fail::fail_point!("subscription-not-recorded", |_| ());
         self.subscriptions[usize::from(shard)].insert(key);
     }
 
+    /// The source has stopped sending these changes, so the entries that depend on them are invalidated.
     pub(crate) fn drop_subscription(&mut self, shard: ShardId, subscription: Subscription) {
         self.subscriptions[usize::from(shard)].remove(subscription);
         fail::fail_point!("unsubscribed-stays-cached", |_| ());
         self.cache.invalidate_subscription(subscription);
     }
 
-    /// Nothing that the cache holds of the shard is used again.
+    /// Invalidates the shard's entries for good: not even [`PartitionView::state_before_fallback`] returns
+    /// them.
     pub(crate) fn invalidate_shard(&mut self, shard: ShardId) {
         self.fall_back(shard);
         let versions = &mut self.before_fallback[usize::from(shard)];
         versions.after = versions.through;
     }
 
-    /// The watermark is about to fall within one history. The shard's entries are of use only to [`PartitionView::state_before_fallback`].
+    /// Invalidates the shard's entries, because the watermark is about to fall within one history. They stay
+    /// available to [`PartitionView::state_before_fallback`] until they are evicted.
     pub(crate) fn fall_back(&mut self, shard: ShardId) {
         let watermark = self.watermark(shard).version;
         let versions = &mut self.before_fallback[usize::from(shard)];
@@ -162,15 +178,15 @@ impl PartitionView {
         self.subscriptions[usize::from(shard)].clear();
     }
 
-    /// The item's entry from before the shard fell back, if that is newer than the watermark. No stream keeps it up to date,
-    /// but it was committed, and it is newer than anything that the present source has.
+    /// The item's entry from before the shard fell back, if that is newer than the watermark. No stream keeps
+    /// the entry up to date, but it was committed, and it is newer than anything that the present source has.
     pub(crate) fn state_before_fallback(&self, shard: ShardId, key: Key) -> Option<ItemState<'_>> {
         let bytes = self.cache.get_even_if_invalidated(key)?;
         // An absent object has no version, so nothing shows how new its entry is.
         let version = SeenVersion::in_state(shard, key, bytes, 0).version;
         let StreamedVersions { after, through } = self.before_fallback[usize::from(shard)];
         let is_newer = version > after.max(self.watermark(shard).version) && version <= through;
-        is_newer.then_some(ItemState { bytes, true_at: version })
+        if is_newer { Some(ItemState { bytes, true_at: version }) } else { None }
     }
 
     pub(crate) fn subscriptions(&self, shard: ShardId) -> &Subscriptions {
@@ -182,7 +198,8 @@ impl PartitionView {
         if key == Key::CATALOG {
             let catalog = Catalog::decode(state);
             if catalog.version >= self.catalog.version {
-                (self.catalog, self.has_new_schema) = (catalog, true);
+                self.catalog = catalog;
+                self.has_new_schema = true;
             }
         }
     }

@@ -1,33 +1,42 @@
-//! How much of each of the node's limits is in use. A partition sees its own part at once, and the others' a turn late.
+//! Adds up the partitions' gauges, so that each limit can apply to the whole node.
+//!
+//! A partition sees its own value at once, and the other partitions' values as of its previous iteration. So
+//! a limit may be exceeded by one iteration's work, and checking it touches no shared memory.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
+/// A quantity that each partition reports once in each iteration.
 #[derive(Clone, Copy)]
 pub enum Gauge {
+    /// The reads that are waiting for a leader, or have been deferred.
     Misses,
-    /// The misses that have been put off to the next tick.
+    /// The reads that have been deferred to the next tick.
     Deferred,
-    /// The reads that wait for their connection's turn.
+    /// The reads that are waiting for admission.
     Queued,
+    /// The unanswered writes.
     Writes,
     /// The memory that unanswered writes take.
     WriteBytes,
     WritesInFlight,
+    /// The shards that have unanswered writes.
     BusyWriteQueues,
     Scans,
-    /// How long leaders have lately taken to answer misses, and how many partitions have had an answer lately.
+    /// How long leaders have lately taken to answer misses, in milliseconds.
     MissWait,
+    /// One if the partition has reported a `MissWait`, so that the total gives the divisor for a mean.
     MissWaits,
     CacheBytes,
     CacheEntries,
-    /// All the bytes that were ever appended to the cache. This count wraps round.
+    /// All the bytes that were ever appended to the cache. This count wraps around.
     Appended,
-    /// See [`super::cache_share`].
+    /// How much the partition has lately appended, by which the cache's memory is divided.
     CacheDemand,
 }
 
 const GAUGES: usize = Gauge::CacheDemand as usize + 1;
 
+/// The sum of each gauge over all partitions.
 #[derive(Default)]
 #[repr(align(64))]
 pub struct Totals([AtomicUsize; GAUGES]);
@@ -52,12 +61,15 @@ impl Usage {
         self.others[of as usize]
     }
 
+    /// Adds the change in this partition's value to the total, and notes the other partitions' sum.
     #[inline]
     pub fn report(&mut self, of: Gauge, own: usize, totals: &Totals) {
-        let (total, before) = (&totals.0[of as usize], std::mem::replace(&mut self.own[of as usize], own));
-        let total = match own == before {
-            true => total.load(Relaxed),
-            false => total.fetch_add(own.wrapping_sub(before), Relaxed),
+        let total = &totals.0[of as usize];
+        let before = std::mem::replace(&mut self.own[of as usize], own);
+        let total = if own == before {
+            total.load(Relaxed)
+        } else {
+            total.fetch_add(own.wrapping_sub(before), Relaxed)
         };
         self.others[of as usize] = total.wrapping_sub(before);
     }

@@ -1,36 +1,40 @@
-//! How many writes a follower keeps in flight.
+//! Congestion control for writes: limits how many a follower keeps in flight.
 //!
-//! A write that is sent and not answered in time ends in `UNKNOWN`, and still costs every replica its work.
-//! One that waits here can be refused, which is a clear answer and costs nothing. So when writes grow slow, fewer
-//! are sent.
+//! A write that is sent and not answered in time ends in `UNKNOWN`, and still costs every replica its work. A
+//! write that waits in the follower can be refused, which is a clear answer and costs nothing. So the window
+//! shrinks when writes become slow.
 //!
-//! A miss waits behind the writes that its leader has been sent and has not yet taken. So fewer are sent when misses grow slow too.
+//! A miss waits behind the writes that its leader has received and not yet processed. So the window also
+//! shrinks when misses become slow.
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use liana_model::Millis;
 
-/// Slower than any write on an idle cluster, however far its two shards are.
+/// No write takes this long on an idle cluster, however far apart its two shards are.
 const SLOW_WRITE: Millis = 1800;
+/// A miss that a local leader takes longer than this to answer may have been queued behind writes.
 const SLOW_MISS: Millis = 25;
-/// The size of a lane's writes in flight: usually, and for a while after a slow miss. A lane may always have one write.
+/// How many bytes of writes one shard may have in flight. One write of any size is always allowed.
 const QUEUE_BYTES: usize = 2 << 20;
+/// The lower limit that applies for [`AFTER_SLOW_MISS`] after a slow miss.
 const QUEUE_BYTES_AFTER_SLOW_MISS: usize = 256 << 10;
 const AFTER_SLOW_MISS: Millis = 1000;
 const MIN_WRITES: usize = 2048;
 const MAX_WRITES: usize = 65_536;
-/// The size is counted in this fraction of a write.
+/// The window is counted in quarters of a write.
 const QUARTERS: usize = 4;
 
-/// All partitions share one.
+/// The window of the whole node, which all partitions share.
 pub struct WriteWindow {
     size: AtomicUsize,
+    /// When a slow miss last halved the window.
     narrowed_at: AtomicU64,
     has_few_bytes_until: AtomicU64,
 }
 
 impl Default for WriteWindow {
-    /// Wide enough from the start for a deep pipeline to cross the world in one trip.
+    /// The window starts wide enough for a deep pipeline to reach a remote primary in one round trip.
     fn default() -> WriteWindow {
         let size = AtomicUsize::new(MAX_WRITES / 4 * QUARTERS);
         WriteWindow { size, narrowed_at: AtomicU64::new(0), has_few_bytes_until: AtomicU64::new(0) }
@@ -38,16 +42,22 @@ impl Default for WriteWindow {
 }
 
 impl WriteWindow {
-    /// A whole window of slow writes halves it, and one of quick writes adds a quarter, if it was in use.
+    /// Notes that a write has ended. A whole window of slow writes halves the window. A whole window of quick
+    /// writes adds a quarter, but only while enough writes are `waiting` to fill it.
     pub fn note(&self, took: Millis, waiting: usize) {
-        _ = self.size.fetch_update(Relaxed, Relaxed, |size| match took > SLOW_WRITE {
-            true => Some((size - 2).max(MIN_WRITES * QUARTERS)),
-            false => (waiting * QUARTERS >= size).then_some((size + 1).min(MAX_WRITES * QUARTERS)),
+        _ = self.size.fetch_update(Relaxed, Relaxed, |size| {
+            if took > SLOW_WRITE {
+                Some((size - 2).max(MIN_WRITES * QUARTERS))
+            } else if waiting * QUARTERS >= size {
+                Some((size + 1).min(MAX_WRITES * QUARTERS))
+            } else {
+                None
+            }
         });
     }
 
-    /// A miss has waited this long for a near leader. A slow one halves the writes in flight, if it was asked for after the
-    /// last time that they were halved.
+    /// Notes how long a miss waited for a local leader. A slow miss halves the writes in flight, unless it
+    /// was sent before the last halving and so says nothing about its effect.
     #[inline]
     pub fn note_miss(&self, wait: Millis, in_flight: impl FnOnce() -> usize, now: Millis) {
         if wait <= SLOW_MISS || now - wait <= self.narrowed_at.load(Relaxed) {
@@ -63,13 +73,14 @@ impl WriteWindow {
         }
     }
 
-    /// A lane sends no further write while it has this many bytes in flight. The count alone would not slow large writes.
+    /// A shard is sent no further write while it has this many bytes in flight. A limit on the count alone
+    /// would not slow large writes.
     pub fn queue_bytes(&self, now: Millis) -> usize {
         if now < self.has_few_bytes_until.load(Relaxed) { QUEUE_BYTES_AFTER_SLOW_MISS } else { QUEUE_BYTES }
     }
 
-    /// How many writes a lane may have in flight, beside `others`: its equal share, or all that they leave.
-    /// Traffic is uneven, and one hot list can put half of it on one lane.
+    /// How many writes one shard may have in flight: an equal share of the window, or all that the `others`
+    /// leave if that is more. Traffic is uneven, and one hot list can put half of it on one shard.
     pub fn room(&self, queues: usize, others: usize) -> usize {
         let size = self.size.load(Relaxed) / QUARTERS;
         size.div_ceil(queues.max(1)).max(size.saturating_sub(others))

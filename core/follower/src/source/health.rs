@@ -1,4 +1,4 @@
-//! Judges whether the follower's copy of a shard is current enough to serve.
+//! Judges whether the follower's cache of a shard is current enough to serve.
 
 use std::ops::Range;
 
@@ -9,19 +9,24 @@ use super::replica::Replica;
 use crate::timeouts::{FALL_BACK_AFTER, HOLD_READS_AFTER};
 
 impl Source {
-    /// When reads must wait for a better stream, unless something is heard before then. They wait while promise 4 is
-    /// about to forbid the follower's copy, but only until the follower would conclude that it is cut off.
+    /// The period in which reads must wait for a better stream, unless a later heartbeat changes it. It is
+    /// usually empty.
+    ///
+    /// The period begins shortly before promise 4 would forbid serving the stale cache. It ends when the
+    /// follower would conclude that its region is cut off, because promise 7 then requires an answer.
     pub fn reads_held(&self) -> Range<Millis> {
         self.behind_since + HOLD_READS_AFTER..self.newer_seen_at.map_or(0, |at| at + FALL_BACK_AFTER)
     }
 
-    /// Whether there could be no better source.
+    /// Whether the stream is advancing, and comes from a current replica that is as near as any.
     pub fn is_ideal(&self, now: Now) -> bool {
-        let mut nearest = self.replicas.iter().filter(|it| it.round_trip == self.replicas[0].round_trip);
-        nearest.any(|it| Some(it.node) == self.node() && it.is_current(now)) && !self.has_stalled(now)
+        let mut nearest =
+            self.replicas.iter().filter(|replica| replica.round_trip == self.replicas[0].round_trip);
+        nearest.any(|replica| Some(replica.node) == self.node() && replica.is_current(now))
+            && !self.has_stalled(now)
     }
 
-    /// Whether the stream has stalled, no replica is current, and no far one answers.
+    /// Whether the stream has stalled, no replica is current, and no remote replica answers.
     pub fn is_cut_off(&self, now: Now) -> bool {
         let is_remote_and_reachable =
             |replica: &Replica| !replica.is_local() && replica.recent_heartbeat(now).is_some();
@@ -30,7 +35,8 @@ impl Source {
             && !self.replicas.iter().any(is_remote_and_reachable)
     }
 
-    /// If so, the follower has no stream, and refuses the shard's reads and writes.
+    /// Whether a replica has reported the shard as lost. The follower then has no stream, and refuses the
+    /// shard's reads and writes.
     pub fn is_lost(&self) -> bool {
         self.lost.is_some()
     }

@@ -1,7 +1,8 @@
-//! Which replicas are asked for heartbeats, and what their answers change.
+//! Decides which replicas are asked for heartbeats, and handles their answers.
 //!
-//! The follower asks, and the answer echoes the follower's clock. So a heartbeat proves that the path works in both
-//! directions, and one that sat in a queue is dated by its request and not by its arrival.
+//! The follower asks, and the answer echoes the follower's clock. So a heartbeat proves that the connection
+//! works in both directions. A heartbeat that was delayed in a queue is dated by its request, and so counts
+//! as an old one.
 
 use std::collections::BTreeMap;
 
@@ -13,12 +14,13 @@ use super::Source;
 use super::replica::{Heartbeat, Replica, reaches};
 use crate::timeouts::{FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER};
 
-/// Gathers one turn's requests, so that each leader gets one message for all of its shards.
+/// Collects the requests of one iteration, so that each leader gets one message for all of its shards.
 #[derive(Default)]
 pub struct HeartbeatRequests(BTreeMap<NodeId, Vec<ShardId>>);
 
 impl HeartbeatRequests {
-    /// Does nothing if the replica has been asked in this round, and dials it if there is no connection.
+    /// Asks the replica at most once in each period of [`HEARTBEAT_EVERY`]. If it is not connected, asks for
+    /// a connection instead.
     fn add(&mut self, shard: ShardId, replica: &mut Replica, connections: &mut Connections, now: Now) {
         let round = Some(now.steady / HEARTBEAT_EVERY);
         if replica.asked_in != round && connections.want(replica.node) {
@@ -35,19 +37,21 @@ impl HeartbeatRequests {
 }
 
 impl Source {
-    /// Asks each replica once in each round, unless a nearer one is current.
+    /// Asks the replicas that are no further away than the nearest current one. So a healthy follower asks
+    /// only its own region.
     pub(super) fn request_heartbeats(
         &mut self,
         requests: &mut HeartbeatRequests,
         connections: &mut Connections,
         now: Now,
     ) {
-        // The region's own replicas are given one round, or a shard would dial every region each time that it wakes.
+        // Local replicas get one period to answer first. Otherwise every activation would connect to every
+        // region.
         let was_just_activated = self.awaits_first_stream && now.since(self.behind_since) < HEARTBEAT_EVERY;
-        let may_still_answer = |it: &Replica| {
-            it.is_local()
-                && it.recent_heartbeat(now).is_none()
-                && (connections.is_up(it.node) || it.reported.version == 0)
+        let may_still_answer = |replica: &Replica| {
+            replica.is_local()
+                && replica.recent_heartbeat(now).is_none()
+                && (connections.is_up(replica.node) || replica.reported.version == 0)
         };
         let is_enough =
             |replica: &&Replica| replica.is_current(now) || (was_just_activated && may_still_answer(replica));
@@ -61,7 +65,8 @@ impl Source {
         }
     }
 
-    /// A shard that is asleep asks its region's replicas now and then, so that it can [remind](Source::remind) them too.
+    /// An inactive shard still asks its local replicas now and then, so that a replica that has restarted
+    /// gets its [reminder](Source::send_last_reported).
     pub fn request_heartbeats_while_inactive(
         &mut self,
         requests: &mut HeartbeatRequests,
@@ -73,6 +78,7 @@ impl Source {
         }
     }
 
+    /// Handles a replica's answer to the request that was sent at `asked_at`.
     pub fn on_heartbeat(
         &mut self,
         from: NodeId,
@@ -86,7 +92,7 @@ impl Source {
         let heartbeat = replica.on_heartbeat(status, asked_at, self.position.version, now);
         let replica = *replica;
         if !heartbeat.status.may_answer {
-            self.remind(&replica, connections);
+            self.send_last_reported(&replica, connections);
         }
         self.note_loss(from, &heartbeat, now);
         if self.is_lost() || (!heartbeat.status.may_answer && self.stream.node() == Some(from)) {
@@ -105,37 +111,45 @@ impl Source {
         self.raise_stable();
     }
 
-    /// A loss outlasts the connection that told of it, so that no older replica is used in the meantime.
+    /// Notes that the shard is lost, or that it has come back. The loss is remembered even if the connection
+    /// to the reporting replica breaks, so that the follower does not move to an older replica in the
+    /// meantime.
     fn note_loss(&mut self, from: NodeId, heartbeat: &Heartbeat, now: Now) {
         let HeartbeatEntry { position, health, may_answer, .. } = heartbeat.status;
-        // A replica with no history is an empty one, and its heartbeat applies to whichever history the shard had.
+        // A replica with no history is empty, and its heartbeat applies to whichever history the shard had.
         let is_superseded = position.history != HistoryId::NONE && position.history < self.furthest.history;
         let history = position.history.max(self.furthest.history);
-        let disproves = |it: &Replica| it.is_current(now) && it.reported.history >= history;
+        let disproves = |replica: &Replica| replica.is_current(now) && replica.reported.history >= history;
         if health == Health::Lost && !is_superseded && !self.replicas.iter().any(disproves) {
             self.lost = Some((from, history));
         }
-        self.lost.take_if(|&mut (witness, lost)| {
-            let is_back = position.history == lost && (heartbeat.is_current() || from == witness);
-            may_answer && (position.history > lost || is_back)
-        });
+        if let Some((reporter, lost_history)) = self.lost {
+            let is_back = position.history == lost_history && (heartbeat.is_current() || from == reporter);
+            if may_answer && (position.history > lost_history || is_back) {
+                self.lost = None;
+            }
+        }
     }
 
-    /// The time that the follower has to catch up starts when a partition ends.
+    /// Detects the end of a network partition, from which the follower's time to catch up is counted.
     fn note_contact(&mut self, replica: &Replica, heartbeat: &Heartbeat) {
         if replica.is_local() && !heartbeat.is_current() {
             return;
         }
         if heartbeat.dated > self.contact_at + SILENT_AFTER {
-            // The dial took two round trips, and the heartbeat one.
+            // The network healed three round trips ago: the new connection took two, and the heartbeat took
+            // one.
             self.behind_since = self.behind_since.max(heartbeat.dated.saturating_sub(3 * replica.round_trip));
         }
         self.contact_at = self.contact_at.max(heartbeat.dated);
     }
 
-    /// A replica syncs its log, but not how much of it is committed, so it restarts a moment behind its followers. In a
-    /// region that is cut off, only they can tell it more, and only they can show that its disk is not an old one.
-    fn remind(&self, replica: &Replica, connections: &mut Connections) {
+    /// Reminds a local replica that may not answer yet of the position that it last reported.
+    ///
+    /// A replica syncs its log but not its commit index, so it restarts slightly behind its followers. If the
+    /// region is cut off, only those followers can tell it what was committed, and so show that its disk is
+    /// not an old one.
+    fn send_last_reported(&self, replica: &Replica, connections: &mut Connections) {
         fail::fail_point!("no-reminder", |_| ());
         if replica.is_local() && replica.reported.version > 0 {
             connections
@@ -143,7 +157,8 @@ impl Source {
         }
     }
 
-    /// Lets the replica notice if its history does not pass through what this follower has seen.
+    /// Lets the replica detect that its history does not pass through the position that this follower has
+    /// seen.
     pub(super) fn send_furthest_seen(&self, replica: NodeId, connections: &mut Connections) {
         if self.furthest.version > 0 {
             connections.send(replica, &Message::FurthestSeen { shard: self.shard, position: self.furthest });

@@ -1,13 +1,35 @@
-//! Where a shard's stream comes from. `docs/failover.md` has the whole mechanism on one page.
+//! Chooses the replica from which a shard's stream comes, and moves the stream when that replica fails.
 //!
-//! Leaders say in [heartbeats] how far each replica has come, and whether it is current. From those, one pure [rule]
-//! names the best replica, and the follower subscribes to it whenever that is not the one that it has.
+//! `docs/failover.md` describes the same mechanism for operators. A replica is *local* if it is in the
+//! follower's region, and *remote* otherwise. It is *current* if it has lately confirmed, with a majority,
+//! that it lacks no committed write.
 //!
-//! A follower keeps its cache when it moves, because the new replica waits until it has reached the follower's watermark
-//! and then replays what was missed. There is one exception. A follower that has streamed from another region is ahead of
-//! its own region's replica, which is all that it has left if the region is then cut off. So it *falls back*: it drops
-//! the shard's cache and takes the lower watermark. Each connection's [record](crate::source::seen_versions) keeps that connection
-//! from going back.
+//! # Choosing a source
+//!
+//! The follower asks replicas for [heartbeats], which say how far each has come and whether it is current.
+//! One pure [rule] turns those into the best replica. On every poll, the follower subscribes to that replica
+//! unless it already has. There is no separate logic for startup, failover or failback: each is just a
+//! different outcome of the rule.
+//!
+//! # Moving without losing the cache
+//!
+//! A subscription names the follower's position. The new source waits until it has reached that position
+//! itself, and then replays the changes that the follower has missed. So the watermark does not fall, and the
+//! cache stays valid. The shard's entries are invalidated only if the source's replay buffer no longer
+//! reaches back that far, or if its history is a new one.
+//!
+//! # Falling back
+//!
+//! There is one case in which the watermark must fall:
+//!
+//! 1. The local replica lags at version 100, so the follower moves to a remote replica and advances to 200.
+//! 2. The region is cut off. The local replica is the only one within reach, and it cannot catch up.
+//! 3. Promise 7 says that the region still answers reads. So after [`FALL_BACK_AFTER`] the follower *falls
+//!    back*: it invalidates the shard's entries, and opens the local stream at 100.
+//!
+//! A connection that read an item at version 150 must not now be shown that item at 90 (promise 8). Each
+//! connection's [seen versions](seen_versions) prevent that, item by item. All other reads are answered from
+//! the local replica.
 
 mod health;
 mod heartbeats;
@@ -31,11 +53,18 @@ pub use self::route::Route;
 use self::rule::Choice;
 use crate::timeouts::{FALL_BACK_AFTER, SILENT_AFTER};
 
+/// The state of the follower's subscription to a shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stream {
     Absent,
-    Opening { choice: Choice, number: u64 },
-    Open { from: NodeId },
+    /// The follower has subscribed, and awaits the `Opened` event that echoes `number`.
+    Opening {
+        choice: Choice,
+        number: u64,
+    },
+    Open {
+        from: NodeId,
+    },
 }
 
 impl Stream {
@@ -48,43 +77,47 @@ impl Stream {
     }
 }
 
+/// What a follower knows about one shard's replicas, and its stream from one of them.
 pub struct Source {
     shard: ShardId,
-    /// Nearest first.
+    /// All of the shard's replicas, nearest first.
     replicas: Vec<Replica>,
-    /// In a small cluster, connections to far leaders are kept ready, so that a failover costs no dial.
+    /// In a small cluster, connections to remote leaders are kept open, so that a failover need not wait for
+    /// one.
     keeps_remote_connections: bool,
-    /// A replica in the region that has stayed slow, and until when it comes last among them.
+    /// A local replica that has stayed slow, and the time until which it ranks last among the local replicas.
     avoided: Option<(NodeId, Millis)>,
 
     stream: Stream,
     streams_opened: u64,
     /// When the stream last opened or advanced.
     advanced_at: Millis,
-    /// The highest version that this stream was asked to hurry for.
+    /// The highest version for which this stream's source has been sent an `AwaitWatermark`.
     awaited: Version,
-    /// The shard has had no stream since it woke, or since the follower started.
+    /// The shard has had no stream since it was activated, or since the follower started.
     awaits_first_stream: bool,
 
-    /// Where the follower's copy stands, and the furthest that it has ever stood.
+    /// The position up to which the follower has applied the stream.
     position: ShardPosition,
+    /// The furthest that `position` has ever been. It is ahead of `position` after a fallback.
     furthest: ShardPosition,
-    /// Every replica in the region has reached this version, so the follower never falls back below it.
+    /// Every local replica has reached this version, so the follower never falls back below it.
     stable: Version,
 
-    /// When a current near replica, or any far one, was last heard.
+    /// When a current local replica, or any remote replica, last answered a heartbeat.
     contact_at: Millis,
-    /// When the stream was last current, or when a partition last ended if that is later.
+    /// When the stream was last current, or when a network partition last healed if that is later.
     behind_since: Millis,
     /// When another replica last said that it is current and ahead of the follower.
     newer_seen_at: Option<Millis>,
-    /// From then on, no replica has been current for longer than an election takes.
+    /// The follower may fall back from this time on. Every heartbeat from a current replica postpones it.
     fall_back_at: Millis,
-    /// A replica that has said that the shard is lost, and its history.
+    /// The replica that has reported the shard as lost, and the history that was lost.
     lost: Option<(NodeId, HistoryId)>,
 
+    /// The shard's primary, as last named by the open stream.
     primary: Option<Primary>,
-    /// The highest term heard of, and when it first was.
+    /// The highest term that a stream has named, and when it was first named.
     elected: (u64, Millis),
     /// When writes last had a route.
     routed_at: Millis,
@@ -122,12 +155,14 @@ impl Source {
         }
     }
 
+    /// Takes the shard's replicas from a new cluster config.
     pub fn reconfigure(&mut self, topology: &Topology, me: NodeId) {
         self.replicas = Replica::all(topology, self.shard, me, &self.replicas);
     }
 
-    /// Asks for the heartbeats that are due, and moves the stream if the rule says so. To be called on each tick, and
-    /// after anything that the rule depends on. `subscriptions` names what the follower's cache may hold.
+    /// Requests the heartbeats that are due, and moves the stream if the rule says so. Call this on each
+    /// tick, and after any event that the rule depends on. `subscriptions` must cover every valid entry of
+    /// the shard in the cache.
     pub fn poll(
         &mut self,
         subscriptions: &Subscriptions,
@@ -147,56 +182,71 @@ impl Source {
         }
     }
 
-    /// Returns whether this is the stream that was asked for.
-    pub fn opened(&mut self, from: NodeId, number: u64, position: &ShardPosition) -> bool {
+    /// Handles an `Opened` event. Returns false, and changes nothing, unless it opens the stream that the
+    /// follower last asked for.
+    pub fn on_opened(&mut self, from: NodeId, number: u64, position: &ShardPosition) -> bool {
         let Stream::Opening { choice, number: awaited } = self.stream else { return false };
         let lowest = ShardPosition { version: choice.at_least, ..self.position };
         let is_awaited = (choice.node, awaited) == (from, number) && reaches(position, &lowest);
         if is_awaited {
-            (self.stream, self.awaited, self.awaits_first_stream) = (Stream::Open { from }, 0, false);
+            self.stream = Stream::Open { from };
+            self.awaited = 0;
+            self.awaits_first_stream = false;
         }
         is_awaited
     }
 
-    /// To be called with every position on a stream, even one that the follower has left.
+    /// Notes a position that a replica has sent on a stream, even on a stream that the follower has left.
     pub fn note_reported(&mut self, from: NodeId, position: ShardPosition) {
         if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == from) {
             replica.note_position(position);
         }
     }
 
-    /// The open stream has brought the follower to that position.
-    pub fn advanced(&mut self, position: ShardPosition, health: Health, now: Now) {
-        (self.position, self.advanced_at) = (position, now.steady);
+    /// Notes that the open stream has brought the follower to `position`.
+    pub fn on_advanced(&mut self, position: ShardPosition, health: Health, now: Now) {
+        debug_assert!(self.node().is_some(), "only an open stream advances the follower");
+        self.position = position;
+        self.advanced_at = now.steady;
         if reaches(&position, &self.furthest) {
             self.furthest = position;
         }
-        // A stream that is stuck in a queue still says that it is current, but its heartbeats are late.
-        let is_on_time = |it: &Replica| Some(it.node) == self.node() && it.recent_heartbeat(now).is_some();
+        // A stream that is delayed in a queue still claims to be current. Only its late heartbeats reveal the
+        // delay.
+        let is_on_time =
+            |replica: &Replica| Some(replica.node) == self.node() && replica.recent_heartbeat(now).is_some();
         if health == Health::Current && self.replicas.iter().any(is_on_time) {
             self.behind_since = now.steady;
         }
         self.raise_stable();
     }
 
-    /// The connection to that peer has broken, or the peer has ended the stream. What it said before no longer counts.
+    /// Forgets the peer's heartbeat and closes its stream, because the connection has broken or the peer has
+    /// ended the stream.
     pub fn forget_peer(&mut self, peer: NodeId, connections: &mut Connections) {
         if let Some(replica) = self.replicas.iter_mut().find(|replica| replica.node == peer) {
-            (replica.heartbeat, replica.asked_in) = (None, None);
+            replica.heartbeat = None;
+            replica.asked_in = None;
         }
         if self.stream.node() == Some(peer) {
             self.close(connections);
         }
     }
 
-    /// A stream is wanted again. In a region that is `cut_off`, reads do not wait in vain for a current replica.
+    /// Restarts the timers of a shard that was inactive. If the region is known to be `cut_off`, the follower
+    /// may fall back at once, so that reads do not wait in vain for a current replica.
     pub fn activate(&mut self, cut_off: bool, now: Now) {
-        (self.awaits_first_stream, self.newer_seen_at, self.lost) = (true, None, None);
-        (self.contact_at, self.behind_since, self.routed_at) = (now.steady, now.steady, now.steady);
+        self.awaits_first_stream = true;
+        self.newer_seen_at = None;
+        self.lost = None;
+        self.contact_at = now.steady;
+        self.behind_since = now.steady;
+        self.routed_at = now.steady;
         self.fall_back_at = if cut_off { now.steady } else { now.steady + FALL_BACK_AFTER };
     }
 
-    /// A read that was held up behind its connection's write has less time left to wait for the shard to wake.
+    /// A read that was blocked behind its connection's write has less time left. If the shard has no stream
+    /// yet, the wait for a current replica is shortened to match.
     #[inline]
     pub fn note_read(&mut self, arrived_at: Millis) {
         if self.awaits_first_stream {
@@ -212,16 +262,17 @@ impl Source {
         self.furthest
     }
 
+    /// The version that every local replica has reached. Connections need not record versions up to this one.
     pub fn stable(&self) -> Version {
         self.stable
     }
 
-    /// The replica whose stream is open. Nothing that another sends about the shard may be believed.
+    /// The replica whose stream is open. Stream events from any other node must be ignored.
     pub fn node(&self) -> Option<NodeId> {
         if let Stream::Open { from } = self.stream { Some(from) } else { None }
     }
 
-    /// To the replica that it streams from.
+    /// The round trip to the replica whose stream is open, or zero if there is none.
     pub fn round_trip(&self) -> Millis {
         self.replicas
             .iter()
@@ -229,9 +280,12 @@ impl Source {
             .map_or(0, |replica| replica.round_trip)
     }
 
-    /// A watermark that comes with no change for this follower is sent only on a beat, unless it is awaited.
+    /// Asks the source to send its watermark as soon as that reaches `version`. Otherwise a watermark that
+    /// comes with no change for this follower waits for the leader's next heartbeat tick.
     pub fn await_watermark(&mut self, version: Version, connections: &mut Connections) {
-        if let Some(peer) = self.node().filter(|_| version > self.awaited) {
+        if version > self.awaited
+            && let Some(peer) = self.node()
+        {
             self.awaited = version;
             connections.send(peer, &Message::AwaitWatermark { shard: self.shard, version });
         }
@@ -250,17 +304,21 @@ impl Source {
     fn subscribe(&mut self, choice: Choice, subscriptions: Subscriptions, connections: &mut Connections) {
         self.close(connections);
         self.streams_opened += 1;
-        let (shard, stream, Choice { node, at_least }) = (self.shard, self.streams_opened, choice);
+        let shard = self.shard;
+        let stream = self.streams_opened;
+        let Choice { node, at_least } = choice;
         self.stream = Stream::Opening { choice, number: stream };
         self.send_furthest_seen(node, connections);
         connections
             .send(node, &Message::Subscribe { shard, stream, from: self.position, at_least, subscriptions });
     }
 
+    /// Unsubscribes from the stream, whether it is open or still opening.
     pub fn close(&mut self, connections: &mut Connections) {
         if let Some(node) = self.stream.node() {
             connections.send(node, &Message::Unsubscribe { shard: self.shard });
         }
-        (self.stream, self.primary) = (Stream::Absent, None);
+        self.stream = Stream::Absent;
+        self.primary = None;
     }
 }

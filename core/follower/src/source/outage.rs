@@ -1,4 +1,4 @@
-//! Why a shard takes no writes.
+//! Explains to a client why a shard takes no writes.
 
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, Now, ShardId};
@@ -7,33 +7,38 @@ use liana_protocol::resp::{Code, Error};
 use super::Source;
 use crate::timeouts::INVERSE_OUTAGE;
 
+/// The reason why a shard has no route for writes.
 #[derive(Clone, Copy)]
 pub enum Outage {
     Lost,
-    /// That replica says that it cannot write to its disk.
+    /// This replica has reported that it cannot write to its disk.
     ReadOnly(NodeId),
     NoPrimary,
 }
 
 impl Outage {
-    /// For a source that has no route.
+    /// The most specific reason why `source` has no route.
     pub fn of(source: &Source, now: Now) -> Outage {
-        match source.is_lost() {
-            true => Outage::Lost,
-            false => source.read_only_replica(now).map_or(Outage::NoPrimary, Outage::ReadOnly),
+        if source.is_lost() {
+            Outage::Lost
+        } else {
+            source.read_only_replica(now).map_or(Outage::NoPrimary, Outage::ReadOnly)
         }
     }
 
-    /// Returns `None` if a write whose inverse is for this source's shard may still wait for a route. A change of source
-    /// alone can take longer than [`INVERSE_OUTAGE`], where regions are far apart.
-    pub fn for_inverses(remote: &Source, now: Now) -> Option<Outage> {
-        (remote.is_lost() || (remote.outage(now) > INVERSE_OUTAGE && !remote.is_changing(now)))
-            .then(|| Outage::of(remote, now))
+    /// Returns `None` if a write whose inverse belongs to this source's shard should keep waiting for a
+    /// route. It keeps waiting during a change of source, which can take longer than [`INVERSE_OUTAGE`] if
+    /// regions are far apart.
+    pub fn for_inverses(source: &Source, now: Now) -> Option<Outage> {
+        let has_lasted = source.outage(now) > INVERSE_OUTAGE && !source.is_changing(now);
+        if source.is_lost() || has_lasted { Some(Outage::of(source, now)) } else { None }
     }
 
     pub fn error(self, shard: ShardId, topology: &Topology) -> Error {
-        // Another partition may know of a node a moment before this one does.
-        let name = |node: NodeId| topology.nodes().get(usize::from(node)).map_or("a leader", |it| &it.name);
+        // The outage may come from another partition, which can learn of a new node a moment before this one
+        // does.
+        let name =
+            |node: NodeId| topology.nodes().get(usize::from(node)).map_or("a leader", |spec| &spec.name);
         let why = match self {
             Outage::Lost => return shard_is_lost(shard),
             Outage::ReadOnly(node) => format!("{} cannot write to its disk", name(node)),

@@ -7,40 +7,45 @@ use liana_protocol::peer::{Health, HeartbeatEntry};
 
 use crate::timeouts::{HEARTBEAT_EVERY, SILENT_AFTER};
 
+/// One replica's place in the cluster config, and what it has told this follower.
 #[derive(Clone, Copy)]
 pub struct Replica {
     pub node: NodeId,
-    /// Zero within the follower's region.
+    /// The configured round trip from the follower. It is zero within the follower's region.
     pub round_trip: Millis,
-    /// It is moving away, so its followers should go over to the new replica before this one is deleted.
+    /// The replica is moving to another node, so followers should switch to its replacement before it is
+    /// deleted.
     pub is_leaving: bool,
-    /// It is in the shard's home region.
+    /// The replica is in the shard's home region.
     pub is_at_home: bool,
-    /// It is the first of its region's replicas. Clients send a slot's reads to a follower that is paired with that one.
+    /// The replica is the first of the shard's local replicas. Clients send a slot's reads to a follower that
+    /// is paired with it.
     pub is_paired: bool,
-    /// The last one on the present connection.
+    /// The last heartbeat on the present connection.
     pub heartbeat: Option<Heartbeat>,
-    /// The furthest position that it has reported while it was allowed to answer.
+    /// The furthest position that the replica has reported while it was allowed to answer.
     pub reported: ShardPosition,
-    /// The round in which it was last asked for a heartbeat.
+    /// The number of the period in which the replica was last asked for a heartbeat.
     pub asked_in: Option<u64>,
 }
 
+/// A replica's answer, and how it compares with the previous one.
 #[derive(Clone, Copy)]
 pub struct Heartbeat {
     pub status: HeartbeatEntry,
-    /// When it would have arrived, had it not been delayed in either direction.
+    /// When the heartbeat would have arrived, had it not been delayed in either direction.
     pub dated: Millis,
     /// How many heartbeats in a row have said that the replica is current.
     pub current_streak: u32,
-    /// The follower's watermark when it arrived.
+    /// The follower's watermark when the heartbeat arrived.
     pub follower_was_at: Version,
-    /// Whether the replica has reached what the follower's watermark was one heartbeat earlier.
+    /// Whether the replica has reached the watermark that the follower had at the previous heartbeat.
     pub keeps_up: bool,
 }
 
 impl Replica {
-    /// The shard's replicas, nearest first. What is known of the `earlier` ones is kept.
+    /// Lists the shard's replicas, nearest first. Those that are also in `earlier` keep their heartbeats and
+    /// positions.
     pub fn all(topology: &Topology, shard: ShardId, me: NodeId, earlier: &[Replica]) -> Vec<Replica> {
         let paired = topology.group(shard).replicas().find(|&node| topology.distance(me, node) == 0);
         let replica = |node| {
@@ -71,8 +76,9 @@ impl Replica {
         own: Version,
         now: Now,
     ) -> Heartbeat {
-        // A restarted replica can say that it may answer too soon for this follower: another follower may have known less,
-        // or it may have won an election and have yet to commit.
+        // A restarted replica may allow itself to answer while it is still behind what it reported to this
+        // follower. It may have been reminded by a follower that knew less, or have won an election and not
+        // yet committed.
         status.may_answer &= reaches(&status.position, &self.reported);
         if status.may_answer {
             self.note_position(status.position);
@@ -83,12 +89,12 @@ impl Replica {
             status,
             dated: asked_at.saturating_add(self.round_trip).min(now.steady),
             current_streak: if is_current {
-                earlier.map_or(0, |it| it.current_streak).saturating_add(1)
+                earlier.map_or(0, |earlier| earlier.current_streak).saturating_add(1)
             } else {
                 0
             },
             follower_was_at: own,
-            keeps_up: status.position.version >= earlier.map_or(own, |it| it.follower_was_at),
+            keeps_up: status.position.version >= earlier.map_or(own, |earlier| earlier.follower_was_at),
         };
         *self.heartbeat.insert(heartbeat)
     }
@@ -99,12 +105,12 @@ impl Replica {
         }
     }
 
-    /// `None` if the replica is silent.
+    /// The last heartbeat, or `None` if the replica is silent.
     pub fn recent_heartbeat(&self, now: Now) -> Option<&Heartbeat> {
         self.heartbeat.as_ref().filter(|heartbeat| now.since(heartbeat.dated) < SILENT_AFTER)
     }
 
-    /// Whether its last heartbeats came with no delay, so that misses get through too.
+    /// Whether the last heartbeat came without delay, which suggests that misses would get through too.
     pub fn is_prompt(&self, now: Now) -> bool {
         self.heartbeat.is_some_and(|heartbeat| now.since(heartbeat.dated) < 2 * HEARTBEAT_EVERY)
     }
@@ -124,7 +130,7 @@ impl Heartbeat {
     }
 }
 
-/// Whether a copy at `position` has come at least as far as `other`. A later history supersedes all of an earlier one.
+/// Whether `position` is at least as far as `other`. A later history supersedes all of an earlier one.
 pub fn reaches(position: &ShardPosition, other: &ShardPosition) -> bool {
     (position.history, position.version) >= (other.history, other.version)
 }

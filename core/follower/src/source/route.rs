@@ -7,9 +7,10 @@ use super::Source;
 use super::replica::Replica;
 use crate::timeouts::SILENT_AFTER;
 
-/// The one path that a shard's writes take for now.
+/// The path of a shard's writes. One route never reorders writes, but two different routes may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {
+    /// The follower's source, which forwards the writes.
     pub via: NodeId,
     pub primary: Primary,
 }
@@ -26,27 +27,32 @@ impl Source {
         }
     }
 
-    /// Writes are not routed through a stream that has stalled, unless a primary has just been elected: its first commit
-    /// is still a round trip away, and they need not wait for that.
+    /// The present route for writes, if there is one.
+    ///
+    /// Writes are not routed through a stream that has stalled. The exception is a primary that has just been
+    /// elected: its stream cannot advance until its first commit, and writes need not wait for that.
     pub fn route(&self, now: Now) -> Option<Route> {
         let route = Route { via: self.node()?, primary: self.primary? };
-        (!self.has_stalled(now) || now.since(self.elected.1) < SILENT_AFTER).then_some(route)
+        let (_, elected_at) = self.elected;
+        let is_newly_elected = now.since(elected_at) < SILENT_AFTER;
+        if !self.has_stalled(now) || is_newly_elected { Some(route) } else { None }
     }
 
-    /// For how long writes have had no route.
+    /// How long writes have had no route.
     pub fn outage(&self, now: Now) -> Millis {
         if self.route(now).is_some() { 0 } else { now.since(self.routed_at) }
     }
 
-    /// Whether it is between two streams, and the next can still be expected.
+    /// Whether the shard is between two streams, and a current replica may still turn up.
     pub fn is_changing(&self, now: Now) -> bool {
         self.node().is_none() && now.steady < self.fall_back_at
     }
 
-    /// A replica that says it cannot write to its disk.
+    /// A replica that has lately reported that it cannot write to its disk.
     pub fn read_only_replica(&self, now: Now) -> Option<NodeId> {
-        let is_read_only =
-            |it: &&Replica| it.recent_heartbeat(now).is_some_and(|it| it.status.health == Health::ReadOnly);
+        let is_read_only = |replica: &&Replica| {
+            replica.recent_heartbeat(now).is_some_and(|heartbeat| heartbeat.status.health == Health::ReadOnly)
+        };
         self.replicas.iter().find(is_read_only).map(|replica| replica.node)
     }
 }

@@ -1,4 +1,4 @@
-//! Which of a region's replicas a follower prefers, and which it may ask when that one is slow.
+//! Ranks a shard's replicas, and names those that may be sent a hedge when the source is slow.
 
 use liana_model::{NodeId, Now};
 
@@ -7,32 +7,35 @@ use super::replica::Replica;
 use crate::timeouts::AVOID_FOR;
 
 impl Source {
+    /// Whether the follower's region has at least two replicas of the shard.
     #[inline]
     pub fn has_second_copy(&self) -> bool {
         self.replicas.get(1).is_some_and(Replica::is_local)
     }
 
-    /// The region's current replicas other than the source, if the source is in the region too or there is none.
+    /// The current local replicas other than the source. There are none while the source is remote.
     pub fn second_copies(&self, now: Now) -> impl Iterator<Item = NodeId> {
         let local = self.replicas.iter().take_while(|replica| replica.is_local());
         let is_source_local =
             self.node().is_none_or(|peer| local.clone().any(|replica| replica.node == peer));
-        // The watermark must be one that no connection has seen beyond.
+        // A hedge is answered at the follower's watermark, so no connection may have seen beyond that
+        // watermark.
         let is_caught_up = !self.awaits_first_stream && self.position.version >= self.furthest.version;
         let may_ask = self.has_second_copy() && is_source_local && is_caught_up;
         local
-            .filter(move |it| may_ask && Some(it.node) != self.node() && it.is_current(now))
-            .map(|it| it.node)
+            .filter(move |replica| may_ask && Some(replica.node) != self.node() && replica.is_current(now))
+            .map(|replica| replica.node)
     }
 
-    /// If that leader is the source, the rule prefers the region's other replicas for a while.
+    /// If `leader` is the source, makes the rule prefer the region's other replicas for [`AVOID_FOR`].
     pub fn avoid(&mut self, leader: NodeId, now: Now) {
         if self.node() == Some(leader) {
             self.avoided = Some((leader, now.steady + AVOID_FOR));
         }
     }
 
-    /// Lower is better. Of two regions that are equally far, the shard's home saves each write a hop.
+    /// A lower rank is better. Of two regions that are equally far, the shard's home wins, because it saves
+    /// each write a hop.
     pub(super) fn rank(&self, replica: &Replica, now: Now) -> impl Ord + use<> {
         let is_avoided = self.avoided.is_some_and(|(node, until)| node == replica.node && now.steady < until);
         (replica.round_trip, replica.is_leaving, !replica.is_at_home, is_avoided, !replica.is_paired)

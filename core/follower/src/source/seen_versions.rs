@@ -1,15 +1,18 @@
-//! The versions that a connection has written or been shown, which keep it from going back.
+//! Remembers the versions that a connection has written or read, so that a fallback never takes the
+//! connection back.
 //!
-//! A follower that [falls back](crate::source) serves a shard from a lower watermark than before. That is right for every
-//! item, except one that the reader has already written or seen at a version above the new watermark (promises 2 and 8).
-//! So each connection records the version of each item, and a read whose answer would be older gets `UNAVAILABLE`.
+//! After a [fallback](crate::source), a follower serves a shard from a lower watermark than before. That is
+//! allowed for every item, except those that the reader has already written or read at a higher version
+//! (promises 2 and 8). So each connection records the version of each item. A read that would go back is
+//! answered from the entry that was cached before the fallback, if that entry is still in memory and new
+//! enough. Otherwise it gets `UNAVAILABLE`.
 //!
-//! A follower never falls back below the version that all of its region's replicas have reached, which is the shard's
-//! *stable* version. Nothing up to that needs a record. With one replica in the region and a stream from it, every version
-//! is stable, and the record stays empty.
+//! A follower never falls back below the version that all of its local replicas have reached, which is the
+//! shard's *stable* version. So only versions above that are recorded. With one local replica and a stream
+//! from it, every version is stable, and the table stays empty.
 //!
-//! A record that overflows replaces its oldest entries with a *floor* for their shard, which counts for all of the shard's
-//! items. It then refuses more than it must, and never less.
+//! A table that overflows replaces its oldest entries with a *floor* for their shard, which stands for all of
+//! the shard's items. The connection may then be refused more often than necessary, but it never goes back.
 
 use std::collections::BTreeMap;
 
@@ -17,28 +20,30 @@ use liana_model::list::List;
 use liana_model::object::Object;
 use liana_model::{Key, Map, ShardId, Version};
 
-/// For one connection. These fill a table of 65,536 slots, which takes 2.1 MiB.
+/// The limit for one connection. This many items fill a hash table of 65,536 buckets, which takes 2.1 MiB.
 pub const CONNECTION_ITEMS: usize = 57_344;
-/// For the writes that the whole follower has acknowledged: 17 MiB.
+/// The limit for the writes that the whole follower has acknowledged, which takes 17 MiB.
 pub const FOLLOWER_ITEMS: usize = 8 * CONNECTION_ITEMS;
 const MIN_CALLS_BETWEEN_PRUNINGS: usize = 64;
 
-/// One version of one item, as a client was told of it.
+/// The version of one item that a client has been shown.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SeenVersion {
     pub version: Version,
     pub shard: ShardId,
-    /// An absent object has no version and may have been deleted a moment ago, so `version` is the shard's watermark.
-    /// Finding it absent again is not going back.
+    /// The object was absent. An absent object has no version and may have just been deleted, so `version` is
+    /// the shard's watermark. Finding the object absent again never counts as going back.
     pub is_absent: bool,
 }
 
 impl SeenVersion {
+    /// What a client sees when it is answered from `state`, which is true at `watermark`.
     #[inline]
     pub fn in_state(shard: ShardId, key: Key, state: &[u8], watermark: Version) -> SeenVersion {
-        let version = match key.is_object() {
-            true => Object::decode(state).map(|object| object.version),
-            false => Some(List::decode(state).version),
+        let version = if key.is_object() {
+            Object::decode(state).map(|object| object.version)
+        } else {
+            Some(List::decode(state).version)
         };
         fail::fail_point!("absence-not-recorded", version.is_none(), |_| SeenVersion {
             version: 0,
@@ -53,11 +58,14 @@ impl SeenVersion {
     }
 }
 
+/// A bounded table of the newest version seen of each item.
 pub struct SeenVersions {
     items: Map<Key, SeenVersion>,
+    /// For each shard, the highest version among the entries that were dropped for lack of room.
     floors: BTreeMap<ShardId, Version>,
     limit: usize,
-    /// Counts the calls of [`SeenVersions::prune`] and [`SeenVersions::note`] that must pay for the next walk over `items`.
+    /// How many calls of [`SeenVersions::prune`] and [`SeenVersions::note`] remain before `items` is pruned.
+    /// This amortizes the walk over the table.
     until_pruned: usize,
 }
 
@@ -66,7 +74,7 @@ impl SeenVersions {
         SeenVersions { items: Map::default(), floors: BTreeMap::new(), limit, until_pruned: 0 }
     }
 
-    /// The newest that the item may have been seen.
+    /// The highest version at which the item may have been seen.
     #[inline]
     pub fn get(&self, shard: ShardId, key: Key) -> SeenVersion {
         let floor = self.floors.get(&shard).copied().unwrap_or(0);
@@ -77,7 +85,8 @@ impl SeenVersions {
     pub fn note(&mut self, key: Key, seen: SeenVersion) {
         if let Some(known) = self.items.get_mut(&key) {
             known.version = known.version.max(seen.version);
-            // Once the object has been seen, its absence on an older replica may date from before its creation.
+            // Once the object has been seen to exist, its absence on an older replica may date from before
+            // its creation.
             known.is_absent &= seen.is_absent;
             return;
         }
@@ -88,7 +97,8 @@ impl SeenVersions {
         self.until_pruned = self.until_pruned.saturating_sub(1);
     }
 
-    /// Now and then, forgets what has become stable. It is cheap enough to call for every command.
+    /// Periodically forgets the versions that have become stable. It is cheap enough to call for every
+    /// command.
     #[inline]
     pub fn prune(&mut self, stable: impl Fn(ShardId) -> Version) {
         if self.items.is_empty() {
@@ -102,12 +112,13 @@ impl SeenVersions {
         }
     }
 
+    /// The table's memory. Each bucket has one control byte, and the table is at most seven eighths full.
     #[inline]
     pub fn bytes(&self) -> usize {
         self.items.capacity() * (size_of::<(Key, SeenVersion)>() + 1) * 8 / 7
     }
 
-    /// Gives up its memory, and with it its precision. Returns whether it had any.
+    /// Frees the table by turning all entries into floors. Returns whether that freed any memory.
     pub fn collapse(&mut self) -> bool {
         let had_memory = self.bytes() > 0;
         self.turn_into_floors(Version::MAX);
@@ -130,7 +141,8 @@ impl SeenVersions {
         self.retain(|seen| seen.version > newest_dropped);
     }
 
-    /// Builds a new table, because one with deleted slots in it would keep its memory, and could grow past the bound.
+    /// Builds a new table, because a table with tombstones would keep its memory, and could grow past the
+    /// bound.
     fn retain(&mut self, is_kept: impl Fn(&SeenVersion) -> bool) {
         self.items = std::mem::take(&mut self.items).into_iter().filter(|(_, seen)| is_kept(seen)).collect();
     }
@@ -141,46 +153,52 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_record_that_overflows_stays_within_its_bound_and_never_claims_less_than_was_seen() {
-        let mut record = SeenVersions::new(CONNECTION_ITEMS);
+    fn a_table_that_overflows_stays_within_its_bound_and_never_claims_less_than_was_seen() {
+        let mut versions = SeenVersions::new(CONNECTION_ITEMS);
         for id in 1..=300_000 {
-            record.note(Key::object(id), SeenVersion::written(0, id));
-            assert!(record.bytes() < 2200 << 10);
+            versions.note(Key::object(id), SeenVersion::written(0, id));
+            assert!(versions.bytes() < 2200 << 10);
         }
-        assert!((1..=300_000).all(|id| record.get(0, Key::object(id)).version >= id));
+        assert!((1..=300_000).all(|id| versions.get(0, Key::object(id)).version >= id));
         assert!(
-            (260_000..=300_000).all(|id| record.get(0, Key::object(id)).version == id),
+            (260_000..=300_000).all(|id| versions.get(0, Key::object(id)).version == id),
             "the newest are exact"
         );
-        assert_eq!(record.get(1, Key::object(0)).version, 0, "another shard has no floor");
+        assert_eq!(versions.get(1, Key::object(0)).version, 0, "another shard has no floor");
     }
 
     #[test]
     fn an_object_that_was_seen_never_counts_as_only_absent_whatever_the_order() {
-        let (present, absent) =
-            (SeenVersion::written(0, 7), SeenVersion { version: 8, shard: 0, is_absent: true });
+        let present = SeenVersion::written(0, 7);
+        let absent = SeenVersion { version: 8, shard: 0, is_absent: true };
         for order in [[present, absent], [absent, present]] {
-            let mut record = SeenVersions::new(CONNECTION_ITEMS);
-            order.into_iter().for_each(|seen| record.note(Key::object(1), seen));
-            assert_eq!(record.get(0, Key::object(1)), SeenVersion::written(0, 8));
+            let mut versions = SeenVersions::new(CONNECTION_ITEMS);
+            for seen in order {
+                versions.note(Key::object(1), seen);
+            }
+            assert_eq!(versions.get(0, Key::object(1)), SeenVersion::written(0, 8));
         }
     }
 
     #[test]
-    fn a_record_that_collapses_keeps_a_floor_and_no_memory() {
-        let mut record = SeenVersions::new(CONNECTION_ITEMS);
-        record.note(Key::object(1), SeenVersion::written(0, 70));
-        assert_eq!([record.collapse(), record.collapse()], [true, false]);
-        assert_eq!((record.get(0, Key::object(1)).version, record.bytes()), (70, 0));
+    fn a_table_that_collapses_keeps_a_floor_and_no_memory() {
+        let mut versions = SeenVersions::new(CONNECTION_ITEMS);
+        versions.note(Key::object(1), SeenVersion::written(0, 70));
+        assert_eq!([versions.collapse(), versions.collapse()], [true, false]);
+        assert_eq!((versions.get(0, Key::object(1)).version, versions.bytes()), (70, 0));
     }
 
     #[test]
-    fn a_record_gives_its_memory_back_once_the_region_has_caught_up() {
-        let mut record = SeenVersions::new(CONNECTION_ITEMS);
-        (1..=1000).for_each(|id| record.note(Key::object(id), SeenVersion::written(0, id)));
-        record.prune(|_| 400);
-        assert_eq!([400, 401].map(|id| record.get(0, Key::object(id)).version), [0, 401]);
-        (0..1000).for_each(|_| record.prune(|_| 1000));
-        assert_eq!(record.bytes(), 0);
+    fn a_table_gives_its_memory_back_once_the_region_has_caught_up() {
+        let mut versions = SeenVersions::new(CONNECTION_ITEMS);
+        for id in 1..=1000 {
+            versions.note(Key::object(id), SeenVersion::written(0, id));
+        }
+        versions.prune(|_| 400);
+        assert_eq!([400, 401].map(|id| versions.get(0, Key::object(id)).version), [0, 401]);
+        for _ in 0..1000 {
+            versions.prune(|_| 1000);
+        }
+        assert_eq!(versions.bytes(), 0);
     }
 }

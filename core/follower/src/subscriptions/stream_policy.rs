@@ -1,8 +1,8 @@
 //! Which shards a follower keeps streams for.
 //!
-//! Every stream costs a few watermarks a second. With thousands of shards that is too much for each
-//! follower, so a stream is opened when a job needs it, and closed when jobs have stopped coming. Clients
-//! that route then leave each follower with little more than its own slice of the shards.
+//! Every stream costs a few watermarks a second. With thousands of shards that is too much, so a shard is
+//! *activated* when a job needs it, and deactivated when its jobs have stopped. If clients route their reads
+//! by slot, each follower then has streams for little more than its own share of the shards.
 
 use std::collections::BTreeMap;
 
@@ -11,27 +11,36 @@ use liana_model::{Millis, Now, ShardId};
 
 use crate::timeouts::{LINGER_PER_FILL, STREAM_LINGER, STREAM_OPENING_TIME, UNFILLED_STREAM_LINGER};
 
-/// With no more shards than this, all their streams cost less than it would to wait for one to open.
+/// With no more shards than this, keeping every stream open costs less than making reads wait for streams to
+/// open.
 const FEW_SHARDS: usize = 256;
-/// With no more nodes than this, a follower may as well keep links to the leaders of every region.
+/// With no more nodes than this, a follower can afford to stay connected to the leaders of every region.
 const FEW_NODES: usize = 50;
 
+/// Which streams and connections a follower keeps open before they are needed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StreamPolicy {
+    /// Every shard has a stream. The follower also stays connected to remote replicas, so that a failover
+    /// need not wait for a connection.
     AllShards,
-    /// Every shard too, but with no link to a far replica until it is needed.
+    /// Every shard has a stream, but the follower connects to a remote replica only when it needs that
+    /// replica.
     AllShardsLazyConnections,
-    /// `linger` must be longer than any job may take.
+    /// Only the shards that have had a recent job have a stream. Connections to remote replicas are lazy too.
     OnDemand {
+        /// How long a stream that has brought fills stays open after its last job. It must be longer than any
+        /// job can take.
         linger: Millis,
     },
 }
 
 impl StreamPolicy {
+    /// Whether the follower connects to remote leaders only when it needs them.
     pub fn connects_lazily(self) -> bool {
         self != StreamPolicy::AllShards
     }
 
+    /// Chooses the policy that suits the cluster's number of shards and nodes.
     pub fn for_cluster(topology: &Topology) -> StreamPolicy {
         match (topology.shards().len() - 1, topology.nodes().len()) {
             (..=FEW_SHARDS, ..=FEW_NODES) => StreamPolicy::AllShards,
@@ -45,7 +54,7 @@ impl StreamPolicy {
     }
 }
 
-/// The shards whose streams are wanted. The cache holds nothing of any other.
+/// The shards that should have a stream. The cache has no valid entry of any other shard.
 pub struct ActiveShards {
     stream_policy: StreamPolicy,
     catalog: ShardId,
@@ -54,7 +63,7 @@ pub struct ActiveShards {
 
 #[derive(Default)]
 struct ShardActivity {
-    /// `None` if it has been awake from the start.
+    /// `None` if the shard has been active since the process started.
     activated_at: Option<Millis>,
     last_job: Millis,
     fills: u64,
@@ -84,7 +93,7 @@ impl ActiveShards {
         self.shards.keys().copied()
     }
 
-    /// Those whose streams have had time to open.
+    /// The active shards whose streams have had time to open.
     pub fn expected(&self, now: Now) -> impl Iterator<Item = ShardId> + '_ {
         let settled = move |activity: &ShardActivity| {
             activity.activated_at.is_none_or(|at| now.since(at) >= STREAM_OPENING_TIME)
@@ -96,7 +105,7 @@ impl ActiveShards {
         self.shards.contains_key(&shard)
     }
 
-    /// Notes a job. Returns whether the shard was asleep.
+    /// Notes a job for the shard. Returns whether the shard was inactive.
     #[inline]
     pub fn activate(&mut self, shard: ShardId, now: Now) -> bool {
         if !self.stream_policy.is_on_demand() {
@@ -108,6 +117,7 @@ impl ActiveShards {
         self.shards.len() > before
     }
 
+    /// Notes a fill, which makes the shard's stream worth keeping for longer.
     #[inline]
     pub fn filled(&mut self, shard: ShardId) {
         if self.stream_policy.is_on_demand() {
@@ -115,15 +125,17 @@ impl ActiveShards {
         }
     }
 
-    /// Puts the shard to sleep if it is no longer worth a stream, and returns whether it did.
+    /// Deactivates the shard if its stream is no longer worth keeping, and returns whether it did.
     pub fn deactivate_if_idle(&mut self, shard: ShardId, now: Now) -> bool {
         let StreamPolicy::OnDemand { linger } = self.stream_policy else { return false };
         let idle = |activity: &ShardActivity| match activity.fills {
             0 => now.since(activity.last_job) > UNFILLED_STREAM_LINGER,
             fills => now.since(activity.last_job) > linger + fills * LINGER_PER_FILL,
         };
-        shard != self.catalog
-            && self.shards.get(&shard).is_some_and(idle)
-            && self.shards.remove(&shard).is_some()
+        if shard == self.catalog || !self.shards.get(&shard).is_some_and(idle) {
+            return false;
+        }
+        self.shards.remove(&shard);
+        true
     }
 }

@@ -1,9 +1,13 @@
-//! Gives up what a follower hears about and no longer serves: an item that was hot and has cooled, one that was evicted,
-//! or a slot where it stood in for another follower.
+//! Drops the subscriptions whose changes no client reads: to an item that has cooled or was evicted, or to a
+//! slot that this follower served while another follower was down.
 //!
-//! A change is *wasted* if its entry is gone, or has not been read since the change before. A subscription ends when a run
-//! of wasted changes has cost about as much as it would to fill it again. The follower only asks, and drops the entries
-//! when its source says so on the stream. So no release can race with a fill.
+//! A change is *wasted* if its entry is no longer cached, or has not been read since the previous change. A
+//! subscription is dropped when a run of wasted changes has cost about as much as filling its entries again
+//! would.
+//!
+//! The follower only asks its source to drop the subscription. It invalidates the entries when the
+//! confirmation arrives on the stream, in order with the fills. So a fill can never be cached without a
+//! subscription that keeps it up to date.
 
 use liana_cache::Cache;
 use liana_model::change::Change;
@@ -13,20 +17,22 @@ use liana_model::{Key, Map, Millis, NodeId, ShardId};
 
 use super::unsubscribe_policy::UnsubscribePolicy;
 
+/// One fill costs about as much as this many changes.
 const CHANGES_PER_FILL: u64 = 2;
-/// So that even a slot that was served for months is given up in the end.
+/// A run this long always ends its subscription, even for a slot that has had months of fills.
 const LONGEST_RUN: u64 = 1 << 16;
-/// Past this, they are all forgotten, which only puts their releases off.
+/// When this many runs are being counted, all are forgotten. That only delays the end of their subscriptions.
 const MAX_RUNS: usize = 1 << 16;
 
+/// Counts the wasted changes of each subscription of one partition.
 pub(crate) struct Unsubscriber {
     unsubscribe_policy: UnsubscribePolicy,
-    /// The region has enough followers for waste to be worth watching.
+    /// The region has enough followers for wasted changes to be worth counting.
     is_enabled: bool,
     runs: Map<(ShardId, Subscription), Run>,
 }
 
-/// Wasted changes, with no fill or useful change among them.
+/// Consecutive wasted changes, with no fill or useful change among them.
 #[derive(Clone, Copy)]
 struct Run {
     began: Millis,
@@ -49,7 +55,8 @@ impl Unsubscriber {
         self.is_enabled = followers.count() > self.unsubscribe_policy.few_followers;
     }
 
-    /// To be called with the changes that a stream brings, before they are applied.
+    /// Calls `unsubscribe` for each subscription that should be dropped. Call this before the changes are
+    /// applied to the cache.
     pub fn observe_changes(
         &mut self,
         shard: ShardId,
@@ -73,7 +80,7 @@ impl Unsubscriber {
         }
     }
 
-    /// Counts a wasted change, and returns whether the subscription should now go.
+    /// Counts a wasted change, and returns whether the subscription should now be dropped.
     fn count_wasted_change(&mut self, of: (ShardId, Subscription), fills: u64, now: Millis) -> bool {
         if self.runs.len() >= MAX_RUNS {
             self.runs.clear();

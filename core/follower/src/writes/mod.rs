@@ -1,9 +1,17 @@
 //! Carries each write from its session to its acknowledgment.
 //!
-//! A write waits its turn in its shard's [`WriteQueue`]. Once it is committed, it waits here until this
-//! follower's own watermarks cover it. So a connection needs no token to see its own writes, and with a near
-//! stream it can still read them if the region is cut off a moment later. With a far stream, its [record](crate::source::seen_versions)
-//! keeps it from reading anything older.
+//! 1. The write joins the [`WriteQueue`] of its shard.
+//! 2. It is proposed through the shard's [`Route`], as soon as the write window has room and the [order] of
+//!    its connection's writes allows.
+//! 3. The outcome comes back. After a temporary refusal, the write is held and sent again. If the route
+//!    breaks or the deadline passes first, the client is told `UNKNOWN`, and the follower never resends the
+//!    write.
+//! 4. A committed write waits until this follower's own watermarks cover it, in its own shard and in the
+//!    shard of its inverse. Only then is it acknowledged.
+//!
+//! Because of step 4, a connection needs no token to read its own writes. If the stream is local, it can
+//! still read them when the region is cut off a moment later. If the stream is remote, the connection's [seen
+//! versions](crate::source::seen_versions) keep it from reading anything older.
 
 mod order;
 mod pending;
@@ -25,16 +33,19 @@ use crate::source::Route;
 /// This fraction of the memory for writes is reserved for connections that have few writes unanswered.
 const RESERVED_ONE_IN: usize = 8;
 
+/// All the unanswered writes of one partition.
 pub struct Writes {
+    /// Indexed by shard.
     queues: Vec<WriteQueue>,
-    /// The lanes that may hold a write.
+    /// The shards whose queues may hold a write.
     busy: BTreeSet<ShardId>,
-    /// The lanes that may have something to send.
+    /// The shards whose queues may have a write to send.
     due: BTreeSet<ShardId>,
+    /// The committed writes that wait for this partition's watermarks.
     committed: Vec<(PendingWrite, Receipt)>,
-    /// As of the last flush.
+    /// How many writes were in flight at the last flush.
     in_flight: usize,
-    /// How many writes are unanswered, and their size: as of the last tick, plus what has come since.
+    /// How many writes are unanswered. Each tick recounts this and `bytes`, and between ticks they only grow.
     count: usize,
     bytes: usize,
 }
@@ -62,10 +73,13 @@ impl Writes {
         ]
     }
 
+    /// Queues a write, or sheds it if the node's unanswered writes take too much memory.
     pub fn submit(&mut self, write: WriteJob, context: &mut PartitionContext) {
         let limit = context.shared.settings.write_bytes;
         let limit = if write.is_light { limit } else { limit - limit / RESERVED_ONE_IN };
-        let (shard, inverse_shard, write) = (write.shard, write.inverse_shard, PendingWrite::new(write));
+        let shard = write.shard;
+        let inverse_shard = write.inverse_shard;
+        let write = PendingWrite::new(write);
         if self.bytes + context.usage.others(Gauge::WriteBytes) >= limit {
             return write.fail(
                 &Code::Overloaded.because("this follower has too many writes waiting; try again later"),
@@ -74,21 +88,25 @@ impl Writes {
         }
         self.count += 1;
         self.bytes += write.footprint();
-        std::iter::once(shard).chain(inverse_shard).for_each(|shard| context.need_stream(shard));
+        for shard in std::iter::once(shard).chain(inverse_shard) {
+            context.need_stream(shard);
+        }
         self.queues[usize::from(shard)].push(write);
         self.busy.insert(shard);
         self.due.insert(shard);
     }
 
-    pub fn decided(
+    /// Handles a leader's answer to a proposal. The proposal may also be a barrier, which is ignored here.
+    pub fn on_outcome(
         &mut self,
         shard: ShardId,
         request: u64,
         outcome: Outcome,
         context: &mut PartitionContext,
     ) {
-        if let Some((write, receipt)) = self.queues[usize::from(shard)].decided(request, outcome, context) {
-            // Another partition is told now, so that the two waits for a watermark overlap.
+        if let Some((write, receipt)) = self.queues[usize::from(shard)].on_outcome(request, outcome, context)
+        {
+            // Tell the inverse's partition now, so that the waits for the two watermarks overlap.
             if let Some((inverse_shard, version)) =
                 write.watermarks(&receipt).find(|&(shard, _)| !context.owns(shard))
             {
@@ -99,22 +117,27 @@ impl Writes {
         self.due.insert(shard);
     }
 
-    /// Another partition has committed the write, and its inverse is in this one.
+    /// Accepts a write that another partition has committed, and whose inverse belongs to this partition.
     pub fn take_over(&mut self, committed: (PendingWrite, Receipt)) {
         self.committed.push(committed);
     }
 
-    /// Some shard has a new route.
+    /// Lets the held writes of every shard try again, because some shard has a new route.
     pub fn retry_held(&mut self) {
-        self.busy.iter().for_each(|&shard| self.queues[usize::from(shard)].retry_held());
+        for &shard in &self.busy {
+            self.queues[usize::from(shard)].retry_held();
+        }
         self.due.extend(&self.busy);
     }
 
-    /// Gives up the writes that went by a route which is `broken`.
+    /// Answers `UNKNOWN` to the writes that are in flight on a route that is `broken`.
     pub fn abandon_routes(&mut self, broken: impl Fn(Route) -> bool, context: &mut PartitionContext) {
-        self.busy.iter().for_each(|&shard| self.queues[usize::from(shard)].abandon_routes(&broken, context));
+        for &shard in &self.busy {
+            self.queues[usize::from(shard)].abandon_routes(&broken, context);
+        }
     }
 
+    /// Times writes out, retries held writes, and recounts the totals.
     pub fn tick(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
         self.count = self.committed.len();
         self.bytes = self.committed.iter().map(|(write, _)| write.footprint()).sum();
@@ -122,7 +145,9 @@ impl Writes {
         self.busy.retain(|&shard| !self.queues[usize::from(shard)].is_empty());
         for &shard in &self.busy {
             let queue = &mut self.queues[usize::from(shard)];
-            (0..queue.overdue(now)).for_each(|_| note_wait(Millis::MAX, self.count, context));
+            for _ in 0..queue.overdue(now) {
+                note_wait(Millis::MAX, self.count, context);
+            }
             queue.tick(view, context, now);
             for write in queue.writes() {
                 self.count += 1;
@@ -136,11 +161,13 @@ impl Writes {
         }
     }
 
+    /// Sends the writes that may go, and acknowledges the committed writes that have become visible.
     pub fn flush(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
         if !self.due.is_empty() {
             self.send(view, context, now);
         }
-        let (shared, partition) = (&context.shared, context.partition);
+        let shared = &context.shared;
+        let partition = context.partition;
         let is_awaited = |&(shard, version): &(ShardId, Version)| {
             shared.layout.partition_of(shard) == partition && view.watermark(shard).version < version
         };
@@ -154,7 +181,8 @@ impl Writes {
             }
             write.note_visible(receipt, &view.topology, context);
         }
-        // Newest first, so that one message for each shard covers the rest.
+        // The newest write comes first, so that one `AwaitWatermark` for each shard covers the older writes
+        // too.
         for (shard, version) in
             self.committed.iter().rev().flat_map(|(write, receipt)| write.watermarks(receipt))
         {
@@ -180,7 +208,7 @@ impl Writes {
     }
 }
 
-/// A write has ended after that wait, with `unanswered` writes in this partition.
+/// Tells the write window how long a write took. `unanswered` counts only this partition's writes.
 fn note_wait(wait: Millis, unanswered: usize, context: &PartitionContext) {
     context.shared.write_window.note(wait, unanswered + context.usage.others(Gauge::Writes));
 }

@@ -1,8 +1,21 @@
-//! Keeps one client's writes to one item in the order that they came. No other order is promised.
+//! Keeps one connection's writes to one item in the order in which they arrived. No other order is promised.
 //!
-//! A route loses some writes but never reorders them, so all of a *subject's* writes in flight are on one route.
-//! A write that would take another, or that was refused, is *held* until those have ended, and so are the
-//! subject's later writes. A held write that a later one has overtaken may not be sent at all.
+//! Waiting for each write before sending the next would cost a round trip per write, so writes are pipelined.
+//! A route may lose or refuse a write, but it never reorders two. Three rules then keep the order of the
+//! writes that share an [`OrderingKey`]:
+//!
+//! 1. All of a key's writes in flight are on one route. A write that would take another route is *held* until
+//!    they have ended.
+//! 2. While a write is held, for this reason or because it was refused, the key's later writes are held too.
+//! 3. A held write fails if a later write of its key may have taken effect.
+//!
+//! The third rule covers this interleaving:
+//!
+//! 1. The follower sends A and then B.
+//! 2. The leader refuses A because it is overloaded, and the follower holds A for a retry.
+//! 3. The leader accepts B, which was already on its way.
+//! 4. Resending A would now overwrite B. So A fails with `UNAVAILABLE`, which truthfully says that it was not
+//!    written.
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
@@ -15,12 +28,14 @@ use super::pending::OrderingKey;
 use crate::job::{ClientId, PendingWrite, ReplyId};
 use crate::source::Route;
 
-/// A merge can cost a thousand times its size, so no more are in flight for one object than a log entry holds.
+/// A merge can cost a thousand times its size, so one object has no more merges in flight than fit in one log
+/// entry.
 const MAX_MERGES: usize = 1024;
 
+/// The held writes of one shard, and the routes of its writes in flight.
 #[derive(Default)]
 pub struct WriteOrder {
-    /// The route of each subject that has writes in flight, and how many.
+    /// For each key that has writes in flight, their route and their number.
     in_flight: Map<OrderingKey, (Route, usize)>,
     held: BTreeMap<(OrderingKey, ReplyId), PendingWrite>,
 }
@@ -34,17 +49,21 @@ impl WriteOrder {
         self.held.insert((write.ordering_key(), write.sequence()), write);
     }
 
-    /// Returns whether the write may go by that route now. If so, it counts as in flight.
+    /// Returns whether the write may be sent by `route` now. If so, it counts as in flight until
+    /// [`WriteOrder::finish`].
     pub fn try_start(&mut self, write: &PendingWrite, route: Route) -> bool {
         if self.held.range(up_to(write)).next().is_some() {
             return false;
         }
         let (taken, count) = self.in_flight.entry(write.ordering_key()).or_insert((route, 0));
         let may_go = *taken == route && (*count < MAX_MERGES || !write.is_merge());
-        *count += usize::from(may_go);
+        if may_go {
+            *count += 1;
+        }
         may_go
     }
 
+    /// Notes that the write is no longer in flight.
     pub fn finish(&mut self, write: &PendingWrite) {
         if let Entry::Occupied(mut flight) = self.in_flight.entry(write.ordering_key()) {
             flight.get_mut().1 -= 1;
@@ -54,14 +73,15 @@ impl WriteOrder {
         }
     }
 
-    /// A route keeps its order, so a write's refusal always comes before the outcome of a later one.
+    /// Removes the held writes that precede `later`. A route keeps its order, so their refusals have all
+    /// arrived by now.
     pub fn take_overtaken(&mut self, later: &PendingWrite) -> Vec<PendingWrite> {
         let earlier: Vec<_> = self.held.range(up_to(later)).map(|(&key, _)| key).collect();
         earlier.iter().filter_map(|key| self.held.remove(key)).collect()
     }
 
-    /// Takes the held writes that have nothing in flight to wait for, each subject's in their order. `limit` says how many writes a
-    /// client could send now. To release more of a subject's writes would only cost the time to hold them again.
+    /// Removes, in order, the held writes whose keys have nothing in flight. `limit` says how many writes a
+    /// client could send now. Any more of one key would only be held again.
     pub fn release(&mut self, limit: impl Fn(ClientId) -> usize) -> Vec<PendingWrite> {
         let mut keys = Vec::new();
         let mut next = self.held.first_key_value();
@@ -82,6 +102,7 @@ impl WriteOrder {
     }
 }
 
+/// The range of `held` that has the same key as `write`, and does not come after it.
 fn up_to(write: &PendingWrite) -> RangeInclusive<(OrderingKey, ReplyId)> {
     (write.ordering_key(), 0)..=(write.ordering_key(), write.sequence())
 }

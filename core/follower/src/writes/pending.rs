@@ -13,13 +13,15 @@ use crate::job::{
 use crate::source::seen_versions::SeenVersion;
 use crate::timeouts::{WRITE_EXPIRY, WRITE_TIMEOUT};
 
-/// Writes of one client that may name the same object or link.
+/// One client's writes that may touch the same object or link have the same key, and must take effect in
+/// order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum OrderingKey {
     Object(ClientId, Id),
-    /// Whatever the type and the direction, since a write can reach another list.
+    /// The link's two ids, lowest first. Type and direction are ignored, since an inverse or a change of type
+    /// reaches other lists.
     Link(ClientId, Id, Id),
-    /// A write that has no order to keep.
+    /// A write that need not be ordered with any other.
     Unordered(ClientId, ReplyId),
 }
 
@@ -68,13 +70,14 @@ impl PendingWrite {
         }
     }
 
-    /// Rises with each of its client's commands.
+    /// A number that rises with each of the client's commands.
     pub fn sequence(&self) -> ReplyId {
         self.write.reply_id
     }
 
     pub fn command(&self, watermark: Watermark) -> Command {
-        let (operation, once) = (self.write.request.operation.clone(), self.write.request.once);
+        let operation = self.write.request.operation.clone();
+        let once = self.write.request.once;
         Command::Write(command::Write {
             operation,
             once,
@@ -82,14 +85,15 @@ impl PendingWrite {
         })
     }
 
-    /// The watermarks that cover the write.
+    /// The watermarks at which the write is visible: first in its own shard, and then in the shard of its
+    /// inverse.
     pub fn watermarks(&self, receipt: &Receipt) -> impl Iterator<Item = (ShardId, Version)> + use<> {
         let inverse_shard = self.inverse_shard;
         std::iter::once((self.shard, receipt.watermark))
             .chain(receipt.inverse.filter(|inverse| Some(inverse.0) == inverse_shard))
     }
 
-    /// The items that the write changed, or whose state it found.
+    /// The items that the write changed, or whose state its reply reveals.
     fn items(&self, receipt: &Receipt) -> SmallVec<[Key; 4]> {
         match &self.write.request.operation {
             Operation::Add { .. } => smallvec![Key::object(receipt.result)],
@@ -109,8 +113,8 @@ impl PendingWrite {
         }
     }
 
-    /// To be called once the watermarks of this partition cover the write. The partition of its inverse, if that is another,
-    /// goes on from there.
+    /// Records the write's versions, once this partition's watermarks cover it. Then acknowledges the write,
+    /// or passes it to the partition of its inverse.
     pub fn note_visible(mut self, receipt: Receipt, topology: &Topology, context: &mut PartitionContext) {
         for key in self.items(&receipt) {
             let watermark =
@@ -146,7 +150,9 @@ impl PendingWrite {
             reply.status("OK");
         } else {
             let mut token = self.write.request.session.take().unwrap_or_default();
-            self.watermarks(receipt).for_each(|(shard, version)| token.cover(shard, version));
+            for (shard, version) in self.watermarks(receipt) {
+                token.cover(shard, version);
+            }
             reply.array(3).integer(receipt.result).integer(receipt.version).bulk(token.encode(topology));
         }
         self.end(bytes, None, context);

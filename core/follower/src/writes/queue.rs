@@ -1,7 +1,8 @@
-//! A shard's writes, from their arrival to their outcome.
+//! One shard's writes, from their arrival to their outcome.
 //!
-//! A write that was sent is waited for as long as its outcome can still come: until its time is up, or a link
-//! of its route breaks. Meanwhile others go by whatever route is best, as far as their [`WriteOrder`] allows.
+//! A write that was sent is awaited for as long as its outcome can still come: until its deadline, or until a
+//! connection on its route breaks. Meanwhile other writes take the best route, as far as their [`WriteOrder`]
+//! allows.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,26 +14,34 @@ use super::order::WriteOrder;
 use super::throttle::Throttle;
 use crate::context::PartitionContext;
 use crate::job::PendingWrite;
-use crate::shared::{PartitionView, RouteStatus};
+use crate::shared::PartitionView;
 use crate::source::{Outage, Route};
 use crate::timeouts::{LONG_OUTAGE, TIME_TO_COMMIT};
 
+/// Each write is in one of three places: `queue`, `in_flight`, or held in `order`.
 pub struct WriteQueue {
     shard: ShardId,
     queue: VecDeque<PendingWrite>,
-    /// By request, which is the order sent.
+    /// Keyed by request number, which is the order of sending.
     in_flight: BTreeMap<u64, (Route, PendingWrite)>,
     bytes_in_flight: usize,
     order: WriteOrder,
     throttle: Throttle,
-    /// A write was refused a moment ago, so nothing is sent before the next tick, or a new route.
+    /// A write has just been refused, so nothing is sent until the next tick or a new route.
     is_backing_off: bool,
 }
 
 impl WriteQueue {
     pub fn new(shard: ShardId) -> WriteQueue {
-        let (queue, in_flight, order, throttle) = Default::default();
-        WriteQueue { shard, queue, in_flight, bytes_in_flight: 0, order, throttle, is_backing_off: false }
+        WriteQueue {
+            shard,
+            queue: VecDeque::new(),
+            in_flight: BTreeMap::new(),
+            bytes_in_flight: 0,
+            order: WriteOrder::default(),
+            throttle: Throttle::default(),
+            is_backing_off: false,
+        }
     }
 
     pub fn writes(&self) -> impl Iterator<Item = &PendingWrite> {
@@ -51,19 +60,19 @@ impl WriteQueue {
         self.in_flight.len()
     }
 
-    /// How many writes in flight have run out of time.
+    /// How many writes in flight have passed their deadline.
     pub fn overdue(&self, now: Now) -> usize {
         self.in_flight.values().filter(|(_, write)| write.deadline() <= now.steady).count()
     }
 
-    /// Keeps at most `window` writes in flight.
+    /// Sends queued writes until `window` of them are in flight. During a long outage, refuses them instead.
     pub fn send(&mut self, window: usize, view: &PartitionView, context: &mut PartitionContext, now: Now) {
         let Some(route) = context.source(self.shard).route(now) else {
             let source = context.source(self.shard);
             if source.outage(now) > LONG_OUTAGE || source.is_lost() {
-                self.queue
-                    .drain(..)
-                    .for_each(|write| write.fail(&no_primary(self.shard, view, context), context));
+                for write in self.queue.drain(..) {
+                    write.fail(&no_primary(self.shard, view, context), context);
+                }
             }
             return;
         };
@@ -73,28 +82,43 @@ impl WriteQueue {
             && self.bytes_in_flight < max_bytes
             && !context.connections.is_congested(route.via)
         {
-            let Some(mut write) = self.queue.pop_front() else { break };
-            // Half a write could only end in `UNKNOWN`, so it is not begun.
-            let inverse_shard =
-                write.inverse_shard.map(|inverse_shard| (inverse_shard, context.route_status(inverse_shard)));
-            match inverse_shard.filter(|(_, route_status)| !route_status.has_route) {
-                Some((inverse_shard, RouteStatus { outage: Some(outage), .. })) => {
-                    write.fail(&outage.error(inverse_shard, &view.topology), context)
-                }
-                None if self.throttle.admits(write.client()) && self.order.try_start(&write, route) => {
-                    let command = write.command(view.watermark(self.shard));
-                    let request = context.propose(self.shard, Some(route.primary.term), command);
-                    write.sent_at = now.steady;
-                    self.bytes_in_flight += write.size();
-                    self.in_flight.insert(request, (route, write));
-                }
-                _ => self.order.hold(write),
-            }
+            let Some(write) = self.queue.pop_front() else { break };
+            self.send_or_hold(write, route, view, context, now);
         }
     }
 
-    /// Returns the write if it is committed.
-    pub fn decided(
+    fn send_or_hold(
+        &mut self,
+        mut write: PendingWrite,
+        route: Route,
+        view: &PartitionView,
+        context: &mut PartitionContext,
+        now: Now,
+    ) {
+        // A write whose inverse cannot be committed could only end in `UNKNOWN`, so it is not sent.
+        if let Some(inverse_shard) = write.inverse_shard {
+            let status = context.route_status(inverse_shard);
+            if !status.has_route {
+                match status.outage {
+                    Some(outage) => write.fail(&outage.error(inverse_shard, &view.topology), context),
+                    None => self.order.hold(write),
+                }
+                return;
+            }
+        }
+        if !self.throttle.admits(write.client()) || !self.order.try_start(&write, route) {
+            self.order.hold(write);
+            return;
+        }
+        let command = write.command(view.watermark(self.shard));
+        let request = context.propose(self.shard, Some(route.primary.term), command);
+        write.sent_at = now.steady;
+        self.bytes_in_flight += write.size();
+        self.in_flight.insert(request, (route, write));
+    }
+
+    /// Returns the write if it has been committed. Otherwise holds it for a retry, or fails it.
+    pub fn on_outcome(
         &mut self,
         request: u64,
         outcome: Outcome,
@@ -136,17 +160,21 @@ impl WriteQueue {
         }
     }
 
-    /// No outcome can come back by a route that is `broken`.
+    /// Answers `UNKNOWN` to the writes on a route that is `broken`, because their outcomes can no longer
+    /// arrive.
     pub fn abandon_routes(&mut self, broken: impl Fn(Route) -> bool, context: &mut PartitionContext) {
         self.abandon_if(|route, _| broken(route), context);
     }
 
-    /// Lets the writes that were held try again.
+    /// Moves the held writes that may try again to the front of the queue.
     pub fn retry_held(&mut self) {
         self.is_backing_off = false;
-        // With one write more than its rate, the throttle sees that the client wants more.
+        // Release one write more than the client's rate, so that the throttle sees that the client wants
+        // more.
         let released = self.order.release(|client| self.throttle.per_tick(client).saturating_add(1));
-        released.into_iter().rev().for_each(|write| self.queue.push_front(write));
+        for write in released.into_iter().rev() {
+            self.queue.push_front(write);
+        }
     }
 
     pub fn tick(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
@@ -156,12 +184,12 @@ impl WriteQueue {
         self.retry_held();
     }
 
-    /// Fails the writes that are no longer worth sending.
+    /// Refuses the unsent writes that are too close to their deadline to commit in time.
     fn refuse_late(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
         let too_late = |write: &PendingWrite| write.deadline() <= now.steady + TIME_TO_COMMIT;
         let mut late = self.order.take_held(too_late);
         if self.queue.iter().any(too_late) {
-            // The queue can be megabytes long, so it keeps its memory.
+            // The queue can be megabytes long, so it is filtered in place.
             let mut queue = Vec::from(std::mem::take(&mut self.queue));
             late.extend(queue.extract_if(.., |write| too_late(write)));
             self.queue = queue.into();
@@ -177,7 +205,7 @@ impl WriteQueue {
     fn abandon_if(&mut self, is_lost: impl Fn(Route, &PendingWrite) -> bool, context: &mut PartitionContext) {
         let lost = self.in_flight.iter().filter(|(_, (route, write))| is_lost(*route, write));
         for request in lost.map(|(&request, _)| request).collect::<Vec<_>>() {
-            self.decided(request, Outcome::Unknown, context);
+            self.on_outcome(request, Outcome::Unknown, context);
         }
     }
 }

@@ -1,24 +1,26 @@
 //! Slows down a connection whose writes cost far more than their size.
 //!
-//! A merge of a few bytes can rewrite a megabyte, and only the shard can tell. It refuses such writes once a log entry has
-//! had its share of them. Were they all sent again at once, the leader would do little else. So after such a refusal the
-//! connection may send only a few writes to that shard in each tick. The number grows until the next refusal halves it.
+//! A merge of a few bytes can rewrite a megabyte, and only the shard can tell. The shard refuses such writes
+//! once a log entry has used up its budget. If the follower resent them all at once, the leader would do
+//! little else. So after such a refusal, the connection may send only a few writes to that shard in each
+//! tick. That rate grows by half in each tick in which it is reached, and each refusal halves it.
 
 use liana_model::Map;
 
 use crate::job::ClientId;
 
 const MIN_RATE: usize = 1;
-/// A connection is free again after this many ticks in which it asked for no more than its rate.
+/// A connection is no longer throttled after this many ticks in which it stayed within its rate.
 const IDLE_TICKS: u32 = 20;
 
+/// The rates of the connections that are being throttled for one shard.
 #[derive(Default)]
 pub struct Throttle(Map<ClientId, Rate>);
 
 struct Rate {
     per_tick: usize,
     idle_ticks: u32,
-    /// These three are of the present tick.
+    /// This and the two flags describe the present tick.
     sent: usize,
     was_refused: bool,
     was_held_back: bool,
@@ -30,8 +32,11 @@ impl Throttle {
     pub fn admits(&mut self, client: ClientId) -> bool {
         let Some(rate) = self.0.get_mut(&client) else { return true };
         rate.was_held_back = rate.sent >= rate.per_tick;
-        rate.sent += usize::from(!rate.was_held_back);
-        !rate.was_held_back
+        if rate.was_held_back {
+            return false;
+        }
+        rate.sent += 1;
+        true
     }
 
     /// How many writes the client may send in a tick.
@@ -83,12 +88,16 @@ mod tests {
     }
 
     #[test]
-    fn a_connection_stays_slowed_while_its_writes_are_in_flight_and_is_free_after_a_calm() {
+    fn a_connection_stays_slowed_while_its_writes_are_in_flight_and_is_freed_after_it_has_been_idle() {
         let mut throttle = Throttle::default();
         throttle.note_refusal(1);
-        (0..5).for_each(|_| throttle.tick());
+        for _ in 0..5 {
+            throttle.tick();
+        }
         assert_eq!(sent_in_a_tick(&mut throttle, 1), 1);
-        (0..=IDLE_TICKS).for_each(|_| throttle.tick());
+        for _ in 0..=IDLE_TICKS {
+            throttle.tick();
+        }
         assert_eq!(sent_in_a_tick(&mut throttle, 1), 1000);
     }
 }

@@ -1,22 +1,23 @@
-//! Joins one partition's parts, and hands each input to the one that it concerns. It runs in turns: any number of
-//! inputs, and then one [`PartitionState::flush`].
+//! Holds the parts of one partition, and passes each input or job to the part that it concerns.
+//!
+//! The partition runs in iterations: any number of inputs and jobs, and then one [`PartitionState::flush`].
+//! [`inbound`] handles messages from leaders, [`stream`] the events of a shard's stream, and [`read_path`]
+//! the queues that a read passes through.
 
 mod inbound;
 mod read_path;
+mod stream;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use liana_model::cluster::Role;
-use liana_model::list::List;
 use liana_model::{Key, Now, ShardId};
 use liana_protocol::peer::{ConnectionEvent, Connections, Message, StreamEvent};
-use liana_protocol::resp::Code;
 
-use self::inbound::Fill;
-use crate::admission::{Admission, LargeHits};
+use self::stream::Fill;
+use crate::admission::LargeHits;
 use crate::auditor::Auditor;
 use crate::context::PartitionContext;
 use crate::job::{Answer, HitCounts, JobKind, PartitionJob, ReadJob};
@@ -25,34 +26,30 @@ use crate::overload::MissWait;
 use crate::partition::Input;
 use crate::partition::report::status_of_shards;
 use crate::reads::{FreshnessQueue, Misses, Scans};
-use crate::shared::{Gauge, PartitionLayout, PartitionView, Shared, Usage};
-use crate::source::seen_versions::{self, SeenVersions};
-use crate::source::{HeartbeatRequests, Source, shard_is_lost};
-use crate::subscriptions::{ActiveShards, Unsubscriber};
+use crate::shared::{Gauge, PartitionView, Shared, Usage};
+use crate::subscriptions::Unsubscriber;
 use crate::writes::Writes;
 
-/// With this many reads waiting for one shard's watermark, further ones are shed.
-const MAX_AWAITING_FRESHNESS: usize = 16_384;
-/// And with this many waiting for leaders, in all partitions.
-const MAX_MISSES: usize = 65_536;
-
+/// Everything that a partition has apart from its view. Only the owning thread ever sees it.
 pub struct PartitionState {
     context: PartitionContext,
     auditor: Auditor,
+    /// Indexed by shard.
     freshness_queues: Vec<FreshnessQueue>,
-    /// The gates that the next flush must look at.
+    /// The shards whose freshness queues the next flush must check.
     shards_to_check: BTreeSet<ShardId>,
     misses: Misses,
     large_hits: LargeHits,
-    /// Queued reads whose time is up, and which have yet to be failed.
+    /// Queued reads that have passed their deadline, and have not been failed yet.
     overdue: VecDeque<Box<ReadJob>>,
     miss_wait: MissWait,
-    /// The fills whose readers have yet to be answered.
+    /// The fills whose readers have not been answered yet.
     fills: Vec<Fill>,
     writes: Writes,
     scans: Scans,
     unsubscriber: Unsubscriber,
-    /// The catalog is this partition's, and has not been filled, or a change to it has been missed since.
+    /// This partition owns the catalog's shard, and must fetch the catalog: it has no copy yet, or may have
+    /// missed a change.
     needs_catalog: bool,
 }
 
@@ -64,37 +61,9 @@ impl PartitionState {
         nonce: u64,
         now: Now,
     ) -> PartitionState {
-        let (me, topology, stream_policy) = (view.me, &view.topology, shared.settings.stream_policy);
-        let owns = |shard| shared.layout.partition_of(shard) == partition;
-        let needs_catalog = owns(topology.catalog_shard());
-        let source = |shard| Source::new(topology, shard, me, !stream_policy.connects_lazily(), now);
-        let sources: Vec<Source> = topology.shards().map(source).collect();
-        let context = PartitionContext {
-            me,
-            connections: Connections::new(topology.nodes().len()),
-            local_leaders: view.topology.present_in(view.topology.region_of(view.me), Role::Leader).collect(),
-            has_second_copies: sources.iter().any(Source::has_second_copy),
-            sources,
-            active_shards: ActiveShards::new(stream_policy, topology, owns, now),
-            to_poll: BTreeSet::new(),
-            next_inactive: 0,
-            heartbeat_requests: HeartbeatRequests::default(),
-            written: SeenVersions::new(
-                seen_versions::CONNECTION_ITEMS.max(seen_versions::FOLLOWER_ITEMS / shared.partitions()),
-            ),
-            admission: Admission::new(shared.settings.window_bytes, shared.partitions()),
-            answers: Vec::new(),
-            answer_bytes: 0,
-            hit_counts: HitCounts::default(),
-            activity: Activity::default(),
-            now,
-            requests: PartitionLayout::first_requests(partition, nonce),
-            usage: Usage::default(),
-            jobs: Vec::new(),
-            has_new_route: false,
-            partition,
-            shared,
-        };
+        let topology = &view.topology;
+        let context = PartitionContext::new(topology, view.me, shared, partition, nonce, now);
+        let needs_catalog = context.owns(topology.catalog_shard());
         let freshness_queues = topology.shards().map(|_| FreshnessQueue::default()).collect();
         let writes = Writes::new(view);
         PartitionState {
@@ -118,12 +87,10 @@ impl PartitionState {
         &mut self.context.connections
     }
 
-    /// Counts the reads that came as jobs, since the last call.
     pub fn take_hit_counts(&mut self) -> HitCounts {
         std::mem::take(&mut self.context.hit_counts)
     }
 
-    /// Since the last call.
     pub fn take_activity(&mut self) -> Activity {
         std::mem::take(&mut self.context.activity)
     }
@@ -166,20 +133,11 @@ impl PartitionState {
         }
     }
 
-    /// [`PartitionState::answer_fills`] must follow the last input of a turn.
+    /// Applies one input. [`PartitionState::answer_fills`] must follow the last input of an iteration.
     #[inline]
     pub fn handle(&mut self, input: Input, view: &mut PartitionView, now: Now) {
         self.context.now = now;
-        if !matches!(
-            input,
-            Input::Connection(
-                _,
-                ConnectionEvent::Message(Message::Stream {
-                    event: StreamEvent::Fill { .. } | StreamEvent::Advance { .. },
-                    ..
-                }) | ConnectionEvent::Message(Message::Outcome { .. })
-            )
-        ) {
+        if !may_precede_waiting_fills(&input) {
             self.answer_fills(view);
         }
         match input {
@@ -195,7 +153,7 @@ impl PartitionState {
         }
     }
 
-    /// To be called every [`TICK`].
+    /// Runs the timers of every part.
     pub fn tick(&mut self, view: &PartitionView, now: Now) {
         self.context.now = now;
         self.auditor.tick(view, &mut self.context, now);
@@ -207,9 +165,9 @@ impl PartitionState {
                 .filter(|&shard| self.freshness_queues[usize::from(shard)].len() > 0),
         );
         self.context.written.prune(|shard| view.shard(shard).stable);
-        self.shards_to_check
-            .iter()
-            .for_each(|&shard| self.freshness_queues[usize::from(shard)].expire(&mut self.context, now));
+        for &shard in &self.shards_to_check {
+            self.freshness_queues[usize::from(shard)].expire(&mut self.context, now);
+        }
         self.fetch_catalog(view);
         self.review_queued(view, now);
         self.misses.tick(view, &mut self.context, now);
@@ -217,7 +175,7 @@ impl PartitionState {
         self.scans.tick(&mut self.context, now);
     }
 
-    /// Whether the next turn has work already.
+    /// Whether some work has been deferred to the next iteration.
     pub fn is_busy(&self) -> bool {
         self.context.admission.may_have_next() || self.large_hits.len() > 0 || !self.overdue.is_empty()
     }
@@ -226,7 +184,7 @@ impl PartitionState {
         self.misses.len() > 0
     }
 
-    /// Ends a turn. The answers must reach each session in this order.
+    /// Ends an iteration, and returns its answers. They must reach each session in this order.
     pub fn flush(&mut self, view: &PartitionView, now: Now) -> std::vec::Drain<'_, Answer> {
         self.context.now = now;
         self.context.poll_sources(view);
@@ -261,57 +219,29 @@ impl PartitionState {
         }
     }
 
-    /// The count is for all partitions together.
+    /// The misses of all partitions together.
     #[inline]
     fn misses_waiting(&self) -> usize {
         self.misses.len() + self.context.usage.others(Gauge::Misses)
     }
 
-    #[inline]
-    fn check_freshness(&mut self, read: ReadJob, view: &PartitionView) {
-        let queue = &mut self.freshness_queues[usize::from(read.shard)];
-        if self.context.source(read.shard).is_lost() {
-            read.fail(&shard_is_lost(read.shard), &mut self.context);
-        } else if read.required.is_met(&view.watermark(read.shard)) {
-            self.read(read, view);
-        } else if queue.len() < MAX_AWAITING_FRESHNESS {
-            self.shards_to_check.insert(read.shard);
-            queue.hold(read, &self.context);
-        } else {
-            self.shed(&read);
-        }
-    }
-
-    fn read(&mut self, read: ReadJob, view: &PartitionView) {
-        let Some(read) = self.admit(read, view) else { return };
-        // A hit that came here because its view was withdrawn is not shed for the sake of the misses.
-        match self.misses_waiting() < MAX_MISSES || is_plain_hit(&read, view, self.context.now) {
-            true => self.misses.read(read, view, &mut self.context),
-            false => self.shed(&read),
-        }
-    }
-
-    /// No command that names a link type can be answered without it.
+    /// No command that names a link type can be answered without the catalog, so it is requested until it
+    /// arrives.
     fn fetch_catalog(&mut self, view: &PartitionView) {
         if self.needs_catalog {
             self.context.send(view.topology.catalog_shard(), &Message::Fetch { key: Key::CATALOG, depth: 0 });
         }
     }
-
-    fn shed(&mut self, read: &ReadJob) {
-        read.fail(
-            &Code::Overloaded.because("this follower has too many reads waiting; try again later"),
-            &mut self.context,
-        );
-    }
 }
 
-#[cold]
-fn is_plain_hit(read: &ReadJob, view: &PartitionView, now: Now) -> bool {
-    let answers = |state: &[u8]| {
-        read.key.is_object()
-            || read.parts.iter().all(|(_, query)| query.select(&List::decode(state)).is_some())
-    };
-    !view.shard(read.shard).reads_held.contains(&now.steady)
-        && view.cache.peek(read.shard, read.key).is_some_and(answers)
+/// Whether the input may be handled while earlier fills have yet to be answered. Any other input might take the fills'
+/// readers away, or lower the watermark at which the fills are true.
+#[inline]
+fn may_precede_waiting_fills(input: &Input) -> bool {
+    let Input::Connection(_, ConnectionEvent::Message(message)) = input else { return false };
+    matches!(
+        message,
+        Message::Stream { event: StreamEvent::Fill { .. } | StreamEvent::Advance { .. }, .. }
+            | Message::Outcome { .. }
+    )
 }

@@ -1,37 +1,83 @@
-//! Lets each read that is fresh enough wait for its connection's turn: at the leader, or at this thread if it is a large hit.
+//! Takes a read through a partition's queues, in the order that [`reads`](crate::reads) describes, and sheds
+//! it if a queue is full.
 
 use std::collections::VecDeque;
 
+use liana_model::list::List;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::resp::Code;
 
-use super::{PartitionState, is_plain_hit};
+use super::PartitionState;
 use crate::admission::LARGE_ANSWER;
 use crate::job::{AnswerContent, ReadJob};
 use crate::shared::{Gauge, PartitionView};
+use crate::source::shard_is_lost;
 
-/// Once a turn has made this many bytes of answers, large hits wait for the next.
+/// With this many reads waiting for one shard's watermark, further reads are shed.
+const MAX_AWAITING_FRESHNESS: usize = 16_384;
+
+/// With this many reads waiting for leaders in all partitions, further misses are shed.
+const MAX_MISSES: usize = 65_536;
+
+/// Once an iteration has made this many bytes of answers, large hits wait for the next iteration.
 const ITERATION_BYTES: usize = 1 << 20;
-/// With this many reads queued in all partitions, further ones are shed, unless their connection has only a few queued.
-/// With twice as many, all are.
+/// With this many reads waiting for admission in all partitions, further reads are shed, unless their
+/// connection has fewer than [`FEW_QUEUED`] waiting. With twice as many, every further read is shed.
 const MAX_QUEUED: usize = 65_536;
 const FEW_QUEUED: usize = 64;
-/// The fullest queues are failed in 16 turns, which is well within the time between a read's deadline and its five seconds.
+/// At this rate the fullest queues are failed in 16 iterations, well within the slack between a read's
+/// deadline and five seconds.
 const FAILURES_PER_ITERATION: usize = 2 * MAX_QUEUED / 16;
 
 impl PartitionState {
-    /// Gives the read back if it may go on at once.
+    /// The first step of every read: proceeds if the watermark is fresh enough, and otherwise waits for it.
     #[inline]
-    pub(super) fn admit(&mut self, mut read: ReadJob, view: &PartitionView) -> Option<ReadJob> {
+    pub(super) fn check_freshness(&mut self, read: ReadJob, view: &PartitionView) {
+        let queue = &mut self.freshness_queues[usize::from(read.shard)];
+        if self.context.source(read.shard).is_lost() {
+            read.fail(&shard_is_lost(read.shard), &mut self.context);
+        } else if read.required.is_met(&view.watermark(read.shard)) {
+            self.read(read, view);
+        } else if queue.len() < MAX_AWAITING_FRESHNESS {
+            self.shards_to_check.insert(read.shard);
+            queue.hold(read, &self.context);
+        } else {
+            self.shed(&read);
+        }
+    }
+
+    /// Admits a read that is fresh enough, and then answers it from the cache or from a leader.
+    pub(super) fn read(&mut self, read: ReadJob, view: &PartitionView) {
+        let Some(read) = self.admit(read, view) else { return };
+        // A hit that came here only because its view was withdrawn is not shed on account of the misses.
+        if self.misses_waiting() < MAX_MISSES || is_plain_hit(&read, view, self.context.now) {
+            self.misses.read(read, view, &mut self.context)
+        } else {
+            self.shed(&read)
+        }
+    }
+
+    fn shed(&mut self, read: &ReadJob) {
+        read.fail(
+            &Code::Overloaded.because("this follower has too many reads waiting; try again later"),
+            &mut self.context,
+        );
+    }
+
+    /// Returns the read if it may proceed at once. Otherwise queues or sheds it.
+    #[inline]
+    fn admit(&mut self, mut read: ReadJob, view: &PartitionView) -> Option<ReadJob> {
         let context = &mut self.context;
         if context.answer_bytes > ITERATION_BYTES && is_large_hit(&read, view, context.now) {
             self.defer_large_hit(read);
             return None;
         }
         let is_held = view.shard(read.shard).reads_held.contains(&context.now.steady);
-        // A read that cannot be sent now would only take the room of those that can.
-        let leader = context.source(read.shard).node().filter(|_| read.admitted_to.is_none() && !is_held);
-        let Some(leader) = leader else { return Some(read) };
+        // A read that cannot be sent now is not counted against the window, where it would displace reads that can.
+        if read.admitted_to.is_some() || is_held {
+            return Some(read);
+        }
+        let Some(leader) = context.source(read.shard).node() else { return Some(read) };
         let round_trip = || view.topology.distance(view.me, leader);
         if context.admission.admit(&mut read, leader, round_trip) || is_plain_hit(&read, view, context.now) {
             return Some(read);
@@ -40,22 +86,24 @@ impl PartitionState {
         None
     }
 
-    /// The count is for this partition alone.
+    /// How many reads are waiting for admission in this partition.
     pub(super) fn queued(&self) -> usize {
         self.context.admission.queued() + self.large_hits.len() + self.overdue.len()
     }
 
-    /// The watermark may have fallen while a read was queued, so the read passes its gate again.
+    /// Resumes the queued reads that may proceed. The watermark may have fallen while they waited, so their
+    /// freshness is checked again.
     pub(super) fn admit_queued(&mut self, view: &PartitionView, now: Now) {
-        let mut last = None;
+        let mut last_client = None;
         while let Some(read) = self.context.admission.next(now.steady) {
-            if last.replace(read.client) != Some(read.client) {
-                self.context
-                    .answer(read.client, AnswerContent::Queued(read.queued_at.map_or(0, |at| now.since(at))));
+            if last_client != Some(read.client) {
+                last_client = Some(read.client);
+                let wait = read.queued_at.map_or(0, |at| now.since(at));
+                self.context.answer(read.client, AnswerContent::Queued(wait));
             }
             self.check_freshness(read, view);
         }
-        // The large hits that were put off get some of every turn, however much else the turn has answered.
+        // Every iteration answers at least one deferred large hit, however much else it has answered.
         self.context.answer_bytes = self.context.answer_bytes.min(ITERATION_BYTES);
         while self.context.answer_bytes <= ITERATION_BYTES
             && let Some(read) = self.large_hits.pop()
@@ -64,9 +112,11 @@ impl PartitionState {
         }
     }
 
-    /// Takes out the queued reads whose time is up, and moves those whose shard has another source by now.
+    /// Removes the queued reads that have passed their deadline, and requeues those whose shard has changed
+    /// its source.
     pub(super) fn review_queued(&mut self, view: &PartitionView, now: Now) {
-        let (sources, is_late) = (&self.context.sources, |read: &ReadJob| read.deadline <= now.steady);
+        let sources = &self.context.sources;
+        let is_late = |read: &ReadJob| read.deadline <= now.steady;
         for read in self.context.admission.tick(|shard| sources[usize::from(shard)].node(), now.steady) {
             if is_late(&read) {
                 self.overdue.push_back(read);
@@ -74,10 +124,13 @@ impl PartitionState {
                 self.check_freshness(*read, view);
             }
         }
-        self.large_hits.take_if(is_late).iter().for_each(|read| self.shed(read));
+        for read in self.large_hits.take_if(is_late).iter() {
+            self.shed(read);
+        }
     }
 
-    /// A pipeline's reads all run out of time together, and to fail 65,536 of them would take one turn 50 ms.
+    /// A pipeline's reads all time out together, and failing 65,536 of them in one iteration would take 50
+    /// ms.
     pub(super) fn fail_some_overdue(&mut self) {
         if self.overdue.is_empty() {
             return;
@@ -93,9 +146,10 @@ impl PartitionState {
 
     fn queue(&mut self, read: ReadJob, leader: NodeId, round_trip: impl Fn() -> Millis) {
         let has_few = self.context.admission.queued_for(read.client, leader) < FEW_QUEUED;
-        match self.has_queued(if has_few { 2 * MAX_QUEUED } else { MAX_QUEUED }) {
-            true => self.shed(&read),
-            false => self.context.admission.queue(read, leader, round_trip, self.context.now.steady),
+        if self.has_queued(if has_few { 2 * MAX_QUEUED } else { MAX_QUEUED }) {
+            self.shed(&read)
+        } else {
+            self.context.admission.queue(read, leader, round_trip, self.context.now.steady)
         }
     }
 
@@ -118,4 +172,15 @@ impl PartitionState {
 fn is_large_hit(read: &ReadJob, view: &PartitionView, now: Now) -> bool {
     let is_large = |state: &[u8]| state.len() * read.parts.len() > LARGE_ANSWER;
     view.cache.peek(read.shard, read.key).is_some_and(is_large) && is_plain_hit(read, view, now)
+}
+
+/// Whether the cache can answer every part of the read now.
+#[cold]
+fn is_plain_hit(read: &ReadJob, view: &PartitionView, now: Now) -> bool {
+    let answers = |state: &[u8]| {
+        read.key.is_object()
+            || read.parts.iter().all(|(_, query)| query.select(&List::decode(state)).is_some())
+    };
+    !view.shard(read.shard).reads_held.contains(&now.steady)
+        && view.cache.peek(read.shard, read.key).is_some_and(answers)
 }

@@ -1,4 +1,4 @@
-//! A follower, with the test as all of its leaders.
+//! Tests one partition. The test plays all of its leaders.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -19,7 +19,8 @@ use crate::{Input, PartitionLayout, Settings, Shared, StreamPolicy, TICK};
 
 const LEADERS_PER_REGION: NodeId = 20;
 
-/// The leaders that a follower among 1,000 nodes dials in ten seconds. All are current, except the `dead` one.
+/// The leaders that a follower among 1,000 nodes connects to in ten seconds. All are current, except the
+/// `dead` one.
 fn dialled(shards: u16, dead: Option<NodeId>) -> BTreeSet<NodeId> {
     let spec = ClusterSpec::uniform(5, LEADERS_PER_REGION.into(), 180, Survive::Region);
     let topology = Arc::new(Topology::new(ClusterSpec { shards, ..spec }).unwrap());
@@ -38,8 +39,8 @@ fn dialled(shards: u16, dead: Option<NodeId>) -> BTreeSet<NodeId> {
         settings.unsubscribe_policy,
         1,
     );
-    let (mut follower, mut dialled) =
-        (PartitionState::new(&view, shared, 0, 1, Now::default()), BTreeSet::new());
+    let mut follower = PartitionState::new(&view, shared, 0, 1, Now::default());
+    let mut dialled = BTreeSet::new();
     for now in (0..10_000).step_by(TICK as usize).map(|steady| Now { steady, wall_us: 0 }) {
         follower.tick(&view, now);
         follower.flush(&view, now);
@@ -89,9 +90,13 @@ fn among_a_thousand_nodes_a_follower_dials_only_its_own_region_and_the_other_hol
 /// The next advance may create the object, so the absence must not be dated after it.
 #[test]
 fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_advances_in_the_same_turn() {
-    let (me, remote_leader, now, health) = (1, 2, Now::default(), Health::Current);
+    let me = 1;
+    let remote_leader = 2;
+    let now = Now::default();
+    let health = Health::Current;
     let topology = Arc::new(Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap());
-    let (key, settings) = (Key::object(7), Settings::for_one_thread(1 << 20));
+    let key = Key::object(7);
+    let settings = Settings::for_one_thread(1 << 20);
     let shard = topology.shard_of(key.id);
     let shared = Shared::new(topology.clone(), me, PartitionLayout::balanced(&topology, 1, 0), settings);
     let view = &mut PartitionView::new(topology, me, settings.cache_bytes, settings.unsubscribe_policy, 1);

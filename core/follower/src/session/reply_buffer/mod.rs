@@ -1,11 +1,22 @@
-//! A connection's replies, in the order of its commands though they are not ready in that order.
+//! Keeps a connection's replies in the order of its commands, though they do not become ready in that order.
 //!
-//! Whatever can be answered at once is appended to the *text*. Whatever cannot leaves a *hole* at its
-//! place. A command's reply goes out when it, and every one before it, has no hole left. It goes out in
-//! pieces, from where they lie: a busy connection always has a hole, and joining them would copy every byte.
+//! A reply that is ready at once is appended to the *text*. A reply that is not ready becomes a
+//! [`PendingReply`], which remembers its offset in the text and is filled later:
 //!
-//! Once a client takes tickets, it gets no more holes, since a push must not wait behind a later command.
+//! ```text
+//!  text:     [ reply A ][ start of B ]         [ end of B ][ reply C ]
+//!  pending:                           (B's miss)
+//! ```
+//!
+//! A command's reply may be sent once it, and every reply before it, has nothing pending. Here A can go, and
+//! B and C cannot. The pieces are sent from where they lie, because a busy connection always has a pending
+//! reply, and joining the pieces would copy every byte.
+//!
+//! A client that has asked for [tickets] is sent a ticket in place of each pending reply, so that nothing
+//! waits.
 
+#[cfg(test)]
+mod tests;
 mod tickets;
 
 use std::collections::VecDeque;
@@ -16,40 +27,50 @@ use liana_protocol::resp::{Protocol, Reply};
 use self::tickets::Tickets;
 use crate::job::{ReplyBytes, ReplyId};
 
-/// Text that cannot all be sent is kept in chunks of about this size, each freed as soon as it has gone.
+/// Text that cannot all be sent is kept in chunks of about this size. Each chunk is freed as soon as it has
+/// been sent.
 const CHUNK: usize = 16 << 10;
 
-/// Counts bytes of text from the start of the connection.
+/// A position in the text, counted in bytes from the start of the connection.
 type Offset = usize;
 
+/// A place in the text for a reply that a partition will supply.
 struct PendingReply {
     at: Offset,
-    /// Where its command's reply starts, and that command's first hole.
+    /// Where its command's reply starts in the text, and the id of that command's first pending reply.
     command: (Offset, ReplyId),
-    /// The size of the write that it is for.
+    /// The size of the write that this is the reply to, or zero for a read.
     written: usize,
+    /// `None` until the reply has been filled.
     bytes: Option<ReplyBytes>,
 }
 
+/// The unsent replies of one connection.
 #[derive(Default)]
 pub struct ReplyBuffer {
     /// The text is the closed chunks, and then the open one.
     closed: VecDeque<Vec<u8>>,
     open: Vec<u8>,
-    /// A chunk that has gone, kept because its memory is warm.
+    /// A chunk that has been sent, kept for reuse because its memory is in the processor's cache.
     spare: Vec<u8>,
-    /// The offsets of the first chunk, of the open one, and of the first byte not yet sent.
+    /// The offset of the first chunk that is kept.
     first_chunk: Offset,
+    /// The offset of the open chunk.
     base: Offset,
+    /// The offset of the first byte that has not been sent.
     sent: Offset,
+    /// The pending replies that have not been sent, whether filled or not. The first has the id
+    /// `first_reply_id`.
     pending: VecDeque<PendingReply>,
     first_reply_id: ReplyId,
-    /// How many gaps at the front are filled, and the bytes in all the filled ones.
+    /// How many replies at the front of `pending` are filled.
     filled: usize,
+    /// The size of all the filled replies.
     filled_bytes: usize,
-    /// How much of the first gap has been sent.
+    /// How much of the first pending reply has been sent.
     sent_of_pending: usize,
     unanswered_writes: usize,
+    /// Where the present command's reply starts, as in [`PendingReply::command`].
     command: (Offset, ReplyId),
     pub gives_tickets: bool,
     tickets: Tickets,
@@ -68,13 +89,14 @@ impl ReplyBuffer {
         &mut self.open
     }
 
-    /// Takes back all of the present command's reply.
+    /// Discards all of the present command's reply.
     pub fn rewind(&mut self) {
         self.open.truncate(self.command.0 - self.base);
         self.pending.truncate((self.command.1 - self.first_reply_id) as usize);
         self.tickets.rewind();
     }
 
+    /// Reserves the present place for a reply that will be passed to [`ReplyBuffer::fill`].
     pub fn reserve(&mut self) -> ReplyId {
         self.reserve_for_write(0)
     }
@@ -89,7 +111,7 @@ impl ReplyBuffer {
         self.add_pending(written)
     }
 
-    /// Must not come in the middle of a command's reply.
+    /// Supplies a reserved reply. Must not be called in the middle of a command's reply.
     pub fn fill(&mut self, reply_id: ReplyId, bytes: ReplyBytes) {
         let Some((number, written)) = self.tickets.answer(reply_id) else {
             return self.fill_pending(reply_id, bytes);
@@ -99,7 +121,8 @@ impl ReplyBuffer {
         if let ReplyBytes::Whole(bytes) = &bytes {
             return push.push_ticket_reply(number, bytes);
         }
-        // Only the start of the push becomes text. The reply goes into a gap behind it, so that it is not copied.
+        // Only the start of the push becomes text. The reply follows it as a filled pending reply, so that it
+        // is not copied.
         push.push_ticket_reply(number, &[]);
         let reply_id = self.add_pending(0);
         self.fill_pending(reply_id, bytes);
@@ -115,6 +138,7 @@ impl ReplyBuffer {
     fn fill_pending(&mut self, reply_id: ReplyId, bytes: ReplyBytes) {
         self.filled_bytes += bytes.len();
         let reply = &mut self.pending[(reply_id - self.first_reply_id) as usize];
+        debug_assert!(reply.bytes.is_none(), "a pending reply is filled only once");
         reply.bytes = Some(bytes);
         self.unanswered_writes -= reply.written;
         while self.pending.get(self.filled).is_some_and(|reply| reply.bytes.is_some()) {
@@ -122,12 +146,12 @@ impl ReplyBuffer {
         }
     }
 
-    /// The size of the writes whose holes are open.
+    /// The size of the writes that have not been answered.
     pub fn unanswered_writes(&self) -> usize {
         self.unanswered_writes
     }
 
-    /// How many holes there are from the first open one on, filled or not, and how many open tickets.
+    /// How many pending replies there are from the first unfilled one on, plus the unanswered tickets.
     pub fn pending_replies(&self) -> usize {
         self.pending.len() - self.filled + self.tickets.open()
     }
@@ -144,13 +168,13 @@ impl ReplyBuffer {
         self.end()
     }
 
-    /// The bytes that take up memory, which include those already sent of the first chunk.
+    /// The bytes that take up memory, which include the part of the first chunk that has been sent.
     #[inline]
     pub fn kept_bytes(&self) -> usize {
         self.end() - self.first_chunk + self.filled_bytes
     }
 
-    /// The room in its buffers that their growth so far does not explain.
+    /// The capacity of the buffers beyond what their normal doubling explains.
     #[inline]
     pub fn spare_bytes(&self) -> usize {
         let pending =
@@ -164,14 +188,15 @@ impl ReplyBuffer {
         self.pending.shrink_to(2 * self.pending.len());
     }
 
-    /// The pieces that may go out now. None is empty.
+    /// The pieces that may be sent now. No piece is empty.
     pub fn sendable(&self) -> impl Iterator<Item = &[u8]> {
         let everything = (self.end(), self.next_reply_id());
         let (end, end_reply_id) = self.pending.get(self.filled).map_or(everything, |open| open.command);
         let mut pending = self.pending.range(..(end_reply_id - self.first_reply_id) as usize).peekable();
         let mut chunks = self.closed.iter().chain([&self.open]);
         let mut text = &chunks.next().expect("one is open")[self.sent - self.first_chunk..];
-        let (mut at, mut sent_of_pending) = (self.sent, self.sent_of_pending);
+        let mut at = self.sent;
+        let mut sent_of_pending = self.sent_of_pending;
         let mut rest_of_pending: &[Vec<u8>] = &[];
         std::iter::from_fn(move || {
             if rest_of_pending.is_empty()
@@ -194,7 +219,7 @@ impl ReplyBuffer {
         })
     }
 
-    /// Must not come in the middle of a command's reply.
+    /// Notes that `count` bytes have been sent. Must not be called in the middle of a command's reply.
     pub fn consume(&mut self, mut count: usize) {
         while let Some(reply) = self.pending.front().filter(|reply| reply.at < self.sent + count) {
             let length = reply.bytes.as_ref().expect("it was sendable").len();
@@ -204,8 +229,10 @@ impl ReplyBuffer {
                 self.sent_of_pending = std::mem::take(&mut count);
             } else {
                 self.pending.pop_front();
-                (self.first_reply_id, self.filled) = (self.first_reply_id + 1, self.filled - 1);
-                (count, self.filled_bytes) = (count - length, self.filled_bytes - length);
+                self.first_reply_id += 1;
+                self.filled -= 1;
+                count -= length;
+                self.filled_bytes -= length;
             }
         }
         self.sent += count;
@@ -221,6 +248,7 @@ impl ReplyBuffer {
         self.first_reply_id + self.pending.len() as ReplyId
     }
 
+    /// Frees the chunks that have been sent, and closes the open chunk if it is full.
     fn recycle(&mut self) {
         while self.closed.front().is_some_and(|chunk| self.first_chunk + chunk.len() <= self.sent) {
             let mut chunk = self.closed.pop_front().expect("there is a front");
@@ -232,112 +260,13 @@ impl ReplyBuffer {
         }
         if self.sent == self.end() {
             discard(&mut self.open, self.sent - self.base);
-            (self.first_chunk, self.base) = (self.sent, self.sent);
+            self.first_chunk = self.sent;
+            self.base = self.sent;
         } else if self.open.len() >= CHUNK {
             self.base = self.end();
             self.spare.reserve(2 * CHUNK);
             self.open.shrink_to((2 * self.open.len()).max(8 * CHUNK));
             self.closed.push_back(std::mem::replace(&mut self.open, std::mem::take(&mut self.spare)));
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    fn sendable(output: &ReplyBuffer) -> Vec<u8> {
-        output.sendable().flatten().copied().collect()
-    }
-
-    fn in_pieces(bytes: &[u8]) -> ReplyBytes {
-        ReplyBytes::shared(bytes.chunks(2000).map(<[u8]>::to_vec).collect())
-    }
-
-    #[test]
-    fn a_ticket_is_redeemed_with_a_reply_in_pieces_between_other_replies() {
-        let mut output = ReplyBuffer { gives_tickets: true, ..ReplyBuffer::default() };
-        output.begin();
-        let reply_id = output.reserve();
-        output.fill(reply_id, ReplyBytes::shared(vec![b"ab".into(), Vec::new(), b"cd".into()]));
-        output.begin();
-        output.buffer().push(b'e');
-        let all = b":1\r\n>3\r\n+ticket\r\n:1\r\nabcde";
-        for sent in 0..all.len() {
-            assert_eq!((sendable(&output), output.pending_replies()), (all[sent..].into(), 0));
-            output.consume(1);
-        }
-        assert_eq!(output.kept_bytes(), 0);
-    }
-
-    #[test]
-    fn a_reply_waits_for_its_own_holes_and_for_those_before_it() {
-        let mut output = ReplyBuffer::default();
-        let mut command = |text: &str| {
-            output.begin();
-            text.bytes().for_each(|byte| {
-                if byte == b'_' { _ = output.reserve() } else { output.buffer().push(byte) }
-            });
-        };
-        ["a", "_", "[_b_]", "c"].into_iter().for_each(&mut command);
-        output.fill(1, b"1".to_vec().into());
-        assert_eq!(sendable(&output), b"a");
-        output.fill(0, b"0".to_vec().into());
-        assert_eq!(sendable(&output), b"a0");
-        output.consume(2);
-        output.fill(2, b"2".to_vec().into());
-        assert_eq!(sendable(&output), b"[1b2]c");
-    }
-
-    #[test]
-    fn a_ticket_holds_nothing_up_and_one_that_was_taken_back_is_not_owed() {
-        let mut output = ReplyBuffer { gives_tickets: true, ..ReplyBuffer::default() };
-        output.begin();
-        let first = output.reserve_for_write(9);
-        output.begin();
-        output.reserve();
-        output.rewind();
-        output.buffer().push(b'a');
-        assert_eq!((sendable(&output), output.pending_replies()), (b":1\r\na".into(), 1));
-        output.fill(first, b"b".to_vec().into());
-        assert_eq!(
-            (sendable(&output), output.pending_replies()),
-            (b":1\r\na>3\r\n+ticket\r\n:1\r\nb".into(), 0)
-        );
-        assert_eq!(output.unanswered_writes(), 0);
-    }
-
-    proptest! {
-        /// A step is a command of some pieces, each text or a hole; a hole to fill; and how much the socket takes.
-        #[test]
-        fn every_byte_goes_out_once_and_in_order_however_little_the_socket_takes(
-            steps in prop::collection::vec(
-                (prop::collection::vec((any::<bool>(), 1..9000usize), 0..4), any::<usize>(), 0..20_000usize), 0..60),
-        ) {
-            let (mut output, mut pending_replies) = (ReplyBuffer::default(), Vec::new());
-            let (mut all, mut gone) = (Vec::new(), Vec::new());
-            for (pieces, choice, room) in steps {
-                output.begin();
-                for (is_pending, length) in pieces {
-                    let bytes: Vec<u8> = (all.len()..all.len() + length).map(|at| (at % 251) as u8).collect();
-                    all.extend_from_slice(&bytes);
-                    if is_pending { pending_replies.push((output.reserve(), bytes)) } else { output.buffer().extend(bytes) }
-                }
-                if let Some(place) = choice.checked_rem(pending_replies.len()) {
-                    let (reply_id, bytes) = pending_replies.swap_remove(place);
-                    output.fill(reply_id, in_pieces(&bytes));
-                }
-                let taken: Vec<u8> = sendable(&output).into_iter().take(room).collect();
-                output.consume(taken.len());
-                gone.extend(taken);
-            }
-            pending_replies.into_iter().for_each(|(reply_id, bytes)| output.fill(reply_id, bytes.into()));
-            let rest = sendable(&output);
-            prop_assert_eq!(output.bytes(), rest.len());
-            output.consume(rest.len());
-            prop_assert!([gone, rest].concat() == all && output.kept_bytes() == 0);
         }
     }
 }

@@ -1,6 +1,7 @@
-//! What stands in for holes, on a connection that takes its replies in any order.
+//! Numbers the tickets of a connection that accepts its replies in any order.
 //!
-//! A ticket is a number that goes out at once, in place of a reply that must wait. The reply is pushed when it comes.
+//! A ticket is a number that is sent at once, in place of a reply that is not ready. The reply follows later
+//! as a RESP3 push.
 
 use std::collections::BTreeMap;
 
@@ -8,11 +9,12 @@ use crate::job::{ReplyId, TICKET_BIT};
 
 #[derive(Default)]
 pub(super) struct Tickets {
-    /// How many have been given, how many of those before the present command, and how many answered.
+    /// How many tickets have been given, which is also the number of the last one.
     given: u64,
+    /// How many had been given before the present command.
     earlier: u64,
     answered: u64,
-    /// The size of the write that each is for, if it is for one.
+    /// The size of each unanswered write, by its ticket.
     writes: BTreeMap<u64, usize>,
 }
 
@@ -22,12 +24,12 @@ impl Tickets {
         self.earlier = self.given;
     }
 
-    /// Takes back those of the present command, which is a read.
+    /// Takes back the tickets of the present command, which must be a read.
     pub fn rewind(&mut self) {
         self.given = self.earlier;
     }
 
-    /// Returns its number, and its name as a hole.
+    /// Returns a new ticket's number for the client, and its id for the job.
     pub fn give(&mut self, written: usize) -> (u64, ReplyId) {
         self.given += 1;
         if written > 0 {
@@ -36,7 +38,7 @@ impl Tickets {
         (self.given, TICKET_BIT | self.given)
     }
 
-    /// If the hole is a ticket, returns its number and the size of its write.
+    /// If the id is a ticket's, returns the ticket's number and the size of its write.
     pub fn answer(&mut self, reply_id: ReplyId) -> Option<(u64, usize)> {
         let number = reply_id.checked_sub(TICKET_BIT)?;
         self.answered += 1;

@@ -1,10 +1,15 @@
-//! The one rule by which a follower chooses a shard's source. It is a pure function of what the heartbeats have said.
+//! The rule by which a follower chooses a shard's source. It is a pure function of what the heartbeats have
+//! said.
 //!
-//! 1. Take the nearest current replica. Within the region, take the paired one unless it has stayed slow.
-//! 2. If none is current, take a replica that has come as far as the follower, the region's own first. But once that one
-//!    has had time to become current, and while every replica answers promptly, take the furthest.
-//! 3. If none has been current for [`FALL_BACK_AFTER`](crate::timeouts::FALL_BACK_AFTER), and none of those answers promptly,
-//!    take the region's own replica even if it is behind the follower. Only this step moves a watermark back.
+//! Only replicas of the latest history that may answer are considered. Among those:
+//!
+//! 1. Take the nearest current replica. Within the region, take the paired replica unless it has stayed slow.
+//! 2. If no replica is current, take one that has reached the follower's watermark, a local one first. But
+//!    take the furthest one if the local replica has had time to become current and every replica answers
+//!    promptly.
+//! 3. If no replica has been current for [`FALL_BACK_AFTER`](crate::timeouts::FALL_BACK_AFTER), and no
+//!    replica of step 2 answers promptly, take a local replica even if it is behind the follower. Only this
+//!    step lowers a watermark.
 
 use std::cmp::Reverse;
 
@@ -14,14 +19,16 @@ use super::Source;
 use super::replica::{Replica, reaches};
 use crate::timeouts::MOVE_REMOTE_AFTER;
 
-/// After an election the replicas become current within a moment of each other, in any order, and a lossy link makes
-/// them come and go. So a far one must say that it is current this many times in a row to displace a near one.
+/// A remote replica displaces a local one only after this many consecutive heartbeats in which it is current.
+/// After an election the replicas become current in any order, and packet loss makes them come and go.
 const STEADY_HEARTBEATS: u32 = 4;
 
+/// The replica to subscribe to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Choice {
     pub node: NodeId,
-    /// The stream may open at this watermark or above. Unless the follower is falling back, it is the follower's own.
+    /// The lowest watermark at which the stream may open. It is the follower's own watermark, except in a
+    /// fallback.
     pub at_least: Version,
 }
 
@@ -30,40 +37,78 @@ pub fn choose(source: &Source, now: Now) -> Option<Choice> {
     if source.is_lost() {
         return None;
     }
-    let history =
-        source.replicas.iter().map(|it| it.reported.history).fold(source.furthest.history, Ord::max);
-    let usable = || source.replicas.iter().filter(|it| it.may_answer(now) && it.reported.history == history);
-    let is_other = |replica: &Replica| Some(replica.node) != source.stream.node();
-    let own = source.position;
+    let history = source
+        .replicas
+        .iter()
+        .map(|replica| replica.reported.history)
+        .fold(source.furthest.history, Ord::max);
+    let usable = || {
+        source
+            .replicas
+            .iter()
+            .filter(|replica| replica.may_answer(now) && replica.reported.history == history)
+    };
 
     if usable().any(|replica| replica.is_current(now)) {
-        let present = usable().find(|replica| Some(replica.node) == source.node());
-        let best = usable()
-            .filter(|replica| replica.is_current(now))
-            .filter(|replica| present.is_none_or(|present| is_worth_a_move(source, present, replica, now)))
-            .min_by_key(|replica| (source.rank(replica, now), is_other(replica)))?;
-        return Some(continue_from(best, source));
+        choose_among_current(source, usable, now)
+    } else {
+        choose_without_current(source, usable, now)
     }
+}
 
+/// Step 1 of the rule.
+fn choose_among_current<'a, I>(source: &Source, usable: impl Fn() -> I, now: Now) -> Option<Choice>
+where
+    I: Iterator<Item = &'a Replica>,
+{
+    let present = usable().find(|replica| Some(replica.node) == source.node());
+    let best = usable()
+        .filter(|replica| replica.is_current(now))
+        .filter(|replica| present.is_none_or(|present| is_worth_a_move(source, present, replica, now)))
+        .min_by_key(|replica| (source.rank(replica, now), requires_move(source, replica)))?;
+    Some(continue_from(best, source))
+}
+
+/// Steps 2 and 3 of the rule.
+fn choose_without_current<'a, I>(source: &Source, usable: impl Fn() -> I, now: Now) -> Option<Choice>
+where
+    I: Iterator<Item = &'a Replica>,
+{
+    let own = source.position;
     let has_waited = now.steady >= source.fall_back_at;
     if must_wait_for_current(source, has_waited) {
         return None;
     }
     let is_caught_up = |replica: &Replica| reaches(&replica.reported, &own);
-    // A far stream that only trickles is worse than an older copy, because misses time out on it.
+    // A remote stream that is badly delayed is worse than an older local replica, because misses time out on
+    // it.
     let falls_back =
         may_fall_back(has_waited) && !usable().any(|replica| is_caught_up(replica) && replica.is_prompt(now));
-    // The connections' records go down only to `stable`, so no promise could be kept below it.
+    // Connections record only the versions above `stable`, so a fallback below it could take them back
+    // unnoticed.
     let is_fallback =
         |replica: &Replica| falls_back && replica.is_local() && replica.reported.version >= source.stable;
-    // Promise 4 runs from the heal, however long the election takes, and a far replica may have writes that ours lacks.
+    // Promise 4 counts from the moment that the network heals, however long the election takes, and a remote
+    // replica may have writes that the local one lacks.
     let wants_furthest = now.since(source.behind_since) >= MOVE_REMOTE_AFTER
         && source.replicas.iter().all(|replica| replica.is_prompt(now));
-    let best = usable().filter(|replica| is_caught_up(replica) || is_fallback(replica)).min_by_key(|it| {
-        let progress = Reverse(it.reported.version);
-        (wants_furthest.then_some(progress), !it.is_local(), progress, is_other(it), source.rank(it, now))
-    })?;
+    let best =
+        usable().filter(|replica| is_caught_up(replica) || is_fallback(replica)).min_by_key(|replica| {
+            let progress = Reverse(replica.reported.version);
+            (
+                wants_furthest.then_some(progress),
+                !replica.is_local(),
+                progress,
+                requires_move(source, replica),
+                source.rank(replica, now),
+            )
+        })?;
     Some(Choice { node: best.node, at_least: if is_caught_up(best) { own.version } else { source.stable } })
+}
+
+/// Of two equally good replicas, the rule keeps the one that the follower has already subscribed to.
+fn requires_move(source: &Source, replica: &Replica) -> bool {
+    Some(replica.node) != source.stream.node()
 }
 
 /// A current replica may still be a moment behind the follower. Its stream must not open until it has caught up.
@@ -83,8 +128,8 @@ fn may_fall_back(has_waited: bool) -> bool {
     has_waited
 }
 
-/// Whether to leave a stream that works for a replica that is current. The shard has no stream until the new replica has
-/// reached the follower's watermark, so that must be a matter of moments.
+/// Whether to leave a working stream for `other`, which is current. The shard has no stream until `other` has
+/// reached the follower's watermark, so `other` must be ahead or very close behind.
 fn is_worth_a_move(source: &Source, present: &Replica, other: &Replica, now: Now) -> bool {
     let Some(heartbeat) = other.heartbeat else { return false };
     if present.is_current(now) {

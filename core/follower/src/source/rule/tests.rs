@@ -1,4 +1,4 @@
-//! A follower of three regions, with the test as its leaders. A heartbeat's stamp is chosen so that it is on time.
+//! Tests the rule for a follower in a cluster of three regions. The test plays the leaders.
 
 use liana_model::Millis;
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
@@ -22,14 +22,16 @@ fn at(version: Version) -> ShardPosition {
 }
 
 impl Fixture {
-    /// Both replicas are current. That one has brought the follower to version 200, and the other is at 100.
+    /// Both replicas are current. `node` has brought the follower to version 200, and the other replica is at
+    /// 100.
     fn streaming_from(node: NodeId) -> Fixture {
         let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
         let now = Now { steady: 10_000, wall_us: 0 };
         let mut fixture = Fixture { source: Source::new(&topology, 0, 1, true, now), now };
-        (fixture.source.stream, fixture.source.awaits_first_stream) = (Stream::Open { from: node }, false);
+        fixture.source.stream = Stream::Open { from: node };
+        fixture.source.awaits_first_stream = false;
         fixture.source.note_reported(node, at(200));
-        fixture.source.advanced(at(200), Current, now);
+        fixture.source.on_advanced(at(200), Current, now);
         for replica in [LOCAL, REMOTE] {
             fixture.on_heartbeat(replica, at(if replica == node { 200 } else { 100 }), Current);
         }
@@ -41,7 +43,7 @@ impl Fixture {
     }
 
     fn on_late_heartbeat(&mut self, delay: Millis, from: NodeId, position: ShardPosition, health: Health) {
-        let round_trip = self.source.replicas.iter().find(|it| it.node == from).unwrap().round_trip;
+        let round_trip = self.source.replicas.iter().find(|replica| replica.node == from).unwrap().round_trip;
         let status = HeartbeatEntry { shard: 0, position, health, may_answer: true };
         self.source.on_heartbeat(
             from,
@@ -52,19 +54,23 @@ impl Fixture {
         );
     }
 
-    /// Lets rounds of these heartbeats pass until the rule names another replica. Returns it, and how long that took.
+    /// Repeats these heartbeats until the rule names another replica. Returns that choice, and how long it
+    /// took.
     fn await_move(&mut self, heartbeats: &[(NodeId, ShardPosition, Health)]) -> Option<(Choice, Millis)> {
         (250..=10_000).step_by(250).find_map(|waited| {
             self.now.steady += 250;
-            heartbeats.iter().for_each(|&(from, position, health)| self.on_heartbeat(from, position, health));
-            let choice = choose(&self.source, self.now).filter(|it| Some(it.node) != self.source.node());
+            for &(from, position, health) in heartbeats.iter() {
+                self.on_heartbeat(from, position, health);
+            }
+            let choice =
+                choose(&self.source, self.now).filter(|choice| Some(choice.node) != self.source.node());
             Some((choice?, waited))
         })
     }
 }
 
 #[test]
-fn a_near_replica_that_is_behind_gets_two_seconds_and_a_silent_one_less() {
+fn a_local_replica_that_is_behind_gets_two_seconds_and_a_silent_one_less() {
     let remote = Choice { node: REMOTE, at_least: 200 };
     let heartbeats = [(REMOTE, at(300), Current), (LOCAL, at(200), Behind)];
     assert_eq!(Fixture::streaming_from(LOCAL).await_move(&heartbeats), Some((remote, 2000)));
@@ -75,15 +81,18 @@ fn a_near_replica_that_is_behind_gets_two_seconds_and_a_silent_one_less() {
 fn in_a_slow_election_it_takes_the_furthest_replica_but_only_if_it_hears_them_all() {
     let heartbeats = [(LOCAL, at(200), Behind), (REMOTE, at(300), Behind), (4, at(250), Behind)];
     let remote = Choice { node: REMOTE, at_least: 200 };
-    assert_eq!(Fixture::streaming_from(LOCAL).await_move(&heartbeats).map(|it| it.0), Some(remote));
+    assert_eq!(
+        Fixture::streaming_from(LOCAL).await_move(&heartbeats).map(|(choice, _)| choice),
+        Some(remote)
+    );
     assert_eq!(Fixture::streaming_from(LOCAL).await_move(&heartbeats[..2]), None);
 
-    let all_level = heartbeats.map(|(node, _, health)| (node, at(200), health));
-    assert_eq!(Fixture::streaming_from(LOCAL).await_move(&all_level), None);
+    let all_caught_up = heartbeats.map(|(node, _, health)| (node, at(200), health));
+    assert_eq!(Fixture::streaming_from(LOCAL).await_move(&all_caught_up), None);
 }
 
 #[test]
-fn a_follower_returns_only_to_a_near_replica_that_keeps_up_with_it() {
+fn a_follower_returns_only_to_a_local_replica_that_keeps_up_with_it() {
     let returns_to = |version| {
         Fixture::streaming_from(REMOTE)
             .await_move(&[(LOCAL, at(version), Current), (REMOTE, at(200), Current)])
@@ -93,7 +102,7 @@ fn a_follower_returns_only_to_a_near_replica_that_keeps_up_with_it() {
 }
 
 #[test]
-fn with_no_current_replica_it_keeps_a_far_stream_until_that_only_trickles() {
+fn with_no_current_replica_it_keeps_a_remote_stream_until_that_is_badly_delayed() {
     let mut fixture = Fixture::streaming_from(REMOTE);
     assert_eq!(fixture.await_move(&[(LOCAL, at(100), Behind), (REMOTE, at(200), Behind)]), None);
     fixture.on_late_heartbeat(600, REMOTE, at(200), Behind);
@@ -101,7 +110,7 @@ fn with_no_current_replica_it_keeps_a_far_stream_until_that_only_trickles() {
 }
 
 #[test]
-fn a_follower_that_is_cut_off_from_its_far_stream_falls_back_once_an_election_would_have_ended() {
+fn a_follower_that_is_cut_off_from_its_remote_stream_falls_back_once_an_election_would_have_ended() {
     let fallback = Choice { node: LOCAL, at_least: 100 };
     assert_eq!(
         Fixture::streaming_from(REMOTE).await_move(&[(LOCAL, at(100), Behind)]),
@@ -119,7 +128,7 @@ fn it_never_falls_back_on_another_region_or_on_an_earlier_history() {
     assert_eq!(Fixture::streaming_from(LOCAL).await_move(&[(REMOTE, at(150), Behind)]), None);
 
     let mut fixture = Fixture::streaming_from(REMOTE);
-    fixture.source.advanced(ShardPosition { history: HistoryId(2), ..at(300) }, Current, fixture.now);
+    fixture.source.on_advanced(ShardPosition { history: HistoryId(2), ..at(300) }, Current, fixture.now);
     assert_eq!(fixture.await_move(&[(LOCAL, at(400), Current)]), None);
 }
 
@@ -131,7 +140,7 @@ fn a_late_heartbeat_attracts_no_stream_but_still_keeps_an_old_copy_from_being_se
         fixture.now.steady += 250;
         fixture.on_heartbeat(LOCAL, at(200), Behind);
         fixture.on_late_heartbeat(2000, REMOTE, at(300), Current);
-        assert_eq!(choose(&fixture.source, fixture.now).map(|it| it.node), Some(LOCAL));
+        assert_eq!(choose(&fixture.source, fixture.now).map(|choice| choice.node), Some(LOCAL));
     }
     assert!(fixture.source.reads_held().contains(&fixture.now.steady));
     assert!(
@@ -147,25 +156,28 @@ fn a_follower_that_catches_up_only_in_steps_holds_its_reads_after_three_seconds_
         fixture.now.steady += 250;
         fixture.on_heartbeat(LOCAL, at(200 + step), Behind);
         fixture.on_heartbeat(REMOTE, at(300 + step), Current);
-        fixture.source.advanced(at(200 + step), Behind, fixture.now);
+        fixture.source.on_advanced(at(200 + step), Behind, fixture.now);
         assert_eq!(fixture.source.reads_held().contains(&fixture.now.steady), 250 * step >= 3000);
     }
     fixture.on_heartbeat(LOCAL, at(320), Current);
-    fixture.source.advanced(at(320), Current, fixture.now);
+    fixture.source.on_advanced(at(320), Current, fixture.now);
     assert!(!fixture.source.reads_held().contains(&fixture.now.steady));
 }
 
 #[test]
-fn every_far_replica_is_asked_as_soon_as_the_near_one_is_not_current_though_its_stream_advances() {
+fn every_remote_replica_is_asked_as_soon_as_the_local_one_is_not_current_though_its_stream_advances() {
     for health in [Current, Behind, Health::Recovering] {
         let mut fixture = Fixture::streaming_from(LOCAL);
         fixture.now.steady += 1500;
         fixture.on_heartbeat(LOCAL, at(210), health);
-        fixture.source.advanced(at(210), health, fixture.now);
+        fixture.source.on_advanced(at(210), health, fixture.now);
 
-        let (mut requests, mut connections) = (HeartbeatRequests::default(), Connections::new(6));
+        let mut requests = HeartbeatRequests::default();
+        let mut connections = Connections::new(6);
         let remote = [REMOTE, 4];
-        remote.iter().for_each(|&node| connections.set_connected(node, true));
+        for &node in &remote {
+            connections.set_connected(node, true);
+        }
         fixture.source.request_heartbeats(&mut requests, &mut connections, fixture.now);
         requests.send(&mut connections, fixture.now);
         assert_eq!(remote.map(|node| connections.pending(node).is_empty()), [health == Current; 2]);

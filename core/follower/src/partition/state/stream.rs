@@ -1,0 +1,220 @@
+//! Applies the events of a shard's stream to the cache, in the order in which they arrive.
+
+use bytes::Bytes;
+use liana_model::change::Change;
+use liana_model::history::ShardPosition;
+use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
+use liana_protocol::peer::{Message, StreamEvent};
+
+use super::PartitionState;
+use crate::shared::{Gauge, ItemState, PartitionView};
+
+/// A fill that has been cached, and whose readers are still to be answered.
+pub(super) struct Fill {
+    from: NodeId,
+    key: Key,
+    depth: u64,
+    state: Bytes,
+    /// The shard's watermark when the fill arrived. The stream may have advanced by the time that the readers
+    /// are answered.
+    true_at: Version,
+}
+
+impl PartitionState {
+    pub(super) fn on_stream_event(
+        &mut self,
+        shard: ShardId,
+        from: NodeId,
+        event: StreamEvent,
+        view: &mut PartitionView,
+        now: Now,
+    ) {
+        let source = &mut self.context.sources[usize::from(shard)];
+        let have = source.position();
+        if let StreamEvent::Opened { applied, .. } | StreamEvent::Advance { applied, .. } = event {
+            source.note_reported(from, applied);
+        }
+        match event {
+            StreamEvent::Opened { stream, watermark, applied, missed, health } => {
+                if applied.version == watermark.version && source.on_opened(from, stream, &applied) {
+                    source.on_advanced(applied, health, now);
+                    self.on_opened(shard, (from, have), watermark, missed, view, now);
+                }
+            }
+            _ if source.node() != Some(from) => {}
+            StreamEvent::Advance { follows, watermark, applied, changes, health }
+                if follows == have.version
+                    && watermark.version >= follows
+                    && applied.version == watermark.version =>
+            {
+                source.on_advanced(applied, health, now);
+                self.on_advanced(shard, watermark, &changes, view, now);
+            }
+            // An advance that does not continue from the follower's position leaves a gap, so the stream is
+            // opened again.
+            StreamEvent::Advance { .. } | StreamEvent::Closed => {
+                source.forget_peer(from, &mut self.context.connections);
+                self.context.to_poll.insert(shard);
+            }
+            StreamEvent::Primary(primary) => {
+                source.set_primary(primary, now);
+                view.sync_with_source(shard, source);
+                self.context.publish_route_status(shard);
+                self.writes.retry_held();
+            }
+            StreamEvent::Fill { key, depth, state } => {
+                // The fill for an audit does not show that any client wants the item.
+                if !self.auditor.check(shard, key, &state, view, &mut self.context) {
+                    view.subscribe(shard, key);
+                    self.context.active_shards.filled(shard);
+                }
+                view.fill(shard, key, &state);
+                self.needs_catalog &= key != Key::CATALOG;
+                self.fills.push(Fill { from, key, depth, state, true_at: have.version });
+            }
+            StreamEvent::Answer { request, states, is_truncated } => {
+                let asked_at =
+                    self.misses.answered(request, (&states, is_truncated), have.version, &mut self.context);
+                self.note_miss_wait(from, asked_at, view, now);
+            }
+            StreamEvent::SubscriptionDropped(subscription) => view.drop_subscription(shard, subscription),
+            StreamEvent::Busy { key, request } => self.misses.shed(key, request),
+        }
+    }
+
+    /// Answers the reads that waited for the fills of this iteration.
+    ///
+    /// Encoding replies takes longer than changing the view, so it is put off until the sessions have the
+    /// view back. The stream may have advanced meanwhile. That is safe, because every reader was already
+    /// waiting when its fill arrived.
+    pub fn answer_fills(&mut self, view: &PartitionView) {
+        let mut fills = std::mem::take(&mut self.fills);
+        for Fill { from, key, depth, state, true_at } in fills.drain(..) {
+            let asked_at =
+                self.misses.filled(key, depth, ItemState { bytes: &state, true_at }, &mut self.context);
+            self.note_miss_wait(from, asked_at, view, self.context.now);
+        }
+        self.fills = fills;
+    }
+
+    /// Tells the write window and the load shedder how long a leader took over a miss, beyond the round trip.
+    #[inline]
+    fn note_miss_wait(&mut self, from: NodeId, asked_at: Option<Millis>, view: &PartitionView, now: Now) {
+        if let Some(asked_at) = asked_at {
+            let wait = now.since(asked_at).saturating_sub(view.topology.distance(view.me, from));
+            let is_local = view.topology.region_of(from) == view.topology.region_of(view.me);
+            if is_local {
+                let in_flight = || self.context.shared.totals.get(Gauge::WritesInFlight);
+                self.context.shared.write_window.note_miss(wait, in_flight, now.steady);
+            }
+            self.miss_wait.note(wait, is_local, self.misses_waiting(), now);
+        }
+    }
+
+    /// Handles a newly opened stream. `had` is the follower's position before it. `missed` is `None` if the
+    /// new source cannot replay every change since that position.
+    fn on_opened(
+        &mut self,
+        shard: ShardId,
+        (from, had): (NodeId, ShardPosition),
+        watermark: Watermark,
+        missed: Option<Vec<Change>>,
+        view: &mut PartitionView,
+        now: Now,
+    ) {
+        let is_same_history = self.context.source(shard).position().history == had.history;
+        let falls_back = watermark.version < had.version;
+        let missed = usable_replay(missed, is_same_history, falls_back);
+        let from = &view.topology.node(from).name;
+        if falls_back {
+            let behind_ms = view.watermark(shard).wall_us.saturating_sub(watermark.wall_us) / 1000;
+            tracing::warn!(shard, from, behind_ms, "no replica is current; fell back on an older one");
+            self.context.activity.fallbacks += 1;
+        } else {
+            tracing::debug!(shard, from, resumed = missed.is_some(), "opened a stream");
+        }
+        if falls_back && is_same_history {
+            view.fall_back(shard);
+            self.needs_catalog |= shard == view.topology.catalog_shard();
+        } else if missed.is_none() {
+            self.drop_cache(shard, view);
+        }
+        if !is_same_history && shard == view.topology.catalog_shard() {
+            view.forget_catalog();
+        }
+        view.advance(shard, watermark, &missed.unwrap_or_default(), now);
+        view.sync_with_source(shard, self.context.source(shard));
+        if falls_back || !is_same_history {
+            self.recheck_misses(shard, view);
+        } else {
+            self.misses.resume(shard, &mut self.context);
+        }
+        if shard == view.topology.catalog_shard() {
+            self.fetch_catalog(view);
+        }
+        self.shards_to_check.insert(shard);
+    }
+
+    fn on_advanced(
+        &mut self,
+        shard: ShardId,
+        watermark: Watermark,
+        changes: &[Change],
+        view: &mut PartitionView,
+        now: Now,
+    ) {
+        self.context.activity.changes += changes.len() as u64;
+        self.context.activity.watermarks += 1;
+        if let Some(change) = changes.last() {
+            self.auditor.saw_change(change.key);
+        }
+        self.unsubscriber.observe_changes(
+            shard,
+            changes,
+            &view.cache,
+            view.subscriptions(shard),
+            now.steady,
+            |subscription| {
+                self.context.send(shard, &Message::DropSubscription { shard, subscription });
+            },
+        );
+        view.advance(shard, watermark, changes, now);
+        if self.context.source(shard).is_ideal(now)
+            && self.context.active_shards.deactivate_if_idle(shard, now)
+        {
+            self.close_idle_stream(shard, view);
+        }
+        view.sync_with_source(shard, self.context.source(shard));
+        if self.freshness_queues[usize::from(shard)].len() > 0 {
+            self.shards_to_check.insert(shard);
+        }
+    }
+
+    /// The shard's waiting misses were found fresh enough at a watermark that no longer holds, so they start again.
+    fn recheck_misses(&mut self, shard: ShardId, view: &PartitionView) {
+        fail::fail_point!("token-ignored-after-fallback", |_| {
+            self.misses.take(shard).into_iter().for_each(|read| self.read(read, view))
+        });
+        for read in self.misses.take(shard) {
+            self.check_freshness(read, view);
+        }
+    }
+
+    /// Without a stream nothing keeps the shard's entries up to date, so they are invalidated.
+    fn close_idle_stream(&mut self, shard: ShardId, view: &mut PartitionView) {
+        self.context.sources[usize::from(shard)].close(&mut self.context.connections);
+        self.context.to_poll.insert(shard);
+        fail::fail_point!("cache-kept-without-stream", |_| ());
+        view.invalidate_shard(shard);
+    }
+}
+
+/// A replay of missed changes keeps the cache valid only if the new stream continues from the follower's own position.
+fn usable_replay(
+    missed: Option<Vec<Change>>,
+    is_same_history: bool,
+    falls_back: bool,
+) -> Option<Vec<Change>> {
+    fail::fail_point!("cache-across-histories", !is_same_history, |_| Some(Vec::new()));
+    if is_same_history && !falls_back { missed } else { None }
+}

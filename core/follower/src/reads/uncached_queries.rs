@@ -1,0 +1,121 @@
+//! Requests the links that lie too deep in a list to be cached. Such an answer is for one read alone, and may come
+//! in [pages](super::pages).
+
+use bytes::Bytes;
+use liana_model::query::LONG_WALK;
+use liana_model::{Millis, Version};
+use liana_protocol::peer::Message;
+
+use super::misses::{Misses, RequestStatus, UncachedQuery, send};
+use super::pages::{Pages, Paging};
+use super::replies::too_large;
+use crate::context::PartitionContext;
+use crate::job::ReadJob;
+use crate::shared::ItemState;
+
+/// An answer waits before it requests its next page while the other unfinished answers, with the pages that
+/// they have requested, take this much memory.
+const MAX_PAGE_BYTES: usize = 4 << 20;
+
+impl Misses {
+    /// Handles one page of the answer to an uncached query. Returns when the query was sent, if its read was
+    /// still waiting and is of a kind that leaders answer quickly.
+    pub fn answered(
+        &mut self,
+        request: u64,
+        (states, is_truncated): (&[Bytes], bool),
+        true_at: Version,
+        context: &mut PartitionContext,
+    ) -> Option<Millis> {
+        let UncachedQuery { read, asked_at, mut pages, .. } = self.uncached_queries.remove(&request)?;
+        let is_quick = read.links_walked() <= LONG_WALK && !is_truncated;
+        let was_unfinished = pages.bytes() > 0;
+        match pages.add(&read, states, is_truncated, context.now.since(asked_at)) {
+            Paging::Done(replies) => {
+                read.answer_each(replies, ItemState { bytes: &states[0], true_at }, context)
+            }
+            Paging::More => {
+                context.admission.note_cost(&read, pages.bytes());
+                self.query(read, pages, context)
+            }
+            Paging::TooLarge => read.fail(&too_large(), context),
+        }
+        if was_unfinished {
+            self.ask_for_waiting_pages(context);
+        }
+        is_quick.then_some(asked_at)
+    }
+
+    pub(super) fn query_or_divert(&mut self, read: ReadJob, context: &mut PartitionContext) {
+        if self.hedges.diverts(&read, self.len(), context) {
+            let query = UncachedQuery {
+                status: RequestStatus::Diverted,
+                asked_at: context.now.steady,
+                read,
+                pages: Pages::default(),
+            };
+            self.uncached_queries.insert(context.next_request(), query);
+        } else {
+            self.query(read, Pages::default(), context);
+        }
+    }
+
+    pub(super) fn query(&mut self, read: ReadJob, pages: Pages, context: &mut PartitionContext) {
+        let request = context.next_request();
+        let status = if self.has_room_for_page(&pages, context) {
+            send_query(request, &read, &pages, context)
+        } else {
+            RequestStatus::Shed
+        };
+        self.uncached_queries
+            .insert(request, UncachedQuery { status, asked_at: context.now.steady, read, pages });
+    }
+
+    /// Past [`MAX_PAGE_BYTES`], answers proceed one at a time. An answer requests its next page as soon as it
+    /// has the previous one, so it runs to its end and frees its memory for the others.
+    fn has_room_for_page(&self, pages: &Pages, context: &PartitionContext) -> bool {
+        let others = || self.uncached_queries.values().filter(|query| query.pages.bytes() > 0);
+        let bytes = |query: &UncachedQuery| match query.status {
+            RequestStatus::Sent => query.pages.bytes() + page_room(&query.read, &query.pages, context),
+            _ => query.pages.bytes(),
+        };
+        pages.bytes() == 0
+            || others().map(bytes).sum::<usize>() < MAX_PAGE_BYTES
+            || others().all(|query| query.status != RequestStatus::Sent)
+    }
+
+    /// Resumes the unfinished answers for which there is now room, so that they need not wait for the next
+    /// tick.
+    fn ask_for_waiting_pages(&mut self, context: &mut PartitionContext) {
+        let is_waiting =
+            |query: &UncachedQuery| query.status == RequestStatus::Shed && query.pages.bytes() > 0;
+        while let Some((&request, query)) = self.uncached_queries.iter().find(|(_, query)| is_waiting(query))
+            && self.has_room_for_page(&query.pages, context)
+        {
+            let UncachedQuery { read, pages, .. } =
+                self.uncached_queries.remove(&request).expect("it was just found");
+            self.query(read, pages, context);
+        }
+    }
+
+    pub(super) fn send_diverted_query(&mut self, request: u64, context: &mut PartitionContext) {
+        if let Some(query) =
+            self.uncached_queries.get_mut(&request).filter(|query| query.status == RequestStatus::Diverted)
+        {
+            query.status = send_query(request, &query.read, &query.pages, context);
+        }
+    }
+}
+
+fn page_room(read: &ReadJob, pages: &Pages, context: &PartitionContext) -> usize {
+    pages.room(context.shared.settings.page_bytes, context.source(read.shard).round_trip())
+}
+
+fn send_query(request: u64, read: &ReadJob, pages: &Pages, context: &mut PartitionContext) -> RequestStatus {
+    let room = page_room(read, pages, context) as u32;
+    send(
+        read.shard,
+        &Message::Query { request, key: read.key, queries: pages.queries(read), max_bytes: room },
+        context,
+    )
+}

@@ -1,0 +1,145 @@
+//! Splits a session's input into commands, and keeps the input that cannot be taken yet.
+
+use liana_model::Millis;
+use liana_protocol::buffer::discard;
+use liana_protocol::resp::{Code, Frame, Framing};
+
+use super::read_ahead::ReadAheadBuffer;
+use super::state::{CatalogCheck, FEW_COMMANDS, Session};
+use super::thread_state::ThreadState;
+use crate::shared::NodeView;
+use crate::timeouts::READ_TIMEOUT;
+
+/// A session yields to the other sessions once it has made this many bytes of replies in one iteration.
+const ITERATION_BYTES: usize = 1 << 20;
+
+/// The most that the hits of one command may take. Its remaining items are deferred like misses, and so are
+/// served round-robin.
+const COMMAND_BYTES: usize = 2 << 20;
+
+impl Session {
+    /// Takes bytes from the client, and runs the commands that they complete. A paused session only stores
+    /// them. The bytes may end anywhere, and new jobs are left in [`ThreadState::jobs`].
+    pub fn receive(&mut self, bytes: &[u8], view: &mut NodeView, thread: &mut ThreadState) {
+        if !self.is_open() {
+            return;
+        }
+        if self.paused {
+            return self.read_ahead_buffer.push(bytes, thread.now.steady);
+        }
+        self.arrived_at = thread.now.steady;
+        self.catalog_check.outdate();
+        self.seen_versions.prune(|shard| view.stable(shard));
+        self.take_input(bytes, view, thread);
+    }
+
+    /// Continues with the stored input of a paused session, until the session must pause again.
+    pub fn resume(&mut self, view: &mut NodeView, thread: &mut ThreadState) {
+        self.take_kept_input(view, thread);
+        while !self.paused
+            && !self.ended
+            && let Some(piece) = self.read_ahead_buffer.pop()
+        {
+            self.arrived_at = self.arrived_at.max(piece.arrived_at);
+            // A finished check of the catalog is reused where it can be. With a new check for each piece, a
+            // long pipeline would fall ever further behind.
+            let check_stands = match self.catalog_check {
+                CatalogCheck::Done(Err(_)) => thread.now.since(self.arrived_at) >= READ_TIMEOUT,
+                _ => piece.is_checked,
+            };
+            if !check_stands {
+                self.catalog_check.outdate();
+            }
+            self.take_input(&piece.bytes, view, thread);
+        }
+    }
+
+    #[inline]
+    fn take_input(&mut self, bytes: &[u8], view: &mut NodeView, thread: &mut ThreadState) {
+        if self.input.is_empty() {
+            let taken = self.take_commands(bytes, view, thread);
+            self.input.extend_from_slice(&bytes[taken..]);
+        } else {
+            self.input.extend_from_slice(bytes);
+            self.take_kept_input(view, thread);
+        }
+    }
+
+    fn take_kept_input(&mut self, view: &mut NodeView, thread: &mut ThreadState) {
+        if self.input.len() >= self.needed {
+            let mut input = std::mem::take(&mut self.input);
+            let taken = self.take_commands(&input, view, thread);
+            discard(&mut input, taken);
+            self.input = input;
+        }
+    }
+
+    /// Runs as many commands as it may, and returns how many bytes of `input` they took.
+    fn take_commands(&mut self, input: &[u8], view: &mut NodeView, thread: &mut ThreadState) -> usize {
+        self.still_sending = input.len() + self.read_ahead_buffer.bytes() >= FEW_COMMANDS;
+        let unsent = self.output.bytes();
+        self.yield_above_bytes = unsent + ITERATION_BYTES;
+        self.hit_bytes_limit =
+            self.output.text_bytes() + COMMAND_BYTES.min(self.size_limits.replies.saturating_sub(unsent));
+        let taken = self.parse_commands(input, view, thread);
+        self.answer_batch(view, thread);
+        taken
+    }
+
+    /// May leave reads in the thread's batch, which the caller must answer.
+    fn parse_commands(&mut self, input: &[u8], view: &mut NodeView, thread: &mut ThreadState) -> usize {
+        let mut frame = Frame::new();
+        let mut taken = 0;
+        self.paused = false;
+        self.has_yielded = false;
+        self.needed = 0;
+        self.read_ahead_limit = FEW_COMMANDS;
+        loop {
+            let length = match Framing::split(&input[taken..], &mut frame) {
+                Ok(length) | Err(Framing::Incomplete(length)) if length > self.size_limits.request => {
+                    self.close_with_protocol_error(
+                        &format!("a command may be at most {} bytes", self.size_limits.request),
+                        view,
+                        thread,
+                    );
+                    return input.len();
+                }
+                Ok(length) => length,
+                Err(Framing::Incomplete(needed)) => {
+                    self.needed = needed;
+                    return taken;
+                }
+                Err(Framing::Broken(reason)) => {
+                    self.close_with_protocol_error(reason, view, thread);
+                    return input.len();
+                }
+            };
+            if !frame.is_empty() && !self.take_command(&frame, view, thread) {
+                self.paused = true;
+                return taken;
+            }
+            if self.ended {
+                return input.len();
+            }
+            taken += length;
+        }
+    }
+
+    #[cold]
+    fn close_with_protocol_error(&mut self, reason: &str, view: &mut NodeView, thread: &mut ThreadState) {
+        self.answer_batch(view, thread);
+        self.output.begin();
+        self.reply().error(&Code::Err.because(format!("Protocol error: {reason}")));
+        self.ended = true;
+        self.read_ahead_buffer = ReadAheadBuffer::default();
+    }
+}
+
+impl ThreadState {
+    /// Notes that the input which the session has just been given had waited this long behind the session's
+    /// earlier input.
+    #[inline]
+    pub fn note_backlog(&mut self, session: &mut Session, wait: Millis) {
+        self.overload.note_backlog(&mut session.load, wait, self.now);
+    }
+}

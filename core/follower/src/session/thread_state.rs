@@ -1,0 +1,43 @@
+//! The state that the sessions of one thread share.
+
+use liana_model::{Millis, Now};
+
+use super::batch::Batch;
+use super::pipeline_limits::PipelineLimits;
+use super::sampler::Sampler;
+use super::time_slice::TimeSlice;
+use crate::job::{HitCounts, PartitionJob};
+use crate::monitoring::Activity;
+use crate::overload::Overload;
+use crate::shared::Shared;
+
+/// What the sessions of one thread share.
+#[derive(Default)]
+pub struct ThreadState {
+    /// The time of the present iteration. The caller must keep it up to date.
+    pub now: Now,
+    /// New jobs, which the caller must pass to their partitions in this order.
+    pub jobs: Vec<PartitionJob>,
+    /// The hits that sessions have answered by themselves.
+    pub hit_counts: HitCounts,
+    /// Samples of the items that are read, from which hot items are reported.
+    pub sampler: Sampler,
+    /// The commands that were shed before they became jobs.
+    pub refusals: Activity,
+    /// Spreads new objects over the shards of their home region. It should start at a random value.
+    pub placement_counter: u64,
+    pub(super) batch: Batch,
+    pub(super) overload: Overload,
+    /// The limits for the session that is about to be run.
+    pub pipeline_limits: PipelineLimits,
+    /// The time slice of the session that is running.
+    pub time_slice: TimeSlice,
+}
+
+impl ThreadState {
+    /// Call this after each iteration, with its length. Input that arrived just after the iteration began has
+    /// waited that long.
+    pub fn note_iteration(&mut self, length: Millis, shared: &Shared) {
+        self.overload.note_iteration(length, shared.miss_wait(), self.now);
+    }
+}

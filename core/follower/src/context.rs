@@ -17,12 +17,15 @@ use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion
 use crate::source::{HeartbeatRequests, Outage, Source};
 use crate::subscriptions::ActiveShards;
 
-/// Once this many bytes have been answered in one iteration, further large reads wait for the next tick. The
-/// budget is divided among the partitions, but by no more than four.
+/// Once this many bytes have been answered in one iteration, further large reads wait for the next tick.
 const ANSWER_BYTES_PER_ITERATION: usize = 16 << 20;
 /// How many inactive shards are polled on each tick. At this pace, each of 4,096 shards is polled about once
 /// in 100 seconds.
 const INACTIVE_PER_TICK: usize = 2;
+/// The budget for answers is divided among the partitions, but into no more shares than this.
+const MAX_BUDGET_SHARES: usize = 4;
+/// Once this many bytes have been answered in one iteration, small reads wait too.
+const SMALL_ANSWER_BUDGET: usize = 4 * ANSWER_BYTES_PER_ITERATION;
 
 /// Reads, writes and the auditor are each passed this, so that they need not know of each other.
 pub struct PartitionContext {
@@ -258,11 +261,10 @@ impl PartitionContext {
     /// that one client's large replies do not delay everyone else.
     #[inline]
     pub fn should_defer(&self, bytes: usize) -> bool {
-        self.is_over_answer_budget()
-            && (bytes > LARGE_ANSWER || self.answer_bytes > 4 * ANSWER_BYTES_PER_ITERATION)
+        self.is_over_answer_budget() && (bytes > LARGE_ANSWER || self.answer_bytes > SMALL_ANSWER_BUDGET)
     }
 
     pub fn is_over_answer_budget(&self) -> bool {
-        self.answer_bytes > ANSWER_BYTES_PER_ITERATION / self.shared.partitions().min(4)
+        self.answer_bytes > ANSWER_BYTES_PER_ITERATION / self.shared.partitions().min(MAX_BUDGET_SHARES)
     }
 }

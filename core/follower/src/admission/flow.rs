@@ -9,8 +9,10 @@ use crate::job::ReadJob;
 /// The smallest read takes a leader about as long as this many bytes of a large read.
 pub(super) const MIN_COST: usize = 4 << 10;
 
+/// What a new flow's reads are assumed to cost.
 const INITIAL_COST: usize = 1 << 20;
 
+/// No single answer counts for more than this in the estimate.
 const MAX_COST: usize = 4 << 20;
 
 /// However many flows have a queue, each may have this many bytes of work at the leader, and always one read.

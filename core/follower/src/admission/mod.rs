@@ -29,6 +29,9 @@ use crate::timeouts::FLOW_EXPIRY;
 
 /// A remote leader's window grows by one local window for each multiple of this time in the round trip.
 const WINDOW_TIME: Millis = 5;
+/// The window is divided among the partitions, but into no more shares than this, because a follower with
+/// more partitions has leaders with many threads too.
+const MAX_WINDOW_SHARES: usize = 4;
 
 type FlowId = (ClientId, NodeId);
 
@@ -77,10 +80,9 @@ impl Backlog {
 }
 
 impl Admission {
-    /// The window is divided among the partitions, but by no more than four: a larger follower has leaders
-    /// with many threads too.
+    /// `window` is a local leader's window for the whole follower.
     pub fn new(window: usize, partitions: usize) -> Admission {
-        let window = window / partitions.min(4);
+        let window = window / partitions.min(MAX_WINDOW_SHARES);
         Admission {
             window,
             flows: Map::default(),

@@ -5,6 +5,9 @@
 
 use liana_model::{Millis, Now};
 
+/// Each answer moves the mean by this fraction of the difference.
+const SMOOTHING: f32 = 32.0;
+
 /// An exponentially weighted mean, which lapses when answers stop.
 #[derive(Clone, Copy, Default)]
 pub struct MissWait {
@@ -27,7 +30,7 @@ impl MissWait {
         // Shedding stops the misses that would bring an old mean down, so a mean that has lapsed must not
         // come back.
         let mean = self.current(now);
-        *self = MissWait { mean: mean + (wait - mean) / 32.0, noted_at: now.steady };
+        *self = MissWait { mean: mean + (wait - mean) / SMOOTHING, noted_at: now.steady };
     }
 
     /// Returns `None` if no miss has been answered lately.

@@ -69,6 +69,10 @@ const WITHOUT_PRIORITY: SheddingPolicy =
 /// never end at that load. A connection's own threshold falls whenever its backlog is gone, so its target can
 /// be lower, which leaves a page time for its other rounds.
 const OWN_BACKLOG: SheddingPolicy = SheddingPolicy { target_wait: 10, ..WITH_PRIORITY };
+/// One adjustment covers at most this much time, so that a stall cannot move a threshold in a single jump.
+const MAX_STEP: Millis = 5 * STEP_EVERY;
+/// The thread counts as saturated for this long after a long wait.
+const SATURATED_FOR: Millis = 5 * STEP_EVERY;
 
 /// The thresholds of one thread.
 #[derive(Default)]
@@ -122,7 +126,7 @@ impl ClientLoad {
         }
         self.threshold.note(wait);
         if elapsed >= STEP_EVERY {
-            self.threshold.step(&OWN_BACKLOG, elapsed.min(5 * STEP_EVERY), now);
+            self.threshold.step(&OWN_BACKLOG, elapsed.min(MAX_STEP), now);
             self.stepped_at = now.steady;
         }
     }
@@ -161,10 +165,10 @@ impl Overload {
         self.without_priority.note(self.common_wait.saturating_sub(excused));
         self.backlogged.note(std::mem::take(&mut self.own_wait) + self.common_wait);
         if length + std::mem::take(&mut self.input_wait) >= SATURATED_WAIT {
-            self.saturated_until = now.steady + length + 5 * STEP_EVERY;
+            self.saturated_until = now.steady + length + SATURATED_FOR;
         }
         if now.since(self.stepped_at) >= STEP_EVERY {
-            let elapsed = now.since(self.stepped_at).min(5 * STEP_EVERY);
+            let elapsed = now.since(self.stepped_at).min(MAX_STEP);
             self.with_priority.step(&WITH_PRIORITY, elapsed, now);
             self.without_priority.step(&WITHOUT_PRIORITY, elapsed, now);
             self.backlogged.step(&WITHOUT_PRIORITY, elapsed, now);

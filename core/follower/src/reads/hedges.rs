@@ -27,7 +27,8 @@ use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use liana_protocol::peer::{Hedge, HedgeAnswer, Message};
 
 use super::leader_health::LeaderHealth;
-use super::misses::{Misses, RequestStatus};
+use super::misses::Misses;
+use super::request::RequestStatus;
 use crate::context::PartitionContext;
 use crate::job::{ClientId, ReadJob, ReplyId};
 use crate::shared::{ItemState, PartitionView};

@@ -13,31 +13,20 @@ use std::collections::hash_map::Entry;
 use liana_model::list::List;
 use liana_model::{Key, Map, Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::peer::Message;
-use liana_protocol::resp::{Code, Error};
 use smallvec::SmallVec;
 
 use super::hedges::Hedges;
 use super::pages::Pages;
 use super::replies::Origin;
+use super::request::{RequestStatus, catching_up, expire, send};
 use crate::context::PartitionContext;
 use crate::job::ReadJob;
 use crate::shared::{Gauge, ItemState, PartitionView};
 
 /// The limit on reads that wait for a current stream. It leaves room for the misses of the other shards.
 const MAX_HELD: usize = 32_768;
-
-/// What has become of a request to the shard's source.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum RequestStatus {
-    Sent,
-    /// The source is silent, so only the [second copy](super::hedges) has been asked.
-    Diverted,
-    /// There was no stream to send it on. It is sent when a stream opens.
-    Unsent,
-    /// The leader was too busy, or there was no memory for another page. It is sent again on the next tick at
-    /// the latest.
-    Shed,
-}
+/// After a burst of misses, the table of fetches shrinks back to this capacity.
+const KEPT_FETCH_CAPACITY: usize = 1024;
 
 /// A request for a fill of one item, with the reads that wait for it.
 pub(super) struct Fetch {
@@ -174,7 +163,7 @@ impl Misses {
             self.waiting -= before - fetch.readers.len();
             !fetch.readers.is_empty()
         });
-        self.fetches.shrink_to(1024);
+        self.fetches.shrink_to(KEPT_FETCH_CAPACITY);
         self.uncached_queries.retain(|_, query| !expire(&query.read, query.status, context, now));
         self.resend_shed(context);
         for read in std::mem::take(&mut self.deferred) {
@@ -297,33 +286,8 @@ fn depth(read: &ReadJob, known: Option<&List>) -> Option<u64> {
     unanswered.try_fold(0, |depth, (_, query)| Some(query.depth(known)?.max(depth)))
 }
 
-pub(super) fn send(shard: ShardId, message: &Message, context: &mut PartitionContext) -> RequestStatus {
-    if context.send(shard, message) { RequestStatus::Sent } else { RequestStatus::Unsent }
-}
-
-fn catching_up(shard: ShardId) -> Error {
-    Code::Overloaded.because(format!("this follower is catching up with shard {shard}; try again later"))
-}
-
-/// Fails the read if it has passed its deadline, and returns whether it did.
-fn expire(read: &ReadJob, status: RequestStatus, context: &mut PartitionContext, now: Now) -> bool {
-    if now.steady < read.deadline {
-        return false;
-    }
-    let error = if status != RequestStatus::Unsent && context.source(read.shard).node().is_some() {
-        Code::Overloaded.because(format!("the leader of shard {} is too busy; try again later", read.shard))
-    } else if context.source(read.shard).knows_current_replica(now) {
-        catching_up(read.shard)
-    } else {
-        let shard = read.shard;
-        Code::Unavailable
-            .because(format!("no copy of shard {shard} that has caught up can be reached; try again"))
-    };
-    read.fail(&error, context);
-    true
-}
-
-/// The item's entry from before the shard fell back, if it is still in memory and has at least version `least`.
+/// The item's entry from before the shard fell back, if it is still in memory and has at least version
+/// `least`.
 fn entry_from_before_fallback<'a>(
     read: &ReadJob,
     least: Version,

@@ -30,6 +30,7 @@ mod leader_health;
 mod misses;
 mod pages;
 mod replies;
+mod request;
 mod scans;
 mod uncached_queries;
 

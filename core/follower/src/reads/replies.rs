@@ -75,7 +75,8 @@ impl ReadJob {
         assert!(answered, "there is a reply for each part");
     }
 
-    /// `states` is as in a [`HedgeAnswer`](liana_protocol::peer::HedgeAnswer), and `first` is the first of them.
+    /// `states` is as in a [`HedgeAnswer`](liana_protocol::peer::HedgeAnswer), and `first` is the first of
+    /// them.
     pub fn answer_from_second_copy(
         &self,
         first: ItemState,

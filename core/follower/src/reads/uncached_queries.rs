@@ -1,14 +1,15 @@
-//! Requests the links that lie too deep in a list to be cached. Such an answer is for one read alone, and may come
-//! in [pages](super::pages).
+//! Requests the links that lie too deep in a list to be cached. Such an answer is for one read alone, and may
+//! come in [pages](super::pages).
 
 use bytes::Bytes;
 use liana_model::query::LONG_WALK;
 use liana_model::{Millis, Version};
 use liana_protocol::peer::Message;
 
-use super::misses::{Misses, RequestStatus, UncachedQuery, send};
+use super::misses::{Misses, UncachedQuery};
 use super::pages::{Pages, Paging};
 use super::replies::too_large;
+use super::request::{RequestStatus, send};
 use crate::context::PartitionContext;
 use crate::job::ReadJob;
 use crate::shared::ItemState;
@@ -23,7 +24,8 @@ impl Misses {
     pub fn answered(
         &mut self,
         request: u64,
-        (states, is_truncated): (&[Bytes], bool),
+        states: &[Bytes],
+        is_truncated: bool,
         true_at: Version,
         context: &mut PartitionContext,
     ) -> Option<Millis> {

@@ -7,6 +7,8 @@ use liana_protocol::resp::ReadRequest;
 /// The sampling rate adapts so that there are about this many samples between two drains.
 const TARGET_SAMPLES: usize = 16;
 const MAX_SAMPLES: usize = 256;
+/// At least one command in about a million is sampled.
+const MAX_PERIOD_LOG2: u32 = 20;
 
 #[derive(Default)]
 pub struct Sampler {
@@ -47,7 +49,7 @@ impl Sampler {
             self.samples.push((request.items[(self.random >> 40) as usize % items as usize].0, gap * items));
         }
         if self.samples.len() >= 2 * TARGET_SAMPLES && self.samples.len().is_multiple_of(TARGET_SAMPLES) {
-            self.period_log2 = (self.period_log2 + 1).min(20);
+            self.period_log2 = (self.period_log2 + 1).min(MAX_PERIOD_LOG2);
         }
         self.skip = self.random % ((2 << self.period_log2) - 1);
     }

@@ -11,7 +11,8 @@ use crate::monitoring::Activity;
 use crate::overload::Overload;
 use crate::shared::Shared;
 
-/// What the sessions of one thread share.
+/// The clock, outgoing jobs, counters and load shedder of one thread. It is passed to every call that runs a
+/// session.
 #[derive(Default)]
 pub struct ThreadState {
     /// The time of the present iteration. The caller must keep it up to date.

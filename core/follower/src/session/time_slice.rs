@@ -1,14 +1,16 @@
 //! Limits how long one session may keep its thread.
 //!
-//! The size of a command says little about its cost. Twenty bytes can ask for a hit of 100 ns, for a search of a thousand links,
-//! or for a megabyte that must be copied into memory which the kernel has yet to map. So the time itself is measured. The thread
-//! starts a slice, and the session looks at the clock after each batch of reads and after each other command. Once the slice is
-//! over, the session yields, and its remaining input waits for the next slice.
+//! The size of a command says little about its cost. Twenty bytes can ask for a hit of 100 ns, for a search
+//! of a thousand links, or for a megabyte that must be copied into memory which the kernel has yet to map. So
+//! the time itself is measured. The thread starts a slice, and the session looks at the clock after each
+//! batch of reads and after each other command. Once the slice is over, the session yields, and its remaining
+//! input waits for the next slice.
 
 /// A time in microseconds.
 pub type Micros = u64;
 
-/// A connection's share of input for one iteration takes a quarter of this if its commands are plain hits.
+/// The length of a slice. A connection's share of input for one iteration takes a quarter of this if its
+/// commands are plain hits.
 const LENGTH: Micros = 1000;
 
 /// The time that the running session has left. Until [`TimeSlice::start`] is called, no clock is read and no

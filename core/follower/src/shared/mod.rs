@@ -2,7 +2,7 @@
 //!
 //! Each piece has a single writer or is a plain counter, so no thread ever waits long for another. The
 //! largest pieces are the partitions' [views](PartitionView), which sessions read through a [`NodeView`]
-//! under a [big-reader lock](lock).
+//! under a [big-reader lock](mod@lock).
 
 pub(crate) mod directory;
 mod layout;

@@ -20,10 +20,13 @@ const QUEUE_BYTES: usize = 2 << 20;
 /// The lower limit that applies for [`AFTER_SLOW_MISS`] after a slow miss.
 const QUEUE_BYTES_AFTER_SLOW_MISS: usize = 256 << 10;
 const AFTER_SLOW_MISS: Millis = 1000;
+/// The window never shrinks below this many writes, nor grows beyond [`MAX_WRITES`].
 const MIN_WRITES: usize = 2048;
 const MAX_WRITES: usize = 65_536;
 /// The window is counted in quarters of a write.
 const QUARTERS: usize = 4;
+/// The size of the window when the process starts.
+const INITIAL_WRITES: usize = MAX_WRITES / 4;
 
 /// The window of the whole node, which all partitions share.
 pub struct WriteWindow {
@@ -36,7 +39,7 @@ pub struct WriteWindow {
 impl Default for WriteWindow {
     /// The window starts wide enough for a deep pipeline to reach a remote primary in one round trip.
     fn default() -> WriteWindow {
-        let size = AtomicUsize::new(MAX_WRITES / 4 * QUARTERS);
+        let size = AtomicUsize::new(INITIAL_WRITES * QUARTERS);
         WriteWindow { size, narrowed_at: AtomicU64::new(0), has_few_bytes_until: AtomicU64::new(0) }
     }
 }

@@ -13,6 +13,9 @@ use crate::job::{
 use crate::source::seen_versions::SeenVersion;
 use crate::timeouts::{WRITE_EXPIRY, WRITE_TIMEOUT};
 
+/// Enough for most acknowledgments, including their tokens.
+const ACKNOWLEDGMENT_BYTES: usize = 96;
+
 /// One client's writes that may touch the same object or link have the same key, and must take effect in
 /// order.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -133,7 +136,8 @@ impl PendingWrite {
         }
     }
 
-    /// The shard of the write's inverse, if another partition owns it and must therefore acknowledge the write.
+    /// The shard of the write's inverse, if another partition owns it and must therefore acknowledge the
+    /// write.
     fn shard_in_other_partition(&self, receipt: &Receipt, context: &PartitionContext) -> Option<ShardId> {
         fail::fail_point!("ack-before-inverse-visible", |_| None);
         let (shard, _) = self.watermarks(receipt).last()?;
@@ -144,7 +148,7 @@ impl PendingWrite {
         for (key, seen) in self.unstable.drain(..) {
             context.answer(self.write.client, AnswerContent::Seen(key, seen));
         }
-        let mut bytes = Vec::with_capacity(96);
+        let mut bytes = Vec::with_capacity(ACKNOWLEDGMENT_BYTES);
         let mut reply = Reply::new(&mut bytes, Protocol::Resp2);
         if matches!(self.write.request.operation, Operation::Define { .. }) {
             reply.status("OK");

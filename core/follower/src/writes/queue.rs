@@ -152,7 +152,8 @@ impl WriteQueue {
         None
     }
 
-    /// `later` may have taken effect, so to resend an earlier write to the same item would reverse their order.
+    /// `later` may have taken effect, so to resend an earlier write to the same item would reverse their
+    /// order.
     fn fail_overtaken(&mut self, later: &PendingWrite, context: &mut PartitionContext) {
         fail::fail_point!("overtaken-write-resent", |_| ());
         for write in self.order.take_overtaken(later) {

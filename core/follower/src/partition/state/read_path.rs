@@ -73,7 +73,8 @@ impl PartitionState {
             return None;
         }
         let is_held = view.shard(read.shard).reads_held.contains(&context.now.steady);
-        // A read that cannot be sent now is not counted against the window, where it would displace reads that can.
+        // A read that cannot be sent now is not counted against the window, where it would displace reads
+        // that can.
         if read.admitted_to.is_some() || is_held {
             return Some(read);
         }

@@ -41,6 +41,7 @@ impl PartitionState {
                     self.on_opened(shard, (from, have), watermark, missed, view, now);
                 }
             }
+            // Events from a stream that the follower has left are ignored.
             _ if source.node() != Some(from) => {}
             StreamEvent::Advance { follows, watermark, applied, changes, health }
                 if follows == have.version
@@ -74,7 +75,7 @@ impl PartitionState {
             }
             StreamEvent::Answer { request, states, is_truncated } => {
                 let asked_at =
-                    self.misses.answered(request, (&states, is_truncated), have.version, &mut self.context);
+                    self.misses.answered(request, &states, is_truncated, have.version, &mut self.context);
                 self.note_miss_wait(from, asked_at, view, now);
             }
             StreamEvent::SubscriptionDropped(subscription) => view.drop_subscription(shard, subscription),
@@ -168,15 +169,17 @@ impl PartitionState {
         if let Some(change) = changes.last() {
             self.auditor.saw_change(change.key);
         }
+        let unsubscribe = |subscription| {
+            self.context.send(shard, &Message::DropSubscription { shard, subscription });
+        };
+        let subscriptions = view.subscriptions(shard);
         self.unsubscriber.observe_changes(
             shard,
             changes,
             &view.cache,
-            view.subscriptions(shard),
+            subscriptions,
             now.steady,
-            |subscription| {
-                self.context.send(shard, &Message::DropSubscription { shard, subscription });
-            },
+            unsubscribe,
         );
         view.advance(shard, watermark, changes, now);
         if self.context.source(shard).is_ideal(now)
@@ -190,7 +193,8 @@ impl PartitionState {
         }
     }
 
-    /// The shard's waiting misses were found fresh enough at a watermark that no longer holds, so they start again.
+    /// The shard's waiting misses were found fresh enough at a watermark that no longer holds, so they start
+    /// again.
     fn recheck_misses(&mut self, shard: ShardId, view: &PartitionView) {
         fail::fail_point!("token-ignored-after-fallback", |_| {
             self.misses.take(shard).into_iter().for_each(|read| self.read(read, view))
@@ -209,7 +213,8 @@ impl PartitionState {
     }
 }
 
-/// A replay of missed changes keeps the cache valid only if the new stream continues from the follower's own position.
+/// A replay of missed changes keeps the cache valid only if the new stream continues from the follower's own
+/// position.
 fn usable_replay(
     missed: Option<Vec<Change>>,
     is_same_history: bool,

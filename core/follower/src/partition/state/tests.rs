@@ -83,8 +83,8 @@ fn among_a_thousand_nodes_a_follower_dials_only_its_own_region_and_the_other_hol
     for shards in [200, 4096] {
         assert_eq!(dialled(shards, None), (0..LEADERS_PER_REGION).collect());
     }
-    let far = dialled(200, Some(0)).into_iter().filter(|&leader| leader >= LEADERS_PER_REGION).count();
-    assert!((1..=12).contains(&far), "it dialled {far} of the 80 far leaders");
+    let remote = dialled(200, Some(0)).into_iter().filter(|&leader| leader >= LEADERS_PER_REGION).count();
+    assert!((1..=12).contains(&remote), "it dialled {remote} of the 80 remote leaders");
 }
 
 /// The next advance may create the object, so the absence must not be dated after it.

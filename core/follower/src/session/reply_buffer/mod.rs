@@ -30,6 +30,8 @@ use crate::job::{ReplyBytes, ReplyId};
 /// Text that cannot all be sent is kept in chunks of about this size. Each chunk is freed as soon as it has
 /// been sent.
 const CHUNK: usize = 16 << 10;
+/// A chunk that has grown larger than this is not reused.
+const MAX_KEPT_CAPACITY: usize = 8 * CHUNK;
 
 /// A position in the text, counted in bytes from the start of the connection.
 type Offset = usize;
@@ -253,7 +255,7 @@ impl ReplyBuffer {
         while self.closed.front().is_some_and(|chunk| self.first_chunk + chunk.len() <= self.sent) {
             let mut chunk = self.closed.pop_front().expect("there is a front");
             self.first_chunk += chunk.len();
-            if chunk.capacity() <= 8 * CHUNK {
+            if chunk.capacity() <= MAX_KEPT_CAPACITY {
                 chunk.clear();
                 self.spare = chunk;
             }
@@ -265,7 +267,7 @@ impl ReplyBuffer {
         } else if self.open.len() >= CHUNK {
             self.base = self.end();
             self.spare.reserve(2 * CHUNK);
-            self.open.shrink_to((2 * self.open.len()).max(8 * CHUNK));
+            self.open.shrink_to((2 * self.open.len()).max(MAX_KEPT_CAPACITY));
             self.closed.push_back(std::mem::replace(&mut self.open, std::mem::take(&mut self.spare)));
         }
     }

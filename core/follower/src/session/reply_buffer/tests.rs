@@ -61,35 +61,42 @@ fn a_ticket_holds_nothing_up_and_one_that_was_taken_back_is_not_owed() {
 }
 
 proptest! {
-    /// A step is a command of some pieces, each text or pending; a pending reply to fill; and how much the socket takes.
-        #[test]
-        fn every_byte_goes_out_once_and_in_order_however_little_the_socket_takes(
-            steps in prop::collection::vec(
-                (prop::collection::vec((any::<bool>(), 1..9000usize), 0..4), any::<usize>(), 0..20_000usize), 0..60),
-        ) {
-            let mut output = ReplyBuffer::default();
-let mut pending_replies = Vec::new();
-            let mut all = Vec::new();
-let mut gone = Vec::new();
-            for (pieces, choice, room) in steps {
-                output.begin();
-                for (is_pending, length) in pieces {
-                    let bytes: Vec<u8> = (all.len()..all.len() + length).map(|at| (at % 251) as u8).collect();
-                    all.extend_from_slice(&bytes);
-                    if is_pending { pending_replies.push((output.reserve(), bytes)) } else { output.buffer().extend(bytes) }
+    /// Each step has a command of some pieces, each of them text or pending; a pending reply to fill; and the
+    /// number of bytes that the socket takes.
+    #[test]
+    fn every_byte_goes_out_once_and_in_order_however_little_the_socket_takes(
+        steps in prop::collection::vec(
+            (prop::collection::vec((any::<bool>(), 1..9000usize), 0..4), any::<usize>(), 0..20_000usize), 0..60),
+    ) {
+        let mut output = ReplyBuffer::default();
+        let mut pending = Vec::new();
+        let mut all = Vec::new();
+        let mut sent = Vec::new();
+        for (pieces, choice, room) in steps {
+            output.begin();
+            for (is_pending, length) in pieces {
+                let bytes: Vec<u8> = (all.len()..all.len() + length).map(|at| (at % 251) as u8).collect();
+                all.extend_from_slice(&bytes);
+                if is_pending {
+                    pending.push((output.reserve(), bytes));
+                } else {
+                    output.buffer().extend(bytes);
                 }
-                if let Some(place) = choice.checked_rem(pending_replies.len()) {
-                    let (reply_id, bytes) = pending_replies.swap_remove(place);
-                    output.fill(reply_id, in_pieces(&bytes));
-                }
-                let taken: Vec<u8> = sendable(&output).into_iter().take(room).collect();
-                output.consume(taken.len());
-                gone.extend(taken);
             }
-            for (reply_id, bytes) in pending_replies { output.fill(reply_id, bytes.into()); }
-            let rest = sendable(&output);
-            prop_assert_eq!(output.bytes(), rest.len());
-            output.consume(rest.len());
-            prop_assert!([gone, rest].concat() == all && output.kept_bytes() == 0);
+            if let Some(index) = choice.checked_rem(pending.len()) {
+                let (reply_id, bytes) = pending.swap_remove(index);
+                output.fill(reply_id, in_pieces(&bytes));
+            }
+            let taken: Vec<u8> = sendable(&output).into_iter().take(room).collect();
+            output.consume(taken.len());
+            sent.extend(taken);
         }
+        for (reply_id, bytes) in pending {
+            output.fill(reply_id, bytes.into());
+        }
+        let rest = sendable(&output);
+        prop_assert_eq!(output.bytes(), rest.len());
+        output.consume(rest.len());
+        prop_assert!([sent, rest].concat() == all && output.kept_bytes() == 0);
     }
+}

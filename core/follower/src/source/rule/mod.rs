@@ -37,30 +37,26 @@ pub fn choose(source: &Source, now: Now) -> Option<Choice> {
     if source.is_lost() {
         return None;
     }
-    let history = source
-        .replicas
-        .iter()
-        .map(|replica| replica.reported.history)
-        .fold(source.furthest.history, Ord::max);
-    let usable = || {
-        source
-            .replicas
-            .iter()
-            .filter(|replica| replica.may_answer(now) && replica.reported.history == history)
-    };
-
-    if usable().any(|replica| replica.is_current(now)) {
-        choose_among_current(source, usable, now)
+    if usable_replicas(source, now).any(|replica| replica.is_current(now)) {
+        choose_among_current(source, now)
     } else {
-        choose_without_current(source, usable, now)
+        choose_without_current(source, now)
     }
 }
 
+/// The replicas that may answer, and that belong to the latest history which this follower has heard of.
+fn usable_replicas(source: &Source, now: Now) -> impl Iterator<Item = &Replica> {
+    let histories = source.replicas.iter().map(|replica| replica.reported.history);
+    let latest = histories.fold(source.furthest.history, Ord::max);
+    source
+        .replicas
+        .iter()
+        .filter(move |replica| replica.may_answer(now) && replica.reported.history == latest)
+}
+
 /// Step 1 of the rule.
-fn choose_among_current<'a, I>(source: &Source, usable: impl Fn() -> I, now: Now) -> Option<Choice>
-where
-    I: Iterator<Item = &'a Replica>,
-{
+fn choose_among_current(source: &Source, now: Now) -> Option<Choice> {
+    let usable = || usable_replicas(source, now);
     let present = usable().find(|replica| Some(replica.node) == source.node());
     let best = usable()
         .filter(|replica| replica.is_current(now))
@@ -70,10 +66,8 @@ where
 }
 
 /// Steps 2 and 3 of the rule.
-fn choose_without_current<'a, I>(source: &Source, usable: impl Fn() -> I, now: Now) -> Option<Choice>
-where
-    I: Iterator<Item = &'a Replica>,
-{
+fn choose_without_current(source: &Source, now: Now) -> Option<Choice> {
+    let usable = || usable_replicas(source, now);
     let own = source.position;
     let has_waited = now.steady >= source.fall_back_at;
     if must_wait_for_current(source, has_waited) {
@@ -92,17 +86,20 @@ where
     // replica may have writes that the local one lacks.
     let wants_furthest = now.since(source.behind_since) >= MOVE_REMOTE_AFTER
         && source.replicas.iter().all(|replica| replica.is_prompt(now));
+    // Lower is better, and the earlier fields matter more.
+    let preference = |replica: &&Replica| {
+        let progress = Reverse(replica.reported.version);
+        let progress_first = if wants_furthest { Some(progress) } else { None };
+        (
+            progress_first,
+            !replica.is_local(),
+            progress,
+            requires_move(source, replica),
+            source.rank(replica, now),
+        )
+    };
     let best =
-        usable().filter(|replica| is_caught_up(replica) || is_fallback(replica)).min_by_key(|replica| {
-            let progress = Reverse(replica.reported.version);
-            (
-                wants_furthest.then_some(progress),
-                !replica.is_local(),
-                progress,
-                requires_move(source, replica),
-                source.rank(replica, now),
-            )
-        })?;
+        usable().filter(|replica| is_caught_up(replica) || is_fallback(replica)).min_by_key(preference)?;
     Some(Choice { node: best.node, at_least: if is_caught_up(best) { own.version } else { source.stable } })
 }
 
@@ -111,7 +108,8 @@ fn requires_move(source: &Source, replica: &Replica) -> bool {
     Some(replica.node) != source.stream.node()
 }
 
-/// A current replica may still be a moment behind the follower. Its stream must not open until it has caught up.
+/// A current replica may still be a moment behind the follower. Its stream must not open until it has caught
+/// up.
 fn continue_from(replica: &Replica, source: &Source) -> Choice {
     fail::fail_point!("watermark-falls-on-move", |_| Choice { node: replica.node, at_least: 0 });
     Choice { node: replica.node, at_least: source.position.version }
@@ -123,6 +121,7 @@ fn must_wait_for_current(source: &Source, has_waited: bool) -> bool {
     source.awaits_first_stream && !has_waited
 }
 
+/// A fallback lowers the watermark, so it must wait until an election would have ended.
 fn may_fall_back(has_waited: bool) -> bool {
     fail::fail_point!("no-fallback", |_| false);
     has_waited

@@ -184,7 +184,7 @@ fn every_remote_replica_is_asked_as_soon_as_the_local_one_is_not_current_though_
     }
 }
 
-/// A deposed primary that has just woken takes itself for current, and will never catch up.
+/// A deposed primary that has just resumed from a pause believes that it is current, and will never catch up.
 #[test]
 fn a_replica_that_did_not_catch_up_with_the_follower_is_passed_over_once_it_knows_that_it_is_behind() {
     let mut fixture = Fixture::streaming_from(REMOTE);

@@ -1,0 +1,52 @@
+//! Tracks a miss's request to its source, and picks the error for a miss that times out.
+
+use liana_model::{Now, ShardId};
+use liana_protocol::peer::Message;
+use liana_protocol::resp::{Code, Error};
+
+use crate::context::PartitionContext;
+use crate::job::ReadJob;
+
+/// What has become of a request to the shard's source.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum RequestStatus {
+    Sent,
+    /// The source is silent, so only the [second copy](super::hedges) has been asked.
+    Diverted,
+    /// There was no stream to send it on. It is sent when a stream opens.
+    Unsent,
+    /// The leader was too busy, or there was no memory for another page. It is sent again on the next tick at
+    /// the latest.
+    Shed,
+}
+
+pub(super) fn send(shard: ShardId, message: &Message, context: &mut PartitionContext) -> RequestStatus {
+    if context.send(shard, message) { RequestStatus::Sent } else { RequestStatus::Unsent }
+}
+
+pub(super) fn catching_up(shard: ShardId) -> Error {
+    Code::Overloaded.because(format!("this follower is catching up with shard {shard}; try again later"))
+}
+
+/// Fails the read if it has passed its deadline, and returns whether it did.
+pub(super) fn expire(
+    read: &ReadJob,
+    status: RequestStatus,
+    context: &mut PartitionContext,
+    now: Now,
+) -> bool {
+    if now.steady < read.deadline {
+        return false;
+    }
+    let error = if status != RequestStatus::Unsent && context.source(read.shard).node().is_some() {
+        Code::Overloaded.because(format!("the leader of shard {} is too busy; try again later", read.shard))
+    } else if context.source(read.shard).knows_current_replica(now) {
+        catching_up(read.shard)
+    } else {
+        let shard = read.shard;
+        Code::Unavailable
+            .because(format!("no copy of shard {shard} that has caught up can be reached; try again"))
+    };
+    read.fail(&error, context);
+    true
+}

@@ -193,6 +193,10 @@ pub fn mutate_command(random: &mut SmallRng, words: &mut Words, topology: &Topol
         4 => _ = words.splice(at..=at, command(random, GRAPH_COMMANDS, topology).into_iter().skip(1)),
         _ => mutate_bytes(random, &mut words[at]),
     }
+    // An empty array is not a command, and gets no reply.
+    if words.is_empty() {
+        words.push(Vec::new());
+    }
 }
 
 /// Encodes the words as a well-formed RESP array.

@@ -6,7 +6,8 @@ use liana_model::ShardId;
 use liana_model::command::{Digest, Operation};
 use liana_protocol::resp::{Code, ObjectPlacement, WriteRequest};
 
-use super::state::{Session, ThreadState};
+use super::state::Session;
+use super::thread_state::ThreadState;
 use crate::job::{JobKind, PartitionJob, ReplyId, WriteJob, error_reply};
 use crate::shared::NodeView;
 use crate::timeouts::{TIME_TO_COMMIT, WRITE_TIMEOUT};

@@ -1,5 +1,6 @@
 //! Tests of the state machine alone. They give it entries directly, with no Raft.
 
+mod blocks;
 mod outbox;
 mod recovery;
 mod writes;
@@ -76,7 +77,8 @@ impl Shard {
         let delivery =
             Command::OutboxWrites { from: self.number(), confirmed, first: sequence, writes: vec![write] };
         match destination.apply(delivery) {
-            CommandResult::Final(Outcome::OutboxApplied { through, .. }) => through,
+            CommandResult::Final(Outcome::OutboxApplied { through, .. })
+            | CommandResult::AppliedParts(Outcome::OutboxApplied { through, .. }, _) => through,
             other => panic!("a delivery was answered with {other:?}"),
         }
     }

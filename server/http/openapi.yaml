@@ -110,6 +110,18 @@ paths:
               oneOf: &oneForm [{required: [data]}, {required: [data_base64]}]
       responses: *foundOrNot
 
+  /v1/objects/{id}/purge:
+    parameters: [*id]
+    post:
+      operationId: purgeObject
+      summary: Delete an object, and in the background all of its links and their inverses (OBJ.PURGE)
+      parameters: *writeOptions
+      responses:
+        "200":
+          description: The result is 1 if the object existed, and 0 if not. Its lists are cleared in both cases.
+          content: {application/json: {schema: *writtenSchema}}
+        <<: *errors
+
   /v1/lists/{id1}/{type}:
     parameters: &list
       - &id1 {name: id1, in: path, required: true, schema: *decimal, example: "1"}
@@ -126,6 +138,13 @@ paths:
         - *priority
       responses: &links
         "200": {description: The links., content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
+        <<: *errors
+    delete:
+      operationId: clearList
+      summary: Delete a list's links and their inverses, in the background (LINK.CLEAR)
+      parameters: *writeOptions
+      responses:
+        "200": {description: The result is how many links the list had., content: {application/json: {schema: *writtenSchema}}}
         <<: *errors
 
   /v1/lists/{id1}/{type}/count:

@@ -25,6 +25,7 @@ mod lost_majority;
 mod neighbours;
 mod peer_connections;
 mod promises;
+mod purges;
 mod reconfigure;
 mod recover;
 mod rust_client;

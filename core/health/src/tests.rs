@@ -11,7 +11,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
         let http = String::new();
         let primary_term = (region == "east").then_some(1);
         let replica = ReplicaReport {
-purges: None,
+            purges: None,
             shard: 0,
             home: "east".into(),
             group: 3,

@@ -81,7 +81,14 @@ impl PurgeDriver {
     pub fn new(budget: usize) -> PurgeDriver {
         assert!(budget > 0, "a purge must be able to advance");
         let shards = BTreeMap::new();
-        PurgeDriver { budget, shards, next_shard: 0, is_read_due: false, is_reading: false, links_proposed: 0 }
+        PurgeDriver {
+            budget,
+            shards,
+            next_shard: 0,
+            is_read_due: false,
+            is_reading: false,
+            links_proposed: 0,
+        }
     }
 
     pub fn tick(&mut self) {
@@ -121,11 +128,17 @@ impl PurgeDriver {
         self.is_reading = false;
         for ShardSteps { shard, term, last_purge, steps } in result.shards {
             self.next_shard = shard.wrapping_add(1);
-            let (Some(turn), Some(replica)) = (self.shards.get_mut(&shard), store.replica(shard)) else { continue };
+            let (Some(turn), Some(replica)) = (self.shards.get_mut(&shard), store.replica(shard)) else {
+                continue;
+            };
             turn.last_purge = last_purge;
+            for step in steps.iter().filter(|step| !step.links.is_empty()) {
+                turn.checking_since.remove(&step.purge);
+            }
             let applied = replica.purges().commands_applied;
             let links: usize = steps.iter().map(PurgeStep::link_count).sum();
-            if !steps.is_empty() && store.propose(shard, Some(term), None, Command::PurgeSteps(steps)).is_ok() {
+            if !steps.is_empty() && store.propose(shard, Some(term), None, Command::PurgeSteps(steps)).is_ok()
+            {
                 turn.proposed = Some((applied, result.started_at));
                 self.links_proposed += links as u64;
             }
@@ -150,8 +163,11 @@ impl ShardTurn {
     /// At most `limit` purges, in the order of their turns.
     fn next_purges(&mut self, replica: &Replica, limit: usize, now: Now) -> Vec<(Version, Purge, bool)> {
         let unfinished = &replica.purges().unfinished;
-        self.checking_since.retain(|version, _| unfinished.get(version).is_some_and(|purge| purge.is_checking));
-        let in_turn = unfinished.range((Excluded(self.last_purge), Unbounded)).chain(unfinished.range(..=self.last_purge));
+        self.checking_since
+            .retain(|version, _| unfinished.get(version).is_some_and(|purge| purge.is_checking));
+        let in_turn = unfinished
+            .range((Excluded(self.last_purge), Unbounded))
+            .chain(unfinished.range(..=self.last_purge));
         let mut purges = Vec::new();
         for (&version, &purge) in in_turn.take(limit) {
             let should_wait = purge.is_checking

@@ -36,6 +36,8 @@ pub const GRAPH_COMMANDS: &[&str] = &[
     "LINK.ADD id type n TIME n DATA data write",
     "LINK.DEL id type id write",
     "LINK.RETYPE id type id type write",
+    "LINK.CLEAR id type write",
+    "OBJ.PURGE id write",
 ];
 pub const OTHER_COMMANDS: &[&str] = &[
     "LINK.DEFINE name",

@@ -226,6 +226,7 @@ fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
         replay_bytes: 16 << 10,
         largest_replay_bytes: 8 << 10,
         hot_threshold: 2,
+        purge_links_per_tick: 8,
         store,
     };
     let disk = Arc::new(MemoryEngine::default());

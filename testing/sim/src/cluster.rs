@@ -16,6 +16,8 @@ use crate::world::{Setup, World};
 const POLL_INTERVAL: Micros = 10 * MS;
 /// Once no fault is left, every replica must catch up and every primary must return home within this time.
 const HEALTHY_WITHIN: Micros = 15 * SECOND;
+/// After a recovery, a purge may have to send a delete twice more, and it waits ten seconds each time.
+const PURGE_ADVANCES_WITHIN: Micros = 30 * SECOND;
 /// Longer than the five seconds in which every command must be answered, so that the clients' check fails
 /// first.
 pub(crate) const REPLY_TIMEOUT: Micros = 6 * SECOND;
@@ -107,6 +109,20 @@ impl Cluster {
     pub fn await_healthy(&mut self) -> Checked {
         let is_healthy = self.run_until(HEALTHY_WITHIN, |cluster| cluster.health_problem().is_none())?;
         check!(is_healthy, Promise::Convergence, "long after the last fault, {:?}", self.health_problem());
+        Ok(())
+    }
+
+    /// Runs until every purge has deleted its links. With no fault, a purge must never stand still for long.
+    pub fn await_purges(&mut self) -> Checked {
+        while let doomed @ 1.. = self.model.doomed_links() {
+            let has_advanced =
+                self.run_until(PURGE_ADVANCES_WITHIN, |it| it.model.doomed_links() != doomed)?;
+            check!(
+                has_advanced,
+                Promise::Purges,
+                "{doomed} links should have been purged, and are still there"
+            );
+        }
         Ok(())
     }
 

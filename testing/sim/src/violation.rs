@@ -38,6 +38,8 @@ pub enum Promise {
     Inverses,
     /// All of a block's writes take effect, or none does.
     Blocks,
+    /// A purge deletes every link that its lists had, and no link that is added after it.
+    Purges,
     /// A connection's writes to one object or link take effect in the order in which they were sent.
     PipelineOrder,
     /// Every command gets a well-formed answer within five seconds, and no error without cause.

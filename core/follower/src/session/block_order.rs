@@ -1,4 +1,4 @@
-//! Keeps a connection's blocks in order with its other writes.
+//! Keeps a connection's blocks and purges in order with its other writes.
 //!
 //! Two single writes to the same object or link go to the same shard, whose [queue](crate::writes) keeps their order. A
 //! block goes by way of its coordinator instead, so it could overtake an earlier write, or be overtaken by a later one.
@@ -7,12 +7,16 @@
 //! - a block, until every earlier write to one of its objects or links has been answered;
 //! - a single write, until every earlier block with its object or link has been answered.
 //!
+//! A purge is held back like a block that names every link of its id. So it deletes the links that the connection has
+//! added before it, and spares those that the connection adds after it, even in a pipeline.
+//!
 //! Nothing else waits, since a client library shares one connection among many users.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::Id;
 use liana_model::command::Operation;
+use liana_model::purge::PurgeTarget;
 use smallvec::{SmallVec, smallvec};
 
 use crate::job::{ReplyId, WriteJob};
@@ -22,6 +26,8 @@ use crate::job::{ReplyId, WriteJob};
 enum Subject {
     Object(Id),
     Link(Id, Id),
+    /// All the links of an id. A write has this subject only if it is a purge, or follows an unanswered one.
+    Lists(Id),
 }
 
 /// A connection's unanswered writes, by the objects and links that they name.
@@ -31,6 +37,7 @@ pub(super) struct BlockOrder {
     /// For each subject, its writes in the order sent. Blocks are in both sets.
     queues: BTreeSet<(Subject, ReplyId)>,
     block_queues: BTreeSet<(Subject, ReplyId)>,
+    purges: BTreeSet<ReplyId>,
 }
 
 struct UnansweredWrite {
@@ -46,8 +53,14 @@ impl BlockOrder {
     /// Returns the job if it may start now. Otherwise [`BlockOrder::finish`] returns it later.
     pub fn admit(&mut self, job: WriteJob) -> Option<WriteJob> {
         let reply_id = job.reply_id;
-        let subjects = subjects_of(&job.request.operation);
-        let is_block = matches!(job.request.operation, Operation::Block(_));
+        let mut subjects = subjects_of(&job.request.operation);
+        let is_block = matches!(job.request.operation, Operation::Block(_) | Operation::Purge(_));
+        if let Operation::Purge(target) = job.request.operation {
+            self.purges.insert(reply_id);
+            subjects.extend(self.unanswered_links_of(target.id));
+        } else if !self.purges.is_empty() {
+            subjects.extend(self.purged_ends_of(&subjects));
+        }
         let mut obstacles = 0;
         for &subject in &subjects {
             let earlier = if is_block { &self.queues } else { &self.block_queues };
@@ -69,6 +82,7 @@ impl BlockOrder {
         let mut released = Vec::new();
         let Some(finished) = self.writes.remove(&reply_id) else { return released };
         debug_assert_eq!(finished.obstacles, 0, "a write is not answered while it is held");
+        self.purges.remove(&reply_id);
         for subject in finished.subjects {
             let was_first = queue_of(&self.queues, subject).next() == Some(reply_id);
             self.queues.remove(&(subject, reply_id));
@@ -78,6 +92,26 @@ impl BlockOrder {
             }
         }
         released
+    }
+
+    /// The links from or to `id` that have unanswered writes. Searching here keeps an index off every other write's path.
+    fn unanswered_links_of(&self, id: Id) -> BTreeSet<Subject> {
+        let links = self.queues.range((Subject::Link(0, 0), 0)..=(Subject::Link(id, Id::MAX), ReplyId::MAX));
+        let has_id =
+            |subject: &Subject| matches!(*subject, Subject::Link(low, high) if low == id || high == id);
+        links.map(|&(subject, _)| subject).filter(has_id).collect()
+    }
+
+    /// The ends of the links among `subjects` whose lists an unanswered purge is clearing.
+    fn purged_ends_of(&self, subjects: &[Subject]) -> BTreeSet<Subject> {
+        let mut ends = BTreeSet::new();
+        for subject in subjects {
+            if let Subject::Link(low, high) = *subject {
+                ends.extend([Subject::Lists(low), Subject::Lists(high)]);
+            }
+        }
+        ends.retain(|&end| queue_of(&self.block_queues, end).any(|write| self.purges.contains(&write)));
+        ends
     }
 
     /// The first write of a subject has gone. That frees a block which is now first. If it was a block itself, it also
@@ -110,6 +144,10 @@ fn subjects_of(operation: &Operation) -> SmallVec<[Subject; 1]> {
     match *operation {
         Operation::Object { id, .. } => smallvec![Subject::Object(id)],
         Operation::Link { id1, id2, .. } => smallvec![Subject::Link(id1.min(id2), id1.max(id2))],
+        Operation::Purge(PurgeTarget { id, kind: None }) => {
+            smallvec![Subject::Object(id), Subject::Lists(id)]
+        }
+        Operation::Purge(PurgeTarget { id, kind: Some(_) }) => smallvec![Subject::Lists(id)],
         Operation::Block(ref block) => {
             let subjects = block.0.iter().flat_map(|write| subjects_of(&write.to_operation()));
             subjects.collect::<BTreeSet<_>>().into_iter().collect()
@@ -121,7 +159,8 @@ fn subjects_of(operation: &Operation) -> SmallVec<[Subject; 1]> {
 #[cfg(test)]
 mod tests {
     use liana_model::block::{Block, BlockWrite};
-    use liana_model::command::ObjectEdit;
+    use liana_model::catalog::LinkType;
+    use liana_model::command::{LinkEdit, ObjectEdit};
     use liana_protocol::resp::WriteRequest;
 
     use super::*;
@@ -157,6 +196,24 @@ mod tests {
 
     fn released_by(order: &mut BlockOrder, reply_id: ReplyId) -> Vec<ReplyId> {
         order.finish(reply_id).iter().map(|job| job.reply_id).collect()
+    }
+
+    #[test]
+    fn a_purge_keeps_its_place_among_the_writes_to_its_links() {
+        let kind = LinkType { id: 1, inverse: Some(1) };
+        let link = |id1, id2| Operation::Link { id1, kind, id2, edit: LinkEdit::Delete };
+        let mut order = BlockOrder::default();
+        assert!(starts(&mut order, 1, link(3, 7)));
+        assert!(starts(&mut order, 2, link(7, 9)));
+        assert!(!starts(&mut order, 3, Operation::Purge(PurgeTarget { id: 7, kind: None })));
+        assert!(!starts(&mut order, 4, link(8, 7)));
+        assert!(!starts(&mut order, 5, single(7)));
+        assert!(starts(&mut order, 6, link(8, 9)));
+
+        assert!(released_by(&mut order, 2).is_empty());
+        assert_eq!(released_by(&mut order, 1), [3]);
+        assert_eq!(released_by(&mut order, 3), [5, 4]);
+        assert!(starts(&mut order, 7, link(7, 10)));
     }
 
     #[test]

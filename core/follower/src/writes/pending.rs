@@ -75,6 +75,7 @@ impl PendingWrite {
             Operation::Add { .. }
             | Operation::NewId
             | Operation::Block(_)
+            | Operation::Purge(_)
             | Operation::Define { .. }
             | Operation::AdminCommand { .. }
             | Operation::Reconfigure { .. } => OrderingKey::Unordered(client, self.sequence()),
@@ -192,6 +193,7 @@ pub fn items_of(operation: &Operation, result: u64) -> SmallVec<[Key; 4]> {
     match operation {
         Operation::Add { .. } => smallvec![Key::object(result)],
         Operation::Object { id, .. } => smallvec![Key::object(*id)],
+        Operation::Purge(target) => smallvec![target.key()],
         Operation::Link { id1, kind, id2, edit } => {
             let new_kind = if let LinkEdit::Retype(new_kind) = edit { Some(new_kind) } else { None };
             let mut lists = SmallVec::new();

@@ -63,7 +63,11 @@ impl ReadBatch {
     pub fn is_slow(&self) -> bool {
         match self {
             ReadBatch::Items(reads) => reads.is_slow(),
-            ReadBatch::Page(_) | ReadBatch::Purge(_) | ReadBatch::Feed(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => true,
+            ReadBatch::Page(_)
+            | ReadBatch::Purge(_)
+            | ReadBatch::Feed(_)
+            | ReadBatch::Chunks(_)
+            | ReadBatch::Table(_) => true,
             ReadBatch::Prefetch(_) => false,
         }
     }
@@ -73,7 +77,11 @@ impl ReadBatch {
         match self {
             ReadBatch::Items(reads) => reads.jobs.len() <= SMALL_BATCH && !reads.is_slow(),
             ReadBatch::Prefetch(read) => read.lookups() <= SMALL_BATCH,
-            ReadBatch::Page(_) | ReadBatch::Purge(_) | ReadBatch::Feed(_) | ReadBatch::Chunks(_) | ReadBatch::Table(_) => false,
+            ReadBatch::Page(_)
+            | ReadBatch::Purge(_)
+            | ReadBatch::Feed(_)
+            | ReadBatch::Chunks(_)
+            | ReadBatch::Table(_) => false,
         }
     }
 

@@ -267,6 +267,7 @@ fn open_leader(topology: &Arc<Topology>, me: NodeId) -> (Leader, Arc<MemoryEngin
         replay_bytes: REPLAY_BYTES,
         largest_replay_bytes: Settings::LARGEST_REPLAY_BYTES,
         hot_threshold: HOT_THRESHOLD,
+        purge_links_per_tick: Settings::PURGE_LINKS_PER_TICK,
         store: liana_store::Settings::default(),
     };
     let disk = Arc::new(MemoryEngine::default());

@@ -273,7 +273,9 @@ impl Command {
             Command::OutboxWrites { writes, .. } => {
                 COMMAND_HEADER_BYTES + writes.iter().map(OutboxWrite::size).sum::<usize>()
             }
-            Command::PurgeSteps(steps) => COMMAND_HEADER_BYTES + steps.iter().map(PurgeStep::size).sum::<usize>(),
+            Command::PurgeSteps(steps) => {
+                COMMAND_HEADER_BYTES + steps.iter().map(PurgeStep::size).sum::<usize>()
+            }
             Command::Barrier | Command::TrimOutbox { .. } => COMMAND_HEADER_BYTES,
         }
     }

@@ -48,9 +48,10 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
         b"OBJ.PUT" | b"OBJ.UPDATE" | b"OBJ.MERGE" | b"OBJ.DEL" => object_write(name, arguments)?,
         b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" => link_write(name, arguments)?,
         b"OBJ.PURGE" => Operation::Purge(PurgeTarget { id: arguments.number("the id")?, kind: None }),
-        b"LINK.CLEAR" => {
-            Operation::Purge(PurgeTarget { id: arguments.number("id1")?, kind: Some(arguments.link_type()?.id) })
-        }
+        b"LINK.CLEAR" => Operation::Purge(PurgeTarget {
+            id: arguments.number("id1")?,
+            kind: Some(arguments.link_type()?.id),
+        }),
         b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
         b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" => {
             admin::admin_command(name, arguments)?

@@ -61,7 +61,12 @@ impl Reader {
         let heads = self.read_heads(&keys)?.into_iter().map(Option::unwrap_or_default);
         Ok(wanted
             .zip(heads)
-            .map(|((prefix, key), head)| StoredItem { reader: self, prefix, key, head: cached_state(key, head) })
+            .map(|((prefix, key), head)| StoredItem {
+                reader: self,
+                prefix,
+                key,
+                head: cached_state(key, head),
+            })
             .collect())
     }
 

@@ -19,7 +19,8 @@ impl Reader {
         budget: &mut usize,
     ) -> Result<PurgeStep> {
         let Purge { target, cursor: from, .. } = *purge;
-        let mut step = PurgeStep { purge: version, id: target.id, from, next: None, links: Vec::new(), links_left: 0 };
+        let mut step =
+            PurgeStep { purge: version, id: target.id, from, next: None, links: Vec::new(), links_left: 0 };
         for (kind, length) in self.lists_of(prefix, target)? {
             step.links_left += length;
             if kind.id < from.kind || step.next.is_some() {
@@ -27,7 +28,8 @@ impl Reader {
             }
             let first_id = if kind.id == from.kind { from.id2 } else { 0 };
             // One link more than the budget shows where the next step starts.
-            let mut links = self.link_versions(prefix, Key::list(target.id, kind.id), first_id, *budget + 1)?;
+            let mut links =
+                self.link_versions(prefix, Key::list(target.id, kind.id), first_id, *budget + 1)?;
             if let Some(&(id2, _)) = links.get(*budget) {
                 step.next = cursor_at(kind.id, id2);
                 links.truncate(*budget);
@@ -49,7 +51,10 @@ impl Reader {
         self.view.scan(Space::Graph, keys::borrow(&prefix.heads_of(&(first..=last))), &mut |key, row| {
             let head = Head::decode(row);
             if head.list.count > 0 {
-                lists.push((LinkType { id: keys::item_of_row(key).kind, inverse: head.inverse }, head.list.count));
+                lists.push((
+                    LinkType { id: keys::item_of_row(key).kind, inverse: head.inverse },
+                    head.list.count,
+                ));
             }
             true
         })?;
@@ -57,7 +62,13 @@ impl Reader {
     }
 
     /// The id2 and the version of at most `limit` links, by id2, starting at `from`.
-    fn link_versions(&self, prefix: CopyPrefix, list: Key, from: Id, limit: usize) -> Result<Vec<(Id, Version)>> {
+    pub(crate) fn link_versions(
+        &self,
+        prefix: CopyPrefix,
+        list: Key,
+        from: Id,
+        limit: usize,
+    ) -> Result<Vec<(Id, Version)>> {
         let row = self.view.get(Space::Graph, &prefix.item(list))?.unwrap_or_default();
         let head = Head::decode(&row);
         if head.list.is_whole() {
@@ -68,10 +79,14 @@ impl Reader {
             return Ok(links);
         }
         let mut links = Vec::new();
-        self.view.scan(Space::Graph, keys::borrow(&prefix.link_times_from(list, from)), &mut |key, row| {
-            links.push(decode(row).map(|row: LinkTime| (keys::id2_of_link_time(key), row.version)));
-            links.len() < limit
-        })?;
+        self.view.scan(
+            Space::Graph,
+            keys::borrow(&prefix.link_times_from(list, from)),
+            &mut |key, row| {
+                links.push(decode(row).map(|row: LinkTime| (keys::id2_of_link_time(key), row.version)));
+                links.len() < limit
+            },
+        )?;
         links.into_iter().collect()
     }
 }

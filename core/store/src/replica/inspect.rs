@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use liana_model::{Id, Key, ShardId, TypeId};
+use liana_model::{Id, Key, ShardId, TypeId, Version};
 
 use super::Replica;
 use crate::engine::{Result, Space, decode, keys};
@@ -45,6 +45,11 @@ impl Replica {
             Some(row) => decode(&row),
             None => Ok(OutboxCursor::default()),
         }
+    }
+
+    /// The id2 and the version of each of a list's links.
+    pub fn link_versions(&self, reader: &Reader, list: Key) -> Result<Vec<(Id, Version)>> {
+        reader.link_versions(self.prefix(), list, 0, usize::MAX)
     }
 
     /// For each item that has any row: how many head rows, link rows and link time rows it has.

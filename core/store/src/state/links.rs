@@ -25,11 +25,17 @@ type Assignments = SmallVec<[LinkAssignment; 4]>;
 /// inverse.
 pub fn both_directions((id1, kind, id2): LinkId, value: Option<(u64, Bytes)>) -> Assignments {
     let list = Key::list(id1, kind.id);
-    let mut assignments: Assignments = smallvec![LinkAssignment { list, inverse: kind.inverse, id2, value: value.clone() }];
+    let mut assignments: Assignments =
+        smallvec![LinkAssignment { list, inverse: kind.inverse, id2, value: value.clone() }];
     if let Some(inverse) = kind.inverse
         && Key::list(id2, inverse) != list
     {
-        assignments.push(LinkAssignment { list: Key::list(id2, inverse), inverse: Some(kind.id), id2: id1, value });
+        assignments.push(LinkAssignment {
+            list: Key::list(id2, inverse),
+            inverse: Some(kind.id),
+            id2: id1,
+            value,
+        });
     }
     assignments
 }
@@ -75,7 +81,11 @@ impl Applier<'_> {
         }
         let version_request =
             if self.is_local(id1) { None } else { Some(VersionRequest::Version { list: named_list, once }) };
-        let inverse = InverseWrite { assignments: remote.into_iter().collect(), version_request, source_version: write_version };
+        let inverse = InverseWrite {
+            assignments: remote.into_iter().collect(),
+            version_request,
+            source_version: write_version,
+        };
         Ok(self.add_to_outbox(inverse_shard, inverse, receipt))
     }
 

@@ -73,7 +73,13 @@ impl Applier<'_> {
         }
         let link = added.as_ref().map(|(position, data)| Link { position: *position, data });
         let state = old.list.patched(version, removed, link, HEAD_CAPACITY);
-        self.update_rows(key, &old, List::decode(&state).is_whole(), removed, link.map(|link| (link, link_version)));
+        self.update_rows(
+            key,
+            &old,
+            List::decode(&state).is_whole(),
+            removed,
+            link.map(|link| (link, link_version)),
+        );
         let head = old.encode_successor(state, removed, link.map(|link| (link.position, link_version)));
         self.rows.put(self.prefix.item(key), head);
         let feed_change = match &added {
@@ -134,7 +140,10 @@ impl Applier<'_> {
     fn put_row(&mut self, list: Key, inverse: Option<TypeId>, (link, version): (Link, Version)) {
         let Link { position, data } = link;
         self.rows.put(self.prefix.link_row(list, position), Bytes::copy_from_slice(data));
-        self.rows.save(self.prefix.link_time(list, position.id2), &LinkTime { time: position.time, version, inverse });
+        self.rows.save(
+            self.prefix.link_time(list, position.id2),
+            &LinkTime { time: position.time, version, inverse },
+        );
     }
 
     fn delete_row(&mut self, list: Key, position: LinkPosition) {

@@ -67,7 +67,10 @@ impl Applier<'_> {
     fn add_purge(&mut self, target: PurgeTarget, links_left: u64) {
         let version = self.next_version();
         let cursor = PurgeCursor::default();
-        self.save_purge(version, Purge { target, cursor, has_sent_deletes: false, is_checking: false, links_left });
+        self.save_purge(
+            version,
+            Purge { target, cursor, has_sent_deletes: false, is_checking: false, links_left },
+        );
     }
 
     fn save_purge(&mut self, version: Version, purge: Purge) {
@@ -104,7 +107,10 @@ impl Applier<'_> {
             self.save_purge(step.purge, Purge { cursor, ..purge });
         } else if purge.has_sent_deletes {
             let cursor = PurgeCursor::default();
-            self.save_purge(step.purge, Purge { cursor, has_sent_deletes: false, is_checking: true, ..purge });
+            self.save_purge(
+                step.purge,
+                Purge { cursor, has_sent_deletes: false, is_checking: true, ..purge },
+            );
         } else {
             self.purges.unfinished.remove(&step.purge);
             self.rows.delete(self.prefix.purge(step.purge));
@@ -124,7 +130,8 @@ impl Applier<'_> {
             self.delete_both_sides(link, inverse_shard)?;
             return Ok(false);
         }
-        let cursor: OutboxCursor = self.rows.load(self.prefix.outbox_cursor(ordering_shard))?.unwrap_or_default();
+        let cursor: OutboxCursor =
+            self.rows.load(self.prefix.outbox_cursor(ordering_shard))?.unwrap_or_default();
         let delete = PurgeDelete { id1, kind, id2, newest_version: cursor.source_version };
         self.push_to_outbox(ordering_shard, OutboxPayload::PurgeDelete(delete));
         Ok(true)
@@ -135,7 +142,9 @@ impl Applier<'_> {
         let PurgeDelete { id1, kind, id2, newest_version } = delete;
         *self.cost += COST_PER_LINK;
         // Only a faulty peer sends a delete that fails these checks.
-        let (ordering_shard, Some(sender)) = self.topology.shards_for_link(id1, kind, id2) else { return Ok(()) };
+        let (ordering_shard, Some(sender)) = self.topology.shards_for_link(id1, kind, id2) else {
+            return Ok(());
+        };
         let Some(inverse @ 1..) = kind.inverse else { return Ok(()) };
         if ordering_shard != self.prefix.shard || !self.is_local(id2) || kind.id == 0 {
             return Ok(());

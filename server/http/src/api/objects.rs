@@ -124,7 +124,8 @@ pub async fn purge(
     Path(id): Path<Decimal>,
     Query(_, options): Query<NoParameters, WriteOptions>,
 ) -> Result<Json<WriteResult>> {
-    WriteResult::from_reply(follower.send(options.add_to(Command::new("OBJ.PURGE").word(id))).await?).map(Json)
+    WriteResult::from_reply(follower.send(options.add_to(Command::new("OBJ.PURGE").word(id))).await?)
+        .map(Json)
 }
 
 async fn write(follower: Follower, command: Command, query: Conditional) -> Result<WriteResult> {

@@ -35,6 +35,7 @@ pub fn run(
         replay_bytes: budget.replay,
         largest_replay_bytes: Settings::LARGEST_REPLAY_BYTES,
         hot_threshold: Settings::HOT_THRESHOLD,
+        purge_links_per_tick: Settings::PURGE_LINKS_PER_TICK,
         store: liana_store::Settings {
             start,
             log_age: context.options.log_age.as_millis() as u64,

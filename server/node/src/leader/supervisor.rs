@@ -91,6 +91,9 @@ impl<'a> Supervisor<'a> {
         metrics.replicas_primary.set(stats.replicas_primary as i64);
         metrics.snapshots_installed.inc_by(stats.snapshots_installed - before.snapshots_installed);
         metrics.snapshots_sending.set(stats.snapshots_sending as i64);
+        metrics.purges.set(stats.purges as i64);
+        metrics.purge_links_left.set(stats.purge_links_left as i64);
+        metrics.purge_deletes.inc_by(stats.purge_deletes - before.purge_deletes);
         metrics.damage.update(&stats, &before);
         let tier = metrics.tier(Role::Leader);
         tier.cache_bytes.set(stats.cache_bytes as i64);

@@ -40,6 +40,9 @@ pub struct Metrics {
     pub disk_failed: IntGauge,
     pub snapshots_installed: IntCounter,
     pub snapshots_sending: IntGauge,
+    pub purges: IntGauge,
+    pub purge_links_left: IntGauge,
+    pub purge_deletes: IntCounter,
     pub damage: DamageMetrics,
     pub disk: DiskMetrics,
     pub requests: RequestMetrics,
@@ -121,6 +124,18 @@ impl Metrics {
                 "Snapshots that this leader has received and installed",
             ),
             snapshots_sending: gauge("liana_snapshots_sending", "Snapshots that this leader is sending now"),
+            purges: gauge(
+                "liana_purges_unfinished",
+                "Unfinished LINK.CLEAR and OBJ.PURGE commands of this leader's primaries",
+            ),
+            purge_links_left: gauge(
+                "liana_purge_links_left",
+                "Links that the lists of those commands still have",
+            ),
+            purge_deletes: counter(
+                "liana_purge_deletes_total",
+                "Deletes of links that this leader's purges have begun",
+            ),
             damage: DamageMetrics::new(&registry),
             disk: DiskMetrics::new(&registry),
             requests: RequestMetrics::new(&registry),

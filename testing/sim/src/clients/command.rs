@@ -2,6 +2,7 @@
 
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key, Millis, TypeId};
 use liana_protocol::resp::CommandBuilder;
 
@@ -115,6 +116,10 @@ impl Read {
 pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
     let mut words = CommandBuilder::default();
     match operation {
+        Operation::Purge(PurgeTarget { id, kind: None }) => words.data("OBJ.PURGE").word(id),
+        Operation::Purge(PurgeTarget { id, kind: Some(kind) }) => {
+            words.data("LINK.CLEAR").word(id).data(name(*kind))
+        }
         Operation::NewId => words.data("OBJ.NEWID"),
         Operation::Block(_) => unreachable!("a block is several commands"),
         Operation::Add { kind, data } => words.data("OBJ.ADD").data(kind).data(data),

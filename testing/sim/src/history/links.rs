@@ -55,7 +55,7 @@ impl Model {
         let mut effect = Effect { result: result.into(), pending: far.is_some(), ..Effect::default() };
         self.apply_edits(&near_edits, named, version, &mut effect);
         if let Some(far) = far {
-            self.enqueue(shard, far, Pending::Inverse(write, named, far_edits));
+            self.enqueue(shard, far, Pending::Inverse(write, named, far_edits, version));
         }
         effect
     }
@@ -95,11 +95,13 @@ impl Model {
         };
         for (number, logged) in (first..).zip(sent).filter(is_new) {
             if number > base {
-                self.apply_pending(to, self.outboxes[&(from, to)].issued[&number].clone());
+                self.apply_pending((from, to), self.outboxes[&(from, to)].issued[&number].clone());
                 continue;
             }
             match logged.payload {
+                OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(to, delete),
                 OutboxPayload::Inverse(inverse) => {
+                    self.purges.note_delivery(from, to, inverse.source_version);
                     let version = self.next_version(to);
                     self.apply_logged(inverse, version)?;
                 }
@@ -109,9 +111,16 @@ impl Model {
         Ok(())
     }
 
-    fn apply_pending(&mut self, shard: ShardId, pending: Pending) {
+    fn apply_pending(&mut self, (from, shard): (ShardId, ShardId), pending: Pending) {
         match pending {
-            Pending::Inverse(write, named, edits) => {
+            Pending::PurgeDelete(delete) => self.apply_purge_delete(shard, delete),
+            Pending::PurgeInverse(edits, source_version) => {
+                self.purges.note_delivery(from, shard, source_version);
+                let version = self.next_version(shard);
+                self.apply_edits(&edits, Key::CATALOG, version, &mut Effect::default());
+            }
+            Pending::Inverse(write, named, edits, source_version) => {
+                self.purges.note_delivery(from, shard, source_version);
                 let version = self.next_version(shard);
                 let effect = self.registry.writes[write].effect.take();
                 let mut effect = effect.expect("a write with an inverse has taken effect");
@@ -125,7 +134,7 @@ impl Model {
 
     /// Executes an inverse write as the log gives it, because the model never saw it issued.
     fn apply_logged(&mut self, inverse: InverseWrite, version: Version) -> Checked {
-        for LinkAssignment { list, id2, value } in inverse.assignments {
+        for LinkAssignment { list, id2, value, .. } in inverse.assignments {
             let link = value.map(|(time, data)| self.registry.link(time, id2, &data)).transpose()?;
             self.apply_edits(
                 &[ListEdit { list, id2, link, applies: true }],
@@ -143,10 +152,17 @@ impl Model {
 
     /// Edits the lists, and records their versions in `effect`. `named` is the list that the client's command
     /// named.
-    fn apply_edits(&mut self, list_edits: &[ListEdit], named: Key, version: Version, effect: &mut Effect) {
+    pub(super) fn apply_edits(
+        &mut self,
+        list_edits: &[ListEdit],
+        named: Key,
+        version: Version,
+        effect: &mut Effect,
+    ) {
         for edit @ &ListEdit { list, id2, link, applies } in list_edits {
             if applies && link.or(self.find_link(edit)).is_some() {
                 self.items.set_link(list, id2, link, version, self.now);
+                self.purges.note_write((list, id2), version);
             }
             let version = self.items.latest(list).version;
             effect.items.push((list, version));
@@ -158,7 +174,10 @@ impl Model {
 }
 
 /// The edits that set the link in its own list, and in its inverse list if that is a different list.
-fn list_edits((id1, kind, id2): (Id, LinkType, Id), link: Option<Link>) -> impl Iterator<Item = ListEdit> {
+pub(super) fn list_edits(
+    (id1, kind, id2): (Id, LinkType, Id),
+    link: Option<Link>,
+) -> impl Iterator<Item = ListEdit> {
     let forward = (id1, kind.id, id2);
     let inverse = kind.inverse.map(|inverse| (id2, inverse, id1)).filter(|&inverse| inverse != forward);
     [forward].into_iter().chain(inverse).map(move |(id1, kind, id2)| ListEdit {

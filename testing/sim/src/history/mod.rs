@@ -16,6 +16,7 @@ mod items;
 mod links;
 mod model;
 mod outbox;
+mod purges;
 mod recovery;
 mod registry;
 mod replica_checker;

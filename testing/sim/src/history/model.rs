@@ -13,6 +13,7 @@ use super::data_loss::DataLoss;
 use super::items::WriteId;
 use super::items::{Items, Value};
 use super::outbox::{Outbox, Pending};
+use super::purges::Purges;
 use super::registry::{Effect, WriteRegistry};
 use crate::time::Micros;
 use crate::violation::Checked;
@@ -48,6 +49,7 @@ pub struct Model {
     pub(super) shards: Vec<ShardCounters>,
     /// By source shard and destination shard.
     pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
+    pub(super) purges: Purges,
     /// When the entry that is being executed was first applied.
     pub(super) now: Micros,
     /// The names of the link types that have been defined.
@@ -67,6 +69,7 @@ impl Model {
             shards: vec![ShardCounters::default(); topology.shards().len()],
             topology,
             outboxes: BTreeMap::new(),
+            purges: Purges::default(),
             now: 0,
             types: BTreeSet::new(),
             effects: 0,
@@ -92,6 +95,9 @@ impl Model {
                 }
                 Command::OutboxWrites { from, confirmed, first, writes } => {
                     self.apply_inverse_writes((from, shard), (confirmed, first), writes)?
+                }
+                Command::PurgeSteps(steps) => {
+                    steps.into_iter().for_each(|step| self.apply_purge_step(shard, step))
                 }
                 Command::TrimOutbox { to, through } => {
                     self.outboxes.entry((shard, to)).or_default().trim(through)
@@ -160,6 +166,7 @@ impl Model {
             Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
                 unreachable!("`apply` skips the operations that change no item")
             }
+            Operation::Purge(target) => Some(self.start_purge(shard, target)),
             Operation::NewId => Some(Effect { result: self.new_id(shard), ..Effect::default() }),
             Operation::Block(_) => unreachable!("a block is executed write by write"),
             Operation::Define { name, .. } => {
@@ -193,7 +200,7 @@ impl Model {
     }
 
     /// Returns `None` if the object is not at `if_version`.
-    fn edit_object(
+    pub(super) fn edit_object(
         &mut self,
         shard: ShardId,
         id: Id,

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::{Id, Key};
+use liana_model::purge::PurgeDelete;
+use liana_model::{Id, Key, Version};
 
 use super::items::Link;
 use super::items::WriteId;
@@ -25,8 +26,13 @@ pub struct ListEdit {
 /// What the destination must do for one row of the outbox.
 #[derive(Clone)]
 pub enum Pending {
-    /// An inverse write: the client's write, the list that it named, and its edits on the destination.
-    Inverse(WriteId, Key, Vec<ListEdit>),
+    /// An inverse write: the client's write, the list that it named, its edits on the destination, and its version
+    /// on the source.
+    Inverse(WriteId, Key, Vec<ListEdit>, Version),
+    /// The same for a delete that a purge has made, or has not made because the link was newer.
+    PurgeInverse(Vec<ListEdit>, Version),
+    /// A doomed link that the destination orders.
+    PurgeDelete(PurgeDelete),
     /// The retry of a write that has already taken effect. It uses up a number and a version too.
     Retry,
     /// The writes of a block that the destination orders.

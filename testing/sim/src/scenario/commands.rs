@@ -5,6 +5,7 @@ use bytes::Bytes;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key};
 
 use crate::clients::{FRIEND, LIKED_BY, LIKES, Options, PIN, Read, ReadQuery, TAG, USERS};
@@ -102,11 +103,22 @@ impl CommandGenerator {
         Operation::Block(Block(writes))
     }
 
+    /// Draws a `LINK.CLEAR` or an `OBJ.PURGE`.
+    pub fn purge(&mut self) -> Operation {
+        let (id, kind) = self.list();
+        Operation::Purge(PurgeTarget { id, kind: if self.random.one_in(3) { None } else { Some(kind.id) } })
+    }
+
     /// Draws another write to the same object or link as `operation`.
     pub fn write_like(&mut self, operation: &Operation, model: &Model) -> Operation {
         match *operation {
             Operation::Object { id, .. } => self.edit_object(id, model),
             Operation::Link { id1, kind, id2, .. } => self.edit_link(id1, kind, id2),
+            Operation::Purge(PurgeTarget { id, kind }) => {
+                let kind = kind.map_or_else(|| self.random.pick(&KINDS), |kind| KINDS[usize::from(kind) - 1]);
+                let id2 = self.link_in(Key::list(id, kind.id), model).id2;
+                self.edit_link(id, kind, id2)
+            }
             Operation::Block(ref block) => {
                 let index = self.random.in_range(..block.0.len() as u64) as usize;
                 self.write_like(&block.0[index].to_operation(), model)

@@ -122,10 +122,11 @@ impl Scenario {
         Ok(())
     }
 
-    /// With the traffic stopped, demands that inverses agree, that logs are short, and that every disk
+    /// With the traffic stopped, demands that purges finish, that inverses agree, that logs are short, and that every disk
     /// matches the model.
     pub(super) fn check_final_state(&mut self) -> Checked {
         let cluster = &mut self.cluster;
+        cluster.await_purges()?;
         let agreed = cluster.run_until(5 * SECOND, |cluster| {
             cluster.clients.is_idle() && cluster.model.outboxes_are_empty()
         })?;

@@ -42,6 +42,7 @@ pub fn draw(random: &mut Random) -> Setup {
     setup.unsubscribe_policy = unsubscribe_policy(random);
     setup.leader.store.prefetch_bytes = random.pick(&[0, 8 << 10, 32 << 20, 32 << 20]);
     setup.follower_page_bytes = random.pick(&[400, 4000, 1 << 20]);
+    setup.leader.purge_links_per_tick = random.pick(&[3, 10, 40, 1000]);
     setup
 }
 

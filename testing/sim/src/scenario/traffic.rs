@@ -26,6 +26,8 @@ pub struct Traffic {
     /// Scales the time between bursts, which is at most four times this.
     gap: Micros,
     next_burst: Micros,
+    /// Most runs have no purges, so that their lists stay long.
+    has_purges: bool,
     /// Until this time, bursts come in quick succession, and mostly on the connection with the index
     /// `surge_connection`.
     surge_until: Micros,
@@ -45,6 +47,7 @@ impl Traffic {
         let commands = CommandGenerator::new(random.fork());
         let gap = random.pick(&[60 * MS, 200 * MS, 200 * MS]);
         Traffic {
+            has_purges: random.clone().fork().one_in(3),
             commands,
             random,
             gap,
@@ -125,6 +128,10 @@ impl Traffic {
                 8 if may_write => {
                     let block = self.commands.block(last, &cluster.model);
                     last = self.send_new(block, client, region, cluster);
+                }
+                9 if may_write && self.has_purges => {
+                    let purge = self.commands.purge();
+                    last = self.send_new(purge, client, region, cluster);
                 }
                 _ => self.read(client, last.as_ref(), cluster),
             }

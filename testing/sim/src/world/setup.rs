@@ -50,6 +50,7 @@ impl Setup {
                 replay_bytes: 1 << 20,
                 largest_replay_bytes: liana_leader::Settings::LARGEST_REPLAY_BYTES,
                 hot_threshold: liana_leader::Settings::HOT_THRESHOLD,
+                purge_links_per_tick: liana_leader::Settings::PURGE_LINKS_PER_TICK,
                 store: Default::default(),
             },
             workers: 1,

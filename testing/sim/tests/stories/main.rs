@@ -18,6 +18,7 @@ mod logs;
 mod membership_changes;
 mod moves;
 mod prefetch;
+mod purges;
 mod reconfiguration;
 mod recovery;
 mod replay;

@@ -78,7 +78,12 @@ fn purges(status: &Status) -> Option<String> {
     }
     shards.sort_by_key(|(_, purges)| Reverse(purges.links_left));
     let rows = shards.into_iter().take(MAX_PURGING_SHARDS).map(|(shard, purges)| {
-        vec![shard.to_string(), purges.unfinished.to_string(), purges.links_left.to_string(), purges.oldest_id.clone()]
+        vec![
+            shard.to_string(),
+            purges.unfinished.to_string(),
+            purges.links_left.to_string(),
+            purges.oldest_id.clone(),
+        ]
     });
     Some(table(&["SHARD", "UNFINISHED PURGES", "LINKS LEFT", "ID OF THE OLDEST"], rows))
 }

@@ -73,7 +73,9 @@ impl ReadSet<'_> {
     fn add_outbox_write(&mut self, write: &OutboxWrite) {
         match &write.payload {
             OutboxPayload::Inverse(inverse) => self.add_inverse_write(inverse),
-            OutboxPayload::PurgeDelete(delete) => self.add_local_directions((delete.id1, delete.kind, delete.id2)),
+            OutboxPayload::PurgeDelete(delete) => {
+                self.add_local_directions((delete.id1, delete.kind, delete.id2))
+            }
             OutboxPayload::BlockPart(part) => {
                 for (index, write) in &part.writes {
                     match part.once {

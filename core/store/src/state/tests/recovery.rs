@@ -63,5 +63,5 @@ fn a_long_list_in_an_unverified_copy_is_counted_again() {
 
     let Shard { topology, engine, batch, state } = &mut shard;
     ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, topology, batch)).unwrap();
-    assert_eq!(List::decode(&shard.head(list)).count, 199);
+    assert_eq!(Head::decode(&shard.head(list)).list.count, 199);
 }

@@ -1,0 +1,62 @@
+//! `LINK.CLEAR` and `OBJ.PURGE`, as a stock client and an operator see them. The simulator covers their races.
+
+use redis::Value;
+
+use crate::harness::{Client, DevCluster, TestEnv, eventually};
+
+fn count(db: &mut Client, id: u64, kind: &str) -> u64 {
+    db.call::<(u64, u64)>(&format!("LINK.COUNT {id} {kind} FRESH")).1
+}
+
+#[test]
+fn a_clear_reports_what_it_found_and_a_retry_spares_what_came_since() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let db = &mut Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE likes INVERSE liked-by");
+    db.write_all((100..300).map(|post| format!("LINK.ADD 1 likes {post}")));
+    let (version, _) = db.call::<(u64, u64)>("LINK.COUNT 1 likes");
+
+    for bad in ["LINK.CLEAR 1", "LINK.CLEAR 1 undefined", "LINK.CLEAR 1 likes 2", "OBJ.PURGE 1 IFVERSION 0"] {
+        assert_eq!(db.error_code(bad), "ERR", "{bad}");
+    }
+    for forbidden in ["LINK.CLEAR 1 likes", "OBJ.PURGE 1"] {
+        assert_eq!(db.block::<Value>([forbidden]).unwrap_err().code(), Some("EXECABORT"));
+    }
+    let first = db.write("LINK.CLEAR 1 likes ONCE key");
+    assert_eq!((first.0, first.1), (200, version));
+    db.write("LINK.ADD 1 likes 299");
+    let retry = db.write("LINK.CLEAR 1 likes ONCE key");
+    assert_eq!((retry.0, retry.1), (200, version));
+
+    eventually("the old links are gone", || count(db, 1, "likes") == 1);
+    eventually("their inverses are gone", || (100..299).all(|post| count(db, post, "liked-by") == 0));
+    assert_eq!(count(db, 299, "liked-by"), 1);
+    assert_eq!((db.write("LINK.CLEAR 2 likes").0, db.write("OBJ.PURGE 2").0), (0, 0));
+}
+
+#[test]
+fn a_purge_shows_its_progress_and_finishes_after_its_primary_is_killed() {
+    const FOLLOWERS: u64 = 40_000;
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 10, "--followers 1 --threads 1");
+    let db = &mut dev.client("b");
+    db.call::<()>("LINK.DEFINE follows INVERSE followed-by");
+    let (person, ..) = db.write("OBJ.ADD user name HOME a");
+    db.write_all((1..=FOLLOWERS).map(|follower| format!("LINK.ADD {follower} follows {person}")));
+
+    assert_eq!(db.write(&format!("OBJ.PURGE {person}")).0, 1);
+    assert_eq!(db.data(person), None);
+    let status = format!("status --connect {}", env.address());
+    eventually("the status shows the purge", || env.run(&status).contains(&person.to_string()));
+    dev.fault("kill a-leader-1");
+
+    let is_empty = |db: &mut Client, list: String| {
+        db.try_call::<(u64, u64)>(&format!("LINK.COUNT {list} FRESH")).is_ok_and(|(_, count)| count == 0)
+    };
+    eventually("the list is empty", || is_empty(db, format!("{person} followed-by")));
+    eventually("the inverses are gone", || {
+        let counts = db.pipeline::<(u64, u64)>((1..=FOLLOWERS).map(|id| format!("LINK.COUNT {id} follows")));
+        counts.iter().all(|&(_, count)| count == 0)
+    });
+}

@@ -1,0 +1,177 @@
+//! How the model executes `LINK.CLEAR` and `OBJ.PURGE`.
+//!
+//! The store decides by versions which links a purge deletes. The model has no such versions. When a purge is
+//! committed, it *dooms* each link that the lists have, and any later write to a link lifts that. It takes from the log
+//! only the moment at which each link is visited. So a store that deletes any other link disagrees with the model, and
+//! a store that skips a doomed link leaves it behind for [`Model::doomed_links`] to find.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::catalog::LinkType;
+use liana_model::command::ObjectEdit;
+use liana_model::purge::{PurgeCursor, PurgeDelete, PurgeStep, PurgeTarget};
+use liana_model::{Id, Key, ShardId, Version};
+use liana_store::{Reader, Replica};
+
+use super::links::list_edits;
+use super::model::Model;
+use super::outbox::Pending;
+use super::registry::Effect;
+
+/// A list, and the id2 of one of its links.
+type ListedLink = (Key, Id);
+
+/// The model's state for purges.
+#[derive(Default)]
+pub(super) struct Purges {
+    /// By shard and version.
+    unfinished: BTreeMap<(ShardId, Version), Purge>,
+    /// For each link of each list, the shard's version when it was last set. Only the deletes that cross shards use it.
+    written_at: BTreeMap<ListedLink, Version>,
+    /// By source and destination: the source's version at the last inverse write that the destination has applied.
+    delivered: BTreeMap<(ShardId, ShardId), Version>,
+}
+
+#[derive(Default)]
+struct Purge {
+    doomed: BTreeSet<ListedLink>,
+    /// These two tell which steps the store ignores, because they are stale or the purge has ended.
+    cursor: PurgeCursor,
+    has_sent_deletes: bool,
+    has_ended: bool,
+}
+
+impl Purges {
+    /// Must be called for every change to a list.
+    pub fn note_write(&mut self, link: ListedLink, version: Version) {
+        self.written_at.insert(link, version);
+        for purge in self.unfinished.values_mut() {
+            purge.doomed.remove(&link);
+        }
+    }
+
+    pub fn note_delivery(&mut self, from: ShardId, to: ShardId, source_version: Version) {
+        let delivered = self.delivered.entry((from, to)).or_default();
+        *delivered = source_version.max(*delivered);
+    }
+}
+
+impl Model {
+    /// How many links are doomed and not yet deleted.
+    pub fn doomed_links(&self) -> usize {
+        self.purges.unfinished.values().map(|purge| purge.doomed.len()).sum()
+    }
+
+    pub(super) fn start_purge(&mut self, shard: ShardId, target: PurgeTarget) -> Effect {
+        let is_target = |key: &Key| key.id == target.id && target.kind.is_none_or(|kind| kind == key.kind);
+        let lists: Vec<_> = self.items.keys().filter(is_target).collect();
+        let links_of = |&list: &Key| self.items.latest(list).links().iter().map(move |link| (list, link.id2));
+        let doomed: BTreeSet<_> = lists.iter().flat_map(links_of).collect();
+        let effect = if target.kind.is_none() {
+            self.edit_object(shard, target.id, None, ObjectEdit::Delete).expect("there is no condition")
+        } else {
+            let version = self.items.latest(target.key()).version;
+            Effect {
+                result: doomed.len() as u64,
+                version,
+                items: vec![(target.key(), version)],
+                ..Effect::default()
+            }
+        };
+        if target.kind.is_none() || !doomed.is_empty() {
+            let version = self.next_version(shard);
+            self.purges.unfinished.insert((shard, version), Purge { doomed, ..Purge::default() });
+        }
+        effect
+    }
+
+    pub(super) fn apply_purge_step(&mut self, shard: ShardId, step: PurgeStep) {
+        let key = (shard, step.purge);
+        if self.purges.unfinished.get(&key).is_none_or(|purge| purge.has_ended || purge.cursor != step.from) {
+            return;
+        }
+        let mut has_sent_deletes = self.purges.unfinished[&key].has_sent_deletes;
+        for (kind, ids) in step.links {
+            for id2 in ids {
+                if self.purges.unfinished[&key].doomed.contains(&(Key::list(step.id, kind.id), id2)) {
+                    has_sent_deletes |= self.visit_doomed_link(shard, (step.id, kind, id2));
+                }
+            }
+        }
+        let purge = self.purges.unfinished.get_mut(&key).expect("it was found above");
+        purge.cursor = step.next.unwrap_or_default();
+        purge.has_sent_deletes = has_sent_deletes && step.next.is_some();
+        purge.has_ended = !has_sent_deletes && step.next.is_none();
+        if purge.has_ended && purge.doomed.is_empty() {
+            self.purges.unfinished.remove(&key);
+        }
+    }
+
+    /// Returns true if another shard orders the link, and has been asked to delete it.
+    fn visit_doomed_link(&mut self, shard: ShardId, link @ (id1, kind, id2): (Id, LinkType, Id)) -> bool {
+        let (ordering_shard, far) = self.topology.shards_for_link(id1, kind, id2);
+        if ordering_shard == shard {
+            self.delete_for_purge(shard, far, link);
+            return false;
+        }
+        let newest_version = self.purges.delivered.get(&(ordering_shard, shard)).copied().unwrap_or(0);
+        self.enqueue(
+            shard,
+            ordering_shard,
+            Pending::PurgeDelete(PurgeDelete { id1, kind, id2, newest_version }),
+        );
+        true
+    }
+
+    /// The link stays if it has a write that the purge's shard had not seen when it sent the delete.
+    pub(super) fn apply_purge_delete(&mut self, shard: ShardId, delete: PurgeDelete) {
+        let PurgeDelete { id1, kind, id2, newest_version } = delete;
+        let sender = self.topology.shard_of(id1);
+        let list =
+            Key::list(id2, kind.inverse.expect("only a link with an inverse has another ordering shard"));
+        let exists = self.items.latest(list).links().iter().any(|link| link.id2 == id1);
+        if exists && self.purges.written_at[&(list, id1)] > newest_version {
+            let version = self.next_version(shard);
+            self.enqueue(shard, sender, Pending::PurgeInverse(Vec::new(), version));
+        } else {
+            self.delete_for_purge(shard, Some(sender), (id1, kind, id2));
+        }
+    }
+
+    fn delete_for_purge(&mut self, shard: ShardId, far: Option<ShardId>, link: (Id, LinkType, Id)) {
+        let (near_edits, far_edits): (Vec<_>, Vec<_>) =
+            list_edits(link, None).partition(|edit| self.shard_of(edit.list) == shard);
+        let version = self.next_version(shard);
+        self.apply_edits(&near_edits, Key::CATALOG, version, &mut Effect::default());
+        if let Some(far) = far {
+            self.enqueue(shard, far, Pending::PurgeInverse(far_edits, version));
+        }
+    }
+
+    /// Takes the purges and the links' versions from a recovered replica, whose items the model already has.
+    pub(super) fn continue_purges_from(&mut self, replica: &Replica, reader: &Reader) {
+        let shard = replica.shard();
+        let mut links = Vec::new();
+        for list in self.items.keys().filter(|&key| !key.is_object() && self.shard_of(key) == shard) {
+            let versions = replica.link_versions(reader, list).expect("a recovered shard is readable");
+            links.extend(versions.into_iter().map(|(id2, version)| ((list, id2), version)));
+        }
+        self.purges.unfinished.retain(|&(other, _), _| other != shard);
+        for (&version, purge) in &replica.purges().unfinished {
+            let PurgeTarget { id, kind } = purge.target;
+            let is_doomed = |&&((list, _), written_at): &&(ListedLink, Version)| {
+                list.id == id && kind.is_none_or(|kind| kind == list.kind) && written_at < version
+            };
+            let doomed = links.iter().filter(is_doomed).map(|&(link, _)| link).collect();
+            let (cursor, has_sent_deletes) = (purge.cursor, purge.has_sent_deletes);
+            self.purges
+                .unfinished
+                .insert((shard, version), Purge { doomed, cursor, has_sent_deletes, has_ended: false });
+        }
+        self.purges.written_at.extend(links);
+        for other in self.topology.shards() {
+            let cursor = replica.outbox_cursor(reader, other).expect("a recovered shard is readable");
+            self.purges.delivered.insert((other, shard), cursor.source_version);
+        }
+    }
+}

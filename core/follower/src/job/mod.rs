@@ -141,6 +141,8 @@ pub(crate) struct WriteJob {
     pub inverse_shard: Option<ShardId>,
     /// For a block, every shard that it writes to, in order. `shard` is then its coordinator.
     pub block_shards: Box<[ShardId]>,
+    /// A connection's blocks with the same value here must keep their order. It is the reply id of the first of them.
+    pub chain: ReplyId,
     /// The connection has few bytes of unanswered writes, so this write may use the memory that is reserved
     /// for such connections.
     pub is_light: bool,

@@ -8,11 +8,15 @@
 //! - a single write, until every earlier block with its object or link has been answered.
 //!
 //! Nothing else waits, since a client library shares one connection among many users.
+//!
+//! Blocks with the same coordinator need not wait for each other, because its log and its outbox keep their order. Such
+//! blocks form a *chain*, which the coordinator's queue keeps in order as it does the writes to one object. So a
+//! pipeline of similar blocks takes one round trip, and not one for each block.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::Id;
 use liana_model::command::Operation;
+use liana_model::{Id, ShardId};
 use smallvec::{SmallVec, smallvec};
 
 use crate::job::{ReplyId, WriteJob};
@@ -36,6 +40,8 @@ pub(super) struct BlockOrder {
 struct UnansweredWrite {
     subjects: SmallVec<[Subject; 1]>,
     is_block: bool,
+    /// The write's shard and its [`WriteJob::chain`].
+    path: (ShardId, ReplyId),
     /// On how many of its subjects the write must still wait.
     obstacles: usize,
     /// The job, for as long as there are obstacles.
@@ -44,14 +50,17 @@ struct UnansweredWrite {
 
 impl BlockOrder {
     /// Returns the job if it may start now. Otherwise [`BlockOrder::finish`] returns it later.
-    pub fn admit(&mut self, job: WriteJob) -> Option<WriteJob> {
+    pub fn admit(&mut self, mut job: WriteJob) -> Option<WriteJob> {
         let reply_id = job.reply_id;
         let subjects = subjects_of(&job.request.operation);
         let is_block = matches!(job.request.operation, Operation::Block(_));
+        let chain = if is_block { self.chain_to_join(job.shard, &subjects) } else { None };
+        job.chain = chain.unwrap_or(reply_id);
+        let path = (job.shard, job.chain);
         let mut obstacles = 0;
         for &subject in &subjects {
             let earlier = if is_block { &self.queues } else { &self.block_queues };
-            if queue_of(earlier, subject).next().is_some() {
+            if chain.is_none() && queue_of(earlier, subject).next().is_some() {
                 obstacles += 1;
             }
             self.queues.insert((subject, reply_id));
@@ -60,8 +69,21 @@ impl BlockOrder {
             }
         }
         let (ready, held) = if obstacles == 0 { (Some(job), None) } else { (None, Some(Box::new(job))) };
-        self.writes.insert(reply_id, UnansweredWrite { subjects, is_block, obstacles, held });
+        self.writes.insert(reply_id, UnansweredWrite { subjects, is_block, path, obstacles, held });
         ready
+    }
+
+    /// Finds the chain that has all the earlier writes to these subjects, if it has started and has this coordinator. The
+    /// last write of a subject is enough to tell, since a block starts behind others only if they are in its chain.
+    fn chain_to_join(&self, coordinator: ShardId, subjects: &[Subject]) -> Option<ReplyId> {
+        let mut found = None;
+        for last in subjects.iter().filter_map(|&subject| queue_of(&self.queues, subject).next_back()) {
+            let UnansweredWrite { is_block, path: (shard, chain), ref held, .. } = self.writes[&last];
+            if !is_block || held.is_some() || shard != coordinator || *found.get_or_insert(chain) != chain {
+                return None;
+            }
+        }
+        found
     }
 
     /// Forgets a write that has been answered. Returns the jobs that may now start, each subject's in their order.
@@ -86,7 +108,7 @@ impl BlockOrder {
         for (place, reply_id) in queue_of(&self.queues, subject).enumerate() {
             let write = self.writes.get_mut(&reply_id).expect("a queue has only unanswered writes");
             let is_freed = if write.is_block { place == 0 } else { was_block };
-            if !is_freed {
+            if !is_freed || write.held.is_none() {
                 return;
             }
             write.obstacles -= 1;
@@ -100,7 +122,10 @@ impl BlockOrder {
     }
 }
 
-fn queue_of(queues: &BTreeSet<(Subject, ReplyId)>, subject: Subject) -> impl Iterator<Item = ReplyId> {
+fn queue_of(
+    queues: &BTreeSet<(Subject, ReplyId)>,
+    subject: Subject,
+) -> impl DoubleEndedIterator<Item = ReplyId> {
     queues.range((subject, 0)..=(subject, ReplyId::MAX)).map(|&(_, reply_id)| reply_id)
 }
 
@@ -141,12 +166,21 @@ mod tests {
     fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bool {
         let request =
             Box::new(WriteRequest { operation, place: None, once: None, session: None, priority: None });
+        // Here each id has a shard of its own.
+        let shard = match &request.operation {
+            Operation::Block(block) => match block.0[0] {
+                BlockWrite::Object { id, .. } => id as ShardId,
+                _ => 0,
+            },
+            _ => 0,
+        };
         let block_shards = Box::default();
         let job = WriteJob {
             client: 0,
             reply_id,
             request,
-            shard: 0,
+            shard,
+            chain: reply_id,
             inverse_shard: None,
             block_shards,
             is_light: true,
@@ -169,6 +203,20 @@ mod tests {
         assert!(released_by(order, 1).is_empty());
         assert!(released_by(order, 2).is_empty());
         assert_eq!(released_by(order, 0), [4]);
+    }
+
+    #[test]
+    fn blocks_with_one_coordinator_start_together_and_all_hold_what_comes_after() {
+        let order = &mut BlockOrder::default();
+        assert!(
+            starts(order, 0, block(&[1, 2]))
+                && starts(order, 1, block(&[1, 2]))
+                && starts(order, 2, block(&[1, 2]))
+        );
+        assert!(!starts(order, 3, single(1)) && !starts(order, 4, block(&[2])));
+
+        assert!(released_by(order, 2).is_empty() && released_by(order, 0).is_empty());
+        assert_eq!(released_by(order, 1), [3, 4]);
     }
 
     #[test]

@@ -53,6 +53,7 @@ impl Session {
             shard,
             inverse_shard,
             block_shards,
+            chain: reply_id,
             is_light: self.output.unanswered_writes() <= LIGHT_WRITES,
             deadline: self.arrived_at + WRITE_TIMEOUT,
         };

@@ -24,6 +24,8 @@ pub enum OrderingKey {
     /// The link's two ids, lowest first. Type and direction are ignored, since an inverse or a change of type
     /// reaches other lists.
     Link(ClientId, Id, Id),
+    /// Blocks that the session has let go together, although they share an object or a link.
+    Chain(ClientId, ReplyId),
     /// A write that need not be ordered with any other.
     Unordered(ClientId, ReplyId),
 }
@@ -72,9 +74,9 @@ impl PendingWrite {
         match self.write.request.operation {
             Operation::Object { id, .. } => OrderingKey::Object(client, id),
             Operation::Link { id1, id2, .. } => OrderingKey::Link(client, id1.min(id2), id1.max(id2)),
+            Operation::Block(_) => OrderingKey::Chain(client, self.write.chain),
             Operation::Add { .. }
             | Operation::NewId
-            | Operation::Block(_)
             | Operation::Define { .. }
             | Operation::AdminCommand { .. }
             | Operation::Reconfigure { .. } => OrderingKey::Unordered(client, self.sequence()),

@@ -11,8 +11,9 @@ use super::command::{Options, Read, words_of_write};
 use super::connection::{Command, CommandId, Connection, Sent};
 use super::observations::{Observations, User};
 use super::reads::{SendTime, SentRead};
-use super::writes::{SentWrite, shards_needed};
+use super::writes::{SentWrite, must_wait_for, shards_needed};
 use crate::history::{Model, WriteId};
+use crate::time::{MS, Micros};
 use crate::violation::{Checked, Promise, check, violated};
 use crate::world::World;
 
@@ -152,8 +153,13 @@ impl Clients {
         world: &mut World,
         model: &mut Model,
     ) -> CommandId {
-        let write = &mut model.registry.writes[id];
-        write.sent += 1;
+        model.registry.writes[id].sent += 1;
+        let write = &model.registry.writes[id];
+        let connection = self.connections.get_mut(&client).expect("the client is connected");
+        let waits_in_session = connection.unanswered().any(|sent| {
+            matches!(&sent.command, Command::Write(earlier)
+                if must_wait_for(&model.registry.writes[earlier.id].operation, &write.operation))
+        });
         let (token, covers) = user.map(|user| self.observations.sessions[user].token()).unzip();
         let once = write.once.then_some(id);
         let words = if let Operation::Block(block) = &write.operation {
@@ -178,7 +184,7 @@ impl Clients {
             (_, true) => self.are_writable(client, world.topology().shards()),
         };
         let is_block = matches!(write.operation, Operation::Block(_));
-        let command = Command::Write(SentWrite { id, is_block, session: user.zip(covers) });
+        let command = Command::Write(SentWrite { id, is_block, waits_in_session, session: user.zip(covers) });
         self.send(client, &words, command, writable.then_some(Promise::WritesResume), world)
     }
 
@@ -297,6 +303,9 @@ impl Clients {
                     && read.is_refused_only_where_ahead(&reply, *follower, world));
             is_excused = is_exception && sent.must_succeed == Some(Promise::ReadsOutliveTheWan);
         }
+        if let Command::Write(write) = &sent.command {
+            is_excused = write.waits_in_session && is_refused_for_waiting(&reply, world.now() - sent.since);
+        }
         if !succeeded
             && !is_excused
             && let Some(promise) = sent.must_succeed
@@ -306,4 +315,13 @@ impl Clients {
         self.kept_replies.entry(sent.command_id).and_modify(|kept| *kept = Some(reply));
         Ok(())
     }
+}
+
+/// A write that waits for a connection's earlier blocks must still be answered in five seconds, so a long enough line of
+/// them ends in a refusal. The refusal must give that reason, and must not come while the write could still be sent.
+fn is_refused_for_waiting(reply: &Reply, waited: Micros) -> bool {
+    /// The follower's timeout for a write, less the time that it allows for a commit and a millisecond of rounding.
+    const LEAST_WAIT: Micros = 2799 * MS;
+    waited >= LEAST_WAIT
+        && matches!(reply, Reply::Error(text) if text.starts_with("UNAVAILABLE the write waited too long"))
 }

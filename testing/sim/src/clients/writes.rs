@@ -17,6 +17,8 @@ const MAX_TOKEN_BYTES: usize = 1024;
 pub struct SentWrite {
     pub id: WriteId,
     pub is_block: bool,
+    /// When it was sent, it had to wait for an unanswered write of its connection. See [`must_wait_for`].
+    pub waits_in_session: bool,
     /// The user whose token went with the write, and the serial number of the newest token that was joined
     /// into it.
     pub session: Option<(User, u64)>,
@@ -26,15 +28,34 @@ pub struct SentWrite {
 #[derive(Default)]
 pub struct WriteOrder(Map<(Key, Id), u64>);
 
-/// The shards that a write certainly needs, and whether it also needs a shard that the follower chooses.
-pub fn shards_needed(operation: &Operation, topology: &Topology) -> (Vec<ShardId>, bool) {
-    let writes = match operation {
+/// Whether a write may have to wait for the answer to an earlier write of its connection. That is so if they name the same
+/// object or link, and at least one of them is a block.
+pub fn must_wait_for(earlier: &Operation, later: &Operation) -> bool {
+    let subjects = |operation: &Operation| -> Vec<(Id, Option<Id>)> {
+        let subject = |write: Operation| match write {
+            Operation::Object { id, .. } => Some((id, None)),
+            Operation::Link { id1, id2, .. } => Some((id1.min(id2), Some(id1.max(id2)))),
+            _ => None,
+        };
+        single_writes(operation).into_iter().filter_map(subject).collect()
+    };
+    let earlier_subjects = subjects(earlier);
+    [earlier, later].iter().any(|operation| matches!(operation, Operation::Block(_)))
+        && subjects(later).iter().any(|subject| earlier_subjects.contains(subject))
+}
+
+fn single_writes(operation: &Operation) -> Vec<Operation> {
+    match operation {
         Operation::Block(block) => block.0.iter().map(|write| write.to_operation()).collect(),
         single => vec![single.clone()],
-    };
+    }
+}
+
+/// The shards that a write certainly needs, and whether it also needs a shard that the follower chooses.
+pub fn shards_needed(operation: &Operation, topology: &Topology) -> (Vec<ShardId>, bool) {
     let mut shards = Vec::new();
     let mut may_need_any = false;
-    for write in &writes {
+    for write in &single_writes(operation) {
         match topology.shards_for(write) {
             Some((near, far)) => shards.extend(far.into_iter().chain([near])),
             None => may_need_any = true,

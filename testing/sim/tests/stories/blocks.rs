@@ -95,3 +95,19 @@ fn a_block_s_token_covers_its_inverse_links_in_a_region_that_has_not_heard_of_th
     assert_eq!(cluster.read(FAR.follower, Read { options, ..friends_of_near })?.code(), None);
     Ok(())
 }
+
+#[test]
+fn a_pipeline_of_blocks_with_one_coordinator_takes_about_as_long_as_one_block() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    let ids = ids_in_each_region(&cluster);
+    let client = cluster.connect(NEAR.follower);
+    let began = cluster.world.now();
+    for number in 0..100 {
+        let write = cluster.model.registry.register(block(ids.map(|id| put(id, number))), false).unwrap();
+        cluster.send_write(client, write, None);
+    }
+    let read = cluster.send_read(client, get(ids[2]));
+    assert_eq!(data_or_error(cluster.reply(read)?), "99");
+    assert!(cluster.world.now() - began < SECOND && cluster.clients.counts.failed == 0);
+    Ok(())
+}

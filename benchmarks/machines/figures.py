@@ -39,7 +39,7 @@ def figures(path):
         "renders_per_s_per_core_used": round(summary["renders_per_s_per_core"]),
         "follower_us": round(1e6 * rate("cpu_seconds", followers) / renders, 1),
         "leader_us": round(1e6 * rate("cpu_seconds", leaders) / renders, 1),
-        "generator_us": round(1e6 * summary["generator_cores"] / renders, 1),
+        "generator_us": round(1e6 * summary["load_generator_cores"] / renders, 1),
         "busiest_follower_cores": round(most("cpu_seconds", followers) / seconds, 2),
         "busiest_leader_cores": round(most("cpu_seconds", leaders) / seconds, 2),
         "reads_per_s": round(reads),

@@ -43,8 +43,8 @@ for followers in ${FOLLOWERS:-2 40}; do
     done
 
     echo "-- Did I like this? Of the hot post; and of one that nobody has read or liked, for 2 s and then 4 more"
-    post --renders 50000 --questions 50000 --seconds 4
+    post --renders 50000 --link-checks 50000 --seconds 4
     restart
-    post --renders 50000 --questions 50000 --seconds 2
-    post --renders 50000 --questions 50000 --seconds 4
+    post --renders 50000 --link-checks 50000 --seconds 2
+    post --renders 50000 --link-checks 50000 --seconds 4
 done

@@ -12,7 +12,7 @@
 own=("${load[@]}" --threads "$threads")
 # The load generator's iterations are short, because the renders that one iteration starts arrive together, and real
 # users' renders would not.
-stock=(--address "127.0.0.1:$port" "${graph[@]}" --threads "$threads" --turn-us 50 --stock-cluster)
+stock=(--address "127.0.0.1:$port" "${graph[@]}" --threads "$threads" --batch-interval-us 50 --stock-cluster)
 commands=("${stock[@]}" commands)
 pipelines=("${stock[@]}" pipelines)
 

@@ -51,7 +51,7 @@ def fan_out(report_file):
         f"{100 * each('hits') / (each('hits') + each('misses')):.1f}% hits,",
         f"{micros('follower'):.0f}+{micros('leader'):.0f} us a render,",
         f"{100 * summary['on_time_worst_region']:.2f}% on time,",
-        f"{max(server['links'] for server in tier('leader')):.0f} connections at a leader",
+        f"{max(server['peer_connections'] for server in tier('leader')):.0f} connections at a leader",
     )
 
 

@@ -12,8 +12,9 @@ use crate::celebrity::Celebrity;
 use crate::hits::{Fill, Hits, Objects};
 use crate::net::resolve;
 use crate::targets::Requests;
-use crate::workload::{Mix, Named, Workload};
+use crate::workload::{Mix, Workload, WorkloadName};
 
+/// Generate a social graph, offer load to a cluster, and check every answer
 #[derive(Args)]
 pub struct Arguments {
     #[command(subcommand)]
@@ -44,11 +45,11 @@ pub(crate) enum Action {
     Objects(Objects),
     /// Read and like one post at every follower, and count what that costs
     Celebrity(Celebrity),
-    /// Join the JSON reports of generators that ran at the same time
+    /// Merge the JSON reports of load generators that ran at the same time
     Merge {
         #[arg(required = true)]
         reports: Vec<PathBuf>,
-        /// Also write the joined report to this file
+        /// Also write the merged report to this file
         #[arg(long, value_name = "FILE")]
         json: Option<PathBuf>,
     },
@@ -64,6 +65,7 @@ pub(crate) struct Run {
     /// Change to this rate, on the same connections, once --change-after seconds have been measured
     #[arg(long, value_name = "RATE", requires = "change_after", value_parser = value_parser!(u32).range(1..))]
     pub change_to: Option<u32>,
+    /// The second of the measurement at which the rate changes to --change-to
     #[arg(long, value_name = "SECONDS", requires = "change_to")]
     pub change_after: Option<u16>,
     /// Offer only this part of the rate, as one of several machines
@@ -105,7 +107,7 @@ pub(crate) struct Measure {
 
 #[derive(Args)]
 pub(crate) struct Setup {
-    /// Any follower; it names the others
+    /// Any follower. The others are discovered through it
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379", value_parser = resolve)]
     pub address: SocketAddr,
     /// Drive Redis as a look-aside cache instead of Liana, with keys spread over these servers
@@ -117,30 +119,32 @@ pub(crate) struct Setup {
     /// Use only the followers of these regions
     #[arg(long, value_delimiter = ',')]
     pub regions: Vec<String>,
-    /// Generator threads for each region
+    /// Load generator threads for each region
     #[arg(long, default_value_t = 1, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     pub threads: usize,
     /// Connections for reads, from each thread to each follower of its region
     #[arg(long, default_value_t = 2, value_parser = RangedU64ValueParser::<usize>::from(1..=256))]
     pub connections: usize,
-    /// Each thread sends at most one batch in this time. The wait counts as latency [default: 0 with --route, or else 500]
+    /// Each thread sends at most one batch in this many microseconds. The wait counts as latency [default: 0 with
+    /// --route, or else 500]
     #[arg(long)]
-    turn_us: Option<u16>,
-    /// Do as the Rust client does by default: ask each id of its owner, give a page's reads one priority, take tickets for
-    /// misses, gather reads while many are in flight, and hedge
+    batch_interval_us: Option<u16>,
+    /// Behave as the Rust client does by default: send each id to its owner, give a page's reads one priority, accept
+    /// tickets for misses, gather reads while many are in flight, and hedge
     #[arg(long)]
     pub route: bool,
-    /// Take no tickets, so that hits wait behind misses
+    /// Do not accept tickets, so that hits wait behind misses
     #[arg(long, requires = "route")]
     pub in_order: bool,
     /// Never ask a second follower, and never avoid a slow one
     #[arg(long, requires = "route")]
     pub no_hedging: bool,
-    /// Do as a stock Redis Cluster client does: send each id to its owner in a command of its own, with one request at a
-    /// time on each connection of a pool
+    /// Behave as a stock Redis Cluster client does: send each id to its owner in a separate command, with one request
+    /// at a time on each connection of a pool
     #[arg(long, value_enum, value_name = "REQUESTS", conflicts_with_all = ["route", "redis"])]
     pub stock_cluster: Option<Requests>,
-    /// Leave the servers' metrics to another generator. Reading hundreds of them holds up a small machine
+    /// Do not read the servers' metrics, because another load generator does. Reading them from hundreds of servers
+    /// stalls a small machine
     #[arg(long)]
     pub no_metrics: bool,
     #[command(flatten)]
@@ -148,22 +152,24 @@ pub(crate) struct Setup {
 }
 
 impl Setup {
-    /// A routing client decides for itself when to send. The others get a fixed batch, as a pipelining app would make.
-    pub fn turn(&self) -> Duration {
+    /// A routing client decides for itself when to send. Other clients batch at a fixed interval, as a pipelining
+    /// application would.
+    pub fn batch_interval(&self) -> Duration {
         let default = if self.route { 0 } else { 500 };
-        Duration::from_micros(self.turn_us.unwrap_or(default).into())
+        Duration::from_micros(self.batch_interval_us.unwrap_or(default).into())
     }
 }
 
 #[derive(Args)]
 #[command(next_help_heading = "Workload (give the same --workload, --users and --seed to every command)")]
 pub(crate) struct WorkloadArguments {
+    /// The pattern of reads and writes
     #[arg(long, value_enum, default_value = "feed")]
-    workload: Named,
+    workload: WorkloadName,
     /// The graph's size. Each user brings about 10 objects, 24 links and 9 KB
     #[arg(long, default_value_t = 10_000, value_parser = value_parser!(u64).range(128..=1 << 30))]
     users: u64,
-    /// Decides the graph
+    /// The seed from which the graph is generated
     #[arg(long, default_value_t = 1)]
     seed: u64,
     /// The Zipf exponent of popularity [default: 0.99]
@@ -172,7 +178,7 @@ pub(crate) struct WorkloadArguments {
     /// Weights of the reads [default: TAO's, 40.9,28.9,15.7,11.7,2.8]
     #[arg(long, value_name = "RANGE,OBJ,LINK,COUNT,TIMERANGE")]
     mix: Option<Mix>,
-    /// 10 or more, or 0 for no writes [default: 500]
+    /// Reads for each write: 10 or more, or 0 for no writes [default: 500]
     #[arg(long, value_parser = reads_per_write)]
     reads_per_write: Option<u32>,
 }
@@ -189,7 +195,7 @@ impl WorkloadArguments {
     }
 }
 
-/// One of several machines. It is counted from 1 on the command line, and from 0 here.
+/// One machine's part of the work. Parts are numbered from 1 on the command line, and from 0 here.
 #[derive(Clone, Copy)]
 pub(crate) struct Part {
     pub index: u64,

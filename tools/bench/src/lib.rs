@@ -1,17 +1,27 @@
-//! `liana bench`: generates a social graph, drives feed renders against it, and checks every answer.
+//! `liana bench`: the load generator. It generates a social graph, offers feed renders, and checks every answer.
 //!
-//! It knows a cluster only as a client does. Each line uses only those below it:
+//! Three ideas keep the measurements honest:
+//!
+//! - **The load is open-loop.** Renders are due at random times that do not depend on the server, and each latency is
+//!   measured from the time at which the render was due. So a stall counts against every render that it delays.
+//! - **The graph is a pure function** of its size and seed, and so is every payload. Any thread on any machine can
+//!   therefore check every byte of an answer, without a copy of the data.
+//! - **An error counts as late, and a wrong answer fails the run.**
+//!
+//! The load generator knows a cluster only as a client does. Each line below uses only the lines beneath it:
 //!
 //! ```text
 //! cli                    arguments
 //! celebrity              one post that everyone reads and likes
-//! drive     hits         the whole job, open-loop; one server's best case, closed-loop
-//! report                 tallies that merge, as text and JSON
+//! drive     hits         the feed benchmark, open-loop; one server's best case, closed-loop
+//! report                 statistics that can be merged, as text and JSON
 //! targets                the systems under test, behind one trait
 //! workload  check  net   what users do; what answers must hold; pipelined connections
 //! op                     reads, writes and answers
-//! graph                  the generated graph, as a function of its size and seed
+//! graph                  the generated graph
 //! ```
+
+#![warn(missing_docs)]
 
 mod celebrity;
 mod check;
@@ -38,10 +48,11 @@ use graph::Graph;
 use report::Report;
 use targets::{Liana, LookAside, StockCluster, Target};
 
+/// Runs one subcommand of `liana bench`, and prints its report. Fails if any answer was wrong.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match &arguments.action {
         Action::Size(workload) => {
-            println!("{}", Graph::new(workload.workload().shape).census(0, 1).logical_bytes);
+            println!("{}", Graph::new(workload.workload().spec).measure(0, 1).logical_bytes);
             Ok(())
         }
         Action::Fill(fill) => fill.run(),
@@ -59,8 +70,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             Some(data) => drive(&LookAside::discover(setup.redis.clone(), data)?, setup, action),
             None => {
                 let mut liana = Liana::discover(setup.address, &setup.regions, setup.connections)?;
-                (liana.routed, liana.watched) = (setup.route, !setup.no_metrics);
-                (liana.in_order, liana.hedges) = (setup.in_order, !setup.no_hedging);
+                liana.routed = setup.route;
+                liana.reads_metrics = !setup.no_metrics;
+                liana.in_order = setup.in_order;
+                liana.hedges = !setup.no_hedging;
                 liana.is_loading = matches!(action, Action::Load { .. });
                 match setup.stock_cluster {
                     Some(requests) => drive(&StockCluster { liana, requests }, setup, action),
@@ -73,8 +86,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
 
 fn drive(target: &impl Target, setup: &Setup, action: &Action) -> anyhow::Result<()> {
     let workload = &setup.workload.workload();
-    let (threads, turn) = (setup.threads, setup.turn());
-    let bench = Bench { target, graph: &Graph::new(workload.shape), workload, threads, turn };
+    let threads = setup.threads;
+    let batch_interval = setup.batch_interval();
+    let bench = Bench { target, graph: &Graph::new(workload.spec), workload, threads, batch_interval };
     let seconds = |seconds: u16| Duration::from_secs(seconds.into());
     match action {
         Action::Load { part, .. } => drive::load(&bench, part.index, part.of),
@@ -103,6 +117,8 @@ fn drive(target: &impl Target, setup: &Setup, action: &Action) -> anyhow::Result
 
 fn publish(report: &Report, json: Option<&Path>) -> anyhow::Result<()> {
     println!("{report}");
-    json.map_or(Ok(()), |path| report.write(path))?;
+    if let Some(path) = json {
+        report.write(path)?;
+    }
     report.require_right_answers()
 }

@@ -1,11 +1,11 @@
-//! Reads, writes and answers, in a form that belongs to no server.
+//! Reads, writes and answers, in a form that is independent of the system under test.
 
 use std::ops::Range;
 
-use crate::graph::{Id, LinkType, List, Position};
+use crate::graph::{Id, LinkPosition, LinkType, List};
 
-/// In one round.
-pub const MOST_READS: usize = 4;
+/// The most reads in one round of a render.
+pub const MAX_READS: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Read {
@@ -13,16 +13,28 @@ pub enum Read {
     List(List, Query),
 }
 
+/// What a read asks of a list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Query {
     Count,
-    Range { offset: u64, limit: u64 },
-    Since { low: u64, limit: u64 },
-    Page { after: Position, limit: u64 },
+    Range {
+        offset: u64,
+        limit: u64,
+    },
+    /// The newest links whose time is at least `low`.
+    Since {
+        low: u64,
+        limit: u64,
+    },
+    Page {
+        after: LinkPosition,
+        limit: u64,
+    },
     Link(Id),
 }
 
 impl Read {
+    /// The id whose shard holds the item.
     pub fn subject(&self) -> Id {
         match self {
             Read::Object(id) => *id,
@@ -30,7 +42,7 @@ impl Read {
         }
     }
 
-    /// Names the object or list that is read.
+    /// A number that identifies the object or list that is read.
     pub fn key(&self) -> u64 {
         match self {
             Read::Object(id) => id.0,
@@ -39,31 +51,32 @@ impl Read {
     }
 }
 
+/// A write. An object's `stamp` determines its data, so that a reader can tell which write it sees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Write {
     PutObject { id: Id, stamp: u64 },
     UpdateObject { id: Id, stamp: u64 },
     DeleteObject(Id),
-    AddLink(List, Position),
+    AddLink(List, LinkPosition),
     DeleteLink(List, Id),
     RetypeLink(List, Id, LinkType),
 }
 
 impl Write {
     /// The read that shows whether this write took effect.
-    pub fn witness(&self) -> Read {
+    pub fn verifying_read(&self) -> Read {
         match *self {
             Write::PutObject { id, .. } | Write::UpdateObject { id, .. } | Write::DeleteObject(id) => {
                 Read::Object(id)
             }
-            Write::AddLink(list, Position { id2, .. })
+            Write::AddLink(list, LinkPosition { id2, .. })
             | Write::DeleteLink(list, id2)
             | Write::RetypeLink(list, id2, _) => Read::List(list, Query::Link(id2)),
         }
     }
 }
 
-/// A stretch of the bytes that a reply arrived in.
+/// A range of the buffer in which a reply arrived.
 pub type Span = Range<usize>;
 
 #[derive(Clone, Debug)]
@@ -74,7 +87,7 @@ pub enum Answer {
         kind: Span,
         data: Span,
     },
-    /// `links` is a stretch of [`Answers::links`].
+    /// `links` is a range of [`Answers::links`].
     List {
         version: u64,
         count: u64,
@@ -84,7 +97,7 @@ pub enum Answer {
 
 #[derive(Clone, Debug)]
 pub struct Link {
-    pub position: Position,
+    pub position: LinkPosition,
     pub data: Span,
 }
 
@@ -93,7 +106,7 @@ pub struct Link {
 pub struct Answers {
     pub items: Vec<Answer>,
     pub links: Vec<Link>,
-    /// The items that are still to come: each one's place, and its ticket.
+    /// The index and the ticket of each item whose answer is still to come.
     pub tickets: Vec<(usize, u64)>,
 }
 

@@ -4,7 +4,8 @@
 //! A caller that reads from a socket, and must bound the memory that a reply takes, parses the headers one at a time.
 
 use std::fmt::{self, Display};
-use std::io::Write;
+
+use super::command_writer::CommandWriter;
 
 /// Builds one command, as an array of bulk strings.
 #[derive(Default)]
@@ -16,11 +17,8 @@ pub struct CommandBuilder {
 impl CommandBuilder {
     /// Appends a word that may hold any bytes.
     pub fn data(&mut self, word: impl AsRef<[u8]>) -> &mut Self {
-        let word = word.as_ref();
         self.words += 1;
-        _ = write!(self.encoded_words, "${}\r\n", word.len());
-        self.encoded_words.extend_from_slice(word);
-        self.encoded_words.extend_from_slice(b"\r\n");
+        CommandWriter::without_header(&mut self.encoded_words).word(word);
         self
     }
 
@@ -39,7 +37,10 @@ impl CommandBuilder {
 
     /// Returns the bytes to send.
     pub fn encode(&self) -> Vec<u8> {
-        [format!("*{}\r\n", self.words).as_bytes(), &self.encoded_words].concat()
+        let mut out = Vec::new();
+        CommandWriter::new(&mut out, self.words);
+        out.extend_from_slice(&self.encoded_words);
+        out
     }
 }
 

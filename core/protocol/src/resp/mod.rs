@@ -6,18 +6,21 @@
 //! 2. [`Request::parse`] checks the words against the command's grammar, and resolves link types and tokens.
 //! 3. [`Reply`] writes the reply. For a read, it does so straight from the cached state.
 //!
-//! Tools that act as clients use [`CommandBuilder`] and [`Value`] for the opposite direction.
+//! Tools that act as clients use [`CommandBuilder`] and [`Value`] for the opposite direction. The load generator
+//! cannot afford their allocations, so it uses [`CommandWriter`] and [`ReplyReader`], which work in place.
 
 mod access;
 mod admin;
 mod arguments;
 mod client;
 mod cluster;
+mod command_writer;
 mod decimal;
 mod error;
 mod frame;
 mod read;
 mod reply;
+mod reply_reader;
 mod request;
 mod write;
 
@@ -26,9 +29,11 @@ pub use admin::ScanRequest;
 pub use arguments::{PRIORITIES, Priority};
 pub use client::{CommandBuilder, Header, Value};
 pub use cluster::{COMMANDS, ClusterRequest, CommandInfo, CommandRequest};
+pub use command_writer::CommandWriter;
 pub use error::{Code, Error, ParseError};
 pub use frame::{Frame, Framing};
 pub use read::{Freshness, ReadRequest};
 pub use reply::{Protocol, Reply};
+pub use reply_reader::{Parsed, ReplyReader, Unreadable};
 pub use request::{Control, Request};
 pub use write::{ObjectPlacement, WriteRequest};

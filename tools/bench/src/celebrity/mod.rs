@@ -1,11 +1,11 @@
 //! One post that everyone reads and likes, at every follower of every region.
 //!
-//! Three open-loop streams are offered: renders of the post (its object, count and newest likes), new likes,
-//! and "did I like this?" asked of its list. The post need not have been read before, so with no warm-up
-//! this is also a post that becomes hot without warning, on cold followers.
+//! It offers three open-loop streams: renders of the post (its object, its count and its newest likes), new likes,
+//! and *link checks*, which ask its list "did I like this?". Without a warm-up, the benchmark also shows a post that
+//! becomes hot without warning, on followers that have never cached it.
 
-mod crowd;
 mod post;
+mod worker;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -19,26 +19,26 @@ use indicatif::ProgressBar;
 
 use crate::drive::{join, write_all};
 use crate::net::resolve;
-use crate::report::{Latencies, Tally};
-use crate::targets::{Liana, Process, Target};
-use crowd::{Crowd, Rates, Seen};
+use crate::report::{Latencies, Stats};
+use crate::targets::{Liana, ProcessMetrics, Target};
 use post::Post;
+use worker::{CelebrityStats, CelebrityWorker, Rates};
 
 #[derive(Args)]
 pub struct Celebrity {
-    /// Any follower; it names the others
+    /// Any follower. The others are discovered through it
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379", value_parser = resolve)]
     address: SocketAddr,
     /// Use only the followers of these regions
     #[arg(long, value_delimiter = ',')]
     regions: Vec<String>,
-    /// Leave the servers' metrics to another generator
+    /// Do not read the servers' metrics, because another load generator does
     #[arg(long)]
     no_metrics: bool,
-    /// Which post
+    /// The post's number
     #[arg(long, default_value_t = 1)]
     post: u32,
-    /// How many likes it starts with
+    /// How many likes the post starts with
     #[arg(long, default_value_t = 1_000_000, value_parser = value_parser!(u32).range(100..))]
     liked: u32,
     /// Like it with a link type that has an inverse
@@ -53,15 +53,16 @@ pub struct Celebrity {
     /// New likes a second
     #[arg(long, default_value_t = 10_000)]
     likes: u32,
-    /// "Did I like this?" a second, each by another viewer; one in a hundred did
+    /// Checks of "did I like this?" a second, each by a different viewer. One viewer in a hundred did
     #[arg(long, default_value_t = 0)]
-    questions: u32,
+    link_checks: u32,
     /// Seconds of load before measuring starts
     #[arg(long, default_value_t = 0)]
     warm_up: u16,
+    /// Seconds to measure for
     #[arg(long, default_value_t = 10, value_parser = value_parser!(u16).range(1..))]
     seconds: u16,
-    /// Generator threads for each region
+    /// Load generator threads for each region
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u8).range(1..))]
     threads: u8,
 }
@@ -69,7 +70,7 @@ pub struct Celebrity {
 impl Celebrity {
     pub fn run(&self) -> anyhow::Result<()> {
         let mut liana = Liana::discover(self.address, &self.regions, 1)?;
-        liana.watched = !self.no_metrics;
+        liana.reads_metrics = !self.no_metrics;
         let post = Post::new(self.post, self.liked, self.inverse);
         if self.load {
             liana.prepare()?;
@@ -78,52 +79,63 @@ impl Celebrity {
             println!("stored {} likes in {:.1?}", self.liked, began.elapsed());
             return liana.settle();
         }
-        let (seen, servers) = self.offer(&liana, &post)?;
-        self.print(&seen, &servers);
-        let wrong = seen.renders.first_wrong.or(seen.questions.first_wrong);
-        wrong.map_or(Ok(()), |first| {
-            bail!("answers were wrong. (Was the post stored by --load?) The first: {first}")
-        })
+        let (totals, servers) = self.offer(&liana, &post)?;
+        self.print(&totals, &servers);
+        let wrong = totals.renders.first_wrong.or(totals.link_checks.first_wrong);
+        if let Some(first) = wrong {
+            bail!("answers were wrong. (Was the post stored by --load?) The first: {first}");
+        }
+        Ok(())
     }
 
-    fn offer(&self, liana: &Liana, post: &Post) -> anyhow::Result<(Seen, Vec<Process>)> {
+    fn offer(&self, liana: &Liana, post: &Post) -> anyhow::Result<(CelebrityStats, Vec<ProcessMetrics>)> {
         let regions = liana.regions();
-        let lanes = regions.len() * usize::from(self.threads);
-        let share = |rate: u32| f64::from(rate) / lanes as f64;
-        let rates: Rates = [self.renders, self.likes, self.questions].map(share);
+        let thread_count = regions.len() * usize::from(self.threads);
+        let share = |rate: u32| f64::from(rate) / thread_count as f64;
+        let rates: Rates = [self.renders, self.likes, self.link_checks].map(share);
         let start = Duration::from_secs(self.warm_up.into());
         let window = start..start + Duration::from_secs(self.seconds.into());
-        let crowds =
-            regions.iter().cycle().take(lanes).map(|region| Crowd::connect(post, &liana.followers(region)?));
-        let crowds = crowds.collect::<anyhow::Result<Vec<_>>>()?;
-        let (cold, gate, origin) = (liana.sample(), &Barrier::new(lanes + 1), &OnceLock::new());
+        let workers = regions
+            .iter()
+            .cycle()
+            .take(thread_count)
+            .map(|region| CelebrityWorker::connect(post, &liana.followers(region)?));
+        let workers = workers.collect::<anyhow::Result<Vec<_>>>()?;
+        let initial_sample = liana.sample();
+        let barrier = &Barrier::new(thread_count + 1);
+        let origin = &OnceLock::new();
         thread::scope(|scope| {
             let window = &window;
-            let run = |crowd: Crowd| {
-                gate.wait();
-                crowd.run(*origin.get_or_init(Instant::now), rates, window.clone())
+            let run = |worker: CelebrityWorker| {
+                barrier.wait();
+                worker.run(*origin.get_or_init(Instant::now), rates, window.clone())
             };
-            let threads: Vec<_> = crowds.into_iter().map(|crowd| scope.spawn(move || run(crowd))).collect();
-            gate.wait();
+            let threads: Vec<_> =
+                workers.into_iter().map(|worker| scope.spawn(move || run(worker))).collect();
+            barrier.wait();
             let sample_at = |moment: Duration| {
                 thread::sleep(moment.saturating_sub(origin.get_or_init(Instant::now).elapsed()));
                 liana.sample()
             };
-            let before = if start.is_zero() { cold } else { sample_at(start) };
+            let before = if start.is_zero() { initial_sample } else { sample_at(start) };
             let servers = growth(&before, sample_at(window.end))?;
-            let mut seen = Seen::default();
-            threads.into_iter().try_for_each(|thread| join(thread).map(|more| seen.add(&more)))?;
-            Ok((seen, servers))
+            let mut totals = CelebrityStats::default();
+            threads.into_iter().try_for_each(|thread| join(thread).map(|more| totals.add(&more)))?;
+            Ok((totals, servers))
         })
     }
 
-    fn print(&self, Seen { renders, questions, denials }: &Seen, servers: &[Process]) {
+    fn print(
+        &self,
+        CelebrityStats { renders, link_checks, absent_links }: &CelebrityStats,
+        servers: &[ProcessMetrics],
+    ) {
         let seconds = f64::from(self.seconds);
-        let sum = |counter: fn(&Process) -> f64| servers.iter().map(counter).sum::<f64>();
+        let sum = |counter: fn(&ProcessMetrics) -> f64| servers.iter().map(counter).sum::<f64>();
         let followers =
             servers.iter().filter(|server| server.hits + server.misses > 0.0).count().max(1) as f64;
         print_reads("renders:  ", renders, seconds);
-        print_reads("questions:", questions, seconds);
+        print_reads("checks:   ", link_checks, seconds);
         println!(
             "likes:     {:.0}/s acknowledged, {} failed, {}; no read missed one for over {:.3} s",
             renders.write_latency.count() as f64 / seconds,
@@ -136,27 +148,28 @@ impl Celebrity {
         }
         println!(
             "followers: {:.4}% hits ({} misses); each was sent {:.0} changes/s and {:.1} KB/s",
-            100.0 * sum(|it| it.hits) / sum(|it| it.hits + it.misses).max(1.0),
-            sum(|it| it.misses),
-            sum(|it| it.changes) / followers / seconds,
-            sum(|it| it.streamed_bytes) / followers / seconds / 1e3,
+            100.0 * sum(|server| server.hits) / sum(|server| server.hits + server.misses).max(1.0),
+            sum(|server| server.misses),
+            sum(|server| server.changes) / followers / seconds,
+            sum(|server| server.streamed_bytes) / followers / seconds / 1e3,
         );
-        let (store_reads, cores) = (sum(|it| it.store_reads), sum(|it| it.cpu_seconds) / seconds);
-        let found = questions.overall().renders - questions.failed - denials;
+        let (store_reads, cores) =
+            (sum(|server| server.store_reads), sum(|server| server.cpu_seconds) / seconds);
+        let found = link_checks.overall().renders - link_checks.failed - absent_links;
         println!(
-            "servers:   {store_reads} store reads, with {found} links found and {denials} denied; {cores:.1} cores"
+            "servers:   {store_reads} store reads, with {found} links found and {absent_links} not found; {cores:.1} cores"
         );
     }
 }
 
 fn growth(
-    before: &BTreeMap<String, Option<Process>>,
-    after: BTreeMap<String, Option<Process>>,
-) -> anyhow::Result<Vec<Process>> {
+    before: &BTreeMap<String, Option<ProcessMetrics>>,
+    after: BTreeMap<String, Option<ProcessMetrics>>,
+) -> anyhow::Result<Vec<ProcessMetrics>> {
     let grown: Vec<_> = before
         .values()
         .zip(after.into_values())
-        .filter_map(|(was, is)| Some(is?.since(was.as_ref()?)))
+        .filter_map(|(before, after)| Some(after?.since(before.as_ref()?)))
         .collect();
     ensure!(
         grown.len() == before.len(),
@@ -167,20 +180,20 @@ fn growth(
     Ok(grown)
 }
 
-fn print_reads(name: &str, tally: &Tally, seconds: f64) {
-    let (all, first) = (tally.overall(), tally.seconds.first().copied().unwrap_or_default());
+fn print_reads(name: &str, stats: &Stats, seconds: f64) {
+    let (all, first) = (stats.overall(), stats.seconds.first().copied().unwrap_or_default());
     if all.renders > 0 {
         println!(
             "{name} {:.0}/s, {:.3}% on time ({:.3}% in the first second), {}; {} failed, {} wrong",
             all.renders as f64 / seconds,
             100.0 * all.share_on_time(),
             100.0 * first.share_on_time(),
-            percentiles(&tally.latency),
-            tally.failed,
-            tally.wrong,
+            percentiles(&stats.latency),
+            stats.failed,
+            stats.wrong,
         );
     }
-    tally.first_error.iter().for_each(|error| println!("           the first error: {error}"));
+    stats.first_error.iter().for_each(|error| println!("           the first error: {error}"));
 }
 
 fn percentiles(latencies: &Latencies) -> String {

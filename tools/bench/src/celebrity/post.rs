@@ -3,12 +3,12 @@
 use std::sync::RwLock;
 use std::time::Duration;
 
-use crate::check::Wrong;
-use crate::graph::{EPOCH_MS, Id, Kind, LinkType, List, Payloads, Position};
+use crate::check::WrongAnswer;
+use crate::graph::{EPOCH_MS, Id, Kind, LinkPosition, LinkType, List, Payloads};
 use crate::op::{Answer, Answers, Query, Read, Write};
 
 const SHOWN: u64 = 10;
-/// Viewers numbered from here like the post during a run, and from twice this they never do.
+/// The viewers who like the post during a run are numbered from here. Those numbered from twice this never like it.
 const NEW_FANS: u64 = 1 << 45;
 
 pub struct Post {
@@ -20,15 +20,15 @@ pub struct Post {
 }
 
 impl Post {
-    /// Its ids are such as the generated graph never has, so the two can share a cluster.
+    /// The post's ids are not used by the generated graph, so the two can share a cluster.
     pub fn new(number: u32, liked: u32, inverse: bool) -> Post {
         let link_type = if inverse { LinkType::LikedBy } else { LinkType::Mentions };
-        let list = link_type.of(Id::fresh(Kind::Post, number.into()));
+        let list = link_type.of(Id::created_by_run(Kind::Post, number.into()));
         Post { list, liked: liked.into(), payloads: Payloads::new(1, 1.0), acknowledged: RwLock::default() }
     }
 
     pub fn first_writes(&self) -> impl Iterator<Item = Write> {
-        let like = |fan| Write::AddLink(self.list, Position { time: EPOCH_MS + fan, id2: viewer(fan) });
+        let like = |fan| Write::AddLink(self.list, LinkPosition { time: EPOCH_MS + fan, id2: viewer(fan) });
         (0..self.liked).map(like).chain([Write::PutObject { id: self.list.id1, stamp: 0 }])
     }
 
@@ -37,34 +37,41 @@ impl Post {
         [Read::Object(self.list.id1), Read::List(self.list, Query::Count), Read::List(self.list, newest)]
     }
 
-    pub fn like(&self, lot: u64, time: u64) -> Write {
-        Write::AddLink(self.list, Position { time, id2: viewer(NEW_FANS + lot % NEW_FANS) })
+    pub fn like(&self, random: u64, time: u64) -> Write {
+        Write::AddLink(self.list, LinkPosition { time, id2: viewer(NEW_FANS + random % NEW_FANS) })
     }
 
-    /// Returns the read, and whether it must find a link.
-    pub fn question(&self, lot: u64) -> (Read, bool) {
-        let did = lot.is_multiple_of(100);
-        let asker = if did { lot / 100 % self.liked } else { 2 * NEW_FANS + lot % NEW_FANS };
+    /// Returns a read that checks for one viewer's like, and whether it must find the link.
+    pub fn link_check(&self, random: u64) -> (Read, bool) {
+        let did = random.is_multiple_of(100);
+        let asker = if did { random / 100 % self.liked } else { 2 * NEW_FANS + random % NEW_FANS };
         (Read::List(self.list, Query::Link(viewer(asker))), did)
     }
 
-    /// Returns the list's version and count.
-    pub fn check_render(&self, answers: &Answers, bytes: &[u8]) -> Result<(u64, u64), Wrong> {
+    /// Checks the answers to [`Post::render`], and returns the list's version and count.
+    pub fn check_render(&self, answers: &Answers, bytes: &[u8]) -> Result<(u64, u64), WrongAnswer> {
         let [Answer::Object { data, .. }, counted, range] = &answers.items[..] else {
-            return Err(Wrong::Shape);
+            return Err(WrongAnswer::Malformed);
         };
-        self.payloads.stamp_of(self.list.id1, &bytes[data.clone()]).ok_or(Wrong::Payload)?;
-        let (state, links) = (state_of(counted)?, answers.links_of(range));
+        self.payloads.stamp_of(self.list.id1, &bytes[data.clone()]).ok_or(WrongAnswer::Payload)?;
+        let state = state_of(counted)?;
+        let links = answers.links_of(range);
         let is_intact = |link: &crate::op::Link| {
             &bytes[link.data.clone()] == self.payloads.link(self.list.id1, link.position)
         };
-        match () {
-            _ if state != state_of(range)? => Err(Wrong::TwoStates),
-            _ if state.1 < self.liked || links.len() as u64 != SHOWN => Err(Wrong::Count),
-            _ if !links.is_sorted_by(|newer, older| newer.position > older.position) => Err(Wrong::Order),
-            _ if !links.iter().all(is_intact) => Err(Wrong::Payload),
-            _ => Ok(state),
+        if state != state_of(range)? {
+            return Err(WrongAnswer::TwoStates);
         }
+        if state.1 < self.liked || links.len() as u64 != SHOWN {
+            return Err(WrongAnswer::Count);
+        }
+        if !links.is_sorted_by(|newer, older| newer.position > older.position) {
+            return Err(WrongAnswer::Order);
+        }
+        if !links.iter().all(is_intact) {
+            return Err(WrongAnswer::Payload);
+        }
+        Ok(state)
     }
 
     pub fn acknowledge(&self, now: Duration, version: u64) {
@@ -83,9 +90,13 @@ impl Post {
 }
 
 fn viewer(number: u64) -> Id {
-    Id::fresh(Kind::User, number)
+    Id::created_by_run(Kind::User, number)
 }
 
-fn state_of(answer: &Answer) -> Result<(u64, u64), Wrong> {
-    if let Answer::List { version, count, .. } = *answer { Ok((version, count)) } else { Err(Wrong::Shape) }
+fn state_of(answer: &Answer) -> Result<(u64, u64), WrongAnswer> {
+    if let Answer::List { version, count, .. } = *answer {
+        Ok((version, count))
+    } else {
+        Err(WrongAnswer::Malformed)
+    }
 }

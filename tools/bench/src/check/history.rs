@@ -1,77 +1,89 @@
-//! What was seen and written lately. Both tables are of fixed size, and an item evicts whichever
-//! shares its slot: forgetting weakens a check, but never raises a false alarm.
+//! Remembers what was recently seen and written. Both tables have a fixed size, and an item evicts any other item in
+//! its slot. Forgetting weakens a check, but never raises a false alarm.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU64};
 use std::time::Duration;
 
-use super::{Round, Wrong, require};
+use super::{Round, WrongAnswer, require};
 use crate::graph::mix;
 
-const MEMORY_SLOTS: usize = 1 << 11;
-const LEDGER_SLOTS: usize = 1 << 16;
+const SEEN_SLOTS: usize = 1 << 11;
+const WRITE_SLOTS: usize = 1 << 16;
 
 /// An item as one answer showed it. `state` is an object's stamp or a list's count.
 #[derive(Clone, Copy, Default)]
-pub struct Sighting {
+pub struct Observation {
     pub version: u64,
     pub state: u64,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Remembered {
+struct SeenVersion {
     key: u64,
     connection: Option<u64>,
-    seen: Sighting,
+    seen: Observation,
     answered: Duration,
 }
 
-/// The newest version of each item that one thread has seen, and where it saw it first.
-pub struct Memory(Vec<Remembered>);
+/// The newest version of each item that one thread has seen on each connection.
+pub struct SeenVersions(Vec<SeenVersion>);
 
-impl Memory {
-    pub fn new() -> Memory {
-        Memory(vec![Remembered::default(); MEMORY_SLOTS])
+impl SeenVersions {
+    pub fn new() -> SeenVersions {
+        SeenVersions(vec![SeenVersion::default(); SEEN_SLOTS])
     }
 
-    pub fn check(&mut self, key: u64, seen: Sighting, round: &Round, place: usize) -> Result<(), Wrong> {
+    /// Fails if one version shows two states, or if a version goes back on a connection.
+    pub fn check(
+        &mut self,
+        key: u64,
+        seen: Observation,
+        round: &Round,
+        index: usize,
+    ) -> Result<(), WrongAnswer> {
         // Reads with a token promise nothing about order, whichever connection they use.
-        let connection = round.connections.filter(|_| round.own.is_none()).map(|each| each[place]);
-        let slot = &mut self.0[mix(key, connection.unwrap_or(0)) as usize % MEMORY_SLOTS];
+        let connection = match round.connection_ids {
+            Some(ids) if round.own.is_none() => Some(ids[index]),
+            _ => None,
+        };
+        let slot = &mut self.0[mix(key, connection.unwrap_or(0)) as usize % SEEN_SLOTS];
         if (slot.key, slot.connection) != (key, connection) || seen.version > slot.seen.version {
-            *slot = Remembered { key, connection, seen, answered: round.answered };
+            *slot = SeenVersion { key, connection, seen, answered: round.answered };
             Ok(())
         } else if seen.version == slot.seen.version {
-            require(seen.state == slot.seen.state, Wrong::TwoStates)
+            require(seen.state == slot.seen.state, WrongAnswer::TwoStates)
         } else {
-            require(connection.is_none() || round.sent <= slot.answered, Wrong::WentBack)
+            require(connection.is_none() || round.sent <= slot.answered, WrongAnswer::WentBack)
         }
     }
 }
 
 /// The last acknowledged write to each item, shared by all threads without a lock.
-pub struct Ledger {
-    /// A checksum over the key, then the version and the time. A half-written slot matches no key.
+pub struct AcknowledgedWrites {
+    /// Each slot holds a checksum that includes the key, a version and a time. A half-written slot matches no key.
     slots: Vec<[AtomicU64; 3]>,
-    /// A byte of each slot's key. These fit in the processor's cache, and spare most reads the slot.
+    /// One byte of the hash of each slot's key. The tags fit in the CPU's cache, and spare most reads from loading a
+    /// slot.
     tags: Vec<AtomicU8>,
 }
 
-impl Default for Ledger {
-    fn default() -> Ledger {
-        let (slots, tags) = (0..LEDGER_SLOTS).map(|_| Default::default()).unzip();
-        Ledger { slots, tags }
+impl Default for AcknowledgedWrites {
+    fn default() -> AcknowledgedWrites {
+        let (slots, tags) = (0..WRITE_SLOTS).map(|_| Default::default()).unzip();
+        AcknowledgedWrites { slots, tags }
     }
 }
 
-impl Ledger {
+impl AcknowledgedWrites {
     pub fn record(&self, key: u64, version: u64, acknowledged: Duration) {
         if self.find(key).is_none_or(|(known, _)| known < version) {
-            let ((place, tag), time) = (place_and_tag(key), acknowledged.as_nanos() as u64);
-            for (word, value) in self.slots[place].iter().zip([key ^ mix(version, time), version, time]) {
+            let (index, tag) = slot_and_tag(key);
+            let time = acknowledged.as_nanos() as u64;
+            for (word, value) in self.slots[index].iter().zip([key ^ mix(version, time), version, time]) {
                 word.store(value, Relaxed);
             }
-            self.tags[place].store(tag, Relaxed);
+            self.tags[index].store(tag, Relaxed);
         }
     }
 
@@ -82,14 +94,17 @@ impl Ledger {
     }
 
     fn find(&self, key: u64) -> Option<(u64, Duration)> {
-        let (place, tag) = place_and_tag(key);
-        let slot = (self.tags[place].load(Relaxed) == tag).then(|| &self.slots[place])?;
+        let (index, tag) = slot_and_tag(key);
+        if self.tags[index].load(Relaxed) != tag {
+            return None;
+        }
+        let slot = &self.slots[index];
         let [sum, version, time] = slot.each_ref().map(|word| word.load(Relaxed));
-        (sum == key ^ mix(version, time)).then(|| (version, Duration::from_nanos(time)))
+        if sum == key ^ mix(version, time) { Some((version, Duration::from_nanos(time))) } else { None }
     }
 }
 
-fn place_and_tag(key: u64) -> (usize, u8) {
+fn slot_and_tag(key: u64) -> (usize, u8) {
     let hash = mix(key, 0);
-    (hash as usize % LEDGER_SLOTS, (hash >> 56) as u8)
+    (hash as usize % WRITE_SLOTS, (hash >> 56) as u8)
 }

@@ -5,27 +5,28 @@ mod history;
 
 use std::time::Duration;
 
-pub use history::Ledger;
-use history::{Memory, Sighting};
+pub use history::AcknowledgedWrites;
+use history::{Observation, SeenVersions};
 
 use crate::graph::Graph;
-use crate::op::{Answer, Answers, MOST_READS, Read, Write};
+use crate::op::{Answer, Answers, MAX_READS, Read, Write};
 
-/// With no fault, every follower has an acknowledged write within this time.
+/// Without faults, every follower sees an acknowledged write within this time.
 pub const CONVERGENCE: Duration = Duration::from_secs(5);
 
+/// The ways in which an answer can be wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Wrong {
-    #[error("the reply has the wrong shape")]
-    Shape,
+pub enum WrongAnswer {
+    #[error("the reply is malformed")]
+    Malformed,
     #[error("an object is missing")]
     MissingObject,
-    #[error("it holds data that no write gave it")]
+    #[error("an item holds data that no write gave it")]
     Payload,
     #[error("links are out of order")]
     Order,
-    #[error("it holds a link that nobody wrote, or that was not asked for")]
-    StrayLink,
+    #[error("a list holds a link that nobody wrote, or that was not asked for")]
+    UnexpectedLink,
     #[error("a link is missing")]
     MissingLink,
     #[error("the count disagrees with the links")]
@@ -45,7 +46,7 @@ pub struct OwnWrite {
     pub version: u64,
 }
 
-/// One round of reads, and all that is known about how it was asked. Times are since the run began.
+/// One round of reads with its answers, and how it was sent. Times count from the start of the run.
 #[derive(Clone, Copy)]
 pub struct Round<'a> {
     pub reads: &'a [Read],
@@ -53,54 +54,57 @@ pub struct Round<'a> {
     pub bytes: &'a [u8],
     /// The write that the round's token must cover, if it had a token.
     pub own: Option<OwnWrite>,
-    /// Each read's connection, if the target promises that a reply is of one version and none goes back.
-    pub connections: Option<[u64; MOST_READS]>,
+    /// The connection of each read, if the target makes Liana's [promises](crate::targets::Target::CONSISTENT).
+    pub connection_ids: Option<[u64; MAX_READS]>,
     pub sent: Duration,
     pub answered: Duration,
 }
 
-/// Reads that missed a write acknowledged before they were sent. For a while, that is allowed.
+/// Reads that missed a write that was acknowledged before they were sent. That is allowed for up to [`CONVERGENCE`].
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Staleness {
     pub reads: u64,
     pub worst: Duration,
 }
 
+/// Checks the answers that one thread receives.
 pub struct Checker<'a> {
     graph: &'a Graph,
-    ledger: &'a Ledger,
-    memory: Memory,
+    acknowledged_writes: &'a AcknowledgedWrites,
+    seen_versions: SeenVersions,
 }
 
 impl<'a> Checker<'a> {
-    pub fn new(graph: &'a Graph, ledger: &'a Ledger) -> Checker<'a> {
-        Checker { graph, ledger, memory: Memory::new() }
+    pub fn new(graph: &'a Graph, acknowledged_writes: &'a AcknowledgedWrites) -> Checker<'a> {
+        Checker { graph, acknowledged_writes, seen_versions: SeenVersions::new() }
     }
 
-    /// On failure, gives the place in the round of the read that was answered wrongly.
-    pub fn check(&mut self, round: &Round) -> Result<Staleness, (usize, Wrong)> {
+    /// Checks a round. On failure, it returns the index of the read that was answered wrongly.
+    pub fn check(&mut self, round: &Round) -> Result<Staleness, (usize, WrongAnswer)> {
         if round.reads.len() != round.answers.items.len() {
-            return Err((0, Wrong::Shape));
+            return Err((0, WrongAnswer::Malformed));
         }
         let mut staleness = Staleness::default();
-        for place in 0..round.reads.len() {
-            if let Some(age) = self.check_one(round, place).map_err(|wrong| (place, wrong))? {
+        for index in 0..round.reads.len() {
+            if let Some(age) = self.check_one(round, index).map_err(|wrong| (index, wrong))? {
                 staleness = Staleness { reads: staleness.reads + 1, worst: staleness.worst.max(age) };
             }
         }
         Ok(staleness)
     }
 
-    fn check_one(&mut self, round: &Round, place: usize) -> Result<Option<Duration>, Wrong> {
-        let (read, answer) = (&round.reads[place], &round.answers.items[place]);
+    fn check_one(&mut self, round: &Round, index: usize) -> Result<Option<Duration>, WrongAnswer> {
+        let (read, answer) = (&round.reads[index], &round.answers.items[index]);
         let seen = content::check(self.graph, read, answer, round)?;
         let key = read.key();
-        let mut earlier = round.reads[..place].iter().zip(&round.answers.items);
+        let mut earlier = round.reads[..index].iter().zip(&round.answers.items);
         let differs = |(other, its): (&Read, _)| other.key() == key && version(its) != version(answer);
-        if round.connections.is_some() && earlier.any(differs) {
-            return Err(Wrong::TwoStates);
+        if round.connection_ids.is_some() && earlier.any(differs) {
+            return Err(WrongAnswer::TwoStates);
         }
-        if let Some(own) = round.own.filter(|own| own.write.witness().key() == key) {
+        if let Some(own) = round.own
+            && own.write.verifying_read().key() == key
+        {
             check_own(
                 own,
                 read,
@@ -109,11 +113,11 @@ impl<'a> Checker<'a> {
             )?;
         }
         // A deleted object has no version to compare.
-        if matches!((read, answer), (Read::Object(id), Answer::Absent) if id.is_mortal()) {
+        if matches!((read, answer), (Read::Object(id), Answer::Absent) if id.is_deletable()) {
             return Ok(None);
         }
-        self.memory.check(key, seen, round, place)?;
-        Ok(self.ledger.missed_for(key, seen.version, round.sent))
+        self.seen_versions.check(key, seen, round, index)?;
+        Ok(self.acknowledged_writes.missed_for(key, seen.version, round.sent))
     }
 }
 
@@ -124,19 +128,27 @@ fn version(answer: &Answer) -> u64 {
     }
 }
 
-/// The answer is of the write's version or a later one; at that very version, it shows the write.
-fn check_own(own: OwnWrite, read: &Read, seen: Sighting, link_time: Option<u64>) -> Result<(), Wrong> {
+/// Checks read-your-writes. The answer must have the write's version or a later one, and at exactly that version it
+/// must show the write.
+fn check_own(
+    own: OwnWrite,
+    read: &Read,
+    seen: Observation,
+    link_time: Option<u64>,
+) -> Result<(), WrongAnswer> {
     let shown = match own.write {
         Write::DeleteObject(_) => seen.version == 0,
-        Write::PutObject { id, .. } if id.is_mortal() && seen.version == 0 => true,
-        _ if seen.version != own.version || *read != own.write.witness() => seen.version >= own.version,
+        Write::PutObject { id, .. } if id.is_deletable() && seen.version == 0 => true,
+        _ if seen.version != own.version || *read != own.write.verifying_read() => {
+            seen.version >= own.version
+        }
         Write::PutObject { stamp, .. } | Write::UpdateObject { stamp, .. } => seen.state == stamp,
         Write::AddLink(_, link) => link_time == Some(link.time),
         Write::DeleteLink(..) | Write::RetypeLink(..) => link_time.is_none(),
     };
-    require(shown, Wrong::OwnWrite)
+    require(shown, WrongAnswer::OwnWrite)
 }
 
-fn require(holds: bool, otherwise: Wrong) -> Result<(), Wrong> {
+fn require(holds: bool, otherwise: WrongAnswer) -> Result<(), WrongAnswer> {
     if holds { Ok(()) } else { Err(otherwise) }
 }

@@ -1,10 +1,15 @@
 //! Offers load to a target, and measures what happens.
+//!
+//! A *trial* offers one rate for a fixed time. It starts some [`Worker`] threads for each region, each with its own
+//! connections and its own random [`Schedule`]. The calling thread samples the servers' counters at the start and the
+//! end of the measurement, and then adds up the threads' statistics. [`peak()`] searches for the highest rate whose
+//! trial passes.
 
-mod lane;
 mod load;
 mod peak;
 mod schedule;
 mod users;
+mod worker;
 
 use std::sync::atomic::AtomicU64;
 use std::thread::{self, ScopedJoinHandle};
@@ -16,25 +21,26 @@ pub use load::{load, write_all};
 pub use peak::peak;
 pub use schedule::{Pace, Schedule};
 
-use crate::check::Ledger;
+use crate::check::AcknowledgedWrites;
 use crate::graph::Graph;
 use crate::report::Report;
 use crate::targets::Target;
 use crate::workload::Workload;
-use lane::Lane;
+use worker::Worker;
 
-/// A target, and what to do to it.
+/// A target, and the load to offer to it.
 pub struct Bench<'a, T> {
     pub target: &'a T,
     pub graph: &'a Graph,
     pub workload: &'a Workload,
     /// Threads for each region.
     pub threads: usize,
-    /// Each thread's loop turns this often, and all that became due in a turn leaves in one batch. If this is zero, the
-    /// loop runs whenever a render is due or the client has work.
-    pub turn: Duration,
+    /// The period of each thread's loop. Everything that became due in one iteration is sent in one batch. If this is
+    /// zero, the loop runs whenever a render is due or the client has work.
+    pub batch_interval: Duration,
 }
 
+/// One period of load.
 #[derive(Clone, Copy)]
 pub struct Trial {
     /// The rate is the total over all regions; the number in flight is for each thread.
@@ -49,11 +55,11 @@ struct Shared<'a> {
     graph: &'a Graph,
     workload: &'a Workload,
     consistent: bool,
-    turn: Duration,
-    ledger: Ledger,
+    batch_interval: Duration,
+    acknowledged_writes: AcknowledgedWrites,
     /// For each region, the post that it wrote to last.
     last_posts: Vec<AtomicU64>,
-    /// When the trial begins, by both clocks.
+    /// When the trial begins, by the monotonic clock and in Unix time.
     origin: Instant,
     origin_unix: Duration,
 }
@@ -65,34 +71,35 @@ impl Shared<'_> {
 }
 
 impl<T: Target> Bench<'_, T> {
-    /// The region of each thread, as its place in the target's list.
-    fn lanes(&self) -> Vec<usize> {
+    /// The region of each thread, as an index into the target's regions.
+    fn worker_regions(&self) -> Vec<usize> {
         let regions = self.target.regions().len();
-        (0..regions * self.threads).map(|lane| lane % regions).collect()
+        (0..regions * self.threads).map(|worker| worker % regions).collect()
     }
 
     pub fn run(&self, trial: Trial) -> anyhow::Result<Report> {
         const TIME_TO_CONNECT: Duration = Duration::from_millis(200);
-        let (regions, lanes) = (self.target.regions(), self.lanes());
+        let regions = self.target.regions();
+        let worker_regions = self.worker_regions();
         let shared = &Shared {
             graph: self.graph,
             workload: self.workload,
             consistent: T::CONSISTENT,
-            turn: self.turn,
-            ledger: Ledger::default(),
+            batch_interval: self.batch_interval,
+            acknowledged_writes: AcknowledgedWrites::default(),
             last_posts: regions.iter().map(|_| AtomicU64::new(0)).collect(),
             origin: Instant::now() + TIME_TO_CONNECT,
             origin_unix: unix_time() + TIME_TO_CONNECT,
         };
         let window = trial.lead_in..trial.lead_in + trial.length;
-        let pace = trial.pace.split(lanes.len());
+        let pace = trial.pace.split(worker_regions.len());
         let drive = |number: usize, region: usize| {
             let client = self.target.connect(&regions[region], &self.graph.payloads)?;
-            Lane::new(shared, number, region, window.clone()).run(client, Schedule::new(pace, window.end))
+            Worker::new(shared, number, region, window.clone()).run(client, Schedule::new(pace, window.end))
         };
         thread::scope(|scope| {
             let spawn = |(number, &region)| scope.spawn(move || drive(number, region));
-            let threads: Vec<_> = lanes.iter().enumerate().map(spawn).collect();
+            let threads: Vec<_> = worker_regions.iter().enumerate().map(spawn).collect();
             let progress = progress_bar(window.end.as_millis() as u64, trial.pace.to_string());
             let sample_at = |moment: Duration| {
                 while shared.now() < moment && !threads.iter().all(ScopedJoinHandle::is_finished) {
@@ -101,9 +108,10 @@ impl<T: Target> Bench<'_, T> {
                 }
                 self.target.sample()
             };
-            let (before, after) = (sample_at(window.start), sample_at(window.end));
+            let before = sample_at(window.start);
+            let after = sample_at(window.end);
             let mut report = Report::new(self.workload.clone(), trial.length, &before, after);
-            for (thread, &region) in threads.into_iter().zip(&lanes) {
+            for (thread, &region) in threads.into_iter().zip(&worker_regions) {
                 report.regions.entry(regions[region].clone()).or_default().add(&join(thread)?);
             }
             progress.finish_and_clear();

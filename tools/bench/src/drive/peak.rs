@@ -9,8 +9,13 @@ use crate::report::Report;
 use crate::targets::Target;
 
 const WARMING_IN_FLIGHT: usize = 512;
+/// The search starts at this share of the rate that the closed loop of the warm-up reached.
+const FIRST_SHARE: f64 = 0.7;
+const MIN_FIRST_RATE: f64 = 10.0;
+/// Until a trial fails, each trial raises the rate by this factor.
+const GROWTH: f64 = 1.4;
 const LEAD_IN: Duration = Duration::from_secs(2);
-/// The search ends when a pass and a failure are this close.
+/// The search ends when the ratio of a failed rate to a passed rate is this small.
 const PRECISION: f64 = 1.04;
 
 /// Warms the caches, then runs trials of `length` until the rate is known or `budget` is spent.
@@ -26,8 +31,11 @@ pub fn peak(
     let warm = bench.run(Trial { pace, lead_in: warm_up * 3 / 4, length: warm_up / 4 })?;
     warm.require_right_answers()?;
     println!("warmed up, at {:.0} renders/s in a closed loop", warm.finished_per_second());
-    let mut search =
-        Search { first: (0.7 * warm.finished_per_second()).max(10.0), passed: None, failed: None };
+    let mut search = Search {
+        first: (FIRST_SHARE * warm.finished_per_second()).max(MIN_FIRST_RATE),
+        passed: None,
+        failed: None,
+    };
     let mut best = None;
     while let Some(rate) = search.next_rate()
         && began.elapsed() + LEAD_IN + length <= budget
@@ -35,8 +43,9 @@ pub fn peak(
         let report = bench.run(Trial { pace: Pace::Open(rate), lead_in: LEAD_IN, length })?;
         report.require_right_answers()?;
         println!("{}", report.one_line());
-        if report.shortfall().is_none() {
-            (search.passed, best) = (Some(rate), Some(report));
+        if report.failure_reason().is_none() {
+            search.passed = Some(rate);
+            best = Some(report);
         } else {
             search.failed = Some(rate);
         }
@@ -44,6 +53,7 @@ pub fn peak(
     best.context("no trial passed in the time allowed")
 }
 
+/// A bisection on a logarithmic scale, between the highest rate that passed and the lowest that failed.
 struct Search {
     first: f64,
     passed: Option<f64>,
@@ -55,8 +65,9 @@ impl Search {
         match (self.passed, self.failed) {
             (None, None) => Some(self.first),
             (None, Some(failed)) => Some(failed / 2.0),
-            (Some(passed), None) => Some(passed * 1.4),
-            (Some(passed), Some(failed)) => (failed / passed > PRECISION).then(|| (passed * failed).sqrt()),
+            (Some(passed), None) => Some(passed * GROWTH),
+            (Some(passed), Some(failed)) if failed / passed > PRECISION => Some((passed * failed).sqrt()),
+            (Some(_), Some(_)) => None,
         }
     }
 }
@@ -70,7 +81,11 @@ mod tests {
         for first in [300.0, 900.0, 5000.0] {
             let mut search = Search { first, passed: None, failed: None };
             while let Some(rate) = search.next_rate() {
-                *if rate <= 1000.0 { &mut search.passed } else { &mut search.failed } = Some(rate);
+                if rate <= 1000.0 {
+                    search.passed = Some(rate);
+                } else {
+                    search.failed = Some(rate);
+                }
             }
             assert!((1000.0 / PRECISION..=1000.0).contains(&search.passed.unwrap()));
         }

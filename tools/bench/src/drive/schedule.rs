@@ -9,20 +9,20 @@ use rand_distr::Exp1;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Pace {
-    /// Renders a second, arriving at random whatever the server does.
+    /// An open loop: Poisson arrivals at this many renders a second, whatever the server does.
     Open(f64),
-    /// The same, at one rate until that time and at another afterwards.
+    /// An open loop at the rate `first` until the time `until`, and at the rate `then` afterwards.
     Changing { first: f64, until: Duration, then: f64 },
-    /// So many renders in flight, each starting when another ends. For warming caches only.
+    /// A closed loop with this many renders in flight. It is used only to warm the caches.
     Closed(usize),
 }
 
 impl Pace {
-    pub(super) fn split(self, lanes: usize) -> Pace {
+    pub(super) fn split(self, workers: usize) -> Pace {
         match self {
-            Pace::Open(rate) => Pace::Open(rate / lanes as f64),
+            Pace::Open(rate) => Pace::Open(rate / workers as f64),
             Pace::Changing { first, until, then } => {
-                Pace::Changing { first: first / lanes as f64, until, then: then / lanes as f64 }
+                Pace::Changing { first: first / workers as f64, until, then: then / workers as f64 }
             }
             closed @ Pace::Closed(_) => closed,
         }
@@ -59,16 +59,20 @@ impl Schedule {
         }
     }
 
-    /// The time at which the next render was due, if that has come.
+    /// Takes the next render if it is due, and returns the time at which it was due.
     pub fn due(&mut self, now: Duration, in_flight: usize, rng: &mut SmallRng) -> Option<Duration> {
         let rate = match self.pace {
-            Pace::Closed(wanted) => return (in_flight < wanted && now < self.end).then_some(now),
+            Pace::Closed(wanted) => {
+                return if in_flight < wanted && now < self.end { Some(now) } else { None };
+            }
             Pace::Open(rate) => rate,
             Pace::Changing { first, until, .. } if self.next_seconds < until.as_secs_f64() => first,
             Pace::Changing { then, .. } => then,
         };
-        let due = Some(Duration::from_secs_f64(self.next_seconds));
-        let due = due.filter(|&due| due <= now && due < self.end)?;
+        let due = Duration::from_secs_f64(self.next_seconds);
+        if due > now || due >= self.end {
+            return None;
+        }
         self.next_seconds += rng.sample::<f64, _>(Exp1) / rate;
         Some(due)
     }

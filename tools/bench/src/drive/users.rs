@@ -1,4 +1,4 @@
-//! The users who are online at one thread, and the tokens that they carry.
+//! The simulated users who are online at one thread, and their session tokens.
 
 use std::collections::VecDeque;
 use std::rc::Rc;
@@ -15,7 +15,7 @@ const RENDERS_PER_SESSION: u32 = 50;
 #[derive(Clone)]
 pub struct Session {
     pub viewer: Id,
-    /// Its last write, and a token that covers that and all before.
+    /// The user's last write, and a token that covers that write and all earlier ones.
     pub written: Option<(OwnWrite, Rc<[u8]>)>,
 }
 
@@ -32,43 +32,43 @@ impl Session {
 pub struct Users<'a> {
     graph: &'a Graph,
     online: Vec<Session>,
-    /// Those whose write was just acknowledged. They reload the page at once.
+    /// The users whose write was just acknowledged. They reload their page at once.
     reloading: VecDeque<Session>,
     rng: SmallRng,
 }
 
 impl<'a> Users<'a> {
     pub fn new(graph: &'a Graph, mut rng: SmallRng) -> Users<'a> {
-        let online = (0..ONLINE).map(|_| arrive(graph, &mut rng)).collect();
+        let online = (0..ONLINE).map(|_| new_session(graph, &mut rng)).collect();
         Users { graph, online, reloading: VecDeque::new(), rng }
     }
 
-    /// Who renders next, and whether it is to see what they have just written.
+    /// Returns the user who renders next, and whether the render is a reload after that user's write.
     pub fn next_reader(&mut self) -> (Session, bool) {
         if let Some(session) = self.reloading.pop_front() {
             return (session, true);
         }
-        let seat = self.rng.random_range(0..ONLINE);
+        let user_index = self.rng.random_range(0..ONLINE);
         if self.rng.random_ratio(1, RENDERS_PER_SESSION) {
-            self.online[seat] = arrive(self.graph, &mut self.rng);
+            self.online[user_index] = new_session(self.graph, &mut self.rng);
         }
-        (self.online[seat].clone(), false)
+        (self.online[user_index].clone(), false)
     }
 
-    /// Who writes next, and their seat.
+    /// Returns the user who writes next, and that user's index among those online.
     pub fn next_writer(&mut self) -> (Session, usize) {
-        let seat = self.rng.random_range(0..ONLINE);
-        (self.online[seat].clone(), seat)
+        let user_index = self.rng.random_range(0..ONLINE);
+        (self.online[user_index].clone(), user_index)
     }
 
-    pub fn wrote(&mut self, session: Session, seat: usize) {
+    pub fn wrote(&mut self, session: Session, user_index: usize) {
         if self.reloading.len() < ONLINE {
             self.reloading.push_back(session.clone());
         }
-        self.online[seat] = session;
+        self.online[user_index] = session;
     }
 }
 
-fn arrive(graph: &Graph, rng: &mut SmallRng) -> Session {
+fn new_session(graph: &Graph, rng: &mut SmallRng) -> Session {
     Session { viewer: graph.user(rng.random()), written: None }
 }

@@ -1,13 +1,13 @@
 //! Payloads that describe themselves, so that every byte of an answer can be checked.
 //!
-//! A payload is a slice of a pool of noise, chosen by a hash of what it belongs to. Making or
-//! checking one is a copy or a comparison.
+//! A payload is a slice of a fixed buffer of random bytes, chosen by a hash of the object or link that it belongs to.
+//! So making a payload is only a copy, and checking it is only a comparison.
 
 use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_distr::StandardNormal;
 
-use super::{Id, Position, mix};
+use super::{Id, LinkPosition, mix};
 
 const MEAN_OBJECT_BYTES: f64 = 673.0;
 const MEAN_LINK_BYTES: f64 = 97.8;
@@ -35,20 +35,20 @@ impl Payloads {
         Payloads { noise, object_sizes, link_sizes }
     }
 
-    /// An object's data, in two parts. The stamp tells one write from another; it is 0 when loaded.
+    /// An object's data, in two parts. The stamp distinguishes the object's writes, and is 0 for the loaded graph.
     pub fn object(&self, id: Id, stamp: u64) -> ([u8; STAMP_BYTES], &[u8]) {
         (stamp.to_le_bytes(), self.slice(mix(id.0, stamp), &self.object_sizes))
     }
 
-    /// The stamp in `data`, if some write gave this very data to this object.
+    /// The stamp in `data`, if `data` is exactly what a write with that stamp gives this object.
     pub fn stamp_of(&self, id: Id, data: &[u8]) -> Option<u64> {
         let (stamp, body) = data.split_first_chunk()?;
         let stamp = u64::from_le_bytes(*stamp);
-        (self.object(id, stamp).1 == body).then_some(stamp)
+        if self.object(id, stamp).1 == body { Some(stamp) } else { None }
     }
 
     /// A link's data, which is the same from either end and under any type.
-    pub fn link(&self, id1: Id, link: Position) -> &[u8] {
+    pub fn link(&self, id1: Id, link: LinkPosition) -> &[u8] {
         let hash = mix(id1.0.wrapping_add(link.id2.0), link.time);
         if hash >> 54 < EMPTY_LINKS_PER_1024 { &self.noise[..0] } else { self.slice(hash, &self.link_sizes) }
     }

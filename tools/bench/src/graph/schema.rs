@@ -1,11 +1,11 @@
-//! The kinds of object and link in the generated graph, and how an id tells its kind.
+//! The kinds of object and link in the generated graph, and how an id encodes its kind.
 
 /// An object's id: its kind, whether a run made it, and its number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Id(pub u64);
 
 const KIND_SHIFT: u32 = 48;
-const FRESH: u64 = 1 << 47;
+const CREATED_BY_RUN: u64 = 1 << 47;
 
 impl Id {
     pub fn new(kind: Kind, number: u64) -> Id {
@@ -13,8 +13,8 @@ impl Id {
     }
 
     /// An id that no generated object has, for an object made during a run.
-    pub fn fresh(kind: Kind, random: u64) -> Id {
-        Id::new(kind, FRESH | (random % FRESH))
+    pub fn created_by_run(kind: Kind, random: u64) -> Id {
+        Id::new(kind, CREATED_BY_RUN | (random % CREATED_BY_RUN))
     }
 
     pub fn is(self, kind: Kind) -> bool {
@@ -29,13 +29,13 @@ impl Id {
         self.0 % (1 << KIND_SHIFT)
     }
 
-    pub fn is_fresh(self) -> bool {
-        self.0 & FRESH != 0
+    pub fn is_created_by_run(self) -> bool {
+        self.0 & CREATED_BY_RUN != 0
     }
 
-    /// Only these objects are ever deleted, so the loss of any other is noticed.
-    pub fn is_mortal(self) -> bool {
-        self.is_fresh() && self.0.is_multiple_of(4)
+    /// Whether a run may delete this object. The loss of any other object is a wrong answer.
+    pub fn is_deletable(self) -> bool {
+        self.is_created_by_run() && self.0.is_multiple_of(4)
     }
 }
 
@@ -55,7 +55,7 @@ impl Kind {
         }
     }
 
-    /// The lists that a render may ask of such an object, beside a user's feed.
+    /// The lists of such an object that a render may read, apart from a user's feed.
     pub fn lists(self) -> &'static [LinkType] {
         match self {
             Kind::User => &[LinkType::Follows, LinkType::FollowedBy, LinkType::Likes],
@@ -105,8 +105,8 @@ impl LinkType {
         }
     }
 
-    /// Whether the server fills such lists, from the writes to their inverses.
-    pub fn is_mirror(self) -> bool {
+    /// Whether only the server writes such lists, as the inverses of other lists.
+    pub fn is_inverse(self) -> bool {
         matches!(self, Self::FollowedBy | Self::Likes)
     }
 
@@ -141,9 +141,9 @@ impl List {
     }
 }
 
-/// Where a link stands. Lists run from the greatest position to the least.
+/// A link's sort key. Lists run from the greatest position to the least.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Position {
+pub struct LinkPosition {
     pub time: u64,
     pub id2: Id,
 }

@@ -1,9 +1,9 @@
-//! The uniform items, and how each server holds them: 250-byte objects, and lists of 16 links.
+//! The uniform items, which are 250-byte objects and lists of 16 links, and how each kind of server stores them.
 
 use clap::ValueEnum;
+use liana_protocol::resp::{CommandWriter, Parsed, ReplyReader, Unreadable};
 
-use crate::graph::{Id, Kind, LinkType, List, Position, mix};
-use crate::net::resp::{Command, Parsed, Reader, Unreadable};
+use crate::graph::{Id, Kind, LinkPosition, LinkType, List, mix};
 use crate::op::{Answer, Answers, Query, Read};
 use crate::targets::liana::protocol;
 
@@ -24,47 +24,47 @@ pub enum Layout {
 }
 
 impl Layout {
-    /// Appends the commands that store what `read` asks for, and returns how many they are.
+    /// Appends the commands that store the item that `read` asks for, and returns their number.
     pub fn store(self, out: &mut Vec<u8>, read: Read) -> u64 {
         let links = |list: List| (0..LINKS).map(move |rank| link(list.id1, rank));
         match (self, read) {
             (Layout::Liana, Read::Object(id)) => {
-                Command::new(out, 4).word("OBJ.PUT").number(id.0).word("post").word(data(id));
+                CommandWriter::new(out, 4).word("OBJ.PUT").number(id.0).word("post").word(data(id));
             }
             (Layout::Liana, Read::List(list, _)) => {
-                for Position { time, id2 } in links(list) {
-                    let command = &mut Command::new(out, 6);
+                for LinkPosition { time, id2 } in links(list) {
+                    let command = &mut CommandWriter::new(out, 6);
                     command.word("LINK.ADD").number(list.id1.0).word(FULL.name()).number(id2.0);
                     command.word("TIME").number(time);
                 }
                 return LINKS;
             }
             (_, Read::Object(id)) => {
-                Command::new(out, 3).word("SET").word(key(b'o', id)).word(data(id));
+                CommandWriter::new(out, 3).word("SET").word(key(b'o', id)).word(data(id));
             }
             (Layout::SortedSets, Read::List(list, _)) => {
-                let command = &mut Command::new(out, 2 + 2 * LINKS as usize);
+                let command = &mut CommandWriter::new(out, 2 + 2 * LINKS as usize);
                 command.word("ZADD").word(key(b'l', list.id1));
                 links(list)
                     .fold(command, |command, link| command.number(link.time).word(link.id2.0.to_be_bytes()));
             }
             (Layout::Blobs, Read::List(List { id1, .. }, _)) => {
-                let command = &mut Command::new(out, 5);
+                let command = &mut CommandWriter::new(out, 5);
                 command.word("MSET").word(key(b'r', id1)).word(blob(id1)).word(key(b'c', id1)).number(LINKS);
             }
         }
         1
     }
 
-    /// Takes the reply to one command of `store`, and says whether it worked.
-    pub fn stored(self, reply: &mut Reader) -> Parsed<bool> {
+    /// Reads the reply to one command of `store`, and returns whether the command succeeded.
+    pub fn stored(self, reply: &mut ReplyReader) -> Parsed<bool> {
         match self {
             Layout::Liana => Ok(protocol::parse_write(reply)?.is_ok()),
             _ => Ok(reply.error()?.is_none() && reply.line().map(|_| true)?),
         }
     }
 
-    /// Objects come first in `reads`.
+    /// Appends the commands for `reads`, in which objects must come first.
     pub fn ask(self, out: &mut Vec<u8>, reads: &[Read]) {
         if self == Layout::Liana {
             return protocol::encode_reads(out, reads, b"", None);
@@ -76,13 +76,13 @@ impl Layout {
                 Read::List(list, Query::Count) => key(b'c', list.id1),
                 Read::List(list, _) => key(b'r', list.id1),
             });
-            keys.fold(Command::new(out, 1 + values.len()).word("MGET"), Command::word);
+            keys.fold(CommandWriter::new(out, 1 + values.len()).word("MGET"), CommandWriter::word);
         }
         for read in sets {
             let key = key(b'l', read.subject());
             match wanted(read) {
-                0 => Command::new(out, 2).word("ZCARD").word(key),
-                links => Command::new(out, 5)
+                0 => CommandWriter::new(out, 2).word("ZCARD").word(key),
+                links => CommandWriter::new(out, 5)
                     .word("ZREVRANGE")
                     .word(key)
                     .word("0")
@@ -92,14 +92,14 @@ impl Layout {
         }
     }
 
-    /// Takes the replies to `ask`. Anything but the right answers is malformed.
-    pub fn check(self, reply: &mut Reader, reads: &[Read], answers: &mut Answers) -> Parsed<()> {
+    /// Reads the replies to `ask`. A wrong answer is reported as malformed.
+    pub fn check(self, reply: &mut ReplyReader, reads: &[Read], answers: &mut Answers) -> Parsed<()> {
         if self == Layout::Liana {
             let answered =
                 protocol::parse_reads(reply, answers)?.is_ok() && answers.items.len() == reads.len();
             let mut pairs = reads.iter().zip(&answers.items);
             return require(
-                answered && pairs.all(|(read, answer)| is_right(read, answer, answers, reply.bytes)),
+                answered && pairs.all(|(read, answer)| is_right(read, answer, answers, reply.bytes())),
             );
         }
         let (values, sets) = reads.split_at(self.values_in(reads));
@@ -123,7 +123,7 @@ impl Layout {
     }
 }
 
-fn check_sorted_set(reply: &mut Reader, read: &Read) -> Parsed<()> {
+fn check_sorted_set(reply: &mut ReplyReader, read: &Read) -> Parsed<()> {
     if wanted(read) == 0 {
         return require(reply.integer()? == LINKS);
     }
@@ -163,14 +163,14 @@ fn key(kind: u8, id: Id) -> [u8; 5] {
 }
 
 fn data(id: Id) -> [u8; 250] {
-    let words: [[u8; 8]; 32] = std::array::from_fn(|place| mix(id.0, place as u64).to_le_bytes());
+    let words: [[u8; 8]; 32] = std::array::from_fn(|index| mix(id.0, index as u64).to_le_bytes());
     *words.as_flattened().first_chunk().expect("256 bytes hold 250")
 }
 
-/// Twelve bytes: an id, and a time in seconds.
-fn link(id1: Id, rank: u64) -> Position {
+/// A link, which a blob holds in twelve bytes: an id, and a time in seconds.
+fn link(id1: Id, rank: u64) -> LinkPosition {
     let hash = mix(id1.0, rank);
-    Position {
+    LinkPosition {
         time: 1_700_000_000 - 1000 * rank - hash % 1000,
         id2: Id::new(Kind::User, hash >> 24 << 4 | rank),
     }
@@ -179,7 +179,7 @@ fn link(id1: Id, rank: u64) -> Position {
 fn blob(id1: Id) -> [u8; 12 * SHOWN as usize] {
     let mut blob = [0; 12 * SHOWN as usize];
     for (rank, bytes) in (0..).zip(blob.chunks_mut(12)) {
-        let Position { time, id2 } = link(id1, rank);
+        let LinkPosition { time, id2 } = link(id1, rank);
         bytes[..8].copy_from_slice(&id2.0.to_be_bytes());
         bytes[8..].copy_from_slice(&(time as u32).to_be_bytes());
     }

@@ -1,12 +1,12 @@
-//! One server's best case, for comparing cost for cost with Redis.
+//! Measures one server's best case, to compare its cost with Redis's.
 //!
-//! A render here is one round of four objects, three ranges and three counts, with ids drawn by
-//! Zipf 0.99, and every read hits. The loop is closed, so the latencies are those of saturation.
-//! With `--misses`, the cache may be too small for the items, and writes may go with the renders.
+//! Here a render is one round of four objects, three ranges and three counts. Its ids follow a Zipf distribution with
+//! exponent 0.99, and every read hits. The loop is closed, so the latencies are those of a saturated server. With
+//! `--misses`, the cache may be too small for the items, and writes may accompany the renders.
 
+mod closed_loop;
 mod layout;
 mod objects;
-mod pump;
 mod writes;
 
 use std::cell::RefCell;
@@ -26,10 +26,10 @@ use crate::graph::{Id, Kind};
 use crate::net::resolve;
 use crate::op::{Answers, Query, Read};
 use crate::report::Latencies;
-use crate::targets::{Liana, Target, family_usage};
+use crate::targets::{Liana, Target, process_tree_usage};
+use closed_loop::ClosedLoop;
 use layout::{EMPTY, FULL, LINKS, Layout, SHOWN};
 pub use objects::Objects;
-use pump::Pump;
 
 const WARM_UP: Duration = Duration::from_secs(1);
 const ITEMS: usize = 10;
@@ -38,8 +38,10 @@ const COUNTED_TOGETHER: u64 = 64;
 
 #[derive(Args)]
 struct Server {
+    /// The server
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379", value_parser = resolve)]
     address: SocketAddr,
+    /// The kind of server, and how it stores the items
     #[arg(long, value_enum, default_value = "liana")]
     layout: Layout,
     /// How many objects, and how many lists. With 1, every read is of one post
@@ -59,6 +61,7 @@ enum Items {
 pub struct Fill {
     #[command(flatten)]
     server: Server,
+    /// Which kinds of item to store and read
     #[arg(long, value_enum, value_delimiter = ',', default_value = "objects,lists")]
     items: Vec<Items>,
     /// The items are stored already: only read them
@@ -70,14 +73,16 @@ pub struct Fill {
 pub struct Hits {
     #[command(flatten)]
     server: Server,
+    /// Connections to the server
     #[arg(long, default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
     connections: u16,
     /// Renders in flight on each connection
     #[arg(long, default_value_t = 16, value_parser = value_parser!(u16).range(1..))]
     in_flight: u16,
-    /// Generator threads, which share the connections
+    /// Load generator threads, which share the connections
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..))]
     threads: u16,
+    /// Seconds to measure for
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u16).range(1..))]
     seconds: u16,
     /// The server's process, to report its CPU
@@ -103,7 +108,7 @@ impl Fill {
         if layout == Layout::Liana {
             Liana::discover(address, &[], 1)?.prepare()?;
         }
-        let pump = Pump { address, connections: 16, in_flight: 128 };
+        let closed_loop = ClosedLoop { address, connections: 16, in_flight: 128 };
         let all = Query::Range { offset: 0, limit: LINKS };
         for &items in &self.items {
             ensure!(items != Items::EmptyLists || layout == Layout::Liana, "only Liana caches empty lists");
@@ -113,11 +118,11 @@ impl Fill {
                 Items::EmptyLists => Read::List(EMPTY.of(id), all),
             });
             if !self.stored && items != Items::EmptyLists {
-                store(pump, layout, reads.clone())?;
+                store(closed_loop, layout, reads.clone())?;
             }
-            // Twice, since a cache may not keep what it has seen once.
+            // Read every item twice, because a cache may not keep an item that it has seen only once.
             let (mut reads, mut answers) = (reads.clone().chain(reads), Answers::default());
-            pump.run(
+            closed_loop.run(
                 |out| reads.next().inspect(|&read| layout.ask(out, &[read])),
                 |&read, reply| layout.check(reply, &[read], &mut answers),
             )?;
@@ -126,20 +131,27 @@ impl Fill {
     }
 }
 
-/// Stores each item. One that is refused is sent again, up to a bound.
-fn store(pump: Pump, layout: Layout, mut items: impl Iterator<Item = Read>) -> anyhow::Result<()> {
-    const MOST_REFUSALS_IN_A_ROW: u32 = 100_000;
-    let (again, mut refusals) = (RefCell::new(Vec::new()), 0);
-    pump.run(
-        |out| again.borrow_mut().pop().or_else(|| items.next()).map(|item| (item, layout.store(out, item))),
+/// Stores each item, and retries the items that are refused, up to a limit.
+fn store(
+    closed_loop: ClosedLoop,
+    layout: Layout,
+    mut items: impl Iterator<Item = Read>,
+) -> anyhow::Result<()> {
+    const MAX_CONSECUTIVE_REFUSALS: u32 = 100_000;
+    let to_retry = RefCell::new(Vec::new());
+    let mut refusals = 0;
+    closed_loop.run(
+        |out| {
+            to_retry.borrow_mut().pop().or_else(|| items.next()).map(|item| (item, layout.store(out, item)))
+        },
         |&(item, commands), reply| {
             if (0..commands).try_fold(true, |all, _| layout.stored(reply).map(|stored| all && stored))? {
                 refusals = 0;
             } else {
                 refusals += 1;
-                again.borrow_mut().push(item);
+                to_retry.borrow_mut().push(item);
             }
-            layout::require(refusals < MOST_REFUSALS_IN_A_ROW)
+            layout::require(refusals < MAX_CONSECUTIVE_REFUSALS)
         },
     )
 }
@@ -147,28 +159,33 @@ fn store(pump: Pump, layout: Layout, mut items: impl Iterator<Item = Read>) -> a
 impl Hits {
     pub fn run(&self) -> anyhow::Result<()> {
         let Server { address, layout, .. } = self.server;
-        let liana = (layout == Layout::Liana).then(|| Liana::discover(address, &[], 1)).transpose()?;
+        let liana = if layout == Layout::Liana { Some(Liana::discover(address, &[], 1)?) } else { None };
         let cpu_at = |moment: Instant| {
             thread::sleep(moment.saturating_duration_since(Instant::now()));
-            self.pid.and_then(family_usage).map(|usage| usage.cpu_seconds)
+            self.pid.and_then(process_tree_usage).map(|usage| usage.cpu_seconds)
         };
-        let (misses_before, start, seconds) =
-            (misses(liana.as_ref())?, Instant::now() + WARM_UP, f64::from(self.seconds));
+        let misses_before = misses(liana.as_ref())?;
+        let start = Instant::now() + WARM_UP;
+        let seconds = f64::from(self.seconds);
         let window = &(start..start + Duration::from_secs_f64(seconds));
-        let (mut latencies, lanes) = (Latencies::default(), self.threads.min(self.connections));
+        let mut latencies = Latencies::default();
+        let workers = self.threads.min(self.connections);
         let renders = &AtomicU64::new(0);
         let (cpu, written) = thread::scope(|scope| {
             let write = || writes::keep_pace(address, self.server.ids, self.writes, renders, window.end);
-            let writer = (self.writes > 0).then(|| scope.spawn(write));
-            let spawn =
-                |lane| scope.spawn(move || self.render((self.connections + lane) / lanes, window, renders));
-            let threads: Vec<_> = (0..lanes).map(spawn).collect();
+            let writer = if self.writes > 0 { Some(scope.spawn(write)) } else { None };
+            let spawn = |worker| {
+                scope.spawn(move || self.render((self.connections + worker) / workers, window, renders))
+            };
+            let threads: Vec<_> = (0..workers).map(spawn).collect();
             let cpu = cpu_at(window.start).zip(cpu_at(window.end));
             for thread in threads {
                 latencies.add(&thread.join().ok().context("a thread panicked")??);
             }
-            let written =
-                writer.map_or(Ok(Ok(0)), |writer| writer.join()).ok().context("a thread panicked")??;
+            let written = match writer {
+                Some(writer) => writer.join().ok().context("a thread panicked")??,
+                None => 0,
+            };
             anyhow::Ok((cpu, written))
         })?;
         let missed = misses(liana.as_ref())? - misses_before;
@@ -203,17 +220,22 @@ impl Hits {
         let Server { address, layout, ids } = self.server;
         let popularity = |count: u32| Zipf::new(f64::from(count), self.skew);
         let (objects, lists) = (popularity(ids)?, popularity(self.lists.unwrap_or(ids))?);
-        let (mut rng, mut answered) = (SmallRng::from_os_rng(), 0);
-        let mut draw = |place| match (place, post(rng.sample(if place < 4 { objects } else { lists }) as u64))
+        let mut rng = SmallRng::from_os_rng();
+        let mut answered = 0;
+        let mut draw = |index| match (index, post(rng.sample(if index < 4 { objects } else { lists }) as u64))
         {
             (0..4, id) => Read::Object(id),
             (4..7, id) => Read::List(FULL.of(id), Query::Range { offset: 0, limit: SHOWN }),
             (_, id) => Read::List(FULL.of(id), Query::Count),
         };
-        let (mut latencies, mut answers) = (Latencies::default(), Answers::default());
-        Pump { address, connections: connections.into(), in_flight: self.in_flight.into() }.run(
+        let mut latencies = Latencies::default();
+        let mut answers = Answers::default();
+        ClosedLoop { address, connections: connections.into(), in_flight: self.in_flight.into() }.run(
             |out| {
-                let sent = Some(Instant::now()).filter(|&now| now < window.end)?;
+                let sent = Instant::now();
+                if sent >= window.end {
+                    return None;
+                }
                 let reads: [Read; ITEMS] = std::array::from_fn(&mut draw);
                 layout.ask(out, &reads);
                 Some((reads, sent))
@@ -224,7 +246,8 @@ impl Hits {
                 if answered % COUNTED_TOGETHER == 0 {
                     renders.fetch_add(COUNTED_TOGETHER, Relaxed);
                 }
-                if let Some(now) = Some(Instant::now()).filter(|now| window.contains(now)) {
+                let now = Instant::now();
+                if window.contains(&now) {
                     latencies.record(now - *sent);
                 }
                 Ok(())
@@ -234,7 +257,7 @@ impl Hits {
     }
 }
 
-/// Redis needs no such count: its miss is a nil, which is a wrong answer.
+/// The servers' total of cache misses. Redis needs no such count, because its miss is a nil, which is a wrong answer.
 fn misses(liana: Option<&Liana>) -> anyhow::Result<f64> {
     let nodes = liana.into_iter().flat_map(Target::sample);
     nodes
@@ -242,7 +265,7 @@ fn misses(liana: Option<&Liana>) -> anyhow::Result<f64> {
         .sum()
 }
 
-/// These ids are apart from the generated graph's.
+/// An id that the generated graph does not use.
 fn post(number: u64) -> Id {
-    Id::fresh(Kind::Post, number)
+    Id::created_by_run(Kind::Post, number)
 }

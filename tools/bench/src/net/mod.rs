@@ -1,14 +1,18 @@
-//! Pipelined connections, and the protocols that are spoken on them.
+//! Pipelined connections, and as much of PostgreSQL's protocol as the comparison needs. RESP is in
+//! [`liana_protocol::resp`].
 
-mod pipes;
+mod call;
+mod connection;
+mod pool;
 pub mod postgres;
-pub mod resp;
 
 use std::net::{SocketAddr, ToSocketAddrs};
 
 use anyhow::Context;
 
-pub use pipes::{Pipe, Pipes};
+pub use call::call;
+pub use connection::Connection;
+pub use pool::ConnectionPool;
 
 pub fn resolve(address: &str) -> anyhow::Result<SocketAddr> {
     let found = address.to_socket_addrs().ok().and_then(|mut found| found.next());

@@ -1,8 +1,9 @@
-//! As much of PostgreSQL's protocol as prepared, pipelined, binary statements need.
+//! The part of PostgreSQL's protocol that is needed for prepared, pipelined statements with binary parameters.
 //!
-//! The client libraries bring their own runtime and buffers; this shares the event loop with Redis.
+//! PostgreSQL's client libraries bring their own runtimes and buffers. This code shares one event loop with the
+//! connections to Redis.
 
-use super::resp::{Parsed, Unreadable};
+use liana_protocol::resp::{Parsed, Unreadable};
 
 pub enum Parameter<'a> {
     Null,
@@ -11,12 +12,12 @@ pub enum Parameter<'a> {
     Bytes(&'a [u8]),
 }
 
-/// Logs in without a password, and prepares each statement under its place. Two replies follow.
+/// Logs in without a password, and prepares each statement under a name derived from its index. Two replies follow.
 pub fn start(out: &mut Vec<u8>, statements: &[&str]) {
     sized(out, 4, |out| out.extend_from_slice(b"\0\x03\0\0user\0postgres\0\0"));
-    for (place, statement) in statements.iter().enumerate() {
+    for (index, statement) in statements.iter().enumerate() {
         message(out, b'P', |out| {
-            out.extend_from_slice(&[name(place), 0]);
+            out.extend_from_slice(&[name(index), 0]);
             out.extend_from_slice(statement.as_bytes());
             out.extend_from_slice(&[0; 3]);
         });
@@ -45,7 +46,7 @@ pub struct Reply<'a> {
     pub length: usize,
 }
 
-/// Reads messages up to the one that says that the server is ready for more.
+/// Reads one reply, which is every message up to `ReadyForQuery`.
 pub fn parse(bytes: &[u8]) -> Parsed<Reply<'_>> {
     let mut reply = Reply { rows: Vec::new(), error: None, length: 0 };
     loop {
@@ -86,7 +87,8 @@ fn message(out: &mut Vec<u8>, kind: u8, body: impl FnOnce(&mut Vec<u8>)) {
     sized(out, 4, body);
 }
 
-/// Writes a body after its length, plus `extra`.
+/// Writes a body with a length prefix. `extra` is added to the prefix, since a message's length includes the prefix
+/// itself.
 fn sized(out: &mut Vec<u8>, extra: usize, body: impl FnOnce(&mut Vec<u8>)) {
     let start = out.len();
     out.extend_from_slice(&[0; 4]);

@@ -1,7 +1,7 @@
-//! The result of a trial: what the generator saw, and what the servers spent.
+//! The result of a trial: what the load generator saw, and what the servers spent.
 
 mod print;
-mod tally;
+mod stats;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -11,21 +11,22 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 
-pub use tally::{Latencies, Tally};
+pub use stats::{Latencies, Stats};
 
-use crate::targets::Process;
+use crate::targets::ProcessMetrics;
 use crate::workload::Workload;
 
 /// The share of each region's renders that must be on time, and of its writes that must succeed.
 const REQUIRED_SHARE: f64 = 0.999;
 
+/// The result of one trial. It is also the format of the `--json` file.
 #[derive(Serialize, Deserialize)]
 pub struct Report {
     pub workload: Workload,
     pub seconds: f64,
-    pub regions: BTreeMap<String, Tally>,
-    /// By name; nothing for a process that did not answer at the end.
-    pub servers: BTreeMap<String, Option<Process>>,
+    pub regions: BTreeMap<String, Stats>,
+    /// The servers' counters, by name. A server that did not answer has `None`.
+    pub servers: BTreeMap<String, Option<ProcessMetrics>>,
 }
 
 /// The figures that scripts want. They are derived, so they are written but never read back.
@@ -35,7 +36,7 @@ struct Summary {
     on_time_worst_region: f64,
     server_cores: f64,
     renders_per_s_per_core: f64,
-    generator_cores: f64,
+    load_generator_cores: f64,
     stale_reads: u64,
     wrong_answers: u64,
     passed: bool,
@@ -45,8 +46,8 @@ impl Report {
     pub fn new(
         workload: Workload,
         length: Duration,
-        before: &BTreeMap<String, Option<Process>>,
-        mut servers: BTreeMap<String, Option<Process>>,
+        before: &BTreeMap<String, Option<ProcessMetrics>>,
+        mut servers: BTreeMap<String, Option<ProcessMetrics>>,
     ) -> Report {
         for (name, process) in &mut servers {
             let before = before.get(name).cloned().flatten();
@@ -55,13 +56,13 @@ impl Report {
         Report { workload, seconds: length.as_secs_f64(), regions: BTreeMap::new(), servers }
     }
 
-    /// Joins the report of a generator that ran at the same time. Both saw the same servers, so
-    /// those are counted once.
+    /// Adds the report of a load generator that ran at the same time. Both saw the same servers, so the servers are
+    /// counted once.
     pub fn merge(mut self, other: Report) -> anyhow::Result<Report> {
-        let alike = self.workload == other.workload && self.seconds == other.seconds;
-        ensure!(alike, "the reports differ in workload or length, so they are not of one run");
-        for (region, tally) in other.regions {
-            self.regions.entry(region).or_default().add(&tally);
+        let is_same_run = self.workload == other.workload && self.seconds == other.seconds;
+        ensure!(is_same_run, "the reports differ in workload or length, so they are not from the same run");
+        for (region, stats) in other.regions {
+            self.regions.entry(region).or_default().add(&stats);
         }
         for (name, process) in other.servers {
             let known = self.servers.entry(name).or_default();
@@ -90,13 +91,13 @@ impl Report {
     }
 
     /// Why the trial does not count as a pass, if it does not.
-    pub fn shortfall(&self) -> Option<&'static str> {
+    pub fn failure_reason(&self) -> Option<&'static str> {
         let loses_writes =
-            |tally: &Tally| tally.failed_writes() as f64 > tally.writes as f64 * (1.0 - REQUIRED_SHARE);
+            |stats: &Stats| stats.failed_writes() as f64 > stats.writes as f64 * (1.0 - REQUIRED_SHARE);
         if self.total().wrong > 0 {
             Some("wrong answers")
         } else if self.worst_share_on_time() < REQUIRED_SHARE {
-            Some("too many late")
+            Some("too many late renders")
         } else if self.total().overdue > 0 {
             Some("reads were stale for over 5 s")
         } else if self.regions.values().any(loses_writes) {
@@ -126,21 +127,21 @@ impl Report {
             on_time_worst_region: self.worst_share_on_time(),
             server_cores: self.server_cores(),
             renders_per_s_per_core: self.renders_per_core(),
-            generator_cores: total.generator_cpu_seconds / self.seconds,
+            load_generator_cores: total.load_generator_cpu_seconds / self.seconds,
             stale_reads: total.stale_reads,
             wrong_answers: total.wrong,
-            passed: self.shortfall().is_none(),
+            passed: self.failure_reason().is_none(),
         }
     }
 
-    fn total(&self) -> Tally {
-        let mut total = Tally::default();
-        self.regions.values().for_each(|tally| total.add(tally));
+    fn total(&self) -> Stats {
+        let mut total = Stats::default();
+        self.regions.values().for_each(|stats| total.add(stats));
         total
     }
 
     fn worst_share_on_time(&self) -> f64 {
-        self.regions.values().map(|tally| tally.overall().share_on_time()).fold(1.0, f64::min)
+        self.regions.values().map(|stats| stats.overall().share_on_time()).fold(1.0, f64::min)
     }
 
     fn server_cores(&self) -> f64 {
@@ -148,7 +149,7 @@ impl Report {
     }
 
     /// A counter's sum over the servers of one region, or of all.
-    fn servers_sum(&self, region: Option<&str>, counter: impl Fn(&Process) -> f64) -> f64 {
+    fn servers_sum(&self, region: Option<&str>, counter: impl Fn(&ProcessMetrics) -> f64) -> f64 {
         let servers = self.servers.values().flatten();
         servers.filter(|process| region.is_none_or(|region| process.region == region)).map(counter).sum()
     }

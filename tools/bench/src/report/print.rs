@@ -3,51 +3,54 @@
 use std::fmt;
 use std::time::Duration;
 
-use super::tally::NEVER;
-use super::{Report, Tally};
-use crate::targets::{Hedges, Process};
+use super::stats::NEVER;
+use super::{Report, Stats};
+use crate::targets::{Hedges, ProcessMetrics};
 use crate::workload::READS_PER_RENDER;
 
-/// A generator thread that is busier than this may be what limits the rate.
+/// A load generator thread that is busier than this may be what limits the rate.
 const BUSY: f64 = 0.85;
 
 impl Report {
     pub fn one_line(&self) -> String {
-        let (summary, total) = (self.summary(), self.total());
+        let summary = self.summary();
+        let total = self.total();
         format!(
             "{:>9.0} renders/s: {:>7.3}% on time in the worst region, p99 {} ms, {:.2} server cores, \
-             generator {:.0}% busy: {}",
+             load generator {:.0}% busy: {}",
             summary.renders_per_s,
             100.0 * summary.on_time_worst_region,
             millis(total.latency.quantile(0.99)),
             summary.server_cores,
             100.0 * total.busiest_thread_cpu_seconds / self.seconds,
-            self.shortfall().unwrap_or("passed"),
+            self.failure_reason().unwrap_or("passed"),
         )
     }
 
-    fn row(&self, out: &mut fmt::Formatter, region: Option<&str>, tally: &Tally) -> fmt::Result {
-        let sum = |counter: fn(&Process) -> f64| self.servers_sum(region, counter);
-        let worst_second = tally.seconds.iter().map(|second| second.share_on_time()).fold(1.0, f64::min);
+    fn row(&self, out: &mut fmt::Formatter, region: Option<&str>, stats: &Stats) -> fmt::Result {
+        let sum = |counter: fn(&ProcessMetrics) -> f64| self.servers_sum(region, counter);
+        let worst_second = stats.seconds.iter().map(|second| second.share_on_time()).fold(1.0, f64::min);
         let cells = [
-            format!("{:.0}", tally.overall().renders as f64 / self.seconds),
-            format!("{:.3}%", 100.0 * tally.overall().share_on_time()),
+            format!("{:.0}", stats.overall().renders as f64 / self.seconds),
+            format!("{:.3}%", 100.0 * stats.overall().share_on_time()),
             format!("{:.1}%", 100.0 * worst_second),
-            millis(tally.latency.quantile(0.5)),
-            millis(tally.latency.quantile(0.99)),
-            millis(tally.latency.quantile(0.999)),
-            hit_rate(sum(|p| p.misses), sum(|p| p.hits + p.misses)),
-            hit_rate(sum(|p| p.store_reads), sum(|p| p.fills)),
-            millis(tally.write_latency.quantile(0.5)),
-            millis(tally.write_latency.quantile(0.99)),
-            format!("{:.2}", sum(|p| p.cpu_seconds) / self.seconds),
+            millis(stats.latency.quantile(0.5)),
+            millis(stats.latency.quantile(0.99)),
+            millis(stats.latency.quantile(0.999)),
+            hit_rate(sum(|server| server.misses), sum(|server| server.hits + server.misses)),
+            hit_rate(sum(|server| server.store_reads), sum(|server| server.fills)),
+            millis(stats.write_latency.quantile(0.5)),
+            millis(stats.write_latency.quantile(0.99)),
+            format!("{:.2}", sum(|server| server.cpu_seconds) / self.seconds),
         ];
         line(out, region.unwrap_or("all"), &cells)
     }
 
-    fn footer(&self, out: &mut fmt::Formatter, total: &Tally) -> fmt::Result {
-        let mebibytes = |counter: fn(&Process) -> f64| self.servers_sum(None, counter) / f64::from(1 << 20);
-        let (renders, busiest) = (total.overall().renders, total.busiest_thread_cpu_seconds / self.seconds);
+    fn footer(&self, out: &mut fmt::Formatter, total: &Stats) -> fmt::Result {
+        let mebibytes =
+            |counter: fn(&ProcessMetrics) -> f64| self.servers_sum(None, counter) / f64::from(1 << 20);
+        let renders = total.overall().renders;
+        let busiest = total.busiest_thread_cpu_seconds / self.seconds;
         writeln!(
             out,
             "renders:   {renders} in {} s, {} failed, {} rounds retried; {} writes, {} failed",
@@ -75,23 +78,27 @@ impl Report {
             self.servers.values().flatten().count(),
             self.servers.len(),
             self.server_cores(),
-            mebibytes(|p| p.resident_bytes),
-            mebibytes(|p| p.cache_bytes),
+            mebibytes(|server| server.resident_bytes),
+            mebibytes(|server| server.cache_bytes),
         )?;
         self.fan_out(out)?;
         write!(
             out,
-            "generator: {:.2} cores, its busiest thread {:.0}%; 99.9% of renders started within {} ms{}",
-            total.generator_cpu_seconds / self.seconds,
+            "load:      the load generator used {:.2} cores, its busiest thread {:.0}%; 99.9% of renders started within {} ms{}",
+            total.load_generator_cpu_seconds / self.seconds,
             100.0 * busiest,
             millis(total.start_delay.quantile(0.999)),
-            if busiest > BUSY { "\n           it may be the limit: give it more --threads" } else { "" },
+            if busiest > BUSY {
+                "\n           the load generator may be the bottleneck: give it more --threads"
+            } else {
+                ""
+            },
         )
     }
 
     fn hedges(&self, out: &mut fmt::Formatter) -> fmt::Result {
         let most = |share: fn(&Hedges) -> f64| {
-            100.0 * self.regions.values().map(|tally| share(&tally.hedges)).fold(0.0, f64::max)
+            100.0 * self.regions.values().map(|stats| share(&stats.hedges)).fold(0.0, f64::max)
         };
         if self.total().hedges.reads == 0 {
             return Ok(());
@@ -99,21 +106,23 @@ impl Report {
         writeln!(
             out,
             "hedges:    in any region, at most {:.3}% of reads hedged, {:.3}% repeated as too old, and {:.2}% kept off a slow follower",
-            most(|it| it.hedged as f64 / it.reads as f64),
-            most(|it| it.discarded as f64 / it.reads as f64),
-            most(|it| it.ids_moved as f64 / it.ids as f64),
+            most(|hedges| hedges.hedged as f64 / hedges.reads as f64),
+            most(|hedges| hedges.discarded as f64 / hedges.reads as f64),
+            most(|hedges| hedges.ids_moved as f64 / hedges.ids as f64),
         )
     }
 
     fn fan_out(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let followers = self.servers.values().flatten().filter(|p| p.watermarks > 0.0).count().max(1);
-        let each =
-            |counter: fn(&Process) -> f64| self.servers_sum(None, counter) / self.seconds / followers as f64;
+        let followers =
+            self.servers.values().flatten().filter(|server| server.watermarks > 0.0).count().max(1);
+        let each = |counter: fn(&ProcessMetrics) -> f64| {
+            self.servers_sum(None, counter) / self.seconds / followers as f64
+        };
         writeln!(
             out,
             "fan-out:   each follower was sent {:.0} changes/s and {:.0} watermarks/s; {:.1} µs of CPU for a render",
-            each(|p| p.changes),
-            each(|p| p.watermarks),
+            each(|server| server.changes),
+            each(|server| server.watermarks),
             1e6 / self.renders_per_core(),
         )
     }
@@ -129,7 +138,7 @@ impl fmt::Display for Report {
         let units =
             ["renders/s", "on time", "second", "ms", "ms", "ms", "hits", "hits", "p50 ms", "p99 ms", "cores"];
         line(out, "region", &units)?;
-        self.regions.iter().try_for_each(|(region, tally)| self.row(out, Some(region), tally))?;
+        self.regions.iter().try_for_each(|(region, stats)| self.row(out, Some(region), stats))?;
         let total = self.total();
         self.row(out, None, &total)?;
         self.footer(out, &total)

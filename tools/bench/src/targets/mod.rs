@@ -1,4 +1,4 @@
-//! The systems that can be driven, behind one interface.
+//! The systems under test, behind one interface.
 
 pub mod liana;
 mod lookaside;
@@ -11,48 +11,48 @@ use serde::{Deserialize, Serialize};
 
 pub use liana::{Liana, Requests, StockCluster};
 pub use lookaside::LookAside;
-pub use process::{Process, family_usage};
+pub use process::{ProcessMetrics, process_tree_usage};
 
 use crate::graph::Payloads;
-use crate::op::{Answers, MOST_READS, Read, Write};
+use crate::op::{Answers, MAX_READS, Read, Write};
 
-/// Names a round or a write while it is in flight.
-pub type Flight = usize;
+/// The caller's identifier for a round of reads or for a write, while it is in flight.
+pub type RequestId = usize;
 
 /// A running system.
 pub trait Target: Sync {
     type Client<'a>: Client;
 
-    /// Whether it makes Liana's promises: sessions see their writes, a reply is of one version, no
-    /// version goes back on a connection, and copies converge.
+    /// Whether the system makes Liana's promises: sessions see their own writes, a reply shows one version of an
+    /// item, versions never go back on a connection, and caches converge.
     const CONSISTENT: bool;
 
     /// The regions to offer load in.
     fn regions(&self) -> Vec<String>;
 
-    /// Makes it ready to be loaded.
+    /// Creates the link types or tables that loading needs.
     fn prepare(&self) -> anyhow::Result<()>;
 
-    /// Returns once every region must have what was loaded.
+    /// Waits until every region must be able to see what was loaded.
     fn settle(&self) -> anyhow::Result<()>;
 
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<Self::Client<'a>>;
 
-    /// The counters of every server process, by name; nothing for one that does not answer.
-    fn sample(&self) -> BTreeMap<String, Option<Process>>;
+    /// The counters of every server process, by name. A server that does not answer has `None`.
+    fn sample(&self) -> BTreeMap<String, Option<ProcessMetrics>>;
 }
 
-/// One thread's connections to one region. Requests are queued, and leave together.
+/// One thread's connections to one region. Requests are queued, and [`Client::send`] sends them together.
 pub trait Client {
     /// Queues a round at the server that `route` picks. Returns false if none is up.
-    fn read(&mut self, flight: Flight, route: usize, reads: &[Read], token: &[u8]) -> bool;
+    fn read(&mut self, request_id: RequestId, route: usize, reads: &[Read], token: &[u8]) -> bool;
 
     /// Queues a write. Returns false if no server is up.
-    fn write(&mut self, flight: Flight, write: Write, session: Option<WriteSession>) -> bool;
+    fn write(&mut self, request_id: RequestId, write: Write, session: Option<WriteSession>) -> bool;
 
     fn send(&mut self);
 
-    /// Hands over what has arrived, after waiting at most `timeout` for the first of it.
+    /// Passes the replies that have arrived to `replies`, after waiting at most `timeout` for the first.
     fn receive(&mut self, timeout: Duration, replies: &mut impl Replies) -> anyhow::Result<()>;
 
     /// Waits until the client has something to do, or until the next render is due. By default the caller polls.
@@ -66,11 +66,12 @@ pub trait Client {
 /// What hedging has done since a client connected.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Hedges {
-    /// Items read. Of those, the ones sent to a second follower, and the ones sent again because an answer was too old.
+    /// The items that were read, those that were also sent to a second follower, and those that were sent again
+    /// because an answer was too old.
     pub reads: u64,
     pub hedged: u64,
     pub discarded: u64,
-    /// Ids routed, and those of them that avoided a slow follower.
+    /// The ids that were routed, and those that were routed away from a slow follower.
     pub ids: u64,
     pub ids_moved: u64,
 }
@@ -85,22 +86,24 @@ impl Hedges {
     }
 }
 
+/// A write's `SESSION` token and `ONCE` key.
 #[derive(Clone, Copy)]
 pub struct WriteSession<'a> {
     pub token: &'a [u8],
     pub once: u64,
 }
 
+/// Receives the outcomes of a client's requests.
 pub trait Replies {
-    fn read(&mut self, flight: Flight, reply: Result<ReadReply, Failure>);
-    fn written(&mut self, flight: Flight, reply: Result<WriteReply, Failure>);
+    fn read(&mut self, request_id: RequestId, reply: Result<ReadReply, Failure>);
+    fn written(&mut self, request_id: RequestId, reply: Result<WriteReply, Failure>);
 }
 
 pub struct ReadReply<'a> {
     pub answers: &'a Answers,
     pub bytes: &'a [u8],
-    /// The one that carried each read.
-    pub connections: [u64; MOST_READS],
+    /// Identifies the connection that carried each read.
+    pub connection_ids: [u64; MAX_READS],
 }
 
 pub struct WriteReply<'a> {

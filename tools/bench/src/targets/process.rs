@@ -1,4 +1,4 @@
-//! What a server process has used.
+//! The resources that a server process has used.
 
 use std::fs;
 
@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 /// One server process's counters, or their growth during a run.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Process {
+pub struct ProcessMetrics {
     pub region: String,
     pub cpu_seconds: f64,
     pub hits: f64,
@@ -15,19 +15,19 @@ pub struct Process {
     pub store_reads: f64,
     pub changes: f64,
     pub watermarks: f64,
-    /// Sent by a leader within its region, which is nearly all to followers.
+    /// The bytes that a leader sent within its region, nearly all of them to followers.
     pub streamed_bytes: f64,
-    /// Sent to other regions.
+    /// The bytes sent to other regions.
     pub exported_bytes: f64,
-    pub links: f64,
+    pub peer_connections: f64,
     pub resident_bytes: f64,
     pub cache_bytes: f64,
     pub cache_entries: f64,
 }
 
-impl Process {
-    /// Counters become differences, and sizes stay. A process that restarted counts from zero.
-    pub fn since(mut self, before: &Process) -> Process {
+impl ProcessMetrics {
+    /// Subtracts an earlier sample's counters, and keeps the gauges. A process that has restarted counts from zero.
+    pub fn since(mut self, before: &ProcessMetrics) -> ProcessMetrics {
         if self.cpu_seconds >= before.cpu_seconds {
             self.cpu_seconds -= before.cpu_seconds;
             self.hits -= before.hits;
@@ -44,20 +44,20 @@ impl Process {
 }
 
 /// The CPU and memory of a process on this machine, with its children's. Linux only.
-pub fn family_usage(parent: u32) -> Option<Process> {
-    // A child that ends meanwhile moves its time to the parent, so look until none has.
+pub fn process_tree_usage(parent: u32) -> Option<ProcessMetrics> {
+    // A child that exits during the scan moves its time to the parent, so repeat the scan until no child has exited.
     (0..10).find_map(|_| {
         let reaped = Stat::of(parent)?.reaped_ticks;
         let pids =
             fs::read_dir("/proc").ok()?.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
         let stats = pids.filter_map(|pid| Some((pid, Stat::of(pid)?)));
-        let family: Vec<_> =
+        let tree: Vec<_> =
             stats.filter(|(pid, stat)| *pid == parent || stat.parent == u64::from(parent)).collect();
-        let ticks = reaped + family.iter().map(|(_, stat)| stat.own_ticks).sum::<u64>();
-        (Stat::of(parent)?.reaped_ticks == reaped).then(|| Process {
+        let ticks = reaped + tree.iter().map(|(_, stat)| stat.own_ticks).sum::<u64>();
+        (Stat::of(parent)?.reaped_ticks == reaped).then(|| ProcessMetrics {
             cpu_seconds: ticks as f64 / rustix::param::clock_ticks_per_second() as f64,
-            resident_bytes: family.iter().filter_map(|&(pid, _)| proportional_bytes(pid)).sum(),
-            ..Process::default()
+            resident_bytes: tree.iter().filter_map(|&(pid, _)| proportional_bytes(pid)).sum(),
+            ..ProcessMetrics::default()
         })
     })
 }
@@ -82,7 +82,7 @@ impl Stat {
     }
 }
 
-/// Resident memory, with shared pages divided among those who share them.
+/// Resident memory, with each shared page divided among the processes that share it.
 fn proportional_bytes(pid: u32) -> Option<f64> {
     let text = fs::read_to_string(format!("/proc/{pid}/smaps_rollup")).ok()?;
     let kibibytes = text.lines().find_map(|line| line.strip_prefix("Pss:"))?.split_whitespace().next()?;

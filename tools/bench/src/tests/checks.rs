@@ -3,40 +3,40 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 
-use super::Rig;
+use super::Harness;
 use super::model::{Fault, Reply};
-use crate::check::Wrong;
+use crate::check::WrongAnswer;
 use crate::op::{Answer, Link};
-use crate::report::{Report, Tally};
+use crate::report::{Report, Stats};
 use crate::targets::Failure;
-use crate::workload::Named;
+use crate::workload::WorkloadName;
 
-fn assert_caught(fault: Fault, wrong: Wrong) {
-    let rig = Rig::with(fault);
-    let report = (0..10).map(|_| rig.run(3000)).find(|report| report.require_right_answers().is_err());
+fn assert_caught(fault: Fault, wrong: WrongAnswer) {
+    let harness = Harness::with(fault);
+    let report = (0..10).map(|_| harness.run(3000)).find(|report| report.require_right_answers().is_err());
     let error = report.expect("the fault went unnoticed").require_right_answers().unwrap_err().to_string();
     assert!(error.contains(&wrong.to_string()), "{error}");
 }
 
 /// Changes the count and links of each answer that has three links or more.
-fn spoil_lists(reply: &mut Reply, spoil: fn(&mut u64, &mut [Link]) -> usize) {
+fn corrupt_lists(reply: &mut Reply, corrupt: fn(&mut u64, &mut [Link]) -> usize) {
     for answer in &mut reply.answers.items {
         if let Answer::List { count, links, .. } = answer
             && links.len() >= 3
         {
-            links.end = links.start + spoil(count, &mut reply.answers.links[links.clone()]);
+            links.end = links.start + corrupt(count, &mut reply.answers.links[links.clone()]);
         }
     }
 }
 
 #[test]
 fn a_correct_server_passes_every_workload() {
-    for &named in Named::value_variants() {
-        let mut rig = Rig::loaded(named);
-        rig.workload.reads_per_write = 20;
-        for report in [rig.run(1500), rig.run(1500)] {
+    for &named in WorkloadName::value_variants() {
+        let mut harness = Harness::loaded(named);
+        harness.workload.reads_per_write = 20;
+        for report in [harness.run(1500), harness.run(1500)] {
             report.require_right_answers().unwrap();
-            assert!(report.regions.values().all(|tally| tally.writes > 0 && tally.stale_reads == 0));
+            assert!(report.regions.values().all(|stats| stats.writes > 0 && stats.stale_reads == 0));
         }
     }
 }
@@ -44,7 +44,7 @@ fn a_correct_server_passes_every_workload() {
 #[test]
 fn one_flipped_bit_is_caught() {
     let flip = |reply: &mut Reply| reply.bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
-    assert_caught(Fault::Spoil(flip), Wrong::Payload);
+    assert_caught(Fault::Corrupt(flip), WrongAnswer::Payload);
 }
 
 #[test]
@@ -53,7 +53,7 @@ fn a_lost_object_is_caught() {
         let objects = reply.answers.items.iter_mut().filter(|answer| matches!(answer, Answer::Object { .. }));
         objects.for_each(|answer| *answer = Answer::Absent);
     }
-    assert_caught(Fault::Spoil(lose), Wrong::MissingObject);
+    assert_caught(Fault::Corrupt(lose), WrongAnswer::MissingObject);
 }
 
 #[test]
@@ -62,13 +62,13 @@ fn links_out_of_order_are_caught() {
         links.reverse();
         links.len()
     }
-    assert_caught(Fault::Spoil(|reply| spoil_lists(reply, reverse)), Wrong::Order);
+    assert_caught(Fault::Corrupt(|reply| corrupt_lists(reply, reverse)), WrongAnswer::Order);
 }
 
 #[test]
 fn a_link_that_nobody_wrote_is_caught() {
     let shift = |reply: &mut Reply| reply.answers.links.iter_mut().for_each(|link| link.position.time -= 1);
-    assert_caught(Fault::Spoil(shift), Wrong::StrayLink);
+    assert_caught(Fault::Corrupt(shift), WrongAnswer::UnexpectedLink);
 }
 
 #[test]
@@ -77,7 +77,7 @@ fn a_count_that_disagrees_with_its_range_is_caught() {
         *count += 1;
         links.len()
     }
-    assert_caught(Fault::Spoil(|reply| spoil_lists(reply, inflate)), Wrong::Count);
+    assert_caught(Fault::Corrupt(|reply| corrupt_lists(reply, inflate)), WrongAnswer::Count);
 }
 
 #[test]
@@ -91,7 +91,7 @@ fn a_link_skipped_in_a_list_is_caught() {
             *count -= 1;
         }
     }
-    assert_caught(Fault::Spoil(skip_one), Wrong::MissingLink);
+    assert_caught(Fault::Corrupt(skip_one), WrongAnswer::MissingLink);
 }
 
 #[test]
@@ -104,51 +104,51 @@ fn a_count_and_a_range_of_different_versions_are_caught() {
             }
         }
     }
-    assert_caught(Fault::Spoil(tick), Wrong::TwoStates);
+    assert_caught(Fault::Corrupt(tick), WrongAnswer::TwoStates);
 }
 
 #[test]
 fn a_session_that_misses_its_own_write_is_caught() {
-    assert_caught(Fault::Stale(|_| true), Wrong::OwnWrite);
+    assert_caught(Fault::Stale(|_| true), WrongAnswer::OwnWrite);
 }
 
 #[test]
 fn a_version_that_goes_back_on_a_connection_is_caught() {
-    assert_caught(Fault::Stale(|has_token| !has_token && rand::random()), Wrong::WentBack);
+    assert_caught(Fault::Stale(|has_token| !has_token && rand::random()), WrongAnswer::WentBack);
 }
 
 #[test]
 fn stale_reads_without_a_token_are_counted_but_not_wrong() {
-    let report = Rig::with(Fault::Stale(|has_token| !has_token)).run(8000);
+    let report = Harness::with(Fault::Stale(|has_token| !has_token)).run(8000);
     report.require_right_answers().unwrap();
-    assert!(report.regions.values().any(|tally| tally.stale_reads > 0));
+    assert!(report.regions.values().any(|stats| stats.stale_reads > 0));
 }
 
 #[test]
 fn errors_count_as_late() {
-    let report = Rig::with(Fault::Fail(Failure::Refused(b"OVERLOADED"))).run(3000);
-    assert!(report.regions.values().all(|tally| tally.failed > 0));
-    assert_eq!(report.shortfall(), Some("too many late"));
+    let report = Harness::with(Fault::Fail(Failure::Refused(b"OVERLOADED"))).run(3000);
+    assert!(report.regions.values().all(|stats| stats.failed > 0));
+    assert_eq!(report.failure_reason(), Some("too many late renders"));
 }
 
 #[test]
 fn a_round_is_sent_again_when_its_connection_is_lost() {
-    let report = Rig::with(Fault::Fail(Failure::Lost)).run(3000);
-    assert!(report.regions.values().all(|tally| tally.retried_rounds > tally.failed));
+    let report = Harness::with(Fault::Fail(Failure::Lost)).run(3000);
+    assert!(report.regions.values().all(|stats| stats.retried_rounds > stats.failed));
 }
 
 #[test]
 fn a_stall_does_not_slow_the_schedule() {
-    let report = Rig::with(Fault::Slow(Duration::from_millis(120))).run(1000);
-    let total = |count: fn(&Tally) -> u64| report.regions.values().map(count).sum::<u64>();
-    assert!(total(|tally| tally.overall().renders) > 800);
-    assert_eq!(total(|tally| tally.overall().on_time), 0);
+    let report = Harness::with(Fault::Slow(Duration::from_millis(120))).run(1000);
+    let total = |count: fn(&Stats) -> u64| report.regions.values().map(count).sum::<u64>();
+    assert!(total(|stats| stats.overall().renders) > 800);
+    assert_eq!(total(|stats| stats.overall().on_time), 0);
 }
 
 #[test]
 fn merged_reports_add_renders_and_count_servers_once() {
-    let rig = Rig::loaded(Named::Feed);
-    let (first, second) = (rig.run(500), rig.run(500));
+    let harness = Harness::loaded(WorkloadName::Feed);
+    let (first, second) = (harness.run(500), harness.run(500));
     let rate = first.finished_per_second() + second.finished_per_second();
     let reread: Report = serde_json::from_str(&serde_json::to_string(&second).unwrap()).unwrap();
     assert_eq!(reread.to_string(), second.to_string());

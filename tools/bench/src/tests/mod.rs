@@ -10,35 +10,41 @@ use std::time::Duration;
 use crate::drive::{self, Bench, Pace, Trial};
 use crate::graph::Graph;
 use crate::report::Report;
-use crate::workload::{Named, Workload};
+use crate::workload::{Workload, WorkloadName};
 use model::{Fault, Model};
 
-struct Rig {
+struct Harness {
     model: Model,
     graph: Graph,
     workload: Workload,
 }
 
-impl Rig {
-    fn loaded(named: Named) -> Rig {
+impl Harness {
+    fn loaded(named: WorkloadName) -> Harness {
         let workload = Workload::new(named, 200, 7);
-        let rig = Rig { model: Model::default(), graph: Graph::new(workload.shape), workload };
-        (0..2).for_each(|part| drive::load(&rig.bench(), part, 2).unwrap());
-        rig
+        let harness = Harness { model: Model::default(), graph: Graph::new(workload.spec), workload };
+        (0..2).for_each(|part| drive::load(&harness.bench(), part, 2).unwrap());
+        harness
     }
 
-    fn with(fault: Fault) -> Rig {
-        let rig = Rig::loaded(Named::Feed);
-        rig.model.0.lock().unwrap().fault = fault;
-        rig
+    fn with(fault: Fault) -> Harness {
+        let harness = Harness::loaded(WorkloadName::Feed);
+        harness.model.0.lock().unwrap().fault = fault;
+        harness
     }
 
     fn bench(&self) -> Bench<'_, Model> {
-        let turn = Duration::from_micros(500);
-        Bench { target: &self.model, graph: &self.graph, workload: &self.workload, threads: 1, turn }
+        let batch_interval = Duration::from_micros(500);
+        Bench {
+            target: &self.model,
+            graph: &self.graph,
+            workload: &self.workload,
+            threads: 1,
+            batch_interval,
+        }
     }
 
-    /// Offers about so many renders, however slow the machine is.
+    /// Offers about this many renders, however slow the machine is.
     fn run(&self, renders: u32) -> Report {
         let pace = Pace::Open(f64::from(renders) * 4.0);
         self.bench().run(Trial { pace, lead_in: Duration::ZERO, length: Duration::from_millis(250) }).unwrap()

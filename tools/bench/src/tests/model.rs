@@ -1,13 +1,13 @@
-//! A correct server in memory, whose answers a test can spoil.
+//! A correct in-memory server, whose answers a test can corrupt.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use crate::graph::{Id, List, Payloads, Position};
+use crate::graph::{Id, LinkPosition, List, Payloads};
 use crate::op::{Answer, Answers, Link, Query, Read, Span, Write};
 use crate::targets::{
-    Client, Failure, Flight, Process, ReadReply, Replies, Target, WriteReply, WriteSession,
+    Client, Failure, ProcessMetrics, ReadReply, Replies, RequestId, Target, WriteReply, WriteSession,
 };
 
 #[derive(Clone, Default)]
@@ -15,7 +15,7 @@ pub struct Store {
     clock: u64,
     versions: HashMap<u64, u64>,
     stamps: HashMap<Id, u64>,
-    lists: HashMap<List, BTreeSet<Position>>,
+    lists: HashMap<List, BTreeSet<LinkPosition>>,
 }
 
 impl Store {
@@ -33,7 +33,7 @@ impl Store {
                 self.set_link(to.of(list.id1), id2, time);
             }
         }
-        self.versions.insert(write.witness().key(), self.clock);
+        self.versions.insert(write.verifying_read().key(), self.clock);
         self.clock
     }
 
@@ -46,7 +46,7 @@ impl Store {
             let links = self.lists.entry(list).or_default();
             old = links.iter().find(|link| link.id2 == id2).copied();
             links.retain(|link| link.id2 != id2);
-            links.extend(time.map(|time| Position { time, id2 }));
+            links.extend(time.map(|time| LinkPosition { time, id2 }));
             self.versions.insert(list.key(), self.clock);
         }
         old.map(|link| link.time)
@@ -97,10 +97,11 @@ impl Reply {
 pub enum Fault {
     #[default]
     None,
-    Spoil(fn(&mut Reply)),
-    /// Rounds of which this holds, given whether they have a token, see no write since loading.
+    Corrupt(fn(&mut Reply)),
+    /// The rounds for which the function returns true see no write since loading. Its argument is whether the round
+    /// has a token.
     Stale(fn(bool) -> bool),
-    /// One round in a hundred fails so.
+    /// One round in a hundred fails in this way.
     Fail(Failure<'static>),
     Slow(Duration),
 }
@@ -112,7 +113,7 @@ pub struct State {
     pub fault: Fault,
     pub reads: Vec<Read>,
     pub objects_seen: HashSet<Id>,
-    pub links_seen: HashSet<(List, Position)>,
+    pub links_seen: HashSet<(List, LinkPosition)>,
 }
 
 #[derive(Default)]
@@ -140,27 +141,27 @@ impl Target for Model {
         Ok(ModelClient { state: self.0.clone(), payloads, rounds: Vec::new(), writes: Vec::new() })
     }
 
-    fn sample(&self) -> BTreeMap<String, Option<Process>> {
+    fn sample(&self) -> BTreeMap<String, Option<ProcessMetrics>> {
         let cpu_seconds = self.0.lock().unwrap().reads.len() as f64 * 1e-6;
-        [("model".into(), Some(Process { cpu_seconds, ..Process::default() }))].into()
+        [("model".into(), Some(ProcessMetrics { cpu_seconds, ..ProcessMetrics::default() }))].into()
     }
 }
 
 pub struct ModelClient<'a> {
     state: Arc<Mutex<State>>,
     payloads: &'a Payloads,
-    rounds: Vec<(Flight, Vec<Read>, bool)>,
-    writes: Vec<(Flight, Write)>,
+    rounds: Vec<(RequestId, Vec<Read>, bool)>,
+    writes: Vec<(RequestId, Write)>,
 }
 
 impl Client for ModelClient<'_> {
-    fn read(&mut self, flight: Flight, _: usize, reads: &[Read], token: &[u8]) -> bool {
-        self.rounds.push((flight, reads.to_vec(), !token.is_empty()));
+    fn read(&mut self, request_id: RequestId, _: usize, reads: &[Read], token: &[u8]) -> bool {
+        self.rounds.push((request_id, reads.to_vec(), !token.is_empty()));
         true
     }
 
-    fn write(&mut self, flight: Flight, write: Write, _: Option<WriteSession>) -> bool {
-        self.writes.push((flight, write));
+    fn write(&mut self, request_id: RequestId, write: Write, _: Option<WriteSession>) -> bool {
+        self.writes.push((request_id, write));
         true
     }
 
@@ -173,20 +174,21 @@ impl Client for ModelClient<'_> {
 
     fn receive(&mut self, _: Duration, replies: &mut impl Replies) -> anyhow::Result<()> {
         let state = &mut *self.state.lock().unwrap();
-        for (flight, write) in self.writes.drain(..) {
-            replies.written(flight, Ok(WriteReply { version: state.store.write(write), token: b"token" }));
+        for (request_id, write) in self.writes.drain(..) {
+            replies
+                .written(request_id, Ok(WriteReply { version: state.store.write(write), token: b"token" }));
         }
-        for (flight, reads, has_token) in self.rounds.drain(..) {
+        for (request_id, reads, has_token) in self.rounds.drain(..) {
             let reply = state.answer(&reads, has_token, self.payloads);
             let outcome = match state.fault {
                 Fault::Fail(failure) if rand::random_ratio(1, 100) => Err(failure),
                 _ => Ok(ReadReply {
                     answers: &reply.answers,
                     bytes: &reply.bytes,
-                    connections: Default::default(),
+                    connection_ids: Default::default(),
                 }),
             };
-            replies.read(flight, outcome);
+            replies.read(request_id, outcome);
         }
         Ok(())
     }
@@ -206,8 +208,8 @@ impl State {
             reply.answers.items.push(answer);
         }
         self.reads.extend(reads);
-        if let Fault::Spoil(spoil) = self.fault {
-            spoil(&mut reply);
+        if let Fault::Corrupt(corrupt) = self.fault {
+            corrupt(&mut reply);
         }
         reply
     }

@@ -14,11 +14,12 @@ use serde::{Deserialize, Serialize};
 pub use render::{Planner, READS_PER_RENDER, Render};
 pub use writer::Writer;
 
-use crate::graph::Shape;
+use crate::graph::GraphSpec;
 
+/// The predefined workloads.
 #[derive(Clone, Copy, Debug, PartialEq, ValueEnum)]
-pub enum Named {
-    /// The main job
+pub enum WorkloadName {
+    /// The standard feed benchmark
     Feed,
     /// Zipf 0.6, so that caches help less
     WeakSkew,
@@ -40,33 +41,36 @@ pub enum Named {
     Crawler,
 }
 
+/// The parameters of the graph and of its traffic.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Workload {
-    pub shape: Shape,
+    pub spec: GraphSpec,
     /// The Zipf exponent of the pages' popularity.
     pub skew: f64,
-    /// So many cold pages take the top ranks, once in each period; all others move down.
+    /// In each drift period, this many cold pages take the top ranks, and all other pages move down.
     pub drift_pages: u64,
     pub drift_period_ms: u64,
     pub mix: Mix,
-    /// 0 for no writes.
+    /// Reads for each write, or 0 for no writes.
     pub reads_per_write: u32,
+    /// The links that a range asks for.
     pub limit: u64,
-    /// Of ranges on lists longer than the limit, those that start at a random depth.
+    /// The share of ranges over long lists that start at a random depth.
     pub scroll_share: f64,
-    /// Shares of renders.
-    pub star_share: f64,
+    /// The shares of renders that show a celebrity post, that show a post just written in another region, and that
+    /// sweep through the pages in order.
+    pub celebrity_share: f64,
     pub just_written_share: f64,
     pub crawler_share: f64,
-    /// A share of writes.
+    /// The share of writes that delete or restore a link in the middle of a long list.
     pub mid_list_share: f64,
 }
 
 impl Workload {
-    pub fn new(named: Named, users: u64, seed: u64) -> Workload {
-        let shape = Shape { users, seed, empty_share: 0.45, payload_scale: 1.0 };
+    pub fn new(named: WorkloadName, users: u64, seed: u64) -> Workload {
+        let spec = GraphSpec { users, seed, empty_share: 0.45, payload_scale: 1.0 };
         let feed = Workload {
-            shape,
+            spec,
             skew: 0.99,
             drift_pages: 1,
             drift_period_ms: 200,
@@ -74,22 +78,22 @@ impl Workload {
             reads_per_write: 500,
             limit: 10,
             scroll_share: 0.25,
-            star_share: 0.0,
+            celebrity_share: 0.0,
             just_written_share: 0.0,
             crawler_share: 0.0,
             mid_list_share: 0.0,
         };
         match named {
-            Named::Feed => feed,
-            Named::WeakSkew => Workload { skew: 0.6, ..feed },
-            Named::MostlyEmpty => Workload { shape: Shape { empty_share: 0.9, ..shape }, ..feed },
-            Named::MovingHotSet => Workload { drift_pages: 1009, drift_period_ms: 2000, ..feed },
-            Named::JustWritten => Workload { just_written_share: 0.2, ..feed },
-            Named::BigLimits => Workload { limit: 1000, ..feed },
-            Named::DeepPaging => Workload { star_share: 0.2, scroll_share: 1.0, ..feed },
-            Named::MidDeletes => Workload { star_share: 0.1, mid_list_share: 0.5, ..feed },
-            Named::FatPayloads => Workload { shape: Shape { payload_scale: 10.0, ..shape }, ..feed },
-            Named::Crawler => Workload { crawler_share: 0.2, ..feed },
+            WorkloadName::Feed => feed,
+            WorkloadName::WeakSkew => Workload { skew: 0.6, ..feed },
+            WorkloadName::MostlyEmpty => Workload { spec: GraphSpec { empty_share: 0.9, ..spec }, ..feed },
+            WorkloadName::MovingHotSet => Workload { drift_pages: 1009, drift_period_ms: 2000, ..feed },
+            WorkloadName::JustWritten => Workload { just_written_share: 0.2, ..feed },
+            WorkloadName::BigLimits => Workload { limit: 1000, ..feed },
+            WorkloadName::DeepPaging => Workload { celebrity_share: 0.2, scroll_share: 1.0, ..feed },
+            WorkloadName::MidDeletes => Workload { celebrity_share: 0.1, mid_list_share: 0.5, ..feed },
+            WorkloadName::FatPayloads => Workload { spec: GraphSpec { payload_scale: 10.0, ..spec }, ..feed },
+            WorkloadName::Crawler => Workload { crawler_share: 0.2, ..feed },
         }
     }
 }
@@ -112,15 +116,17 @@ impl FromStr for Mix {
             text.split(',').map(|weight| weight.parse().ok().filter(|w| (0.0..1e9).contains(w))).collect();
         let weights: [f64; 5] = weights.and_then(|w| w.try_into().ok()).ok_or("give five weights")?;
         let shares = weights.map(|weight| weight / weights.iter().sum::<f64>());
-        (shares[0] >= Mix::LEADING_RANGES)
-            .then_some(Mix(shares))
-            .ok_or("ranges must be a fifth or more, since they lead from one round to the next")
+        if shares[0] >= Mix::LEADING_RANGES {
+            Ok(Mix(shares))
+        } else {
+            Err("ranges must be a fifth or more, since they lead from one round to the next")
+        }
     }
 }
 
 /// Draws pages by Zipf's law. A page enters at the top without warning, and then fades.
 ///
-/// The drift follows the wall clock, so generators on several machines agree on what is hot.
+/// The drift follows the wall clock, so load generators on several machines agree on what is hot.
 struct Popularity {
     ranks: Zipf<f64>,
     users: u64,
@@ -130,7 +136,7 @@ struct Popularity {
 
 impl Popularity {
     fn new(workload: &Workload) -> Popularity {
-        let Workload { shape: Shape { users, .. }, skew, drift_pages, drift_period_ms, .. } = *workload;
+        let Workload { spec: GraphSpec { users, .. }, skew, drift_pages, drift_period_ms, .. } = *workload;
         let ranks = Zipf::new(users as f64, skew).expect("the arguments were checked");
         Popularity { ranks, users, drift_pages, drift_period_ms }
     }

@@ -1,4 +1,4 @@
-//! A render: ten reads in three rounds, each round about ids that the one before returned.
+//! A render: ten reads in three rounds, where each round reads ids that the previous round returned.
 
 use arrayvec::ArrayVec;
 use rand::Rng;
@@ -7,18 +7,20 @@ use rand::rngs::SmallRng;
 
 use super::{Mix, Popularity, Workload, pick};
 use crate::graph::{EPOCH_MS, Graph, Id, Kind, LinkType, List, STEP_MS};
-use crate::op::{Answers, MOST_READS, Query, Read};
+use crate::op::{Answers, MAX_READS, Query, Read};
 
 pub const READS_PER_RENDER: u32 = 10;
 
+/// The share of ranges that ask for a single link.
 const LIMIT_ONE_SHARE: f64 = 0.12;
+/// The share of link reads that find their link.
 const LINK_FOUND_SHARE: f64 = 0.2;
 
 type Ids = ArrayVec<Id, 16>;
 
 pub struct Render {
     /// The reads of the present round.
-    pub reads: ArrayVec<Read, MOST_READS>,
+    pub reads: ArrayVec<Read, MAX_READS>,
     rounds_done: u8,
     viewer: Id,
     posts: Ids,
@@ -37,6 +39,7 @@ enum Operation {
 const OPERATIONS: [Operation; 5] =
     [Operation::Range, Operation::Object, Operation::Link, Operation::Count, Operation::Since];
 
+/// Draws the reads of renders.
 pub struct Planner<'a> {
     graph: &'a Graph,
     workload: &'a Workload,
@@ -51,17 +54,17 @@ impl<'a> Planner<'a> {
         let Mix(mut shares) = workload.mix;
         shares[0] -= Mix::LEADING_RANGES;
         let operations = WeightedIndex::new(shares).expect("a mix has positive shares");
-        let crawler_at = rng.random_range(0..graph.shape.users);
+        let crawler_at = rng.random_range(0..graph.spec.users);
         Planner { graph, workload, popularity: Popularity::new(workload), operations, crawler_at, rng }
     }
 
-    /// Round one: a page's feed, something about its owner, and something about the viewer, which is
-    /// `witness` if the viewer has just written. `elsewhere` is the post that another region wrote last.
+    /// Plans round one: a page's feed, one read about the page's owner, and one read about the viewer. If the viewer
+    /// has just written, that last read is `verifying_read`. `remote_post` is the post that another region wrote last.
     pub fn begin(
         &mut self,
         viewer: Id,
-        witness: Option<Read>,
-        elsewhere: Option<Id>,
+        verifying_read: Option<Read>,
+        remote_post: Option<Id>,
         unix_ms: u64,
     ) -> Render {
         let page = if self.chance(self.workload.crawler_share) {
@@ -71,15 +74,15 @@ impl<'a> Planner<'a> {
             self.graph.user(self.popularity.draw(&mut self.rng, unix_ms))
         };
         let mut render = Render { reads: ArrayVec::new(), rounds_done: 0, viewer, posts: Ids::new() };
-        if self.chance(self.workload.star_share) {
-            render.posts.push(self.graph.star(self.rng.random()));
+        if self.chance(self.workload.celebrity_share) {
+            render.posts.push(self.graph.celebrity_post(self.rng.random()));
         } else if self.chance(self.workload.just_written_share) {
-            render.posts.extend(elsewhere);
+            render.posts.extend(remote_post);
         }
         let newest = Query::Range { offset: 0, limit: self.workload.limit };
         render.reads.push(Read::List(LinkType::Feed.of(page), newest));
         self.add_read(&mut render, &[page]);
-        match witness {
+        match verifying_read {
             Some(read) => render.reads.push(read),
             None => self.add_read(&mut render, &[viewer]),
         }
@@ -98,7 +101,7 @@ impl<'a> Planner<'a> {
         true
     }
 
-    /// Round two: a post's comments, something more about it, and two things about any of the posts.
+    /// Plans round two: one post's comments, another read about that post, and two reads about any of the posts.
     fn read_posts(&mut self, render: &mut Render, answers: &Answers) {
         let featured = render.posts.first().copied();
         let feed = answers.links_of(&answers.items[0]).iter().map(|link| link.position.id2);
@@ -112,7 +115,8 @@ impl<'a> Planner<'a> {
         self.add_read(render, &posts);
     }
 
-    /// Round three: three things about what round two named; about the posts, if it named too few.
+    /// Plans round three: three reads about the ids that round two returned, or about the posts if it returned too
+    /// few.
     fn read_comments_and_people(&mut self, render: &mut Render, answers: &Answers) {
         let named: Ids = answers.links.iter().map(|link| link.position.id2).take(16).collect();
         let posts = render.posts.clone();
@@ -121,7 +125,7 @@ impl<'a> Planner<'a> {
         }
     }
 
-    /// Adds a read from the mix. It avoids repeating one of this round, which would be a free hit.
+    /// Adds a read from the mix. It avoids repeating a read of this round, which would be a free hit.
     fn add_read(&mut self, render: &mut Render, subjects: &[Id]) {
         let operation = OPERATIONS[self.rng.sample(&self.operations)];
         let mut read = self.read(operation, subjects, render.viewer);
@@ -156,14 +160,14 @@ impl<'a> Planner<'a> {
         }
         // Offsets serve the first pages, and cursors any depth.
         let depth = self.rng.random_range(0..length);
-        if list.link_type.is_mirror() || depth < 10 * self.workload.limit {
+        if list.link_type.is_inverse() || depth < 10 * self.workload.limit {
             Query::Range { offset: depth, limit }
         } else {
             Query::Page { after: self.graph.link(list, depth), limit }
         }
     }
 
-    /// "Does the viewer like this, or follow them?", asked of either side's list.
+    /// Asks whether the viewer likes a post or follows a user, using the list at either end of the link.
     fn link(&mut self, subject: Id, viewer: Id) -> Read {
         let list = match subject.kind() {
             Kind::User => LinkType::Follows.of(subject),
@@ -171,7 +175,7 @@ impl<'a> Planner<'a> {
             Kind::Comment => LinkType::Mentions.of(subject),
         };
         let length = u64::from(self.graph.length(list).all);
-        if length > 0 && self.chance(LINK_FOUND_SHARE / (1.0 - self.graph.shape.empty_share)) {
+        if length > 0 && self.chance(LINK_FOUND_SHARE / (1.0 - self.graph.spec.empty_share)) {
             return Read::List(
                 list,
                 Query::Link(self.graph.link(list, self.rng.random_range(0..length)).id2),

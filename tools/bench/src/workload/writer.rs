@@ -1,4 +1,4 @@
-//! Writes, in TAO's mix. They leave the graph's firm links alone, so that answers stay checkable.
+//! Draws writes in TAO's proportions. They never touch the graph's permanent links, so that answers stay checkable.
 
 use std::collections::VecDeque;
 
@@ -6,9 +6,10 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 
 use super::{Popularity, Workload};
-use crate::graph::{Graph, Id, Kind, LinkType, List, Position, is_fragile};
+use crate::graph::{Graph, Id, Kind, LinkPosition, LinkType, List, is_deletable_rank};
 use crate::op::Write;
 
+/// The length of each of the writer's queues of acknowledged writes.
 const REMEMBERED: usize = 1024;
 
 pub struct Writer<'a> {
@@ -16,16 +17,16 @@ pub struct Writer<'a> {
     workload: &'a Workload,
     popularity: Popularity,
     rng: SmallRng,
-    /// What acknowledged writes made, for later ones to link to, move or delete.
+    /// The objects and links that acknowledged writes have created, for later writes to link to, retype or delete.
     unlinked: VecDeque<Id>,
-    mortal: VecDeque<Id>,
+    deletable: VecDeque<Id>,
     links: VecDeque<(List, Id)>,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(graph: &'a Graph, workload: &'a Workload, rng: SmallRng) -> Writer<'a> {
-        let (unlinked, mortal, links) = Default::default();
-        Writer { graph, workload, popularity: Popularity::new(workload), rng, unlinked, mortal, links }
+        let (unlinked, deletable, links) = Default::default();
+        Writer { graph, workload, popularity: Popularity::new(workload), rng, unlinked, deletable, links }
     }
 
     pub fn next(&mut self, viewer: Id, unix_ms: u64) -> Write {
@@ -39,7 +40,7 @@ impl<'a> Writer<'a> {
             525..732 => None,
             732..897 => Some(self.add_object()),
             897..980 => self.links.pop_front().map(|(list, id2)| Write::DeleteLink(list, id2)),
-            980..1000 => self.mortal.pop_front().map(Write::DeleteObject),
+            980..1000 => self.deletable.pop_front().map(Write::DeleteObject),
             _ => self.hide_comment(),
         };
         write.unwrap_or_else(|| {
@@ -52,8 +53,8 @@ impl<'a> Writer<'a> {
         match write {
             Write::PutObject { id, .. } => {
                 remember(&mut self.unlinked, id);
-                if id.is_mortal() {
-                    remember(&mut self.mortal, id);
+                if id.is_deletable() {
+                    remember(&mut self.deletable, id);
                 }
             }
             Write::AddLink(list, link) => remember(&mut self.links, (list, link.id2)),
@@ -61,11 +62,11 @@ impl<'a> Writer<'a> {
         }
     }
 
-    /// A page and a post in its feed. Half of all writes go where the readers are; the others have
-    /// a hot set of their own.
+    /// Draws a page and a post in its feed. Half of all writes follow the readers' popularity, and the other half
+    /// have a separate hot set.
     fn subject(&mut self, unix_ms: u64) -> (Id, Id) {
-        let apart = if self.rng.random() { self.graph.shape.users / 2 } else { 0 };
-        let page = self.graph.user(self.popularity.draw(&mut self.rng, unix_ms) + apart);
+        let offset = if self.rng.random() { self.graph.spec.users / 2 } else { 0 };
+        let page = self.graph.user(self.popularity.draw(&mut self.rng, unix_ms) + offset);
         let feed = LinkType::Feed.of(page);
         let rank = self.rng.random_range(0..self.graph.length(feed).all);
         (page, self.graph.link(feed, rank.into()).id2)
@@ -73,7 +74,7 @@ impl<'a> Writer<'a> {
 
     fn add_object(&mut self) -> Write {
         let kind = if self.rng.random_ratio(1, 5) { Kind::Post } else { Kind::Comment };
-        Write::PutObject { id: Id::fresh(kind, self.rng.random()), stamp: self.rng.random() }
+        Write::PutObject { id: Id::created_by_run(kind, self.rng.random()), stamp: self.rng.random() }
     }
 
     /// Publishes a new post or comment if one is waiting; otherwise likes or follows.
@@ -84,7 +85,10 @@ impl<'a> Writer<'a> {
             None if self.rng.random_ratio(1, 6) => (LinkType::Follows.of(viewer), page),
             None => (LinkType::LikedBy.of(post), viewer),
         };
-        self.graph.find(list, id2).is_none().then_some(Write::AddLink(list, Position { time, id2 }))
+        if self.graph.find(list, id2).is_some() {
+            return None;
+        }
+        Some(Write::AddLink(list, LinkPosition { time, id2 }))
     }
 
     fn hide_comment(&mut self) -> Option<Write> {
@@ -93,13 +97,13 @@ impl<'a> Writer<'a> {
         Some(Write::RetypeLink(list, id2, LinkType::HiddenComments))
     }
 
-    /// Deletes or restores a fragile like of a star, as often near the head as anywhere deeper.
+    /// Deletes or restores a like of a celebrity post. Half of these writes are near the head of the list.
     fn change_mid_list(&mut self) -> Write {
-        let list = LinkType::LikedBy.of(self.graph.star(self.rng.random()));
+        let list = LinkType::LikedBy.of(self.graph.celebrity_post(self.rng.random()));
         let length = u64::from(self.graph.length(list).all);
         let depth = if self.rng.random() { length.min(100) } else { length };
         let rank = self.rng.random_range(0..depth / 8) * 8 + 5;
-        debug_assert!(is_fragile(rank));
+        debug_assert!(is_deletable_rank(rank));
         let link = self.graph.link(list, rank);
         if self.rng.random() { Write::DeleteLink(list, link.id2) } else { Write::AddLink(list, link) }
     }

@@ -1,13 +1,14 @@
 //! One thread's state for the Rust client's [hedging policy](liana_client::hedging).
 //!
-//! The generator does a little less than that client. Once it has hedged a read, it ignores the first follower's answer.
+//! The load generator is slightly simpler than that client: once it has hedged a read, it ignores the first
+//! follower's answer.
 
 use std::time::Instant;
 
 use liana_client::hedging::{Budget, Monitor, Older, RETRIES_BEFORE_FRESH, Versions};
 use liana_client::routing::Routes;
 
-use super::rounds::{Part, Places, Round};
+use super::rounds::{Part, ReadIndexes, Round};
 use crate::op::{Answer, Answers};
 use crate::targets::Hedges;
 
@@ -33,7 +34,7 @@ impl Hedger {
         }
     }
 
-    /// Fails if an answer is older than one that was returned before, unless its id is hot.
+    /// Fails if an answer is older than an answer that was returned before, unless its id is hot.
     pub fn admit(
         &mut self,
         round: &Round,
@@ -42,16 +43,17 @@ impl Hedger {
         follower: u16,
         routes: &Routes,
     ) -> Result<(), Older> {
-        for (at, (place, answer)) in part.places.iter().zip(&answers.items).enumerate() {
-            let read = &round.reads[place];
+        for (at, (index, answer)) in part.indexes.iter().zip(&answers.items).enumerate() {
+            let read = &round.reads[index];
             let version = match *answer {
                 Answer::Absent if answers.tickets.iter().any(|ticket| ticket.0 == at) => continue,
                 Answer::Absent => None,
                 Answer::Object { version, .. } | Answer::List { version, .. } => Some(version),
             };
-            let outcome = match part.is_fresh {
-                true => self.versions.admit_fresh(read.key(), version, follower, round.known[place]),
-                false => self.versions.admit(read.key(), version, follower),
+            let outcome = if part.is_fresh {
+                self.versions.admit_fresh(read.key(), version, follower, round.known[index])
+            } else {
+                self.versions.admit(read.key(), version, follower)
             };
             if outcome.is_err() && !routes.is_hot(read.subject().0) {
                 return outcome;
@@ -61,10 +63,10 @@ impl Hedger {
     }
 
     /// Returns whether the next attempt must be `FRESH`.
-    pub fn note_discard(&mut self, round: &mut Round, places: Places) -> bool {
+    pub fn note_discard(&mut self, round: &mut Round, indexes: ReadIndexes) -> bool {
         round.discards = round.discards.saturating_add(1);
-        places.iter().for_each(|place| round.known[place] = self.versions.known(round.reads[place].key()));
-        self.counts.discarded += places.len() as u64;
+        indexes.iter().for_each(|index| round.known[index] = self.versions.known(round.reads[index].key()));
+        self.counts.discarded += indexes.len() as u64;
         round.discards > RETRIES_BEFORE_FRESH
     }
 }

@@ -1,9 +1,9 @@
-//! A Liana cluster, found through `TOPOLOGY` and watched through `/metrics`.
+//! A Liana cluster, whose nodes are discovered through `TOPOLOGY` and measured through `/metrics`.
 
 mod client;
 mod hedger;
-mod inbox;
 pub mod protocol;
+mod reply_parser;
 mod rounds;
 mod stock;
 
@@ -15,14 +15,15 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use liana_client::routing::Routes;
+use liana_protocol::resp::{Parsed, ReplyReader};
 use liana_security::Credentials;
 
-use super::{Process, Target};
+use super::{ProcessMetrics, Target};
 use crate::check::CONVERGENCE;
 use crate::graph::{LinkType, Payloads};
+use crate::net::call;
 use crate::net::resolve;
-use crate::net::resp::{self, Parsed, Reader};
-use client::{LianaClient, Manner};
+use client::{ClientOptions, LianaClient};
 pub use stock::{Requests, StockCluster};
 
 struct Node {
@@ -35,28 +36,29 @@ struct Node {
 type Slots = Vec<(String, RangeInclusive<u16>)>;
 
 pub struct Liana {
-    entry: SocketAddr,
+    seed: SocketAddr,
     nodes: Vec<Node>,
     regions: Vec<String>,
-    /// For each of those, its followers' slots.
+    /// The slots of each region's followers.
     slots: BTreeMap<String, Slots>,
     read_connections: usize,
     /// Whether each read and write goes to the follower that owns its id.
     pub routed: bool,
-    /// Whether it takes no tickets, even so.
+    /// Whether a routing client does without tickets.
     pub in_order: bool,
-    /// Whether it hedges its reads, if it takes tickets.
+    /// Whether a client with tickets hedges its reads.
     pub hedges: bool,
-    /// Whether it loads the graph, and so needs more room for writes than one connection has.
+    /// Whether the clients load the graph, and so need several connections for writes.
     pub is_loading: bool,
     /// Whether the servers' metrics are read.
-    pub watched: bool,
+    pub reads_metrics: bool,
 }
 
 impl Liana {
-    /// Asks the follower at `entry` for the others. No `regions` means all that have a follower.
-    pub fn discover(entry: SocketAddr, regions: &[String], read_connections: usize) -> anyhow::Result<Liana> {
-        let nodes = resp::call(entry, &["TOPOLOGY"], parse_topology)?;
+    /// Asks the follower at `seed` for the cluster's nodes. If `regions` is empty, every region with a follower is
+    /// used.
+    pub fn discover(seed: SocketAddr, regions: &[String], read_connections: usize) -> anyhow::Result<Liana> {
+        let nodes = call(seed, &["TOPOLOGY"], parse_topology)?;
         let served: BTreeSet<_> = nodes.iter().filter(|n| n.client.is_some()).map(|n| &n.region).collect();
         for region in regions {
             ensure!(served.contains(region), "the cluster has no follower in {region}, only in {served:?}");
@@ -64,12 +66,11 @@ impl Liana {
         let wanted = |region: &&String| regions.is_empty() || regions.contains(region);
         let regions: Vec<_> = served.into_iter().filter(wanted).cloned().collect();
         ensure!(!regions.is_empty(), "the cluster has no followers");
-        let slots = |region: &String| {
-            Ok((region.clone(), resp::call(entry, &["CLUSTER", "SLOTS", region], parse_slots)?))
-        };
+        let slots =
+            |region: &String| Ok((region.clone(), call(seed, &["CLUSTER", "SLOTS", region], parse_slots)?));
         let slots = regions.iter().map(slots).collect::<anyhow::Result<_>>()?;
         Ok(Liana {
-            entry,
+            seed,
             nodes,
             regions,
             slots,
@@ -78,7 +79,7 @@ impl Liana {
             in_order: false,
             hedges: true,
             is_loading: false,
-            watched: true,
+            reads_metrics: true,
         })
     }
 
@@ -100,7 +101,7 @@ impl Target for Liana {
         LinkType::FORWARD.iter().try_for_each(|link_type| {
             let mut words = vec!["LINK.DEFINE", link_type.name()];
             words.extend(link_type.inverse().into_iter().flat_map(|inverse| ["INVERSE", inverse.name()]));
-            resp::call(self.entry, &words, |reply| reply.line().map(drop))
+            call(self.seed, &words, |reply| reply.line().map(drop))
         })
     }
 
@@ -112,22 +113,25 @@ impl Target for Liana {
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<LianaClient<'a>> {
         let here = self.nodes.iter().filter(|node| node.region == region && node.client.is_some());
         let names: Vec<_> = here.map(|node| node.name.as_str()).collect();
-        let routes = self.routed.then(|| Routes::new(&names, &self.slots[region]));
-        // A load takes them as `liana import` does. In order, every write would take as long as the slowest.
+        let routes = if self.routed { Some(Routes::new(&names, &self.slots[region])) } else { None };
+        // Loading uses tickets, as `liana import` does. With replies in order, every write would take as long as the
+        // slowest.
         let takes_tickets = (self.routed || self.is_loading) && !self.in_order;
-        let manner = Manner {
+        let options = ClientOptions {
             read_connections: self.read_connections,
             takes_tickets,
             hedges: takes_tickets && self.hedges && !self.is_loading,
             is_loading: self.is_loading,
         };
-        LianaClient::connect(&self.followers(region)?, routes, manner, payloads)
+        LianaClient::connect(&self.followers(region)?, routes, options, payloads)
     }
 
-    fn sample(&self) -> BTreeMap<String, Option<Process>> {
+    fn sample(&self) -> BTreeMap<String, Option<ProcessMetrics>> {
+        if !self.reads_metrics {
+            return BTreeMap::new();
+        }
         // Nodes that share an HTTP address are one process.
-        let watched = self.nodes.iter().filter(|_| self.watched);
-        let processes: BTreeMap<_, _> = watched.map(|node| (&node.http, node)).collect();
+        let processes: BTreeMap<_, _> = self.nodes.iter().map(|node| (&node.http, node)).collect();
         thread::scope(|scope| {
             let scrapes: Vec<_> =
                 processes.values().map(|node| (node, scope.spawn(|| scrape(node)))).collect();
@@ -139,11 +143,11 @@ impl Target for Liana {
     }
 }
 
-fn text(reply: &mut Reader) -> Parsed<String> {
+fn text(reply: &mut ReplyReader) -> Parsed<String> {
     reply.bulk().map(|bytes| String::from_utf8_lossy(bytes).into_owned())
 }
 
-fn parse_slots(reply: &mut Reader) -> Parsed<Slots> {
+fn parse_slots(reply: &mut ReplyReader) -> Parsed<Slots> {
     let rows = (0..reply.array()?).map(|_| {
         reply.array_of(3)?;
         let slots = reply.integer()? as u16..=reply.integer()? as u16;
@@ -154,7 +158,7 @@ fn parse_slots(reply: &mut Reader) -> Parsed<Slots> {
     rows.collect()
 }
 
-fn parse_topology(reply: &mut Reader) -> Parsed<Vec<Node>> {
+fn parse_topology(reply: &mut ReplyReader) -> Parsed<Vec<Node>> {
     let nodes = (0..reply.array()?).map(|_| {
         reply.array_of(5)?;
         let (name, _role, region) = (text(reply)?, text(reply)?, text(reply)?);
@@ -164,15 +168,15 @@ fn parse_topology(reply: &mut Reader) -> Parsed<Vec<Node>> {
     nodes.collect()
 }
 
-fn scrape(node: &Node) -> Option<Process> {
-    const PATIENCE: Duration = Duration::from_secs(2);
-    let socket = TcpStream::connect_timeout(&resolve(&node.http).ok()?, PATIENCE).ok()?;
-    socket.set_read_timeout(Some(PATIENCE)).ok()?;
+fn scrape(node: &Node) -> Option<ProcessMetrics> {
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    let socket = TcpStream::connect_timeout(&resolve(&node.http).ok()?, TIMEOUT).ok()?;
+    socket.set_read_timeout(Some(TIMEOUT)).ok()?;
     let text = Credentials::from_environment().ok()?.get(socket, "/metrics").ok()?;
-    let at_home = format!("\"{}\"", node.region);
+    let own_region = format!("\"{}\"", node.region);
     let counter = |name, label| total(&text, name, label).unwrap_or(0.0);
     let sent = |to| counter("liana_peer_sent_bytes_total", to);
-    Some(Process {
+    Some(ProcessMetrics {
         region: node.region.clone(),
         cpu_seconds: total(&text, "process_cpu_seconds_total", "")?,
         hits: counter("liana_reads_total", "\"hit\""),
@@ -181,9 +185,9 @@ fn scrape(node: &Node) -> Option<Process> {
         store_reads: counter("liana_store_reads_total", ""),
         changes: counter("liana_changes_total", ""),
         watermarks: counter("liana_watermarks_total", ""),
-        streamed_bytes: if node.client.is_none() { sent(&at_home) } else { 0.0 },
-        exported_bytes: sent("") - sent(&at_home),
-        links: counter("liana_peer_connections", ""),
+        streamed_bytes: if node.client.is_none() { sent(&own_region) } else { 0.0 },
+        exported_bytes: sent("") - sent(&own_region),
+        peer_connections: counter("liana_peer_connections", ""),
         resident_bytes: counter("process_resident_memory_bytes", ""),
         cache_bytes: counter("liana_cache_bytes", ""),
         cache_entries: counter("liana_cache_entries", ""),

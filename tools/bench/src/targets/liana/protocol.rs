@@ -1,7 +1,8 @@
 //! Liana's commands and replies.
 
-use crate::graph::{Id, List, Payloads, Position};
-use crate::net::resp::{Command, Parsed, Reader, Unreadable};
+use liana_protocol::resp::{CommandWriter, Parsed, ReplyReader, Unreadable};
+
+use crate::graph::{Id, LinkPosition, List, Payloads};
 use crate::op::{Answer, Answers, Link, Query, Read, Write};
 use crate::targets::{Failure, WriteReply, WriteSession};
 
@@ -30,7 +31,7 @@ pub fn encode_reads_maybe_fresh<'r>(
     };
     let options =
         2 * (usize::from(!token.is_empty()) + usize::from(priority.is_some())) + usize::from(is_fresh);
-    let command = &mut Command::new(out, 1 + reads.clone().map(words).sum::<usize>() + options);
+    let command = &mut CommandWriter::new(out, 1 + reads.clone().map(words).sum::<usize>() + options);
     command.word("READ");
     for read in reads {
         match *read {
@@ -67,7 +68,7 @@ pub fn encode_write(out: &mut Vec<u8>, write: Write, session: Option<WriteSessio
         Write::RetypeLink(..) => 5,
         Write::AddLink(..) => 8,
     };
-    let command = &mut Command::new(out, words + session.map_or(0, |_| 4));
+    let command = &mut CommandWriter::new(out, words + session.map_or(0, |_| 4));
     match write {
         Write::PutObject { id, stamp } => {
             let (stamp, body) = payloads.object(id, stamp);
@@ -93,20 +94,23 @@ pub fn encode_write(out: &mut Vec<u8>, write: Write, session: Option<WriteSessio
 }
 
 #[inline]
-fn on_list<'c, 'o>(command: &'c mut Command<'o>, word: &str, list: List) -> &'c mut Command<'o> {
+fn on_list<'c, 'o>(command: &'c mut CommandWriter<'o>, word: &str, list: List) -> &'c mut CommandWriter<'o> {
     command.word(word).number(list.id1.0).word(list.link_type.name())
 }
 
 /// Reads the reply to `READ` into `answers`. An error in any item fails the round.
-pub fn parse_reads<'a>(reply: &mut Reader<'a>, answers: &mut Answers) -> Parsed<Result<(), Failure<'a>>> {
+pub fn parse_reads<'a>(
+    reply: &mut ReplyReader<'a>,
+    answers: &mut Answers,
+) -> Parsed<Result<(), Failure<'a>>> {
     answers.clear();
     let outcome = parse_reads_or_tickets(reply, answers)?;
     if answers.tickets.is_empty() { Ok(outcome) } else { Err(Unreadable::Malformed) }
 }
 
-/// The same, on a connection that takes tickets.
+/// Like [`parse_reads`], on a connection with tickets. A ticket leaves a placeholder in `answers`.
 pub fn parse_reads_or_tickets<'a>(
-    reply: &mut Reader<'a>,
+    reply: &mut ReplyReader<'a>,
     answers: &mut Answers,
 ) -> Parsed<Result<(), Failure<'a>>> {
     if let Some(message) = reply.error()? {
@@ -118,7 +122,7 @@ pub fn parse_reads_or_tickets<'a>(
 
 /// Reads the push that answers a ticket into `answers`. Returns the ticket too.
 pub fn parse_push<'a>(
-    push: &mut Reader<'a>,
+    push: &mut ReplyReader<'a>,
     answers: &mut Answers,
 ) -> Parsed<(u64, Result<(), Failure<'a>>)> {
     answers.clear();
@@ -127,7 +131,7 @@ pub fn parse_push<'a>(
 }
 
 #[inline]
-fn parse_item<'a>(reply: &mut Reader<'a>, answers: &mut Answers) -> Parsed<Result<(), Failure<'a>>> {
+fn parse_item<'a>(reply: &mut ReplyReader<'a>, answers: &mut Answers) -> Parsed<Result<(), Failure<'a>>> {
     if let Some(message) = reply.error()? {
         return Ok(Err(Failure::Refused(message)));
     }
@@ -141,15 +145,17 @@ fn parse_item<'a>(reply: &mut Reader<'a>, answers: &mut Answers) -> Parsed<Resul
     Ok(Ok(()))
 }
 
-fn parse_answer(reply: &mut Reader, links: &mut Vec<Link>) -> Parsed<Answer> {
+fn parse_answer(reply: &mut ReplyReader, links: &mut Vec<Link>) -> Parsed<Answer> {
     if reply.nil()? {
         return Ok(Answer::Absent);
     }
-    let (fields, version) = (reply.array()?, reply.integer()?);
-    if fields == 3 && reply.bytes.get(reply.at) == Some(&b'$') {
+    let fields = reply.array()?;
+    let version = reply.integer()?;
+    if fields == 3 && reply.bytes().get(reply.consumed()) == Some(&b'$') {
         return Ok(Answer::Object { version, kind: reply.span()?, data: reply.span()? });
     }
-    let (count, first) = (reply.integer()?, links.len());
+    let count = reply.integer()?;
+    let first = links.len();
     let returned = match fields {
         2 => 0,
         3 => reply.array()?,
@@ -157,13 +163,13 @@ fn parse_answer(reply: &mut Reader, links: &mut Vec<Link>) -> Parsed<Answer> {
     };
     for _ in 0..returned {
         reply.array_of(3)?;
-        let position = Position { id2: Id(reply.integer()?), time: reply.integer()? };
+        let position = LinkPosition { id2: Id(reply.integer()?), time: reply.integer()? };
         links.push(Link { position, data: reply.span()? });
     }
     Ok(Answer::List { version, count, links: first..links.len() })
 }
 
-pub fn parse_write<'a>(reply: &mut Reader<'a>) -> Parsed<Result<WriteReply<'a>, Failure<'a>>> {
+pub fn parse_write<'a>(reply: &mut ReplyReader<'a>) -> Parsed<Result<WriteReply<'a>, Failure<'a>>> {
     if let Some(message) = reply.error()? {
         return Ok(Err(Failure::Refused(message)));
     }

@@ -1,22 +1,22 @@
-//! The rounds in flight. One comes back in parts: from several followers, or some items later than the rest.
+//! Reassembles the rounds in flight. A round's answers arrive in parts, from several followers or through tickets.
 
 use arrayvec::ArrayVec;
 use liana_client::hedging::Known;
 
-use crate::op::{Answer, Answers, Link, MOST_READS, Read, Span};
-use crate::targets::{Failure, Flight, ReadReply, Replies};
+use crate::op::{Answer, Answers, Link, MAX_READS, Read, Span};
+use crate::targets::{Failure, ReadReply, Replies, RequestId};
 
-/// Some of the places in a round, as bits.
+/// A set of indexes of a round's reads, as a bit mask.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub struct Places(u8);
+pub struct ReadIndexes(u8);
 
-impl Places {
-    pub fn only(place: usize) -> Places {
-        Places(1 << place)
+impl ReadIndexes {
+    pub fn only(index: usize) -> ReadIndexes {
+        ReadIndexes(1 << index)
     }
 
-    pub fn add(&mut self, place: usize) {
-        self.0 |= 1 << place;
+    pub fn add(&mut self, index: usize) {
+        self.0 |= 1 << index;
     }
 
     pub fn len(self) -> usize {
@@ -24,21 +24,21 @@ impl Places {
     }
 
     pub fn iter(self) -> impl Iterator<Item = usize> + Clone {
-        (0..MOST_READS).filter(move |place| self.0 >> place & 1 == 1)
+        (0..MAX_READS).filter(move |index| self.0 >> index & 1 == 1)
     }
 }
 
-/// The reads of one command, or the one read of a ticket. A write or a ping has no places.
+/// The reads of one command, or the one read of a ticket. For a write or a ping, `indexes` is empty.
 #[derive(Clone, Copy, Default)]
 pub struct Part {
-    pub flight: Flight,
-    pub places: Places,
-    /// Numbers the command. Its reply is ignored if a later command has taken over its places.
+    pub request_id: RequestId,
+    pub indexes: ReadIndexes,
+    /// The command's serial number. Its reply is ignored if a later command has taken over its reads.
     pub command: u64,
     pub is_fresh: bool,
 }
 
-/// By flight.
+/// The rounds in flight, indexed by [`RequestId`].
 #[derive(Default)]
 pub struct Rounds {
     all: Vec<Round>,
@@ -48,93 +48,100 @@ pub struct Rounds {
 
 #[derive(Default)]
 pub struct Round {
-    pub reads: ArrayVec<Read, MOST_READS>,
+    pub reads: ArrayVec<Read, MAX_READS>,
     pub token: Vec<u8>,
     pub route: usize,
-    /// How many answers were discarded as older than one returned before, and what was known of each item then.
+    /// How many answers were discarded as too old, and what was known of each item at the last discard.
     pub discards: u8,
-    pub known: [Known; MOST_READS],
-    /// The command that must answer each place.
-    commands: [u64; MOST_READS],
-    missing: Places,
+    pub known: [Known; MAX_READS],
+    /// The serial number of the command that must answer each read.
+    commands: [u64; MAX_READS],
+    missing: ReadIndexes,
     answers: Answers,
     bytes: Vec<u8>,
-    connections: [u64; MOST_READS],
+    connection_ids: [u64; MAX_READS],
     lost: bool,
     refusal: Option<Vec<u8>>,
 }
 
 impl Rounds {
-    pub fn begin(&mut self, flight: Flight, route: usize, reads: &[Read], token: &[u8]) {
-        if self.all.len() <= flight {
-            self.all.resize_with(flight + 1, Round::default);
+    pub fn begin(&mut self, request_id: RequestId, route: usize, reads: &[Read], token: &[u8]) {
+        if self.all.len() <= request_id {
+            self.all.resize_with(request_id + 1, Round::default);
         }
         self.in_flight += 1;
-        let round = &mut self.all[flight];
+        let round = &mut self.all[request_id];
         round.reads.clear();
         round.reads.try_extend_from_slice(reads).expect("a round has at most MOST_READS");
         token.clone_into(&mut round.token);
         round.answers.clear();
         round.bytes.clear();
-        (round.route, round.discards) = (route, 0);
-        (round.commands, round.lost, round.refusal) = ([0; MOST_READS], false, None);
+        round.route = route;
+        round.discards = 0;
+        round.commands = [0; MAX_READS];
+        round.lost = false;
+        round.refusal = None;
     }
 
     pub fn round(&mut self, part: Part) -> &mut Round {
-        &mut self.all[part.flight]
+        &mut self.all[part.request_id]
     }
 
-    /// Gives these places to a new command.
-    pub fn assign(&mut self, flight: Flight, places: Places) -> Part {
+    /// Assigns these reads to a new command, which supersedes any earlier command for them.
+    pub fn assign(&mut self, request_id: RequestId, indexes: ReadIndexes) -> Part {
         self.last_command += 1;
-        let round = &mut self.all[flight];
-        places.iter().for_each(|place| round.commands[place] = self.last_command);
-        round.missing.0 |= places.0;
-        Part { flight, places, command: self.last_command, is_fresh: false }
+        let round = &mut self.all[request_id];
+        indexes.iter().for_each(|index| round.commands[index] = self.last_command);
+        round.missing.0 |= indexes.0;
+        Part { request_id, indexes, command: self.last_command, is_fresh: false }
     }
 
-    /// All the places of the part's command, answered or not. They are sent again together, so that the reads of one list
-    /// are of one version.
-    pub fn places_of_command(&self, part: Part) -> Places {
-        let (commands, mut places) = (&self.all[part.flight].commands, Places::default());
-        (0..MOST_READS).filter(|&place| commands[place] == part.command).for_each(|place| places.add(place));
-        places
+    /// All reads of the part's command, whether answered or not. They are repeated together, so that the reads of one
+    /// list see one version.
+    pub fn indexes_of_command(&self, part: Part) -> ReadIndexes {
+        let commands = &self.all[part.request_id].commands;
+        let mut indexes = ReadIndexes::default();
+        (0..MAX_READS).filter(|&index| commands[index] == part.command).for_each(|index| indexes.add(index));
+        indexes
     }
 
     /// The items that the part reads, if it is still awaited.
     pub fn keys(&self, part: &Part) -> impl Iterator<Item = u64> {
-        let (round, command) = (self.all.get(part.flight), part.command);
-        let awaited = move |place| round.filter(|round| round.commands[place] == command)?.reads.get(place);
-        part.places.iter().filter_map(awaited).map(Read::key)
+        let (round, command) = (self.all.get(part.request_id), part.command);
+        let awaited = move |index| round.filter(|round| round.commands[index] == command)?.reads.get(index);
+        part.indexes.iter().filter_map(awaited).map(Read::key)
     }
 
     pub fn is_awaited(&self, part: Part) -> bool {
-        part.places.iter().next().is_some_and(|place| self.all[part.flight].commands[place] == part.command)
+        part.indexes
+            .iter()
+            .next()
+            .is_some_and(|index| self.all[part.request_id].commands[index] == part.command)
     }
 
-    /// Takes the reply to a part that is awaited, and hands the round over if that completes it.
+    /// Adds the reply to an awaited part. If that completes the round, it passes the round to `replies`.
     pub fn add(&mut self, part: Part, reply: Result<ReadReply, Failure>, replies: &mut impl Replies) {
-        let round = &mut self.all[part.flight];
-        round.missing.0 &= !part.places.0;
+        let round = &mut self.all[part.request_id];
+        round.missing.0 &= !part.indexes.0;
         let tickets = reply.as_ref().map_or(&[][..], |reply| &reply.answers.tickets);
-        for place in tickets.iter().filter_map(|&(at, _)| part.places.iter().nth(at)) {
-            round.missing.add(place);
+        for index in tickets.iter().filter_map(|&(at, _)| part.indexes.iter().nth(at)) {
+            round.missing.add(index);
         }
-        if part.places.len() == round.reads.len() && tickets.is_empty() {
+        if part.indexes.len() == round.reads.len() && tickets.is_empty() {
             self.in_flight -= 1;
-            return replies.read(part.flight, reply);
+            return replies.read(part.request_id, reply);
         }
         round.answers.items.resize(round.answers.items.len().max(round.reads.len()), Answer::Absent);
         match reply {
-            Ok(reply) if reply.answers.items.len() == part.places.len() => round.keep(part.places, &reply),
-            // The checker reports this as a reply of the wrong shape.
+            Ok(reply) if reply.answers.items.len() == part.indexes.len() => round.keep(part.indexes, &reply),
+            // Add a surplus answer, which the checker will report as a malformed reply.
             Ok(_) => round.answers.items.push(Answer::Absent),
             Err(Failure::Lost) => round.lost = true,
             Err(Failure::Refused(message)) => round.refusal = Some(message.into()),
         }
-        if round.missing == Places::default() {
+        if round.missing == ReadIndexes::default() {
             self.in_flight -= 1;
-            replies.read(part.flight, round.outcome());
+            replies.read(part.request_id, round.outcome());
         }
     }
 }
@@ -144,21 +151,24 @@ impl Round {
         match &self.refusal {
             Some(message) => Err(Failure::Refused(message)),
             None if self.lost => Err(Failure::Lost),
-            None => {
-                Ok(ReadReply { answers: &self.answers, bytes: &self.bytes, connections: self.connections })
-            }
+            None => Ok(ReadReply {
+                answers: &self.answers,
+                bytes: &self.bytes,
+                connection_ids: self.connection_ids,
+            }),
         }
     }
 
-    fn keep(&mut self, places: Places, part: &ReadReply) {
+    /// Copies a part's answers into the round, and adjusts their ranges to the round's buffers.
+    fn keep(&mut self, indexes: ReadIndexes, part: &ReadReply) {
         let shift = |span: &Span, by| span.start + by..span.end + by;
         let (bytes, links) = (self.bytes.len(), self.answers.links.len());
         self.bytes.extend_from_slice(part.bytes);
         let moved = |link: &Link| Link { data: shift(&link.data, bytes), position: link.position };
         self.answers.links.extend(part.answers.links.iter().map(moved));
-        for (place, answer) in places.iter().zip(&part.answers.items) {
-            self.connections[place] = part.connections[0];
-            self.answers.items[place] = match *answer {
+        for (index, answer) in indexes.iter().zip(&part.answers.items) {
+            self.connection_ids[index] = part.connection_ids[0];
+            self.answers.items[index] = match *answer {
                 Answer::Absent => Answer::Absent,
                 Answer::Object { version, ref kind, ref data } => {
                     Answer::Object { version, kind: shift(kind, bytes), data: shift(data, bytes) }

@@ -12,24 +12,25 @@ use std::time::Duration;
 use anyhow::bail;
 use arrayvec::ArrayVec;
 use liana_client::routing::Routes;
+use liana_protocol::resp::{Parsed, ReplyReader, Unreadable};
 
-use super::rounds::{Part, Places, Rounds};
+use super::rounds::{Part, ReadIndexes, Rounds};
 use super::{Liana, Slots, protocol, text};
 use crate::graph::{Id, Payloads};
-use crate::net::resp::{self, Parsed, Reader, Unreadable};
-use crate::net::{Pipe, Pipes, resolve};
-use crate::op::{Answers, MOST_READS, Read, Write};
-use crate::targets::{Client, Failure, Flight, Process, ReadReply, Replies, Target, WriteSession};
+use crate::net::call;
+use crate::net::{Connection, ConnectionPool, resolve};
+use crate::op::{Answers, MAX_READS, Read, Write};
+use crate::targets::{Client, Failure, ProcessMetrics, ReadReply, Replies, RequestId, Target, WriteSession};
 
-/// The connections of one thread to one follower. A write holds one for as long as it takes to cross the world.
-const POOL: usize = 128;
+/// How many connections one thread has to one follower. A write occupies a connection until it is committed.
+const CONNECTIONS_PER_FOLLOWER: usize = 128;
 
 /// What the client sends as one request.
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Requests {
-    /// Each id's command goes by itself
+    /// Each id's command is a separate request
     Commands,
-    /// The commands of one round that have the same owner go together, as in a cluster client's pipeline
+    /// The commands of one round that have the same owner are one request, as in a cluster client's pipeline
     Pipelines,
 }
 
@@ -39,10 +40,11 @@ pub struct StockCluster {
 }
 
 pub struct StockClient<'a> {
-    /// Each follower's pool is a run of [`POOL`] of them.
-    pipes: Pipes<Command>,
+    /// Each follower has [`CONNECTIONS_PER_FOLLOWER`] consecutive connections.
+    pool: ConnectionPool<Command>,
     routes: Routes,
-    /// For each follower, the requests that wait for a connection. The lane's limit on flights bounds them.
+    /// The requests that wait for a connection to each follower. The worker's limit on requests in flight bounds
+    /// them.
     waiting: Vec<VecDeque<Request>>,
     requests: Requests,
     rounds: Rounds,
@@ -52,13 +54,13 @@ pub struct StockClient<'a> {
 
 #[derive(Default)]
 struct Request {
-    commands: ArrayVec<Command, MOST_READS>,
+    commands: ArrayVec<Command, MAX_READS>,
     bytes: Vec<u8>,
 }
 
 enum Command {
     Read(Part),
-    Write(Flight),
+    Write(RequestId),
 }
 
 impl Target for StockCluster {
@@ -78,13 +80,15 @@ impl Target for StockCluster {
     }
 
     fn connect<'a>(&self, region: &str, payloads: &'a Payloads) -> anyhow::Result<StockClient<'a>> {
-        let slots = resp::call(self.liana.followers(region)?[0], &["CLUSTER", "SLOTS"], parse_slots)?;
+        let slots = call(self.liana.followers(region)?[0], &["CLUSTER", "SLOTS"], parse_slots)?;
         let mut followers: Vec<_> = slots.iter().map(|(address, _)| address.as_str()).collect();
         followers.sort_unstable();
         followers.dedup();
         let addresses = followers.iter().copied().map(resolve).collect::<Result<Vec<SocketAddr>, _>>()?;
         Ok(StockClient {
-            pipes: Pipes::open(addresses.iter().flat_map(|&address| [address; POOL]))?,
+            pool: ConnectionPool::open(
+                addresses.iter().flat_map(|&address| [address; CONNECTIONS_PER_FOLLOWER]),
+            )?,
             routes: Routes::new(&followers, &slots),
             waiting: followers.iter().map(|_| VecDeque::new()).collect(),
             requests: self.requests,
@@ -94,13 +98,13 @@ impl Target for StockCluster {
         })
     }
 
-    fn sample(&self) -> BTreeMap<String, Option<Process>> {
+    fn sample(&self) -> BTreeMap<String, Option<ProcessMetrics>> {
         self.liana.sample()
     }
 }
 
-/// Each range, with its owner's address.
-fn parse_slots(reply: &mut Reader) -> Parsed<Slots> {
+/// Parses `CLUSTER SLOTS` into each range with its owner's address.
+fn parse_slots(reply: &mut ReplyReader) -> Parsed<Slots> {
     let rows = (0..reply.array()?).map(|_| {
         reply.array_of(3)?;
         let slots = reply.integer()? as u16..=reply.integer()? as u16;
@@ -116,84 +120,88 @@ impl StockClient<'_> {
     fn queue(&mut self, id: Id, command: Command) -> &mut Vec<u8> {
         let waiting = &mut self.waiting[self.routes.owner(id.0)];
         let is_of_same_round = |last: &Request| match (&last.commands[0], &command) {
-            (Command::Read(earlier), Command::Read(part)) => earlier.flight == part.flight,
+            (Command::Read(earlier), Command::Read(part)) => earlier.request_id == part.request_id,
             _ => false,
         };
         if self.requests == Requests::Commands || !waiting.back().is_some_and(is_of_same_round) {
             waiting.push_back(Request::default());
         }
-        let request = waiting.back_mut().expect("there is one now");
+        let request = waiting.back_mut().expect("the queue is not empty");
         request.commands.push(command);
         &mut request.bytes
     }
 
-    /// Takes the reply to the pipe's first command, if all of it has come.
+    /// Takes the reply to the connection's oldest command, if all of it has arrived.
     fn take(&mut self, index: usize, replies: &mut impl Replies) -> Parsed<()> {
-        let pipe = &mut self.pipes.all[index];
-        let (command, bytes) = pipe.reply().ok_or(Unreadable::Incomplete)?;
-        let mut reader = Reader::new(bytes);
+        let connection = &mut self.pool.all[index];
+        let (command, bytes) = connection.reply().ok_or(Unreadable::Incomplete)?;
+        let mut reader = ReplyReader::new(bytes);
         match command {
-            Command::Write(flight) => replies.written(*flight, protocol::parse_write(&mut reader)?),
+            Command::Write(request_id) => replies.written(*request_id, protocol::parse_write(&mut reader)?),
             Command::Read(part) => {
                 let outcome = protocol::parse_reads(&mut reader, &mut self.answers)?;
-                let connections = [u64::from(pipe.openings) << 32 | index as u64; MOST_READS];
-                let reply = ReadReply { answers: &self.answers, bytes: &bytes[..reader.at], connections };
+                let connection_ids = [u64::from(connection.openings) << 32 | index as u64; MAX_READS];
+                let reply =
+                    ReadReply { answers: &self.answers, bytes: &bytes[..reader.consumed()], connection_ids };
                 self.rounds.add(*part, outcome.map(|()| reply), replies);
             }
         }
-        pipe.consume(reader.at);
+        connection.consume(reader.consumed());
         Ok(())
     }
 }
 
 impl Client for StockClient<'_> {
-    fn read(&mut self, flight: Flight, _route: usize, reads: &[Read], token: &[u8]) -> bool {
-        self.rounds.begin(flight, 0, reads, token);
+    fn read(&mut self, request_id: RequestId, _route: usize, reads: &[Read], token: &[u8]) -> bool {
+        self.rounds.begin(request_id, 0, reads, token);
         for (first, id) in reads.iter().map(Read::subject).enumerate() {
-            let mut places = Places::default();
-            (0..reads.len()).filter(|&at| reads[at].subject() == id).for_each(|at| places.add(at));
-            if places.iter().next() == Some(first) {
-                let part: ArrayVec<_, MOST_READS> = places.iter().map(|at| reads[at]).collect();
-                let command = Command::Read(self.rounds.assign(flight, places));
+            let mut indexes = ReadIndexes::default();
+            (0..reads.len()).filter(|&at| reads[at].subject() == id).for_each(|at| indexes.add(at));
+            if indexes.iter().next() == Some(first) {
+                let part: ArrayVec<_, MAX_READS> = indexes.iter().map(|at| reads[at]).collect();
+                let command = Command::Read(self.rounds.assign(request_id, indexes));
                 protocol::encode_reads(self.queue(id, command), &part, token, None);
             }
         }
         true
     }
 
-    fn write(&mut self, flight: Flight, write: Write, session: Option<WriteSession>) -> bool {
+    fn write(&mut self, request_id: RequestId, write: Write, session: Option<WriteSession>) -> bool {
         let payloads = self.payloads;
-        let out = self.queue(write.witness().subject(), Command::Write(flight));
+        let out = self.queue(write.verifying_read().subject(), Command::Write(request_id));
         protocol::encode_write(out, write, session, payloads);
         true
     }
 
     fn send(&mut self) {
-        for (pool, waiting) in self.pipes.all.chunks_mut(POOL).zip(&mut self.waiting) {
-            let is_free = |pipe: &&mut Pipe<Command>| pipe.is_up() && pipe.in_flight() == 0;
-            for pipe in pool.iter_mut().filter(is_free) {
+        for (followers_connections, waiting) in
+            self.pool.all.chunks_mut(CONNECTIONS_PER_FOLLOWER).zip(&mut self.waiting)
+        {
+            let is_free =
+                |connection: &&mut Connection<Command>| connection.is_up() && connection.in_flight() == 0;
+            for connection in followers_connections.iter_mut().filter(is_free) {
                 let Some(Request { commands, mut bytes }) = waiting.pop_front() else { break };
-                // The first command takes all of the bytes along.
-                commands.into_iter().for_each(|command| pipe.request(command).append(&mut bytes));
+                // The bytes of all the commands are appended together with the first.
+                commands.into_iter().for_each(|command| connection.request(command).append(&mut bytes));
             }
         }
-        self.pipes.send();
+        self.pool.send();
     }
 
     fn receive(&mut self, timeout: Duration, replies: &mut impl Replies) -> anyhow::Result<()> {
-        self.pipes.wait(timeout)?;
-        for index in 0..self.pipes.all.len() {
+        self.pool.wait(timeout)?;
+        for index in 0..self.pool.all.len() {
             loop {
                 match self.take(index, replies) {
                     Ok(()) => {}
                     Err(Unreadable::Incomplete) => break,
-                    Err(Unreadable::Malformed) => bail!(Unreadable::describe(self.pipes.all[index].unread())),
+                    Err(Unreadable::Malformed) => bail!(Unreadable::describe(self.pool.all[index].unread())),
                 }
             }
-            while let Some(command) = self.pipes.all[index].lost() {
+            while let Some(command) = self.pool.all[index].lost() {
                 match command {
                     Command::Read(part) => self.rounds.add(part, Err(Failure::Lost), replies),
-                    Command::Write(flight) => replies.written(flight, Err(Failure::Lost)),
+                    Command::Write(request_id) => replies.written(request_id, Err(Failure::Lost)),
                 }
             }
         }

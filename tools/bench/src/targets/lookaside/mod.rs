@@ -1,4 +1,5 @@
-//! Redis as a look-aside cache over PostgreSQL, on this machine: what a team would build instead.
+//! The baseline that a team would build instead of Liana: Redis as a look-aside cache over PostgreSQL, on this
+//! machine.
 
 mod client;
 mod round;
@@ -12,15 +13,15 @@ use std::process::Command;
 
 use anyhow::{Context, ensure};
 
-use super::{Process, Target, family_usage};
+use super::{ProcessMetrics, Target, process_tree_usage};
 use crate::graph::Payloads;
-use crate::net::resp;
+use crate::net::call;
 use client::LookAsideClient;
 
 const REGION: &str = "local";
 
 pub struct LookAside {
-    /// Keys are spread over these by hash.
+    /// The Redis servers, over which keys are spread by hash.
     redis: Vec<SocketAddr>,
     database: SocketAddr,
     postmaster: u32,
@@ -57,7 +58,7 @@ impl Target for LookAside {
         self.psql(&[include_str!("schema.sql")])
     }
 
-    /// Puts each list's links side by side, and leaves no work for the measured run.
+    /// Stores each list's links contiguously, and finishes all background work before the measurement.
     fn settle(&self) -> anyhow::Result<()> {
         self.psql(&["CLUSTER links USING newest", "VACUUM FULL lists", "VACUUM FREEZE ANALYZE", "CHECKPOINT"])
     }
@@ -66,24 +67,26 @@ impl Target for LookAside {
         LookAsideClient::connect(&self.redis, self.database, payloads)
     }
 
-    fn sample(&self) -> BTreeMap<String, Option<Process>> {
+    fn sample(&self) -> BTreeMap<String, Option<ProcessMetrics>> {
         let caches =
             self.redis.iter().map(|&address| (format!("redis-{}", address.port()), sample_redis(address)));
-        let all = caches.chain([("postgresql".into(), family_usage(self.postmaster))]);
-        all.map(|(name, process)| (name, process.map(|process| Process { region: REGION.into(), ..process })))
-            .collect()
+        let all = caches.chain([("postgresql".into(), process_tree_usage(self.postmaster))]);
+        all.map(|(name, process)| {
+            (name, process.map(|process| ProcessMetrics { region: REGION.into(), ..process }))
+        })
+        .collect()
     }
 }
 
-fn sample_redis(address: SocketAddr) -> Option<Process> {
-    let info = resp::call(address, &["INFO"], |reply| reply.bulk().map(<[u8]>::to_vec)).ok()?;
+fn sample_redis(address: SocketAddr) -> Option<ProcessMetrics> {
+    let info = call(address, &["INFO"], |reply| reply.bulk().map(<[u8]>::to_vec)).ok()?;
     let info = String::from_utf8(info).ok()?;
     let field =
         |name| info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':')?.parse::<f64>().ok());
-    Some(Process {
+    Some(ProcessMetrics {
         hits: field("keyspace_hits")?,
         misses: field("keyspace_misses")?,
         cache_bytes: field("used_memory")?,
-        ..family_usage(field("process_id")? as u32)?
+        ..process_tree_usage(field("process_id")? as u32)?
     })
 }

@@ -2,12 +2,12 @@
 
 use arrayvec::ArrayVec;
 
-use crate::graph::{Id, Position};
-use crate::op::{Answer, Answers, Link, MOST_READS, Query, Read, Span};
+use crate::graph::{Id, LinkPosition};
+use crate::op::{Answer, Answers, Link, MAX_READS, Query, Read, Span};
 
 #[derive(Default)]
 pub struct Round {
-    pub reads: ArrayVec<Read, MOST_READS>,
+    pub reads: ArrayVec<Read, MAX_READS>,
     pub answers: Answers,
     pub bytes: Vec<u8>,
     pub unanswered: usize,
@@ -22,11 +22,11 @@ impl Round {
         self.unanswered = reads.len();
     }
 
-    /// Answers one read, unless the blob is a list's head and the read goes beyond it.
-    pub fn answer(&mut self, place: usize, blob: &[u8], is_head: bool) -> bool {
+    /// Answers one read from a blob. Returns false if the blob is a list's head and the read goes beyond it.
+    pub fn answer(&mut self, index: usize, blob: &[u8], is_head: bool) -> bool {
         let mut blob = Blob { bytes: blob, at: 0, base: self.bytes.len() };
         let version = blob.number();
-        self.answers.items[place] = match self.reads[place] {
+        self.answers.items[index] = match self.reads[index] {
             Read::Object(_) if version == 0 => Answer::Absent,
             Read::Object(_) => Answer::Object { version, kind: blob.sized(), data: blob.rest() },
             Read::List(_, query) => {
@@ -45,7 +45,7 @@ impl Round {
     }
 }
 
-/// Keeps those of a list's newest links that answer the query. Returns false if more are needed.
+/// Keeps those of a list's newest links that answer the query. Returns false if the query needs older links too.
 fn narrow(links: &mut Vec<Link>, query: Query, count: u64) -> bool {
     let mut complete = links.len() as u64 == count;
     let wanted = match query {
@@ -72,7 +72,8 @@ fn narrow(links: &mut Vec<Link>, query: Query, count: u64) -> bool {
     complete || links.len() as u64 == wanted
 }
 
-/// Reads a blob that will lie at `base` in the round's bytes. Past its end, all is zero or empty.
+/// A cursor over a blob that will be copied to offset `base` of the round's bytes. Past the blob's end, it reads
+/// zeros and empty ranges.
 struct Blob<'a> {
     bytes: &'a [u8],
     at: usize,
@@ -96,10 +97,11 @@ impl Blob<'_> {
     }
 
     fn link(&mut self) -> Option<Link> {
-        (self.at < self.bytes.len()).then(|| Link {
-            position: Position { id2: Id(self.number()), time: self.number() },
-            data: self.sized(),
-        })
+        if self.at >= self.bytes.len() {
+            return None;
+        }
+        let position = LinkPosition { id2: Id(self.number()), time: self.number() };
+        Some(Link { position, data: self.sized() })
     }
 
     fn take(&mut self, length: usize) -> Span {

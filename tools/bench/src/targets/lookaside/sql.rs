@@ -5,10 +5,10 @@ use crate::net::postgres::Parameter::{Bytes, Null, Number, Numbers};
 use crate::net::postgres::execute;
 use crate::op::{Query, Read, Write};
 
-/// A cached list holds its version, its count and so many of its newest links.
+/// A cached list, or *head*, holds the list's version, its count and this many of its newest links.
 const HEAD_LINKS: u64 = 16;
 
-/// An empty blob stands for an absent object, or a list that was never written.
+/// Builds a statement that reads lists. An empty blob means a list that was never written.
 macro_rules! lists {
     ($arrays:literal, $columns:literal, $links:literal) => {
         concat!(
@@ -49,16 +49,18 @@ const RETYPE_LINK: usize = 7;
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Fetch {
-    /// These two are cached.
+    /// An object, which is then cached.
     Object,
+    /// A list's head, which is then cached.
     Head,
-    /// These two serve what a list's head cannot, and are not cached.
+    /// One link that is not in its list's head. It is not cached.
     Link,
-    Stretch,
+    /// Links beyond their list's head. They are not cached.
+    Range,
 }
 
 impl Fetch {
-    pub const ALL: [Fetch; 4] = [Fetch::Object, Fetch::Head, Fetch::Link, Fetch::Stretch];
+    pub const ALL: [Fetch; 4] = [Fetch::Object, Fetch::Head, Fetch::Link, Fetch::Range];
 
     pub fn is_cached(self) -> bool {
         matches!(self, Fetch::Object | Fetch::Head)
@@ -66,7 +68,7 @@ impl Fetch {
 
     pub fn encode(self, out: &mut Vec<u8>, reads: &[Read]) {
         let columns = [1, 1, 2, 6][self as usize];
-        let column = |place| Numbers(reads.iter().map(|read| arguments(read)[place]).collect());
+        let column = |index| Numbers(reads.iter().map(|read| arguments(read)[index]).collect());
         let limit = (self == Fetch::Head).then_some(Number(HEAD_LINKS));
         execute(out, self as usize, &(0..columns).map(column).chain(limit).collect::<Vec<_>>());
     }
@@ -114,5 +116,5 @@ pub fn encode_write(out: &mut Vec<u8>, write: Write, payloads: &Payloads) -> Vec
             None
         }
     };
-    [write.witness().key()].into_iter().chain(also_stale).collect()
+    [write.verifying_read().key()].into_iter().chain(also_stale).collect()
 }

@@ -1,4 +1,4 @@
-//! What the generator saw in one region. Tallies add up, across threads and machines.
+//! What the load generator saw in one region. These statistics can be added up across threads and machines.
 
 use std::time::Duration;
 
@@ -13,29 +13,29 @@ pub const DEADLINE: Duration = Duration::from_millis(100);
 pub const NEVER: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Tally {
+pub struct Stats {
     /// From the time that a render was due to its last answer.
     pub latency: Latencies,
-    /// For each second, of the renders that were due in it.
+    /// The renders that were due in each second.
     pub seconds: Vec<Second>,
     pub failed: u64,
     pub first_error: Option<String>,
     pub retried_rounds: u64,
-    /// These include the time before measuring starts.
+    /// Unlike the other counts, these include the time before measuring starts.
     #[serde(default)]
     pub hedges: Hedges,
     pub wrong: u64,
     pub first_wrong: Option<String>,
     pub stale_reads: u64,
     pub stalest_seconds: f64,
-    /// Rounds that were staler than the target promises to be, faults aside.
+    /// Rounds that were staler than the target promises to be when there is no fault.
     pub overdue: u64,
     /// Writes offered. Those that were acknowledged are in `write_latency`.
     pub writes: u64,
     pub write_latency: Latencies,
-    /// How late the generator was in starting each render. It is part of `latency`.
+    /// How late the load generator was in starting each render. This delay is part of `latency`.
     pub start_delay: Latencies,
-    pub generator_cpu_seconds: f64,
+    pub load_generator_cpu_seconds: f64,
     pub busiest_thread_cpu_seconds: f64,
 }
 
@@ -46,7 +46,7 @@ pub struct Second {
     /// The renders that ended in an error. The others that were not on time were answered late.
     #[serde(default)]
     pub failed: u64,
-    /// The most that the generator itself was late in starting one.
+    /// The load generator's longest delay in starting a render.
     pub start_delay_ms: u64,
 }
 
@@ -65,7 +65,7 @@ impl Second {
     }
 }
 
-impl Tally {
+impl Stats {
     pub fn record_start(&mut self, due: Duration, delay: Duration) {
         self.start_delay.record(delay);
         self.add_second(
@@ -99,7 +99,9 @@ impl Tally {
 
     pub fn record_staleness(&mut self, staleness: Staleness, promised: bool) {
         if staleness.reads > 0 {
-            self.overdue += u64::from(promised && staleness.worst > CONVERGENCE);
+            if promised && staleness.worst > CONVERGENCE {
+                self.overdue += 1;
+            }
             self.stale_reads += staleness.reads;
             self.stalest_seconds = self.stalest_seconds.max(staleness.worst.as_secs_f64());
         }
@@ -113,7 +115,7 @@ impl Tally {
         self.writes.saturating_sub(self.write_latency.count())
     }
 
-    pub fn add(&mut self, other: &Tally) {
+    pub fn add(&mut self, other: &Stats) {
         self.latency.add(&other.latency);
         (0..).zip(&other.seconds).for_each(|(index, &second)| self.add_second(index, second));
         self.failed += other.failed;
@@ -128,7 +130,7 @@ impl Tally {
         self.writes += other.writes;
         self.write_latency.add(&other.write_latency);
         self.start_delay.add(&other.start_delay);
-        self.generator_cpu_seconds += other.generator_cpu_seconds;
+        self.load_generator_cpu_seconds += other.load_generator_cpu_seconds;
         self.busiest_thread_cpu_seconds =
             self.busiest_thread_cpu_seconds.max(other.busiest_thread_cpu_seconds);
     }

@@ -6,7 +6,7 @@ cd "$(dirname "$0")/../.."
 . scripts/lib/server.sh
 . scripts/lib/venv.sh
 
-suites=${*:-python typescript go threadleaf tutorial cluster}
+suites=${*:-python typescript go threadleaf tutorial examples cluster}
 port=${PORT:-14000}
 export LIANA_BIN LIANA_ADDR=127.0.0.1:$port LIANA_DIR=$scratch/dev
 LIANA_BIN=$(realpath "$liana")
@@ -51,6 +51,17 @@ test_tutorial() {
     use_venv clients scripts/test/requirements.txt
     stop_server
     PORT=$port "$venv/bin/pytest" -q -p no:cacheprovider docs/test_tutorial.py
+}
+
+# The documents' examples run one after another on one standalone server.
+test_examples() {
+    use_venv clients scripts/test/requirements.txt
+    scripts/install.sh node
+    (cd clients/typescript && npm ci --no-audit --no-fund)
+    stop_server
+    start_server serve --data "$scratch/examples" --port "$port" --http-port $((port + 1)) --cluster-port $((port + 2))
+    PORT=$port "$venv/bin/pytest" -q -p no:cacheprovider docs/test_examples.py
+    stop_server
 }
 
 # Stock Redis Cluster clients, each against a cluster of its own. CLIENTS names them; `make test-cluster-clients` has all.

@@ -5,13 +5,13 @@
 //!
 //! # async fn feed(cookie: &str) -> liana_client::Result<()> {
 //! let client = Client::connect("127.0.0.1:7379").await?;
-//! client.define("likes", Some("liked-by")).await?;
+//! client.define("likes", Some("liked_by")).await?;
 //!
 //! let mut session: Session = cookie.parse()?;
 //! let post = client.add_object("post", "hello").session(&mut session).await?.result;
 //! client.add_link(7, "likes", post).session(&mut session).await?;
 //!
-//! let batch = (item::object(post), item::range(post, "liked-by", 0, 10), item::link(7, "likes", post));
+//! let batch = (item::object(post), item::range(post, "liked_by", 0, 10), item::link(7, "likes", post));
 //! let (post, likes, mine) = client.read(batch).session(&session).await?;
 //! assert!(post.is_some() && likes.count == 1 && mine.is_some());
 //! let cookie = session.to_string();

@@ -76,6 +76,9 @@ pub const HEDGE_AFTER: Millis = 20;
 /// The waiting misses are searched for overdue ones at most this often.
 pub const HEDGE_SEARCH_EVERY: Millis = 2;
 
+/// The same, while so many misses are waiting that only a few of them may be hedged.
+pub const BACKLOG_SEARCH_EVERY: Millis = 50;
+
 /// A hedge that has had no answer for this long is forgotten.
 pub const HEDGE_EXPIRY: Millis = 1000;
 

@@ -33,10 +33,13 @@ use crate::context::PartitionContext;
 use crate::job::{ClientId, ReadJob, ReplyId};
 use crate::shared::{ItemState, PartitionView};
 use crate::source::seen_versions::SeenVersion;
-use crate::timeouts::{HEDGE_AFTER, HEDGE_EXPIRY, HEDGE_SEARCH_EVERY};
+use crate::timeouts::{BACKLOG_SEARCH_EVERY, HEDGE_AFTER, HEDGE_EXPIRY, HEDGE_SEARCH_EVERY};
 
-/// With this many misses waiting, the leaders are overloaded, and hedges would make that worse.
+/// With this many misses waiting, the region's leaders may all be overloaded, and hedges would add to that.
 const MAX_MISSES_FOR_HEDGING: usize = 2048;
+/// But one slow leader causes the same backlog, and only a hedge can tell the two cases apart. So each search of a backlog
+/// still sends this many, as probes.
+const PROBES_PER_SEARCH: usize = 4;
 
 /// The hedges that one partition has sent.
 #[derive(Default)]
@@ -46,6 +49,8 @@ pub struct Hedges {
     sent: BTreeMap<u64, SentHedge>,
     /// When the misses may next be searched for overdue ones.
     search_at: Millis,
+    /// How many more hedges the present search may send.
+    allowance: usize,
 }
 
 struct SentHedge {
@@ -140,6 +145,11 @@ impl Hedges {
         if let Some(source) = source {
             self.leaders.note_overdue(source, asked_at);
         }
+        if self.allowance == 0 {
+            // The read may be hedged after all, once the backlog has cleared.
+            read.is_hedged = false;
+            return;
+        }
         if status != RequestStatus::Sent {
             context.activity.hedges.diverted += 1;
         } else if self.leaders.spend_budget() {
@@ -147,6 +157,10 @@ impl Hedges {
         } else {
             context.activity.hedges.over_budget += 1;
             return;
+        }
+        self.allowance -= 1;
+        if let Some(source) = source {
+            self.leaders.note_race(source);
         }
         let request = context.next_request();
         let key = read.key;
@@ -166,12 +180,18 @@ impl Misses {
     #[inline]
     pub fn hedge(&mut self, context: &mut PartitionContext) {
         let is_due = context.has_second_copies && context.now.steady >= self.hedges.search_at;
-        if is_due && (1..MAX_MISSES_FOR_HEDGING).contains(&(self.len() + context.admission.queued())) {
-            self.hedges.search_at = context.now.steady + HEDGE_SEARCH_EVERY;
-            self.visit_waiting(|hedges, read, waiting_at, wait| {
-                hedges.consider(read, waiting_at, wait, context)
-            });
+        let waiting = self.len() + context.admission.queued();
+        if !is_due || waiting == 0 {
+            return;
         }
+        let (interval, allowance) = if waiting < MAX_MISSES_FOR_HEDGING {
+            (HEDGE_SEARCH_EVERY, usize::MAX)
+        } else {
+            (BACKLOG_SEARCH_EVERY, PROBES_PER_SEARCH)
+        };
+        self.hedges.search_at = context.now.steady + interval;
+        self.hedges.allowance = allowance;
+        self.visit_waiting(|hedges, read, waiting_at, wait| hedges.consider(read, waiting_at, wait, context));
     }
 
     /// Answers the hedged read, unless the source has answered first or the second copy's answer cannot be

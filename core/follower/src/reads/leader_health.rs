@@ -31,9 +31,11 @@ struct Leader {
     heard_at: Millis,
     /// A miss is overdue, and nothing at all has arrived from the leader since that miss was sent.
     is_silent: bool,
-    /// This and the next two counts are for the present period.
+    /// This and the next three counts are for the present period.
     misses: u32,
     overdue: u32,
+    /// The overdue misses that the second copy was asked for too. The budget may allow only a sample of them.
+    races: u32,
     lost_races: u32,
     slow_periods: u32,
 }
@@ -56,6 +58,10 @@ impl LeaderHealth {
         let leader = self.of(leader);
         leader.overdue += 1;
         leader.is_silent |= leader.heard_at <= asked_at;
+    }
+
+    pub fn note_race(&mut self, leader: NodeId) {
+        self.of(leader).races += 1;
     }
 
     /// The second copy has answered before this leader did.
@@ -89,10 +95,11 @@ impl LeaderHealth {
         }
         self.period_ends_at = now.steady + PERIOD;
         for (node, leader) in (0..).zip(&mut self.leaders).filter(|(_, leader)| leader.misses > 0) {
-            let is_slow = 10 * leader.overdue > leader.misses && 2 * leader.lost_races > leader.overdue;
+            let is_slow = 10 * leader.overdue > leader.misses && 2 * leader.lost_races > leader.races;
             leader.slow_periods = if is_slow { leader.slow_periods + 1 } else { 0 };
             leader.misses = 0;
             leader.overdue = 0;
+            leader.races = 0;
             leader.lost_races = 0;
             if leader.slow_periods == SLOW_PERIODS {
                 leader.slow_periods = 0;
@@ -114,6 +121,28 @@ impl LeaderHealth {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Every miss is overdue for three periods, but only five in each period are hedged.
+    fn slow_leaders_after_sampling(lost_races: u32) -> Vec<NodeId> {
+        let mut health = LeaderHealth::default();
+        let mut slow = Vec::new();
+        for period in 1..=SLOW_PERIODS {
+            for _ in 0..1000 {
+                health.note_miss(0);
+                health.note_overdue(0, 0);
+            }
+            (0..5).for_each(|_| health.note_race(0));
+            (0..lost_races).for_each(|_| health.note_lost_race(0));
+            slow.extend(health.take_slow(Now { steady: Millis::from(period) * PERIOD, wall_us: 0 }));
+        }
+        slow
+    }
+
+    #[test]
+    fn a_few_hedges_tell_a_slow_leader_from_an_overloaded_region() {
+        assert_eq!(slow_leaders_after_sampling(4), [0]);
+        assert_eq!(slow_leaders_after_sampling(2), []);
+    }
 
     #[test]
     fn hedges_stay_within_a_twentieth_of_the_misses_and_overload_cancels_what_was_saved_up() {

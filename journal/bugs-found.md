@@ -496,3 +496,14 @@ Seeds 402359 and 416739 gave the same message, but in them the check was wrong. 
 - **Symptom.** In damage seed 600917, one of 10,000, a recovered shard never elected a primary again. No data was lost, and no answer was wrong.
 - **Cause.** The operator recovered the shard on a node that the recovered catalog no longer named for it. That node was protected while it was the only voter, but not in the next step, the joint configuration with the proper voters. A new cluster config arrived during that step, and the node deleted its replica. The others could not leave the joint configuration without it.
 - **Fix.** A replica is kept while it is a voter and its log is later than the shard's last move. This replaced an exception for voters that only one of the two paths to a deletion had.
+
+## Four damage seeds in which the simulator was wrong
+
+These were the only failures in the 40,000 damage seeds from 610000. In each, the cluster had behaved as promised.
+
+| Seed | What happened | The correction |
+|---|---|---|
+| 611162 | All voters came back on old disks and forked. The primary truncated the entry at the fork in the iteration that applied it, so the simulator could not see the fork, and took the fork's entries for the true log. | When that entry is gone, a replica also counts as forked if its version is below the entry's, or if it has itself reported the divergence. |
+| 616526 | Every node lost the last three cluster configs. The simulator still waited for the newest of them to take effect. | After a recovery of the catalog, if every node is running, the simulator goes by the newest config that survives. |
+| 619968 | The chosen copy had lost an outbox cursor, so it skipped an inverse write at the end of its log. `liana recover` had reported that damage, and the operator had accepted it. The check allowed the write to have a different effect, but not to have none. | With that kind of damage reported, a list may also be exactly as the copy had applied it. We considered guessing the cursor from the log. A wrong guess would drop an earlier inverse write that is still on its way, so we did not. |
+| 623971 | The simulator itself panicked, when it wrote a report of damage to a full disk. | It writes that report whether or not the disk is full. |

@@ -87,6 +87,11 @@ impl MemoryEngine {
         self.state().full = full;
     }
 
+    /// Whether [`MemoryEngine::set_full`] is in force.
+    pub fn is_full(&self) -> bool {
+        self.state().full
+    }
+
     /// Makes a range of keys unreadable, as a bad block would.
     pub fn damage(&self, space: Space, range: Range<RawKey>) {
         let block = BadBlock { space, range, found: Arc::default() };

@@ -125,12 +125,22 @@ impl ExpectedCopy<'_> {
         match found {
             None => truth.value == Value::Nothing || may_be_partial || (is_uncertain && key.is_object()),
             Some(found) if (found.version, &found.value) == (truth.version, &truth.value) => true,
+            Some(found) if self.may_have_skipped_inverse_writes(key, found) => true,
             Some(found) if is_uncertain => found.version > self.applied || may_be_partial,
             Some(found) => {
                 let is_part = found.links().iter().all(|link| truth.links().contains(link));
                 may_be_partial && !key.is_object() && is_part
             }
         }
+    }
+
+    /// A copy that has lost its outbox cursors cannot tell that an unapplied inverse write is the next in its sequence, and
+    /// the operator is told so. The list must then be exactly as the copy had applied it.
+    fn may_have_skipped_inverse_writes(&self, key: Key, found: &State) -> bool {
+        let as_applied = self.items.last_where(key, |state| state.version <= self.applied);
+        !key.is_object()
+            && self.report.unreadable.contains(&Unreadable::Bookkeeping)
+            && (found.version, &found.value) == (as_applied.version, &as_applied.value)
     }
 }
 

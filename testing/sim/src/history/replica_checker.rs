@@ -132,13 +132,17 @@ impl ReplicaChecker {
         let log = &self.logs[usize::from(shard)];
         let index = position.entry.index.min(log.len() as u64 - 1);
         let truth = log[index as usize];
+        let has_noticed = replica.loss(Now::default()) == Some(Loss::Divergence);
         let has_left = if index == position.entry.index {
             !truth.is_at(&position)
+        } else if let Some(term) = replica.term_at(index) {
+            term != truth.term || nonce_after(replica, index).is_some_and(|nonce| nonce != truth.nonce)
         } else {
-            replica.term_at(index).is_some_and(|term| term != truth.term)
+            // The replica has truncated that entry already, so only its state can show that it missed the entry.
+            has_noticed
+                || position.version < truth.version
                 || nonce_after(replica, index).is_some_and(|nonce| nonce != truth.nonce)
         };
-        let has_noticed = replica.loss(Now::default()) == Some(Loss::Divergence);
         let has_true_state =
             || log.iter().any(|it| (it.version, it.nonce) == (position.version, position.nonce));
         if has_left && !has_noticed && !has_true_state() {

@@ -87,7 +87,10 @@ impl World {
         let (space, key) = damage.row();
         batch.cleared.push((space, BadBlock::between(space, &key, &key).range));
         batch.values.insert((space, key), Some(Bytes::new()));
-        disk.write(Arc::new(batch)).expect("a disk has room after a power cut");
+        let was_full = disk.is_full();
+        disk.set_full(false);
+        disk.write(Arc::new(batch)).expect("only a full disk refuses a write");
+        disk.set_full(was_full);
         disk.sync(usize::MAX);
     }
 }

@@ -124,6 +124,14 @@ impl World {
         self.machine(node).config()
     }
 
+    /// If every node is running and all have forgotten the newest cluster config, goes back to the newest that survives.
+    pub fn forget_lost_config(&mut self) {
+        let configs: Option<Vec<_>> = self.machines.iter().map(Machine::config).collect();
+        if let Some(newest) = configs.into_iter().flatten().max_by_key(|config| config.epoch()) {
+            self.environment.topology = newest.clone();
+        }
+    }
+
     /// The newest cluster config that any node has had.
     pub fn topology(&self) -> &Arc<Topology> {
         &self.environment.topology

@@ -116,6 +116,9 @@ fn recover(shard: ShardId, reachable: &[NodeId], has_faults: bool, scenario: &mu
         }
     }
     scenario.cluster.recover(shard, (node, copy.number), reachable)?;
+    if is_catalog {
+        scenario.cluster.world.forget_lost_config();
+    }
     if is_catalog && !scenario.cluster.has_link_types(node) {
         scenario.totals.count_outcome("runs ended with a catalog that had lost its link types");
         return Ok(false);

@@ -60,7 +60,9 @@ fn part(part: &Unreadable) -> String {
         Unreadable::Links { first, last } => {
             format!("unreadable links of long lists with {}", ids(first, last))
         }
-        Unreadable::Bookkeeping => "unreadable ONCE keys or undelivered inverse writes".into(),
+        Unreadable::Bookkeeping => {
+            "unreadable ONCE keys, or inverse writes on their way to or from this shard".into()
+        }
         Unreadable::Unverified => {
             "an unknown number of rows, perhaps none: the copy cannot be verified".into()
         }

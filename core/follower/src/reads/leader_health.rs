@@ -102,7 +102,8 @@ impl LeaderHealth {
             leader.races = 0;
             leader.lost_races = 0;
             if leader.slow_periods == SLOW_PERIODS {
-                leader.slow_periods = 0;
+                // When the follower tries this leader again, one slow period is enough to show that nothing has changed.
+                leader.slow_periods -= 1;
                 slow.push(node);
             }
         }
@@ -141,7 +142,7 @@ mod tests {
     #[test]
     fn a_few_hedges_tell_a_slow_leader_from_an_overloaded_region() {
         assert_eq!(slow_leaders_after_sampling(4), [0]);
-        assert_eq!(slow_leaders_after_sampling(2), []);
+        assert!(slow_leaders_after_sampling(2).is_empty());
     }
 
     #[test]

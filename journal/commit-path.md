@@ -74,12 +74,7 @@ The load went from 74,000 links a second to 77,700 and 80,600. With two leaders 
 | Write the graph without a write-ahead log | Not built. After a restart, a replica uses its applied index as its commit index. And a snapshot or a move changes the log and the graph in one atomic batch. All of that would need a new proof. |
 | Keep the Raft log in a store of its own | Not built, for the same reason. It would save the log's flushes and compaction, which are a quarter of the bytes. |
 
-<<<<<<< HEAD
-No test had cut the power under RocksDB itself, so there is now [one that cuts every file back to its last sync](../cli/tests/processes/disk_failures.rs).
-It fails if the write-ahead log's syncs are not counted.
-=======
 No test had yet simulated a power cut under RocksDB itself, so we added [one that truncates every file to its last sync](../cli/tests/processes/disk_failures.rs). That test fails if the write-ahead log's syncs are not counted.
->>>>>>> f0f08ae (Rewrite the journal's entries on caches, reads and writes in plain words)
 
 ## The latency of a single write
 

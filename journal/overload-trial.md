@@ -103,5 +103,5 @@ With no fault, `make bench` at fe6d8c5 gave 0.95, 0.96 and 0.99 times the render
 
 Eight more cold restarts, at 60,000 renders/s on shared cores, were all 99% on time within 1 s. The restart that once took 7 s was of a single region with a larger graph, which we did not run again.
 
-**Still open:** the slow disk. At 85,000 renders/s its region is late for up to four seconds after the fault begins, in seven runs of nine. Our guess is that a follower has
-too many misses waiting to hedge them, and so is slow to learn that the second copy is faster. We have not tested that.
+**The slow disk** was late for up to four seconds after the fault began, in seven runs of nine at 85,000 renders/s. We guessed that a follower had too many misses waiting to hedge them.
+That was [one of three causes](second-copy.md#finding-a-slow-leader-when-few-hedges-can-be-sent).

@@ -83,6 +83,30 @@ We tried two things, once each, at 100,000 renders a second:
 
 So we still miss the target at the highest rate. The cost is proportional to the writes, and only a replica that does less for each write would lower it.
 
+## Finding a slow leader when few hedges can be sent
+
+At 85,000 renders a second, a region with one slow disk had 99.67%, 98.45% and 98.89% on time. Our guess was that too many misses were waiting for any to be hedged. We sampled each follower's counters four times a second, and found three causes, of which the guess was one.
+
+1. **A follower that had spent its hedging budget never left the slow leader.** The rule asked whether the second copy had won most of the *overdue* misses. With the budget spent, only one in twenty of those was hedged, so the rule could not be met. It now asks about the misses that were hedged, which are a fair sample.
+2. **With 2,048 misses waiting, a follower sent no hedges at all**, because that looks like overload. But one slow leader causes the same backlog. The follower now still sends 80 hedges a second, as probes. In a true overload the second copy refuses them or is as slow, and the follower stays.
+3. **After 30 s the follower tried the slow leader again**, and took another 0.75 s to leave it. A leader that has been left is now left again after one slow period.
+
+We did not make a spent budget a reason to leave at once. A leader that sheds also cancels the budget, so followers could have moved back and forth during an overload.
+
+`ROWS=leader-disk make bench-stalls` ran three times on each of three virtual machines of 8 cores. The figures are the percentage on time in the worst region.
+
+| | Machine 1 | Machine 2 | Machine 3 |
+|---|---|---|---|
+| Before, at 85,000 renders/s | 100, 99.91, 99.44 | 87.8, 99.77, 99.50 | 98.68, 99.78, 97.23 |
+| With the first two fixes, at that rate | 100, 99.75, 99.97 | 99.996, 98.69, 70.1 | 99.95, 98.07, 99.12 |
+| With all three, at 70% of each machine's own highest rate | 99.995, 99.997, 97.0 | 100, 99.998, 99.60 | 99.89, 99.99, 100 |
+| That rate | 141,000 | 66,000 | 77,000 |
+
+The rows are hard to compare. The fixed rate was over 70% of what machines 2 and 3 could do, and in their worst runs other regions were late too. The clear gain is at the start of the fault: Virginia alone was late in the first measured second in four runs of nine before, and in none with the first two fixes.
+The 97.0% came back to that pattern at a higher rate. The run before it had moved all four followers to the leader that was then slowed, and had used part of their budgets.
+
+A slow disk still hurts writes, because a primary does not hand over for being slow. In one run, 6% of all writes ended `UNKNOWN`.
+
 ## What the simulator found
 
 Random seeds catch both planted defects: using an answer that is ahead of the stream, and using a copy that is behind the follower. They also found a real bug, [a diverted miss that was never sent](bugs-found.md#a-diverted-miss-was-never-sent-to-its-source).

@@ -77,6 +77,16 @@ These were the two failures:
 Later, on eight cores, the 30,000 seeds from 100000 had four failures, with [two causes](bugs-found.md#a-token-from-a-lost-history-was-ahead-of-the-recovered-shard). At db90fe0, after the fixes, all of those seeds passed. The next 15,000 passed with
 [the elections for slow disks](slow-syncs.md). Seed 170133 then failed at commit 3085487, because [a replica that had diverged delivered an inverse write](bugs-found.md#a-replica-that-had-diverged-still-delivered-inverse-writes). So a long run without failures does not show that no rare bug is left.
 
+These batches of new seeds came later. [Each failure has an entry](bugs-found.md#an-idle-worker-did-not-sync-the-deletion-of-a-bad-block) that gives its cause.
+
+| Seeds | Failures |
+|---|---|
+| 300000..310000 | One, in the system: 306706. |
+| 400000..420000 | Two in the system, with one cause, and two in a check. |
+| 500000..540000, at ed2add3 | None. |
+| 600000..610000, at ed2add3 | One, in the system: 600917. |
+| 610000..650000, with that fixed | Four, all in the simulator. |
+
 Of the 14 planted defects for promise 9, the first 500 seeds catch 11, and stories catch the other three. One of them, `quarantined-copy-not-evidence`, stops a damaged copy's position from counting as evidence. Its story missed it at first, because the damaged replica there reported its position just before it was quarantined.
 
 ## What is left

@@ -103,6 +103,9 @@ The next batches ran while many parts of the server were changing, so each is on
 | 9600000..9650000 and 9700000..9710000 | f6891a9 | none |
 | 9710000..9720000 and 9800000..9850000 | 5ca3c78 | one. In seed 9836572, a replica of an idle shard never learned that its last entry was committed. Commit 7649e85 had fixed that meanwhile. |
 | 9860000..9870000 | b74cea0 | none |
+| 10000000..10050000 | d667eb4 | none |
+| 11000000..11100000 | 4657adf | none |
+| 12000000..12100000 | ed2add3 | none |
 
 ## What the simulator does not test
 

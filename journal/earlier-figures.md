@@ -1,0 +1,278 @@
+# Earlier benchmark figures
+
+[The benchmarks](../docs/benchmarks.md) give only the latest figures. This entry keeps those that were replaced, and those that predate the present leader and follower. Each names the commit that gave it.
+The terms and the method are those of that page, and missed targets are in bold.
+
+## The feed benchmark
+
+`make bench`: five regions, a graph of 438 MiB, and each cache a quarter of that. It finds the highest rate at which 99.9% of each
+region's renders take under 100 ms. The two commits took turns on an idle machine of 32 cores.
+
+| Commit | Renders/s/core, each run | Median | Renders/s | Followers' hits | Resident, all nodes |
+|---|---|---|---|---|---|
+| 6fd6d29, with one thread for each leader | 42,826, 52,108, 47,772 | 47,772 | 637,000 to 670,000 | 97% | 4,050 MiB |
+| b42b025, with workers and a memory budget | 31,878, 31,494, 33,719 | **31,878** | 505,000 to 537,000 | 97% | 2,430 MiB |
+
+Both had `PEAK_FLAGS="--budget 80 --warm-up 20 --seconds 5"`. **So the work for large graphs made this job dearer:** 0.67 times the renders
+for each core, and 0.60 for the worst run against the best. [The journal](batching-by-load.md#the-first-rule-did-nothing-in-the-feed-benchmark)
+has the two causes. 978f9ab fixes one of them. A second series, with `--budget 66 --warm-up 14 --seconds 5`, then gave 51,487, 50,729 and 46,430 for 6fd6d29,
+and 36,375, 38,924 and 40,535 for 4bb06c4: **0.77** times for each core (0.71 at worst), and 0.86 times the rate. On six virtual machines of 8 cores, where the followers are
+barely busy enough for that fix to act, it gave **0.67 to 0.97** times 6fd6d29, with a median of 0.75; without the fix the median was 0.73.
+
+The benchmark's client routes each read to the follower that owns the id, takes tickets and hedges, as our libraries do.
+With `STOCK_CLIENTS=1`, one run on another machine of 32 cores gave 38,700, with 91% hits and a median of 25 ms. Routing clients got 52,300 there, on a larger graph.
+
+![Latency against load](../docs/images/latency.png)
+
+`RATE=650000 make measure-curve` at b6c9abe, before tickets, once, on that machine with a build running beside it. It passed 455,000 renders/s
+on 10.8 cores ([the figures](../docs/results/latency.csv)). The median write took 0.4 to 0.8 s: it crosses regions, and waits behind others on its connection.
+
+## A graph four times the memory
+
+`make bench-disk`: the same job in one region, on a graph of 3 GB. A leader and two followers share 768 MiB, page cache included.
+The store is read with direct I/O ([the journal](disk-reads.md)).
+
+| Three alternating runs of each, on 32 idle cores | Renders/s/core | Renders/s | Loading, links/s, once |
+|---|---|---|---|
+| 6fd6d29, with 76 MiB for each node | 6,981, 7,497, 6,549 | 18,463, 19,580, 18,568 | 30,600 |
+| 09795ba, with `FOLLOWER_MIB=222` | 20,827, 23,543, 19,731 | 78,110, 90,828, 76,716 | **86,500** |
+| Ratio of medians (worst against best) | **2.98** (2.6) | 4.2 (3.9) | 2.8 |
+| Target | 3 | 3.5 | 100,000 |
+
+Followers of 222 MiB leave [too little margin](#overload-and-greedy-neighbours), so the default is 208 MiB.
+With 200 MiB, four searches at 4bb06c4 on virtual machines of 8 cores gave 18,200 to 26,500 for each core, at 50,000 to 62,000 renders/s.
+Those disks give 160,000 to 230,000 random reads a second.
+
+`make compare-disk` holds Redis and PostgreSQL to the same limit. One run on a virtual machine of 8 cores gave 18,800 renders/s, and 4,800 for each core.
+
+## Loading
+
+Virtual machines of 8 cores, on which five regions are short of CPU. The targets are for 32 cores, where this build has not been measured. [The journal](loading.md) has the limits that were found.
+
+| | Target | 6fd6d29 | 2d1aa9d | 439e131 |
+|---|---|---|---|---|
+| `USERS=48000 make measure-load`: links/s into five regions, three alternating runs of each | 150,000 | 60,700, 54,600, 51,700 | 43,900, 45,000, 39,300 | **41,700, 42,500, 37,700** |
+| The leader's CPU seconds for one region, in those runs | | 22, 23, 24 | 36, 35, 38 | 28, 29, 31 |
+| The load of `make bench-disk`: links/s, once | 100,000 | | 82,600 | **92,200** |
+| Bytes written for each byte of 438 MiB, in one region, once¹ | half of 6fd6d29's | 6.9 | 5.6 | **5.7** |
+
+¹ `DEV_FLAGS="--regions local --survive nothing --threads 1" LEADER_MEMORY=96MiB`, at 7b82fe4 for the last column. The graph of 3 GB takes 9.0, and one of 16 GB about 10 ([the journal](write-volume.md)).
+
+## Against Redis and PostgreSQL
+
+At 2a70692, on an idle machine of 32 cores, three alternating runs of each side. Ratios are of medians, with our worst run against their
+best in brackets. [The journal](benchmark-baselines.md) tells how the baselines are set up.
+
+| What | Command | Liana | Baseline | Ratio | Target |
+|---|---|---|---|---|---|
+| Hits on one core, 16 connections × 16 | `make compare-hits` | 335,000/s | sorted sets 37,200 | 9.0 (7.9) | 7 |
+| | | | blobs 131,900 | 2.5 (2.3) | 2 |
+| The same, 64 × 1 | | 76,500/s | sorted sets 26,900 | **2.8** (2.2) | 3 |
+| The whole job in one region, for each core used | `make compare-job`¹ | 67,200/s | look-aside 17,700 | 3.8 (3.2) | 3 |
+| The same, highest rate on four cores | | 232,000/s | 62,700 | 3.7 (3.1) | 3 |
+| One follower on 8 cores, against itself on one, at 408d902 | `IDS=200000 make compare-cores` | 2,079,000/s | 314,000 | 6.6 (5.9) | 6 |
+| The same, all reads of one post | | 2,375,000/s | 375,000 | 6.3 (5.8) | 6 |
+
+With one render in flight on each connection, most of the work is the kernel's, and the ratio varies with the machine: two others gave 2.9 and 3.2, on earlier commits.
+
+¹ With `PEAK_FLAGS="--warm-up 14 --seconds 5 --budget 58"`. In the three passing trials Liana made no stale read, and the look-aside
+cache 707, 513 and 1, by up to 6.7 s. Both had two cache servers with the same settings, and could use the page cache; Liana's processes were the larger.
+
+`RUNS=1 IDS=500000 make compare-memory`, at befa79d, gives the growth of resident memory:
+
+| Bytes for each | Liana | Redis | Target |
+|---|---|---|---|
+| 250-byte object | 296 | 339 | 347 |
+| Link in a list of 16 | 20.4 | 24.4 | 24.3 |
+| Empty list | 37 | | 48 |
+
+## Other traffic
+
+`make bench WORKLOAD=NAME PEAK_FLAGS="--warm-up 15 --seconds 6 --budget 56"`, once each, at befa79d. The runs had 8 cores
+of a busy machine, where fixed costs weigh more and one hiccup ends the search low. So this shows that each is served on time in its
+worst region, and how well it caches, but its rates are rough.
+
+| Workload | Renders/s | On time | p99.9, ms | Followers' hits | Renders/s/core |
+|---|---|---|---|---|---|
+| `weak-skew` | 164,000 | 100% | 42 | 91.4% | 33,200 |
+| `mostly-empty` | 179,000 | 99.95% | 80 | 93.5% | 37,100 |
+| `moving-hot-set` | 132,000 | 100% | 17 | 95.3% | 31,400 |
+| `just-written` | 177,000 | 100% | 16 | 96.3% | 41,700 |
+| `big-limits` | 136,000 | 100% | 55 | 96.0% | 32,400 |
+| `deep-paging` | 179,000 | 100% | 30 | 96.2% | 38,500 |
+| `mid-deletes` | 247,000 | 100% | 34 | 96.4% | 52,700 |
+| `fat-payloads` | 73,000 | 100% | 41 | 90.7% | 14,300 |
+| `crawler` | 148,000 | 100% | 33 | 94.0% | 31,700 |
+| `feed`, with `CACHE_SHARE=20` | 104,000 | 100% | 19 | 79.3% | 22,300 |
+
+## When something fails
+
+`make measure-faults`, at 70% of the highest rate. Each fault lasts 12 s of a 40 s run. The figures are the share of renders on time
+in the worst region, and in brackets in its worst 5 s.
+
+| On idle machines of 32 cores | Target | Three runs at d0bee65, at 390,000 to 436,000 renders/s | Three at 2a70692, at 405,000 to 466,000 |
+|---|---|---|---|
+| A follower dies, and comes back cold | 99.9% | 99.997%, 100%, 99.999% | 100%, **99.0%** (92%), 100% |
+| A region is cut off, and healed | 99% | 99.9%, 99.4% (95%), 100% | 100%, 99.95%, 99.9% |
+| A leader dies, and comes back, with two copies² | 99% in every 5 s | | 99.6% (**96.5%**), 100%, 100% |
+| The same with one copy | | 91% (78%), 90% (75%), 93% (81%) | |
+| Twice the highest rate: useful work, against the peak | 80% | | **66%, 65%, 69%** |
+| Then back to 99% on time, within | 5 s | | 0 s, 0 s, 0 s |
+
+Each run had its own search (`RUNS=1 PEAK_FLAGS="--warm-up 14 --seconds 5 --budget 66"`). In the overload the load generators share the servers' cores, and
+take more of them at twice the load. On only 8 cores that trial kept **46% and 57%**. Later figures, with cores set apart, are for [three regions](../docs/benchmarks.md#when-a-machine-is-slow) and [one](#overload-and-greedy-neighbours).
+The load generators name a priority for each page; clients that do not also lose an overload's first three seconds.
+The journal has [the attempts](overload.md), and tells why [a node's return costs more than its loss](on-time-through-faults.md).
+
+² `TRIALS=leader DEV_FLAGS="--leaders 2 --copies 2"`, three times after one search, at 386,000 renders/s, with tests running on two of the cores. With one copy, a region whose
+leader is down sends its misses to the next, and the renders that have one are often late. A second copy doubles the leaders, and each applies every write. With the servers on four cores, `make measure-second-copy` at 799006f gave
+**18%, 18%** and 4% fewer renders for each core at the highest rate, against a target of 15%; an earlier series gave **26%**, 11% and **32%**. At an equal rate it cost 1% to 10% ([the journal](second-copy.md#what-a-second-copy-costs)). That row is from before followers
+[hedged their misses](second-copy.md#results), which keeps 99.998% on time while a leader stalls or has a slow disk.
+
+**Reconfiguration** (`SPAN=13 make measure-reconfigure`, 10 cores, at 657ed48, before tickets). The share on time in the worst region, over 13 s. The target is
+99.9%. `RATE` was set by hand, and not searched for.
+
+| | One copy, `RATE=110000`: 77,000 renders/s, two runs | Two copies, `RATE=80000`: 56,000 renders/s, one run |
+|---|---|---|
+| Add or remove a leader; drain or undrain a region | 100% | 100% |
+| Restart a leader | **87%**: late for 1.6 s | 100% |
+| Replace a dead leader | **52%**: late for 6 s | 100% |
+
+**Thirty minutes** (`make measure-soak`, at 70cac96, alone on 32 cores): 878 million renders at 488,000 a second, none wrong, and **99.68%** on time in
+the worst region, against a target of 99.9%. The other regions had 99.70% to 99.89%, and 0.08% of renders were shed. Most of the late ones came in a dozen periods of
+up to 20 s. In most of those, reads of the store were waiting for the one disk that all five regions share; in others, a generator's thread was full.
+
+**Memory** stayed flat in that run. [memory.md](../docs/memory.md) says how much to allow beyond a node's setting.
+
+## Overload and greedy neighbours
+
+All ran on one virtual machine of 8 cores whose host was shared, without link-time optimization. Repeated runs differed widely.
+
+| One region | Target | In memory: `make measure-overload`, at 5ca3c78 | On disk: `FLOOD=15` or `300 make bench-disk`, from 94cec70 to 5ca3c78 |
+|---|---|---|---|
+| The highest rate, renders/s | | 126,000, with the nodes on two cores | 87,000 to 101,000 |
+| Useful at twice that rate | 80% | **73%, 72%**, 135% | 136% for 15 s; 147% and 100% for 300 s |
+| 99.9% on time again after | 5 s | 1 s, 1 s, 1 s | 1 s, 1 s, 2 s |
+| 99% on time after a cold restart of every node | 5 s | 3 s, 3 s, **7 s** | 4 s, once |
+
+[The journal](overload.md#twice-the-rate-measured-again) says how a share can pass 100%. Five minutes at twice the rate ran three times, within 768 MiB. With followers of 236 MiB no node was killed.
+With 228 MiB **a follower was killed**, when the leader rose to 251 MiB resident; the table leaves that run out. With the default of 208 MiB, none was, in one run at a rate taken from the run before.
+
+## Writes
+
+`make measure-writes` at befa79d, in five regions on 32 cores and one disk, with builds running at the lowest priority. One run, unless it says more.
+
+| | Target | Measured |
+|---|---|---|
+| A lone write at its home, p50, beyond the round trip to a majority | 10 ms | 3.1 to 4.2 ms in the five regions |
+| Loading links with `liana import`, through one region | 100,000 links/s | 125,000 |
+| Loading the feed benchmark's graph, which has 0.43 objects for each connection | 100,000 links/s | **80,600** |
+| The same with `DEV_FLAGS="--leaders 2"` | | **89,800, 91,400, 96,100** |
+| 50,000 likes a second of one post, with an inverse, at 10 followers | all taken | all; p99 1.2 s |
+
+On another machine, at 70cac96, the graph loaded at **66,300 to 68,100** in three runs. The load is held back by a lone leader's one thread. With two leaders it is the disk, to which the five regions write 12.4 GB.
+[The journal](commit-path.md) has the rest.
+
+These ran on a virtual machine of 8 cores, the first three times at 296be8f, and the second once at 18d568c:
+
+| | Target | Measured |
+|---|---|---|
+| `make measure-updates`: random updates on one leader when a disk read takes 100 µs, with misses on time | 60,000/s | 100,000/s in each run, which is the most that is offered ([journal](applying-writes.md)) |
+| `make measure-inverses`: a link with an inverse at 4,096 shards, against 20 | 1.25 times the CPU | 1.21; a plain link took 1.37 times. With shared heartbeats, in four later runs: **1.39**, 1.11, 1.06 and 1.10 ([journal](outbox.md)) |
+
+## Rebuilding a leader
+
+`USERS=300000 CACHE_SHARE=10 SNAPSHOT_RATE=1GiB make measure-rebuild`: one leader of three loses its disk, and is sent 2.7 GiB beside 5,000 renders a second.
+All ran on one virtual machine of 8 cores, without link-time optimization. The time includes the node's start. [The journal](ingesting-snapshots.md) has the design.
+
+| | Rebuilt at | Renders on time | Writes, p99 |
+|---|---|---|---|
+| Through the write-ahead log, at 2d1aa9d | 158, 169 MB/s | 99.86%, 99.99% | 1,614, 557 ms |
+| By table files | 311, 318, 345 MB/s | 100% | 55, 56, 58 ms |
+
+The two alternated, and the target was 200 MB/s. The page cache held the store. In the same runs, a leader that had missed the whole load caught up from the log in 50 to 73 s.
+
+## The number of shards
+
+`make measure-shards`: five regions, each with one leader that holds every shard, on the same machine. Each cell has 2d1aa9d, and then [shared heartbeats](idle-shards.md).
+
+| Shards | An idle leader, % of a core | MiB | Sends, kB/s | Writes to disk, kB/s | At 200 writes and 2,000 misses a second, % | The slowest write saved after a leader is killed, s |
+|---|---|---|---|---|---|---|
+| 20 | 4.3, 1.6 | 7, 7 | 17, 8 | 93, 4 | 20, 16 | 2.1, 2.1 |
+| 256 | 9.2, 2.8 | 18, 13 | 203, 86 | 165, 5 | 25, 15 | 2.1, 2.0 |
+| 1,024 | 24, 6.7 | 45, 30 | 504, 33 | 414, 9 | 40, 24 | 2.1, 2.0 |
+| 4,096 | 88, **20** | 155, 93 | 2,024, 126 | 1,372, 23 | 107, 39 | 2.3, 2.1 |
+
+Above 256 shards, an idle follower has no streams open, which is why 1,024 shards send less. The table has one run of each. Further alternating runs at 4,096 shards
+gave 88% before, and 23% twice after. Of the writes sent within 0.1 s of the kill, 6 to 15% got an error. Before the change that was 8 to 11%, and once 20%.
+
+## Fan-out and celebrity posts
+
+Everything here ran at 73ee5c4 on 20 cores of one machine, with the load generators and the delays between regions, and mostly with builds beside them
+at the lowest priority.
+
+### One post, 200 followers
+
+`FOLLOWERS=40 benchmarks/measure/celebrity.sh`, once: five regions, and a post with a million likes. Its object, count and
+newest likes are read 3 million times a second, while it gets 10,000 new likes a second. The servers take 6.4 cores.
+
+| | Target | Measured |
+|---|---|---|
+| Hits, from cold followers and with no warning | 99.9% | 99.97% |
+| Renders on time; and in the first second | 99.9% | 100.000%; 100.000% |
+| The same beside 5,000 ordinary renders a second, three times¹ | 99.9% | 100.000% |
+| Count and range disagree | never | never |
+| A read misses a like acknowledged this long ago | 1 s | 0.2 s at most |
+| Store reads for its two items, in five regions | 10 | 10, and in each region one walk of the likes, of 16 or 17 reads |
+| p99 of ordinary renders: alone, and three times beside the post¹ | within 2x | 14.7 ms; 19.5, 19.7 and 18.6 |
+| 50,000 likes a second | all taken | all, p99 0.6 s |
+| The same with an inverse² | all taken | all, p99 3.4 s; reads missed some for **2.1 s** |
+| Sent to a follower at 1,000, 10,000 and 50,000 likes a second | far slower growth | 127, 160 and 154 KB/s |
+| "Did I like this?" reaches the store, of those who did not | under 5% | 0.3% |
+| The same, if the questions begin at the moment that the post turns hot | under 5% | **all for 0.4 s**, then 0.1% |
+
+¹ In nine shorter trials with the same setting, on a busier machine, p99 rose 1.2 to 1.8 times, and once **2.2**; and in four of them the
+post's own renders were only **95% to 99%** on time.
+
+² That fills the 20 cores, and in an earlier run **a third** timed out. That step alone on 32 cores, three times: all taken, p99 1.9 s at worst,
+and none missed for over 0.2 s.
+
+### More followers
+
+`FOLLOWERS="10 80" RUNS=1 benchmarks/measure/fan-out.sh`, four times: twice beside builds, and then twice on quieter cores. Each follower gets 60 renders a second from clients that route.
+Leaders, generators and the graph grow with the followers. [The journal](fan-out.md) compares the designs.
+
+| | 50 followers | 400 followers | Target |
+|---|---|---|---|
+| Changes a second at a follower | 7.4, 7.6, 8.1, 8.2 | 9.2, 9.3, 9.1, 9.0 | within 20%: 17% by medians, **24%** at worst |
+| Followers' hits | 89.0% to 89.2% | 90.8% to 91.1% | rising |
+| On time, in the worst region | 100% | **98.0%**, 100%, 100%, **99.2%** | |
+| Servers' CPU for a render beside builds, µs | 658, 561 | 447, 452 | within 20%: it falls |
+| The same on quieter cores | 312, 361 | 412, 451 | within 20%: **32%** and **25%** |
+| The same, with eight clusters of 50 at once³ so that the machine is as full | 402 to 446 | 451 | within 20%: 7% |
+
+³ `for n in 0 1 2 3 4 5 6 7; do PORT=$((17000 + 200 * n)) FOLLOWERS=10 WARM_RATE=7500 RUNS=2 benchmarks/measure/fan-out.sh & done`.
+
+At so light a load, most of that CPU goes to packets and to waking processes, so it is many times a busy cluster's, and depends on what else
+the machine runs. Clients that do not route gain nothing from
+more followers: each soon holds the same items, and hears every change.
+
+Adding or removing a follower moves its own slots and no others, and no share is more than about a quarter above an even one
+(`cargo test -p liana-model owners`, in nine shapes of up to 80 followers).
+
+### A thousand nodes
+
+`benchmarks/measure/thousand.sh`: 4,096 shards on 25 leaders, and the rest followers. Memory is resident, shared pages included.
+
+| Nodes | Ready after | An idle follower | An idle leader, on average |
+|---|---|---|---|
+| 100 | 2 s | 0.20% of a core, 28 MiB, 1 connection | 6.4%, 82 MiB, 7 connections |
+| 300 | 3 s | 0.22%, 29 MiB, 1 connection | 8.0%, 83 MiB, 15 connections |
+| 1,000 | 4 s | 0.19%, 31 MiB, 1 connection | 7.9%, 84 MiB, 43 connections |
+
+Under load, a follower connects to its region's leaders, and a leader to its region and its shards' other replicas. Those figures are from before
+[idle shards shared their heartbeats](#the-number-of-shards).
+
+At 1,000 nodes, a region was cut off twice while 5,000 renders a second went to all the followers, and `liana verify` judged
+20 of them. It found nothing in 23 checks. Writes paused for 2.6 s at most, and followers were current 1.4 s after each heal.
+99.95% of the renders were on time (98.7% in the worst second), and none was wrong. A run at 2458357 gave the same, with 99.96%.

@@ -1,6 +1,10 @@
 //! `LINK.CLEAR` and `OBJ.PURGE`, as a stock client and an operator see them. The simulator covers their races.
 
+use std::fs;
+use std::path::PathBuf;
+
 use redis::Value;
+use rustix::process::Signal;
 
 use crate::harness::{Client, DevCluster, TestEnv, eventually};
 
@@ -59,4 +63,54 @@ fn a_purge_shows_its_progress_and_finishes_after_its_primary_is_killed() {
         let counts = db.pipeline::<(u64, u64)>((1..=FOLLOWERS).map(|id| format!("LINK.COUNT {id} follows")));
         counts.iter().all(|&(_, count)| count == 0)
     });
+}
+
+/// The files of the data folder that hold the text. Random text survives compression.
+fn files_with(env: &TestEnv, text: &str) -> Vec<PathBuf> {
+    let mut files = Vec::new();
+    let mut pending = vec![env.path("data")];
+    while let Some(path) = pending.pop() {
+        if let Ok(entries) = fs::read_dir(&path) {
+            pending.extend(entries.flatten().map(|entry| entry.path()));
+        } else if fs::read(&path)
+            .is_ok_and(|bytes| bytes.windows(text.len()).any(|part| part == text.as_bytes()))
+        {
+            files.push(path);
+        }
+    }
+    files
+}
+
+#[test]
+fn a_purged_person_s_bytes_leave_the_raft_log_the_feed_and_every_file() {
+    const SECRETS: [&str; 3] = ["Zq7#vK2!xW9@mB4$", "J5%tR8^cN1&hD6*y", "u3(Lf0)Gs+Pe=Ao?"];
+    const KEPT: &str = "Y<i>X[w]M{k}T~Cg";
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let db = &mut Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE friend INVERSE friend");
+    db.call::<()>("LINK.DEFINE searched");
+    db.write(&format!("OBJ.PUT 1 user {}", SECRETS[0]));
+    db.write(&format!("LINK.ADD 1 searched 7 DATA {}", SECRETS[1]));
+    db.write_all((100..300).map(|friend| format!("LINK.ADD 1 friend {friend} DATA {}", SECRETS[2])));
+    db.write(&format!("OBJ.PUT 2 user {KEPT}"));
+    // A restart moves the rows from the write-ahead log to tables.
+    server.stop(Signal::TERM);
+    let mut server = env.serve("");
+    let db = &mut Client::connect(&env.address());
+    db.write_with_retries("OBJ.PURGE 1");
+    eventually("the links are gone", || count(db, 1, "friend") + count(db, 1, "searched") == 0);
+    assert!(SECRETS.iter().all(|secret| !files_with(&env, secret).is_empty()));
+    server.stop(Signal::TERM);
+
+    let mut server = env.serve("--feed-age 1 --raft-log-age 1 --compaction-interval 1");
+    let db = &mut Client::connect(&env.address());
+    eventually("no file has a secret", || {
+        // An idle shard's age advances only every 20 seconds. These reads add an entry to every shard's log.
+        db.pipeline::<Value>((0..200).map(|id| format!("OBJ.GET {id} FRESH")));
+        SECRETS.iter().all(|secret| files_with(&env, secret).is_empty())
+    });
+    server.stop(Signal::TERM);
+    assert!(SECRETS.iter().all(|secret| files_with(&env, secret).is_empty()));
+    assert!(!files_with(&env, KEPT).is_empty());
 }

@@ -29,6 +29,8 @@ pub struct Options {
     pub workers: usize,
     /// The maximum bytes a second that a leader reads to check its tables for damage.
     pub scrub_rate: u64,
+    /// The longest time between two full compactions, which take deleted data off the disk.
+    pub compaction_interval: Duration,
     /// How long a leader keeps Raft log entries for a replica that lacks them.
     pub log_age: Duration,
     /// How many bytes of such entries a leader keeps. `None` derives the limit from the size of the disk.

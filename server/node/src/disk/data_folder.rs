@@ -18,6 +18,8 @@ pub(super) const STORE: &str = "store";
 pub(super) const NEXT_STORE: &str = "store.next";
 /// The prefix of the folders in which a repair keeps the damaged originals of the files that it has replaced.
 pub(super) const DAMAGED_PREFIX: &str = "damaged-";
+/// An empty file, whose time of modification is when the last full compaction began.
+pub(super) const COMPACTED: &str = "compacted";
 /// The saved cluster config. The file's name is part of the disk format.
 const CONFIG: &str = "shape.toml";
 const NEW_CONFIG: &str = "shape.tmp";
@@ -189,7 +191,16 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
     };
     for entry in entries {
         let name = entry?.file_name().to_string_lossy().into_owned();
-        let files = [STORE, NEXT_STORE, CONFIG, NEW_CONFIG, BOOTSTRAP_PENDING, WRITE_PROBE, LOST_AND_FOUND];
+        let files = [
+            STORE,
+            NEXT_STORE,
+            COMPACTED,
+            CONFIG,
+            NEW_CONFIG,
+            BOOTSTRAP_PENDING,
+            WRITE_PROBE,
+            LOST_AND_FOUND,
+        ];
         let ours =
             files.iter().chain(&identity::FILES).chain(&synced_position::FILES).any(|ours| *ours == name)
                 || name.starts_with(DAMAGED_PREFIX)

@@ -5,6 +5,7 @@
 //!   identity.toml, identity-copy.toml   which node of which cluster owns the folder     identity
 //!   shape.toml                          the newest cluster config that the node knows   data_folder
 //!   synced-1, synced-2                  how far the store has been synced               synced_position
+//!   compacted                           when the last full compaction began             rocks::full_compaction
 //!   store/                              RocksDB, with all of a leader's replicas        rocks
 //!   store.next/                         a repaired store, just before it is swapped in  rocks::recovery
 //!   damaged-TIME/                       the originals of damaged files, for an operator rocks::recovery
@@ -26,5 +27,5 @@ mod write_queue;
 pub use data_folder::DataFolder;
 pub use reader_count::reader_count;
 pub use reader_pool::ReaderPool;
-pub use rocks::{RocksEngine, Scrub};
+pub use rocks::{FullCompaction, RocksEngine, Scrub};
 pub use write_queue::WriteQueue;

@@ -13,6 +13,7 @@ use super::disk_queues::{DiskReceivers, MaintenanceTask, SyncRequest};
 use super::scheduler::Scheduler;
 use super::shared::LeaderNode;
 use crate::clock;
+use crate::disk::FullCompaction;
 use crate::pacing::Pacer;
 use crate::slow_steps::SlowStepTimer;
 
@@ -98,6 +99,7 @@ fn run_syncs(scheduler: &Scheduler, requests: Receiver<SyncRequest>) -> Result<(
 
 /// The maintenance thread, which tunes RocksDB every few seconds, and runs compactions and flushes on request.
 fn run_maintenance(node: &LeaderNode, tasks: Receiver<MaintenanceTask>) -> Result<()> {
+    let mut full_compaction = FullCompaction::new(&node.rocks, node.context.options.compaction_interval);
     loop {
         node.fit_to_memory();
         node.rocks.report();
@@ -105,7 +107,10 @@ fn run_maintenance(node: &LeaderNode, tasks: Receiver<MaintenanceTask>) -> Resul
         node.rocks.purge_tombstones();
         let task = match tasks.recv_timeout(MAINTENANCE_INTERVAL) {
             Ok(task) => task,
-            Err(RecvTimeoutError::Timeout) => continue,
+            Err(RecvTimeoutError::Timeout) => {
+                full_compaction.advance(&node.rocks);
+                continue;
+            }
             Err(RecvTimeoutError::Disconnected) => return Ok(()),
         };
         catch_up(node)?;

@@ -11,6 +11,7 @@ pub struct DiskMetrics {
     pub write_stalls: IntCounter,
     pub scrubbed_bytes: IntCounter,
     pub scrub_completed: IntGauge,
+    pub erased_through: IntGauge,
     pub unreadable_ranges: IntGauge,
     pub repairs: IntCounter,
 }
@@ -36,6 +37,10 @@ impl DiskMetrics {
             scrub_completed: gauge(
                 "liana_scrub_completed_timestamp_seconds",
                 "Unix time at which the scrub last finished a pass over every table, or 0 before its first pass",
+            ),
+            erased_through: gauge(
+                "liana_store_erased_through_timestamp_seconds",
+                "Unix time at which the last complete full compaction began. Rows deleted before it have left the store's files",
             ),
             unreadable_ranges: gauge(
                 "liana_store_unreadable_ranges",

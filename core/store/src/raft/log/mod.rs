@@ -54,6 +54,8 @@ pub struct Log {
     term: u64,
     vote: u64,
     spans: SpanIndex,
+    /// The shard's age at the last summary since the log was opened.
+    summarized_at: Millis,
     /// The last entry that the state machine has applied.
     applied: LogPosition,
     /// The entries after `applied`.
@@ -79,6 +81,7 @@ impl Log {
             term,
             vote,
             spans: summary,
+            summarized_at: 0,
             applied,
             unapplied: VecDeque::new(),
             read_error: RefCell::new(None),
@@ -184,10 +187,14 @@ impl Log {
     }
 
     /// Saves a new summary of the log, once the last one lacks `entries` applied entries. `age` is the shard's age.
-    pub fn summarize(&mut self, entries: usize, age: Millis, batch: &mut WriteBatch) {
+    ///
+    /// Only a summarized entry has an age, and so can expire. A quiet shard therefore saves a summary in each `period`.
+    pub fn summarize(&mut self, entries: usize, age: Millis, period: Millis, batch: &mut WriteBatch) {
         let missing = self.spans.unsummarized(self.applied.index);
-        if missing.entries >= entries || missing.bytes >= entries * USUAL_ENTRY_BYTES {
-            self.spans.summarize(self.applied.index, age);
+        let is_new_period = missing.entries > 0 && age / period > self.summarized_at / period;
+        if is_new_period || missing.entries >= entries || missing.bytes >= entries * USUAL_ENTRY_BYTES {
+            self.spans.summarize(self.applied.index, age, period);
+            self.summarized_at = age;
             self.save_header(batch);
         }
     }

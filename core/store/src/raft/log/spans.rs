@@ -103,8 +103,10 @@ impl SpanIndex {
         Size { entries: (end.last - start.last) as usize, bytes: (end.end - start.end) as usize }
     }
 
-    /// Merges the applied spans. `age` is the shard's age.
-    pub fn summarize(&mut self, applied: u64, age: Millis) {
+    /// Merges the applied spans. `age` is the shard's age. A merged span is as young as its youngest part, so spans of
+    /// different periods stay apart. Otherwise merging could put off an entry's expiry again and again.
+    pub fn summarize(&mut self, applied: u64, age: Millis, period: Millis) {
+        let period_of = |span: &Span| span.merged_at.unwrap_or(age) / period;
         let whole = self.size_after(&self.base);
         let most_entries = whole.entries as u64 / PARTS;
         let most_bytes = whole.bytes as u64 / PARTS;
@@ -112,7 +114,11 @@ impl SpanIndex {
         for span in std::mem::take(&mut self.spans) {
             let start = self.before(self.spans.len().saturating_sub(1));
             let fits = span.last - start.last <= most_entries && span.end - start.end <= most_bytes;
-            if fits && self.spans.back().is_some_and(|previous| previous.term == span.term) {
+            if fits
+                && self.spans.back().is_some_and(|previous| {
+                    previous.term == span.term && period_of(previous) == period_of(&span)
+                })
+            {
                 self.spans.pop_back();
             }
             self.spans.push_back(Span { merged_at: span.merged_at.or(Some(age)), ..span });
@@ -167,7 +173,7 @@ mod tests {
         for index in 1..=1_000_000 {
             spans.push(term_of(index), if index % 50_000 < 1000 { 10_000 } else { 20 });
             if index % 1000 == 0 {
-                spans.summarize(index - 3, index);
+                spans.summarize(index - 3, index, 250_000);
                 assert!(spans.spans.len() < 300, "{} spans", spans.spans.len());
             }
         }

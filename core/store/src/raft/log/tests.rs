@@ -76,6 +76,21 @@ fn truncation_never_drops_an_entry_that_has_not_been_applied() {
 }
 
 #[test]
+fn a_quiet_shards_entries_expire_although_they_are_too_few_for_a_summary() {
+    let mut disk = Disk::new();
+    for index in 1..=100 {
+        let age = index * 10;
+        disk.append(1, index..=index);
+        disk.log.set_applied(LogPosition { term: 1, index });
+        disk.log.summarize(1024, age, 100, &mut disk.batch);
+        let limits = LogLimits { entries: 1 << 20, bytes: 1 << 20, min_age: age.saturating_sub(400) };
+        disk.log.truncate_to_limits(limits, &mut disk.batch);
+        let oldest_age = age - disk.log.spans.base() * 10;
+        assert!((age.min(400)..=600).contains(&oldest_age), "at {age}, the log reaches back {oldest_age}");
+    }
+}
+
+#[test]
 fn a_missing_entry_is_reported_to_the_replica_and_not_skipped() {
     let mut disk = Disk::new();
     disk.append(1, 1..=5);

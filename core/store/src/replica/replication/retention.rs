@@ -8,6 +8,8 @@
 //! them may be the primary when the member returns. The log grows up to a limit of age, and up to the replica's share
 //! of the node's limit of size. A member that needs more than that is sent a [snapshot](crate::replica::snapshot).
 //!
+//! The limit of age also applies to the short tail, so that the log does not keep deleted data for ever.
+//!
 //! A replica that has diverged leaves its log as it is, for the operator.
 
 use crate::raft::PeerProgress;
@@ -17,6 +19,8 @@ use crate::settings::Settings;
 
 /// For a peer that is connected, the log may have this many times the usual limit of entries.
 const CATCH_UP_FACTOR: usize = 8;
+/// An entry's age is known to within two periods, so no entry outlives the limit of age by more than half of it.
+const PERIODS_PER_LOG_AGE: u64 = 4;
 /// This stands for no limit, and leaves room for the quarter by which a log may exceed its limits.
 const UNLIMITED_ENTRIES: usize = usize::MAX / 2;
 
@@ -50,8 +54,9 @@ impl Replica {
         }
         let limits = self.log_limits(bytes, context);
         let age = self.watermark().age;
+        let period = (self.node.settings.log_age / PERIODS_PER_LOG_AGE).max(1);
         let log = self.raft.log_mut();
-        log.summarize(self.node.settings.log_summary_entries, age, context.batch);
+        log.summarize(self.node.settings.log_summary_entries, age, period, context.batch);
         log.truncate_to_limits(limits, context.batch);
     }
 

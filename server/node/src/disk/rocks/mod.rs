@@ -19,7 +19,7 @@
 //! The first three rows cost only the affected shards. `journal/damaged-tables.md` describes the alternatives. Each
 //! layer below uses only the layers under it:
 //!
-//! - [`RocksEngine`], with [`snapshot`], [`ingest`], [`online_repair`] and [`scrub`]: the running engine.
+//! - [`RocksEngine`], with [`snapshot`], [`ingest`], [`online_repair`], [`scrub`] and [`full_compaction`]: the running engine.
 //! - [`recovery`]: inspects a store's folder, and replaces it with a repaired or salvaged folder.
 //! - [`database`]: one open RocksDB database, its options, and its list of unreadable ranges.
 //! - [`mod@format`]: reads and patches RocksDB's files without opening the database.
@@ -27,6 +27,7 @@
 mod database;
 mod errors;
 mod format;
+mod full_compaction;
 mod ingest;
 mod keys;
 mod online_repair;
@@ -61,6 +62,7 @@ use crate::memory::StoreBudget;
 use crate::metrics::DiskMetrics;
 use crate::slow_steps::SlowStepTimer;
 
+pub use self::full_compaction::FullCompaction;
 pub use self::scrub::Scrub;
 
 /// The engine that all of a leader's workers share.

@@ -17,8 +17,8 @@ use std::sync::{Mutex, OnceLock};
 use liana_store::engine::{Batch, RawKey, Result, Space};
 
 use rocksdb::{
-    ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB, DBRecoveryMode, ErrorKind, WriteBatch,
-    WriteOptions,
+    BottommostLevelCompaction, ColumnFamily, ColumnFamilyDescriptor, CompactOptions, DB, DBRecoveryMode,
+    ErrorKind, WriteBatch, WriteOptions,
 };
 
 use super::tombstones::SlowRange;
@@ -168,6 +168,32 @@ impl Instance {
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         self.db.compact_range_cf_opt(self.family(space), Some(&range.start), Some(&range.end), &options);
+    }
+
+    /// Like [`Self::compact`], but also rewrites the tables that are already at the last level. `None` is no bound.
+    pub fn rewrite_tables(&self, space: Space, first: Option<&[u8]>, last: Option<&[u8]>) {
+        let mut options = CompactOptions::default();
+        options.set_exclusive_manual_compaction(false);
+        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        self.db.compact_range_cf_opt(self.family(space), first, last, &options);
+    }
+
+    /// Returns a key such that the graph has about `bytes` of tables between `after` and that key, or `None` if it has
+    /// less than that after `after`.
+    pub fn end_of_slice(&self, after: Option<&[u8]>, bytes: usize) -> Result<Option<Vec<u8>>> {
+        let mut files = self.db.live_files().map_err(classify)?;
+        files.retain(|file| {
+            file.column_family_name == family_name(Space::Graph) && file.end_key.as_deref() > after
+        });
+        files.sort_by(|a, b| a.end_key.cmp(&b.end_key));
+        let mut total = 0;
+        for file in files {
+            total += file.size;
+            if total >= bytes {
+                return Ok(file.end_key);
+            }
+        }
+        Ok(None)
     }
 }
 

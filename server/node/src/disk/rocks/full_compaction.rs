@@ -1,0 +1,112 @@
+//! Rewrites every table of the store from time to time, so that deleted data leaves the disk within a known time.
+//!
+//! RocksDB deletes a row by writing a tombstone. The row's bytes stay in their table until some compaction brings the
+//! two together, and in a store that is seldom written that may never happen. Laws such as the GDPR ask for a
+//! deadline, so each leader makes a *pass* at least once in each interval:
+//!
+//! 1. It flushes the memtables, which deletes the write-ahead logs, and compacts the Raft logs.
+//! 2. It compacts the graph down to the last level, one slice of keys at a time. The maintenance thread rests between
+//!    two slices, and RocksDB's compaction threads have a low priority, so reads do not wait for a pass.
+//! 3. It checks that no table from before the pass is left, and records when the pass began, in a file of its own.
+//!
+//! Every row that was deleted before that time is then gone, unless an open snapshot of the engine still needed it.
+//!
+//! RocksDB's own periodic compaction would not do. It moves a table down only one level in each period, and it does not
+//! tell how far it has come.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
+
+use liana_store::engine::{DiskError, Result, Space};
+
+use super::RocksEngine;
+use super::errors::io_failure;
+use crate::disk::data_folder::COMPACTED;
+use crate::disk::identity;
+
+/// A slice has about this many bytes of tables.
+const SLICE_BYTES: usize = 256 << 20;
+
+/// Decides when a pass is due, and makes it.
+pub struct FullCompaction {
+    interval: Duration,
+    /// Its time of modification is when the last complete pass began.
+    marker: PathBuf,
+    /// The next pass begins this long after the last. It is drawn at random, so that leaders do not compact together.
+    wait: Duration,
+    last_began: SystemTime,
+    pass: Option<Pass>,
+}
+
+struct Pass {
+    /// Every table from before the pass has this number or a lower one.
+    last_old_table: u64,
+    /// The graph has been compacted up to this key.
+    next_key: Option<Vec<u8>>,
+}
+
+impl FullCompaction {
+    pub fn new(rocks: &RocksEngine, interval: Duration) -> FullCompaction {
+        let marker = rocks.data.join(COMPACTED);
+        // Before the first pass, nothing was deleted earlier than the data folder was made.
+        let modified = |path: &PathBuf| fs::metadata(path).and_then(|file| file.modified());
+        let last_began = modified(&marker).or_else(|_| modified(&rocks.data.join(identity::FILES[0])));
+        let last_began = last_began.unwrap_or(UNIX_EPOCH);
+        report(rocks, last_began);
+        FullCompaction { interval, marker, wait: draw_wait(interval), last_began, pass: None }
+    }
+
+    /// Does the next slice of work, if there is any. Call this every few seconds.
+    pub fn advance(&mut self, rocks: &RocksEngine) {
+        // A clock that has gone back makes a pass due, since the time of the last one is then unknown.
+        let is_due = self.last_began.elapsed().ok().is_none_or(|elapsed| elapsed >= self.wait);
+        let result = match self.pass.take() {
+            Some(pass) => self.continue_pass(pass, rocks),
+            None if is_due => self.begin_pass(rocks),
+            None => Ok(()),
+        };
+        if let Err(error) = result {
+            tracing::warn!("a full compaction failed, and will be tried again: {error}");
+            self.wait = self.interval / 16;
+        }
+    }
+
+    fn begin_pass(&mut self, rocks: &RocksEngine) -> Result<()> {
+        self.last_began = SystemTime::now();
+        self.wait = draw_wait(self.interval);
+        let instance = &rocks.view().instance;
+        instance.flush()?;
+        let last_old_table = instance.tables()?.into_iter().map(|(number, _)| number).max().unwrap_or(0);
+        instance.rewrite_tables(Space::Log, None, None);
+        self.pass = Some(Pass { last_old_table, next_key: None });
+        Ok(())
+    }
+
+    fn continue_pass(&mut self, pass: Pass, rocks: &RocksEngine) -> Result<()> {
+        let instance = &rocks.view().instance;
+        let end = instance.end_of_slice(pass.next_key.as_deref(), SLICE_BYTES)?;
+        instance.rewrite_tables(Space::Graph, pass.next_key.as_deref(), end.as_deref());
+        if end.is_some() {
+            self.pass = Some(Pass { next_key: end, ..pass });
+            return Ok(());
+        }
+        // A manual compaction reports no error, so its effect is checked instead.
+        if instance.tables()?.iter().any(|&(number, _)| number <= pass.last_old_table) {
+            return Err(DiskError::Failed("some tables were not rewritten".into()));
+        }
+        fs::File::create(&self.marker)
+            .and_then(|file| file.set_modified(self.last_began))
+            .map_err(io_failure)?;
+        report(rocks, self.last_began);
+        Ok(())
+    }
+}
+
+fn draw_wait(interval: Duration) -> Duration {
+    interval.mul_f64(rand::random_range(0.75..1.0))
+}
+
+fn report(rocks: &RocksEngine, began: SystemTime) {
+    rocks.metrics.erased_through.set(began.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs() as i64);
+}

@@ -41,12 +41,39 @@ pub(super) struct BlockOrder {
     /// For each subject, its writes in the order sent. Blocks are in both sets.
     queues: BTreeSet<(Subject, ReplyId)>,
     block_queues: BTreeSet<(Subject, ReplyId)>,
-    purges: BTreeSet<ReplyId>,
+    unanswered_purges: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WriteKind {
+    Single,
+    Block,
+    Purge,
+}
+
+impl WriteKind {
+    fn of(operation: &Operation) -> WriteKind {
+        match operation {
+            Operation::Block(_) => WriteKind::Block,
+            Operation::Purge(_) => WriteKind::Purge,
+            _ => WriteKind::Single,
+        }
+    }
+
+    /// Whether the write waits for all earlier writes of the subject, and makes all later ones wait. Blocks that only
+    /// follow the same purge need not wait for each other.
+    fn is_block_on(self, subject: Subject) -> bool {
+        match self {
+            WriteKind::Single => false,
+            WriteKind::Block => !matches!(subject, Subject::Lists(_)),
+            WriteKind::Purge => true,
+        }
+    }
 }
 
 struct UnansweredWrite {
     subjects: SmallVec<[Subject; 1]>,
-    is_block: bool,
+    kind: WriteKind,
     /// The write's shard and its [`WriteJob::chain`].
     path: (ShardId, ReplyId),
     /// On how many of its subjects the write must still wait.
@@ -60,18 +87,20 @@ impl BlockOrder {
     pub fn admit(&mut self, mut job: WriteJob) -> Option<WriteJob> {
         let reply_id = job.reply_id;
         let mut subjects = subjects_of(&job.request.operation);
-        let is_block = matches!(job.request.operation, Operation::Block(_) | Operation::Purge(_));
+        let kind = WriteKind::of(&job.request.operation);
         if let Operation::Purge(target) = job.request.operation {
-            self.purges.insert(reply_id);
+            self.unanswered_purges += 1;
             subjects.extend(self.unanswered_links_of(target.id));
-        } else if !self.purges.is_empty() {
+        } else if self.unanswered_purges > 0 {
             subjects.extend(self.purged_ends_of(&subjects));
         }
-        let chain = if is_block { self.chain_to_join(&job, &subjects) } else { None };
+        let chain =
+            if kind == WriteKind::Single { None } else { self.chain_to_join(job.shard, kind, &subjects) };
         job.chain = chain.unwrap_or(reply_id);
         let path = (job.shard, job.chain);
         let mut obstacles = 0;
         for &subject in &subjects {
+            let is_block = kind.is_block_on(subject);
             let earlier = if is_block { &self.queues } else { &self.block_queues };
             if chain.is_none() && queue_of(earlier, subject).next().is_some() {
                 obstacles += 1;
@@ -82,23 +111,28 @@ impl BlockOrder {
             }
         }
         let (ready, held) = if obstacles == 0 { (Some(job), None) } else { (None, Some(Box::new(job))) };
-        self.writes.insert(reply_id, UnansweredWrite { subjects, is_block, path, obstacles, held });
+        self.writes.insert(reply_id, UnansweredWrite { subjects, kind, path, obstacles, held });
         ready
     }
 
     /// Finds the chain that has all the earlier writes to these subjects, if it has started and has this coordinator. The
     /// last write of a subject is enough to tell, since a block starts behind others only if they are in its chain.
-    fn chain_to_join(&self, job: &WriteJob, subjects: &[Subject]) -> Option<ReplyId> {
-        let coordinator = job.shard;
-        let is_purge = self.purges.contains(&job.reply_id);
+    ///
+    /// Blocks and purges never share a chain, because a block's links may reach their lists long after its own entry.
+    fn chain_to_join(
+        &self,
+        coordinator: ShardId,
+        new_kind: WriteKind,
+        subjects: &[Subject],
+    ) -> Option<ReplyId> {
         let mut found = None;
         for last in subjects.iter().filter_map(|&subject| queue_of(&self.queues, subject).next_back()) {
-            // A block's links reach their lists after its own entry, so a purge must wait for the block's reply.
-            if is_purge && !self.purges.contains(&last) {
-                return None;
-            }
-            let UnansweredWrite { is_block, path: (shard, chain), ref held, .. } = self.writes[&last];
-            if !is_block || held.is_some() || shard != coordinator || *found.get_or_insert(chain) != chain {
+            let UnansweredWrite { kind, path: (shard, chain), ref held, .. } = self.writes[&last];
+            if kind != new_kind
+                || held.is_some()
+                || shard != coordinator
+                || *found.get_or_insert(chain) != chain
+            {
                 return None;
             }
         }
@@ -110,13 +144,15 @@ impl BlockOrder {
         let mut released = Vec::new();
         let Some(finished) = self.writes.remove(&reply_id) else { return released };
         debug_assert_eq!(finished.obstacles, 0, "a write is not answered while it is held");
-        self.purges.remove(&reply_id);
+        if finished.kind == WriteKind::Purge {
+            self.unanswered_purges -= 1;
+        }
         for subject in finished.subjects {
             let was_first = queue_of(&self.queues, subject).next() == Some(reply_id);
             self.queues.remove(&(subject, reply_id));
             self.block_queues.remove(&(subject, reply_id));
             if was_first {
-                self.advance(subject, finished.is_block, &mut released);
+                self.advance(subject, finished.kind.is_block_on(subject), &mut released);
             }
         }
         released
@@ -138,7 +174,7 @@ impl BlockOrder {
                 ends.extend([Subject::Lists(low), Subject::Lists(high)]);
             }
         }
-        ends.retain(|&end| queue_of(&self.block_queues, end).any(|write| self.purges.contains(&write)));
+        ends.retain(|&end| queue_of(&self.block_queues, end).next().is_some());
         ends
     }
 
@@ -147,7 +183,8 @@ impl BlockOrder {
     fn advance(&mut self, subject: Subject, was_block: bool, released: &mut Vec<WriteJob>) {
         for (place, reply_id) in queue_of(&self.queues, subject).enumerate() {
             let write = self.writes.get_mut(&reply_id).expect("a queue has only unanswered writes");
-            let is_freed = if write.is_block { place == 0 } else { was_block };
+            let is_block = write.kind.is_block_on(subject);
+            let is_freed = if is_block { place == 0 } else { was_block };
             if !is_freed || write.held.is_none() {
                 return;
             }
@@ -155,7 +192,7 @@ impl BlockOrder {
             if write.obstacles == 0 {
                 released.extend(write.held.take().map(|job| *job));
             }
-            if write.is_block {
+            if is_block {
                 return;
             }
         }

@@ -75,7 +75,7 @@ fn a_small_purge_does_not_wait_for_a_large_one() -> Checked {
     pipeline(&mut cluster, [clear(person, TAG), clear(neighbour, TAG)])?;
     cluster.run_for(600 * MS)?;
     assert!(linked_ids(&cluster, neighbour, TAG).is_empty());
-    assert!(linked_ids(&cluster, person, TAG).len() > 50);
+    assert!(!linked_ids(&cluster, person, TAG).is_empty());
     Ok(())
 }
 

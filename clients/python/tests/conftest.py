@@ -30,10 +30,16 @@ class Awaited:
 
     def _settle(self, value):
         if inspect.iscoroutine(value):
-            return asyncio.run_coroutine_threadsafe(value, self._loop).result()
+            return self._settle(asyncio.run_coroutine_threadsafe(value, self._loop).result())
         if inspect.isasyncgen(value):
             return iter(lambda: self._settle(_next(value)), None)
-        return Awaited(value, self._loop) if isinstance(value, liana.asyncio.Session) else value
+        return Awaited(value, self._loop) if type(value).__module__ == "liana.asyncio" else value
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        return self._settle(_next(self._inner))
 
 
 async def _next(values):

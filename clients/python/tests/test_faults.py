@@ -44,6 +44,42 @@ def test_killing_each_follower_under_load_loses_no_write_and_repeats_none(connec
     assert [int(count.data) for count in saved] == counts
 
 
+def test_blocks_batches_and_the_feed_go_on_while_each_follower_is_killed(connect, followers, fault, id):
+    graph, counts, stop = connect(retry_for=30), [0], threading.Event()
+    feed, seen = graph.changes(), []
+
+    def count_up():
+        """A block or a batch that took effect twice would conflict, or would be in the feed twice."""
+        session, version = graph.session(), 0
+        while not stop.is_set():
+            block, batch = session.block(), session.batch()
+            block.put_object(id, "count", str(counts[0]), if_version=version)
+            block.put_object(id + 1, "count", str(counts[0]))
+            version = block.commit()[0].version
+            for offset in range(2, 6):
+                batch.put_object(id + offset, "count", str(counts[0]))
+            assert all(isinstance(result, liana.Put) for result in batch.send())
+            counts[0] += 1
+
+    def follow(goal):
+        while len(seen) < goal:
+            assert stop.is_set() or not writer.done(), writer.result()
+            seen.extend(change for change in feed.poll() if id <= change.id < id + 6)
+
+    with ThreadPoolExecutor() as threads, contextlib.ExitStack() as finish:
+        finish.callback(stop.set)
+        writer = threads.submit(count_up)
+        for follower in followers:
+            follow(len(seen) + 7)
+            with fault("kill", follower.name):
+                follow(len(seen) + 12)
+
+    writer.result()
+    follow(6 * counts[0])
+    for offset in range(6):
+        assert [int(change.data) for change in seen if change.id == id + offset] == list(range(counts[0]))
+
+
 def test_a_frozen_follower_is_passed_over_from_the_start(connect, followers, fault, id):
     with fault("pause", followers[0].name):
         graph = connect([follower.address for follower in followers], socket_timeout=1)

@@ -56,6 +56,16 @@ def test_one_batch_answers_every_kind_of_query_in_order(graph, id):
     assert session.read() == ()
 
 
+def test_a_read_of_thousands_of_items_is_split_by_the_client(graph, id):
+    session = graph.session()
+    session.put_object(id + 2999, "post", "last")
+    session.add_link(id, "saved", 2400, time=1)
+    objects = [query.obj(id + n) for n in range(3000)]
+    answers = session.read(*objects, *(query.link(id, "saved", n) for n in range(2500)))
+    assert [at for at, answer in enumerate(answers) if answer] == [2999, 5400]
+    assert (answers[2999].data, answers[5400]) == (b"last", Link(2400, 1, b""))
+
+
 def test_a_link_and_its_inverse_move_together(graph, id):
     session, sides = graph.session(), (query.count(id + 1, "liked_by"), query.count(id + 1, "loved_by"))
     assert session.add_link(id, "likes", id + 1).created
@@ -100,8 +110,6 @@ def test_bad_input_is_refused_and_the_client_goes_on(connect, graph, id):
         graph.session().add_link(id, "no_such_type", 1)
     with pytest.raises(liana.InvalidCommand):
         graph.session().put_object(id, "post", {"not": "bytes"})
-    with pytest.raises(liana.InvalidCommand, match="1000"):
-        graph.session().read(*[query.obj(id)] * 1001)
     with pytest.raises(liana.InvalidCommand, match="an id must be an int"):
         graph.session().get(query.obj("7"))
     with pytest.raises(liana.InvalidToken):
@@ -114,7 +122,7 @@ def test_bad_input_is_refused_and_the_client_goes_on(connect, graph, id):
 
 
 def test_the_readme_runs():
-    [code] = re.findall(
+    examples = re.findall(
         r"```python\n(.*?)```", (Path(__file__).parent.parent / "README.md").read_text(), re.S
     )
-    exec(code.replace("127.0.0.1:7379", ADDRESS), {})
+    exec("".join(examples).replace("127.0.0.1:7379", ADDRESS), {})

@@ -6,6 +6,7 @@ import liana
 from liana import query
 from liana._core.calls import Calls
 from liana._core.steps import Pause
+from liana._core.writes import Write
 from liana.errors import error_for
 
 DISCOVERY = [
@@ -59,6 +60,28 @@ def test_queries_of_one_list_go_again_together(calls):
     assert answers == (liana.Count(6, 2), liana.Links(6, 2, []))
 
 
+def test_a_large_read_keeps_the_queries_of_one_list_in_one_command(calls):
+    others = [query.count(1, f"type{n}") for n in range(999)]
+    plan = calls.read([query.count(1, "likes"), *others, query.link(1, "likes", 7)], "")
+    _, (first, second) = play(plan, [[5, 0], [5, 0, []], *[[0, 0]] * 998], [[0, 0]])
+    assert first.words[:8] == ("READ", "COUNT", 1, "likes", "LINK", 1, "likes", 7)
+    assert second.words == ("READ", "COUNT", 1, "type998")
+
+
+def test_a_list_with_more_queries_than_one_command_takes_is_read_until_they_agree(calls):
+    plan = calls.read([query.count(1, "likes")] * 1001, "")
+    answers, _ = play(plan, [[5, 1]] * 1000, [[6, 2]], [[6, 2]] * 1000, [[6, 2]])
+    assert set(answers) == {liana.Count(6, 2)}
+
+
+def test_a_batch_repeats_only_its_unsettled_writes_and_doubts_only_those(calls):
+    writes = [Write(1, ("OBJ.DEL", n), f"key{n}", liana.Changed) for n in range(3)]
+    first_round = [1, 5, b"t"], liana.UnknownOutcome(), liana.Conflict()
+    (saved, doubtful, refused), sent = play(calls.write_batch(writes, ""), *first_round, liana.Conflict())
+    assert [request.words for request in sent[3:]] == [sent[1].words]
+    assert (saved, doubtful.once, type(refused)) == ([1, 5, b"t"], "key1", liana.Conflict)
+
+
 def test_a_read_gives_up_on_the_third_refusal(calls):
     with pytest.raises(liana.Overloaded):
         play(calls.read([query.obj(1)], ""), *[liana.Overloaded()] * 3)
@@ -70,7 +93,7 @@ def test_a_shed_read_with_a_priority_is_not_tried_again(calls):
 
 
 @pytest.mark.parametrize(
-    "code", "ERR CONFLICT UNAVAILABLE OVERLOADED UNKNOWN NOAUTH WRONGPASS NOPERM".split()
+    "code", "ERR CONFLICT UNAVAILABLE OVERLOADED UNKNOWN TRIMMED NOAUTH WRONGPASS NOPERM".split()
 )
 def test_every_code_has_its_error(code):
     assert error_for(code, "why").code == code

@@ -66,6 +66,7 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "CLUSTER KEYSLOT {1}x",
     "COMMAND INFO read",
     "LOCATE id",
+    "SESSION.MERGE token token",
     "CONFIG.GET",
     "CONFIG.SET config",
     "SHARD.ARRIVED n n",

@@ -1,7 +1,7 @@
 """The client for Liana. `liana.asyncio` has the same for asyncio."""
 
 from . import query
-from .client import Client, Session
+from .client import Batch, Block, Changes, Client, Session
 from .errors import (
     Conflict,
     InvalidCommand,
@@ -10,15 +10,21 @@ from .errors import (
     NoAuth,
     NoPermission,
     Overloaded,
+    Trimmed,
     Unavailable,
     UnknownOutcome,
     WrongPassword,
 )
-from .values import Added, Changed, Count, Link, Links, Location, Node, Object, Put
+from .values import Added, Change, Changed, Cleared, Count, Link, Links, Location, Node, Object, Put
 
 __all__ = [
     "Added",
+    "Batch",
+    "Block",
+    "Change",
     "Changed",
+    "Changes",
+    "Cleared",
     "Client",
     "Conflict",
     "Count",
@@ -35,6 +41,7 @@ __all__ = [
     "Overloaded",
     "Put",
     "Session",
+    "Trimmed",
     "Unavailable",
     "UnknownOutcome",
     "WrongPassword",

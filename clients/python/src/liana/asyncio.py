@@ -1,17 +1,22 @@
-"""The client for asyncio. Its methods are those of `liana.Client` and `liana.Session`, awaited."""
+"""The client for asyncio. Its methods are those of the blocking client, awaited."""
 
 import asyncio
+import math
 from collections.abc import AsyncIterator, Coroutine, Sequence
 from typing import Any, Self, Unpack, overload
 
 from ._core.calls import Calls
+from ._core.feed import FeedReader, Start
 from ._core.hints import A, B, C, D, ReadOptions
+from ._core.sessions import BaseBatch, BaseBlock, BaseSession, WriteResult
 from ._core.steps import Plan
-from ._core.writes import Writes
 from ._io.asyncio_runner import Runner
 from ._io.settings import Settings, seeds_of
+from .errors import LianaError
 from .query import Query, page
-from .values import Added, Changed, Link, Location, Node, Put
+from .values import Added, Change, Changed, Cleared, Link, Location, Node, Put
+
+Later = Coroutine[Any, Any, A]
 
 
 class Client:
@@ -26,10 +31,18 @@ class Client:
         **options: Any,
     ) -> None:
         self._calls = Calls(seeds_of(addresses), region, retry_for)
-        self._runner = Runner(Settings(**options), self._calls.monitor)
+        self._settings = Settings(**options)
+        self._runner = Runner(self._settings, self._calls.monitor)
 
     def session(self, token: str | None = None) -> "Session":
         return Session(self._calls, self._runner, token)
+
+    async def changes(
+        self, cursor: str | None = None, *, start: Start = "now", page_size: int = 1000
+    ) -> "Changes":
+        reader = FeedReader(self._calls, page_size, self._settings.socket_timeout)
+        await self._runner.run(reader.open(cursor, start))
+        return Changes(reader, self._runner)
 
     async def define_link(self, type: str, inverse: str | None = None) -> None:
         await self._runner.run(self._calls.define_link(type, inverse))
@@ -53,7 +66,7 @@ class Client:
         await self.close()
 
 
-class Session(Writes[Coroutine[Any, Any, Added], Coroutine[Any, Any, Put], Coroutine[Any, Any, Changed]]):
+class Session(BaseSession[Later[Added], Later[int], Later[Put], Later[Changed], Later[Cleared]]):
     """One user's view of the graph, in which they always see their own writes."""
 
     def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
@@ -90,6 +103,52 @@ class Session(Writes[Coroutine[Any, Any, Added], Coroutine[Any, Any, Put], Corou
                 return
             last = links[-1]
 
+    def block(self) -> "Block":
+        return Block(self)
+
+    def batch(self) -> "Batch":
+        return Batch(self)
+
     async def _in_turn(self, plan: Plan[Any]) -> Any:
         async with self._turn:
             return await self._runner.run(plan)
+
+
+class Block(BaseBlock):
+    """Up to 1,000 writes, on any shards, that are atomic but not isolated. Nothing is sent until `commit`."""
+
+    async def commit(self, *, once: str | None = None) -> list[WriteResult]:
+        results: list[WriteResult] = await self._commit(once)
+        return results
+
+
+class Batch(BaseBatch):
+    """Writes that succeed or fail each by itself, in any order. Nothing is sent until `send`."""
+
+    async def send(self) -> list[WriteResult | LianaError]:
+        results: list[WriteResult | LianaError] = await self._send()
+        return results
+
+
+class Changes:
+    """An endless iterator over the changes of all shards, for one task. It can go on after an error."""
+
+    def __init__(self, reader: FeedReader, runner: Runner) -> None:
+        self._reader, self._runner = reader, runner
+
+    @property
+    def cursor(self) -> str:
+        """The position after the last change that was returned. Save it once that change is dealt with."""
+        return self._reader.cursor()
+
+    async def poll(self, timeout: float = 1) -> list[Change]:
+        await self._runner.run(self._reader.fetch(timeout))
+        return self._reader.take_all()
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> Change:
+        if not self._reader.has_changes():
+            await self._runner.run(self._reader.fetch(math.inf))
+        return self._reader.take()

@@ -1,17 +1,20 @@
 """The blocking client."""
 
+import math
 import threading
 from collections.abc import Iterator, Sequence
 from typing import Any, Self, Unpack, overload
 
 from ._core.calls import Calls
+from ._core.feed import FeedReader, Start
 from ._core.hints import A, B, C, D, ReadOptions
+from ._core.sessions import BaseBatch, BaseBlock, BaseSession, WriteResult
 from ._core.steps import Plan
-from ._core.writes import Writes
 from ._io.blocking_runner import Runner
 from ._io.settings import Settings, seeds_of
+from .errors import LianaError
 from .query import Query, page
-from .values import Added, Changed, Link, Location, Node, Put
+from .values import Added, Change, Changed, Cleared, Link, Location, Node, Put
 
 
 class Client:
@@ -31,11 +34,22 @@ class Client:
         **options: Any,
     ) -> None:
         self._calls = Calls(seeds_of(addresses), region, retry_for)
-        self._runner = Runner(Settings(**options), self._calls.monitor)
+        self._settings = Settings(**options)
+        self._runner = Runner(self._settings, self._calls.monitor)
 
     def session(self, token: str | None = None) -> "Session":
         """A new session, or the one that `token` came from. It costs no round trip."""
         return Session(self._calls, self._runner, token)
+
+    def changes(self, cursor: str | None = None, *, start: Start = "now", page_size: int = 1000) -> "Changes":
+        """Follows the change feed from a saved `cursor`, or from `start` if there is none.
+
+        `start` is "now", "oldest" (whatever is still kept) or "beginning" (everything, or else `Trimmed`).
+        One request fetches at most `page_size` changes of each shard.
+        """
+        reader = FeedReader(self._calls, page_size, self._settings.socket_timeout)
+        self._runner.run(reader.open(cursor, start))
+        return Changes(reader, self._runner)
 
     def define_link(self, type: str, inverse: str | None = None) -> None:
         """Makes a link type usable in every region. To repeat a definition is harmless."""
@@ -61,7 +75,7 @@ class Client:
         self.close()
 
 
-class Session(Writes[Added, Put, Changed]):
+class Session(BaseSession[Added, int, Put, Changed, Cleared]):
     """One user's view of the graph, in which they always see their own writes."""
 
     def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
@@ -85,7 +99,7 @@ class Session(Writes[Added, Put, Changed]):
     @overload
     def read(self, *queries: Query[A], **options: Unpack[ReadOptions]) -> tuple[A, ...]: ...
     def read(self, *queries: Query[Any], **options: Unpack[ReadOptions]) -> tuple[Any, ...]:
-        """Answers up to 1,000 queries in one round trip. Those about one list see one version of it."""
+        """Answers any number of queries in one round trip. Those about one list see one version of it."""
         return self._runner.run(self._calls.read(queries, self.token, **options))
 
     def links(
@@ -99,6 +113,57 @@ class Session(Writes[Added, Put, Changed]):
                 return
             last = links[-1]
 
+    def block(self) -> "Block":
+        """Collects writes that take effect all together or not at all."""
+        return Block(self)
+
+    def batch(self) -> "Batch":
+        """Collects independent writes, to be sent together."""
+        return Batch(self)
+
     def _in_turn(self, plan: Plan[Any]) -> Any:
         with self._turn:
             return self._runner.run(plan)
+
+
+class Block(BaseBlock):
+    """Up to 1,000 writes, on any shards, that are atomic but not isolated. Nothing is sent until `commit`."""
+
+    def commit(self, *, once: str | None = None) -> list[WriteResult]:
+        """Gives each write's result, in order. An error speaks of the whole block."""
+        results: list[WriteResult] = self._commit(once)
+        return results
+
+
+class Batch(BaseBatch):
+    """Writes that succeed or fail each by itself, in any order. Nothing is sent until `send`."""
+
+    def send(self) -> list[WriteResult | LianaError]:
+        """Gives each write's result or error, in order. Look at them: a failed write raises nothing."""
+        results: list[WriteResult | LianaError] = self._send()
+        return results
+
+
+class Changes:
+    """An endless iterator over the changes of all shards, for one thread. It can go on after an error."""
+
+    def __init__(self, reader: FeedReader, runner: Runner) -> None:
+        self._reader, self._runner = reader, runner
+
+    @property
+    def cursor(self) -> str:
+        """The position after the last change that was returned. Save it once that change is dealt with."""
+        return self._reader.cursor()
+
+    def poll(self, timeout: float = 1) -> list[Change]:
+        """Gives the next changes, or an empty list if none comes within about `timeout` seconds."""
+        self._runner.run(self._reader.fetch(timeout))
+        return self._reader.take_all()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Change:
+        if not self._reader.has_changes():
+            self._runner.run(self._reader.fetch(math.inf))
+        return self._reader.take()

@@ -45,6 +45,12 @@ class UnknownOutcome(LianaError):
     once: str | None = None
 
 
+class Trimmed(LianaError):
+    """The change feed no longer reaches back to the cursor. Start again from an export."""
+
+    code = "TRIMMED"
+
+
 class NoAuth(LianaError):
     """The cluster wants a password."""
 
@@ -68,4 +74,6 @@ def error_for(code: str, message: str) -> LianaError:
     # A bad token has no code of its own, but it comes from a cookie, so an app must tell it from a bug.
     if code == "ERR" and message.startswith(("the session token", "joined session tokens")):
         return InvalidToken(message)
+    if code == "EXECABORT":
+        return InvalidCommand(message)
     return _BY_CODE.get(code, LianaError)(message)

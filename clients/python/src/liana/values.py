@@ -1,7 +1,7 @@
 """What the cluster answers."""
 
 from dataclasses import dataclass
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 
 # Objects and links are named tuples because a page has many, and a frozen dataclass is far slower to make.
@@ -53,6 +53,29 @@ class Changed:
 
     found: bool
     version: int
+
+
+@dataclass(frozen=True, slots=True)
+class Cleared:
+    """`count` is how many links the list had. They are deleted in the background."""
+
+    count: int
+    version: int
+
+
+class Change(NamedTuple):
+    """One entry of the change feed. `version` is the version that it gave to the object or the list.
+
+    A `put` has `data`, an `unlink` has `id2`, and a `link` has `id2`, `time` and `data`.
+    """
+
+    op: Literal["put", "del", "link", "unlink"]
+    id: int
+    type: str
+    version: int
+    id2: int | None = None
+    time: int | None = None
+    data: bytes | None = None
 
 
 @dataclass(frozen=True, slots=True)

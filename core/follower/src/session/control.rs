@@ -34,6 +34,7 @@ impl Session {
             Control::Cluster(request) => self.answer_cluster(request, view),
             Control::ClusterConfig => _ = reply.bulk(view.topology().encode()),
             Control::Locate(id) => locate(reply, id, view),
+            Control::MergeTokens(token) => _ = reply.bulk(token.encode(view.topology())),
             Control::Replicas(shard) => replicas(reply, shard, view),
         }
     }

@@ -81,6 +81,7 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("link.define", 2, WRITE, 1),
     command("link.types", 1, READ, 0),
     command("locate", 2, READ, 1),
+    command("session.merge", 2, READ, 0),
     command("xread", 4, READ, 0),
     command("xrange", 4, READ, 1),
     command("xinfo", 3, READ, 2),

@@ -3,6 +3,7 @@
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
+use liana_model::token::Token;
 use liana_model::{Id, ShardId};
 
 use super::access::{Access, Login};
@@ -65,6 +66,8 @@ pub enum Control<'w> {
     Cluster(ClusterRequest),
     /// `LOCATE id`: the id's shard, home and primary.
     Locate(Id),
+    /// `SESSION.MERGE token ...`: one short token that covers all of these, which have been merged already.
+    MergeTokens(Box<Token>),
     /// `SHARD.REPLICAS shard`: the nodes that hold the shard.
     Replicas(ShardId),
     /// `CONFIG.GET`: the cluster config, as JSON.
@@ -112,7 +115,7 @@ impl<'w> Request<'w> {
                 Access::Read
             }
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
-            Request::Control(Multi | Exec | Discard) => Access::Read,
+            Request::Control(Multi | Exec | Discard | MergeTokens(_)) => Access::Read,
             Request::Write(write)
                 if matches!(write.operation, Add { .. } | NewId | Object { .. } | Link { .. }) =>
             {
@@ -151,9 +154,18 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"CLUSTER" => Control::Cluster(cluster::cluster(arguments)?),
         b"CONFIG.GET" => Control::ClusterConfig,
         b"LOCATE" => Control::Locate(arguments.number("the id")?),
+        b"SESSION.MERGE" => Control::MergeTokens(Box::new(merged_tokens(arguments)?)),
         b"SHARD.REPLICAS" => Control::Replicas(admin::shard(arguments)?),
         _ => return Ok(None),
     }))
+}
+
+fn merged_tokens(arguments: &mut Arguments) -> Parsed<Token> {
+    let mut merged = arguments.token()?;
+    while !arguments.words.is_empty() {
+        merged.merge(&arguments.token()?);
+    }
+    Ok(merged)
 }
 
 fn hello<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {

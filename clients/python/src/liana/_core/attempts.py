@@ -11,6 +11,11 @@ FIRST_PAUSE = 0.02
 LONGEST_PAUSE = 1.0
 
 
+def is_transient(error: LianaError) -> bool:
+    """Whether the same command may succeed later."""
+    return isinstance(error, Unavailable | Overloaded | UnknownOutcome)
+
+
 class Attempts:
     def __init__(self, seconds: float, refusals: float = math.inf) -> None:
         self.tried: set[str] = set()
@@ -27,7 +32,7 @@ class Attempts:
 
     def after(self, error: LianaError) -> Pause | None:
         """How long to wait before the next attempt, or None if there is to be none."""
-        if not isinstance(error, Unavailable | Overloaded | UnknownOutcome):
+        if not is_transient(error):
             return None
         if not isinstance(error, NoAnswer):
             self._refusals_left -= 1

@@ -4,15 +4,17 @@ import secrets
 from collections.abc import Sequence
 from typing import Any
 
-from ..errors import InvalidCommand, LianaError, UnknownOutcome
+from ..errors import LianaError
 from ..query import Query
 from ..values import Location, Node
 from .attempts import Attempts
+from .commands import Command, send_with_retries
 from .reads import FRESH, Reads
 from .region import Region, decode_nodes
-from .steps import Lane, NoAnswer, Plan, Request, Words
+from .splitting import MAX_ITEMS
+from .steps import Lane, Outcome, Plan, Words
+from .writes import Write, present
 
-MAX_ITEMS = 1000
 # Somebody is waiting for a read, and a region that refuses it three times is not about to relent.
 READ_REFUSALS = 3
 # A ONCE key lasts five minutes, and the last attempt must be well inside them.
@@ -36,8 +38,6 @@ class Calls:
         max_age_ms: int | None = None,
         priority: int | None = None,
     ) -> Plan[tuple[Any, ...]]:
-        if len(queries) > MAX_ITEMS:
-            raise InvalidCommand(f"a batch holds at most {MAX_ITEMS} queries")
         options: Words = ("SESSION", token) if token else ()
         if max_age_ms is not None:
             options += ("MAXAGE", max_age_ms)
@@ -49,58 +49,63 @@ class Calls:
         may_cross_regions = fresh or (isinstance(max_age_ms, int) and max_age_ms < 1000)
         lane: Lane = "write" if may_cross_regions else "read"
         attempts = Attempts(self._retry_for, READ_REFUSALS)
+        if len(queries) > MAX_ITEMS:
+            return self._reads.read_large(queries, lane, options, priority is not None, attempts)
         return self._reads.read(queries, lane, options, priority is not None, attempts)
 
     def write(self, id: int, words: Words, token: str, once: str | None) -> Plan[Any]:
         """Every attempt carries the same key, so at most one of them takes effect."""
-        once = secrets.token_urlsafe(16) if once is None else once
-        try:
-            # SESSION goes even when empty, or the shared connection would become the session.
-            return (yield from self._ask(id, "write", (*words, "SESSION", token, "ONCE", once)))
-        except UnknownOutcome as error:
-            error.once = once
-            raise
+        return self._ask(_write_command(id, words, token, once))
+
+    def write_batch(self, writes: Sequence[Write], token: str) -> Plan[list[Outcome]]:
+        """Sends the writes together, and gives a reply or an error for each."""
+        commands = [_write_command(write.id, write.words, token, write.once) for write in writes]
+        return self.ask_all(commands)
+
+    def write_block(self, writes: Sequence[Write], token: str, once: str | None) -> Plan[Any]:
+        """The first write carries the token and the key for the whole block."""
+        first = _write_command(writes[0].id, writes[0].words, token, once)
+        others = [(*write.words, "SESSION", "") for write in writes[1:]]
+        return self._ask(first._replace(words=("EXEC",), queued=[("MULTI",), first.words, *others]))
+
+    def merge_tokens(self, id: int, tokens: Sequence[str]) -> Plan[str]:
+        """Gives one short token that covers them all. The follower needs no other node for this."""
+        merged: bytes = yield from self._ask(Command(id, "write", ("SESSION.MERGE", *tokens)))
+        return merged.decode()
+
+    def cluster(self) -> Plan[tuple[str, int]]:
+        """Gives the cluster's id, and its number of shards."""
+        if self._region.needs_discovery():
+            yield from self._region.discover(Attempts(self._retry_for))
+        return self._region.cluster_id, self._region.shards
 
     def define_link(self, type: str, inverse: str | None) -> Plan[None]:
-        yield from self._ask(0, "write", ("LINK.DEFINE", type, *present(INVERSE=inverse)))
+        yield from self._ask(
+            Command(0, "write", ("LINK.DEFINE", type, *present(INVERSE=inverse)), is_write=True)
+        )
 
     def link_types(self) -> Plan[dict[str, str | None]]:
-        reply = yield from self._ask(0, "read", ("LINK.TYPES",))
+        reply = yield from self._ask(Command(0, "read", ("LINK.TYPES",)))
         return {type.decode(): inverse and inverse.decode() for type, inverse in reply}
 
     def topology(self) -> Plan[list[Node]]:
-        return decode_nodes((yield from self._ask(0, "read", ("TOPOLOGY",))))
+        return decode_nodes((yield from self._ask(Command(0, "read", ("TOPOLOGY",)))))
 
     def locate(self, id: int) -> Plan[Location]:
-        shard, home, leader, *_ = yield from self._ask(id, "read", ("LOCATE", id))
+        shard, home, leader, *_ = yield from self._ask(Command(id, "read", ("LOCATE", id)))
         return Location(shard, home.decode(), leader and leader.decode())
 
-    def _ask(self, id: int, lane: Lane, words: Words) -> Plan[Any]:
-        attempts = Attempts(self._retry_for)
-        in_doubt = False
-        while True:
-            if self._region.needs_discovery():
-                yield from self._region.discover(attempts)
-            [address] = self._region.divide([id], attempts)
-            [outcome] = yield from self._region.send([Request(address, lane, words)])
-            if not isinstance(outcome, LianaError):
-                self._region.succeeded(attempts)
-                return outcome
-            attempts.failed_at(address, outcome)
-            in_doubt |= lane == "write" and _leaves_doubt(outcome)
-            if pause := attempts.after(outcome):
-                yield pause
-            elif in_doubt:
-                # An error speaks of its own attempt alone, and an earlier one may yet take effect.
-                raise UnknownOutcome(f"the write may or may not take effect; last: {outcome}") from outcome
-            else:
-                raise outcome
+    def ask_all(self, commands: Sequence[Command]) -> Plan[list[Outcome]]:
+        return send_with_retries(self._region, commands, Attempts(self._retry_for))
+
+    def _ask(self, command: Command) -> Plan[Any]:
+        [outcome] = yield from self.ask_all([command])
+        if isinstance(outcome, LianaError):
+            raise outcome
+        return outcome
 
 
-def present(**options: str | bytes | int | None) -> Words:
-    """The options that have a value, as words."""
-    return tuple([word for name, value in options.items() if value is not None for word in (name, value)])
-
-
-def _leaves_doubt(error: LianaError) -> bool:
-    return error.sent if isinstance(error, NoAnswer) else isinstance(error, UnknownOutcome)
+def _write_command(id: int, words: Words, token: str, once: str | None) -> Command:
+    once = secrets.token_urlsafe(16) if once is None else once
+    # SESSION goes even when empty, or the shared connection would become the session.
+    return Command(id, "write", (*words, "SESSION", token, "ONCE", once), is_write=True, once=once)

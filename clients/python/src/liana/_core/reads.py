@@ -1,14 +1,15 @@
-"""The plan of a batch of reads: one READ for each follower, until every answer is good."""
+"""The plan of a batch of reads: each follower is sent its share, until every answer is good."""
 
 from collections.abc import Sequence
 from functools import partial
 from typing import Any
 
-from ..errors import LianaError, Overloaded
+from ..errors import LianaError, Overloaded, Unavailable
 from ..query import Query
 from .attempts import Attempts
 from .monitor import Budget
 from .region import Region
+from .splitting import MAX_ITEMS, split, torn_positions
 from .steps import Lane, Pause, Plan, Request, Source, Words, error_in
 from .versions import RETRIES_BEFORE_FRESH, Known, Versions
 
@@ -37,14 +38,15 @@ class Reads:
                 lane, options = "write", (*options, FRESH)
             if self._region.needs_discovery():
                 yield from self._region.discover(attempts)
-            shares = self._region.divide([query.id for query in waiting], attempts, ahead)
-            requests = [self._request(to, waiting, share, lane, options) for to, share in shares.items()]
+            by_follower = self._region.divide([query.id for query in waiting], attempts, ahead)
+            shares = by_follower.items() if len(waiting) <= MAX_ITEMS else split(waiting, by_follower)
+            requests = [self._request(to, waiting, share, lane, options) for to, share in shares]
             before = [self._versions.known(query.item) for query in waiting] if FRESH in options else None
             outcomes = yield from self._region.send(requests)
 
             again: list[int] = []
             failure = ahead = None
-            for share, request, outcome in zip(shares.values(), requests, outcomes, strict=True):
+            for (_, share), request, outcome in zip(shares, requests, outcomes, strict=True):
                 if error := error_in(outcome):
                     attempts.failed_at(request.source.address, error)
                     failure, again = error, again + share
@@ -62,6 +64,24 @@ class Reads:
                 yield _pause_after(failure, yields, attempts)
         self._region.succeeded(attempts)
         return tuple(answers)
+
+    def read_large(
+        self, queries: Sequence[Query[Any]], lane: Lane, options: Words, yields: bool, attempts: Attempts
+    ) -> Plan[tuple[Any, ...]]:
+        """One list may have more queries than fit in a READ. They go again until they share a version."""
+        undecoded = [Query(query.id, query.words, _as_it_is) for query in queries]
+        replies: list[Any] = [None] * len(queries)
+        positions = list(range(len(queries)))
+        while True:
+            waiting = [undecoded[at] for at in positions]
+            answers = yield from self.read(waiting, lane, options, yields, attempts)
+            for at, answer in zip(positions, answers, strict=True):
+                replies[at] = answer
+            positions = [positions[at] for at in torn_positions(waiting, answers)]
+            if not positions:
+                return tuple([query.decode(reply) for query, reply in zip(queries, replies, strict=True)])
+            error = Unavailable(f"an item with over {MAX_ITEMS} queries kept changing while they were read")
+            yield _pause_after(error, yields, attempts)
 
     def _request(
         self, address: str, queries: Sequence[Query[Any]], share: list[int], lane: Lane, options: Words
@@ -98,6 +118,10 @@ class Reads:
             if newer:
                 return newer
         return None
+
+
+def _as_it_is(reply: Any) -> Any:
+    return reply
 
 
 def _pause_after(error: LianaError, yields: bool, attempts: Attempts) -> Pause:

@@ -1,6 +1,6 @@
 """A call is a *plan*: a generator that yields what to send, and is given what came of it."""
 
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple, TypeAlias, TypeVar
 
@@ -27,6 +27,8 @@ class Request:
     words: Words
     # Given a follower that is late with this read, names another to ask too, if one may be.
     choose_second: Callable[[str], str | None] | None = None
+    # The commands that go just before `words`, and are only acknowledged: MULTI and a block's writes.
+    queued: Sequence[Words] = ()
     # The runner sets this to where the outcome came from.
     answered_by: Source | None = None
 

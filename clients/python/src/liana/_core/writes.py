@@ -1,32 +1,35 @@
-"""A session's writes, spelled once for both clients."""
+"""The write commands, spelled once for the sessions, blocks and batches of both clients."""
 
 import random
 from abc import ABC, abstractmethod
 from collections.abc import Callable
-from typing import Any, Generic, TypeVar, cast
+from typing import Any, Generic, NamedTuple, TypeVar, cast
 
-from ..values import Added, Changed, Put
-from .calls import Calls, present
-from .steps import Plan, Words
+from ..values import Added, Changed, Cleared, Put
+from .steps import Words
 
-# Added, Put and Changed for the blocking client; coroutines that give them for the asyncio one.
+# What the methods return: the results for a blocking session, coroutines that give them for an asyncio
+# session, and None for a block or a batch, which only collects the writes.
 AddedT = TypeVar("AddedT")
+IdT = TypeVar("IdT")
 PutT = TypeVar("PutT")
 ChangedT = TypeVar("ChangedT")
+ClearedT = TypeVar("ClearedT")
 Data = bytes | str
 
 
-class Writes(ABC, Generic[AddedT, PutT, ChangedT]):
+class Write(NamedTuple):
+    """A write that has not been sent. `id` only chooses the follower."""
+
+    id: int
+    words: Words
+    once: str | None
+    # Makes the caller's result from the reply's result and version.
+    decode: Callable[[int, int], Any]
+
+
+class Writes(ABC, Generic[AddedT, IdT, PutT, ChangedT, ClearedT]):
     """Each write makes up its own ONCE key. Pass `once` to make a retry of your own safe too."""
-
-    def __init__(self, calls: Calls, token: str | None) -> None:
-        self._calls = calls
-        self._token = token or ""
-
-    @property
-    def token(self) -> str:
-        """Stands for the session's writes so far. It needs no escaping in a cookie."""
-        return self._token
 
     def add_object(
         self,
@@ -39,8 +42,12 @@ class Writes(ABC, Generic[AddedT, PutT, ChangedT]):
     ) -> AddedT:
         """Creates an object with a new id, homed in this region or in `home`, or on the shard of `near`."""
         words = ("OBJ.ADD", type, data, *present(HOME=home, NEAR=near))
-        route = random.getrandbits(63) if near is None else near
-        return cast(AddedT, self._in_turn(self._write(route, words, once, Added)))
+        return cast(AddedT, self._submit(Write(_route(near), words, once, Added)))
+
+    def new_id(self, *, home: str | None = None, near: int | None = None, once: str | None = None) -> IdT:
+        """Gives an id as `add_object` would, but with no object yet, so that a block can name it."""
+        words = ("OBJ.NEWID", *present(HOME=home, NEAR=near))
+        return cast(IdT, self._submit(Write(_route(near), words, once, lambda id, _: id)))
 
     def put_object(
         self, id: int, type: str, data: Data, *, if_version: int | None = None, once: str | None = None
@@ -86,19 +93,31 @@ class Writes(ABC, Generic[AddedT, PutT, ChangedT]):
         """Moves a link to another of id1's lists, in one step."""
         return self._change(id1, ("LINK.RETYPE", id1, type, id2, new_type), once)
 
+    def clear_links(self, id1: int, type: str, *, once: str | None = None) -> ClearedT:
+        """Deletes all of a list's links, and their inverses, in the background. Not for blocks."""
+        return cast(ClearedT, self._submit(Write(id1, ("LINK.CLEAR", id1, type), once, Cleared)))
+
+    def purge_object(self, id: int, *, once: str | None = None) -> ChangedT:
+        """Deletes an object at once, and clears all of its lists in the background. Not for blocks."""
+        return self._change(id, ("OBJ.PURGE", id), once)
+
     def _put(self, id: int, words: Words, once: str | None) -> PutT:
-        plan = self._write(id, words, once, lambda result, version: Put(bool(result), version))
-        return cast(PutT, self._in_turn(plan))
+        write = Write(id, words, once, lambda result, version: Put(bool(result), version))
+        return cast(PutT, self._submit(write))
 
     def _change(self, id: int, words: Words, once: str | None) -> ChangedT:
-        plan = self._write(id, words, once, lambda result, version: Changed(bool(result), version))
-        return cast(ChangedT, self._in_turn(plan))
-
-    def _write(self, id: int, words: Words, once: str | None, answer: Callable[[int, int], Any]) -> Plan[Any]:
-        result, version, token = yield from self._calls.write(id, words, self._token, once)
-        self._token = token.decode()
-        return answer(result, version)
+        write = Write(id, words, once, lambda result, version: Changed(bool(result), version))
+        return cast(ChangedT, self._submit(write))
 
     @abstractmethod
-    def _in_turn(self, plan: Plan[Any]) -> Any:
-        """Runs the write after the session's earlier ones, so that its token covers them and stays short."""
+    def _submit(self, write: Write) -> Any:
+        """Sends the write, or collects it."""
+
+
+def present(**options: str | bytes | int | None) -> Words:
+    """The options that have a value, as words."""
+    return tuple([word for name, value in options.items() if value is not None for word in (name, value)])
+
+
+def _route(near: int | None) -> int:
+    return random.getrandbits(63) if near is None else near

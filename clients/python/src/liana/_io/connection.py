@@ -21,6 +21,13 @@ def encode(words: Words) -> bytes:
         raise InvalidCommand(f"arguments must be bytes, text or numbers: {error}") from None
 
 
+def encode_request(request: Request) -> bytes:
+    if not request.queued:
+        return encode(request.words)
+    # A block is one piece, so no other command can come inside it, and no write can go without its MULTI.
+    return b"".join(map(encode, (*request.queued, request.words)))
+
+
 class Step:
     """The requests that a plan sends together."""
 
@@ -41,10 +48,11 @@ class Call:
 
 
 class Attempt:
-    __slots__ = ("call", "deadline", "is_hedged", "open_tickets", "reply")
+    __slots__ = ("acknowledgments_owed", "call", "deadline", "is_hedged", "open_tickets", "reply")
 
     def __init__(self, call: Call, deadline: float) -> None:
         self.call, self.deadline, self.is_hedged, self.open_tickets = call, deadline, False, 0
+        self.acknowledgments_owed = len(call.request.queued)
         self.reply: Any = None
 
 
@@ -126,6 +134,8 @@ class Connection:
                 self._take_greeting(reply)
             elif type(reply) is hiredis.PushNotification:
                 self._take_push(reply[1], reply[2])
+            elif self._waiting[0].acknowledgments_owed:
+                self._take_acknowledgment(self._waiting[0], reply)
             else:
                 self.progress.replied += 1
                 self._take_reply(self._waiting.popleft(), reply)
@@ -136,8 +146,16 @@ class Connection:
         self._greetings_owed -= 1
         self._flush()
 
+    def _take_acknowledgment(self, attempt: Attempt, reply: Any) -> None:
+        attempt.acknowledgments_owed -= 1
+        if isinstance(reply, LianaError) and attempt.reply is None:
+            attempt.reply = reply
+
     def _take_reply(self, attempt: Attempt, reply: Any) -> None:
-        if type(reply) is int:
+        if attempt.reply is not None and isinstance(reply, LianaError):
+            # The error of a block's bad command says more than the EXECABORT that follows it.
+            reply = attempt.reply
+        elif type(reply) is int:
             self._tickets[reply], attempt.open_tickets = (attempt, None), 1
         elif type(reply) is list and int in map(type, reply) and attempt.call.request.words[0] == "READ":
             for place, item in enumerate(reply):

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from .._core.monitor import TICK_SECONDS, Monitor, Progress
 from .._core.steps import Lane, Outcome, Request, Source
 from ..errors import InvalidCommand
-from .connection import Call, Connection, Step, encode
+from .connection import Call, Connection, Step, encode_request
 from .loop import Cancellable, Loop
 from .settings import Settings
 
@@ -26,8 +26,10 @@ class Pool:
             on_answered()
             return [InvalidCommand("the client is closed")] * len(requests)
         step = Step(len(requests), on_answered)
+        # If any request cannot be encoded, none is sent.
+        commands = list(map(encode_request, requests))
         for place, request in enumerate(requests):
-            call = Call(request, encode(request.words), step, place)
+            call = Call(request, commands[place], step, place)
             self._connection(request.address, request.lane).send(call)
         if not self._next_tick and requests[0].choose_second:
             self._next_tick = self._loop.call_later(TICK_SECONDS, self._tick)

@@ -1,0 +1,134 @@
+"""Reads the change feeds of all shards as one sequence.
+
+The reader keeps a position for each shard, and names them all in one XREAD. The follower gives every shard a
+share of the reply, so a busy shard cannot starve a quiet one. The reader hands out a reply's changes oldest
+first, and moves a shard's position only as it hands out that shard's change. So the cursor is exact at any
+moment. Positions mean the same at every follower, so failing over is only a matter of asking again.
+"""
+
+import random
+import time
+from collections import deque
+from typing import Any, Literal
+
+from ..errors import InvalidCommand, LianaError
+from ..values import Change
+from .calls import Calls
+from .commands import Command
+from .cursor import Position, decode_cursor, encode_cursor, encode_position
+from .steps import Plan, Words
+
+Start = Literal["now", "oldest", "beginning"]
+
+# The follower would wait four seconds at most.
+LONGEST_BLOCK_SECONDS = 3
+# A follower silently leaves out the shards that it cannot reach, so the reader moves on after this long.
+FOLLOWER_SECONDS = 30
+# How many XINFO commands are in flight. Each reply may hold two whole entries.
+INFO_WINDOW = 128
+
+
+class FeedReader:
+    def __init__(self, calls: Calls, page_size: int, socket_timeout: float) -> None:
+        if page_size < 1:
+            raise InvalidCommand("page_size must be at least 1")
+        self._calls, self._page_size = calls, page_size
+        # A longer wait would look like a silent follower.
+        self._longest_block = min(LONGEST_BLOCK_SECONDS, socket_timeout / 2)
+        self._first_route = random.getrandbits(62)
+        self._opened_at = time.monotonic()
+        self._cluster_id = ""
+        self._streams: list[str] = []
+        self._positions: list[Position] = []
+        # The positions as the cursor spells them, and the shards that have moved since they were spelled.
+        self._spelled: list[str] = []
+        self._moved: set[int] = set()
+        self._fetched: deque[tuple[Position, int, Change]] = deque()
+
+    def open(self, cursor: str | None, start: Start) -> Plan[None]:
+        if start not in ("now", "oldest", "beginning"):
+            raise InvalidCommand(f"start must be 'now', 'oldest' or 'beginning', not {start!r}")
+        self._cluster_id, shards = yield from self._calls.cluster()
+        self._streams = [f"changes:{shard}" for shard in range(shards)]
+        if cursor is not None:
+            self._positions = decode_cursor(cursor, self._cluster_id, shards)
+        elif start == "beginning":
+            self._positions = [(0, 0)] * shards
+        else:
+            self._positions = yield from self._find_ends(start)
+        self._spelled = list(map(encode_position, self._positions))
+
+    def cursor(self) -> str:
+        while self._moved:
+            shard = self._moved.pop()
+            self._spelled[shard] = encode_position(self._positions[shard])
+        return encode_cursor(self._spelled, self._cluster_id)
+
+    def has_changes(self) -> bool:
+        return bool(self._fetched)
+
+    def take(self) -> Change:
+        position, shard, change = self._fetched.popleft()
+        self._positions[shard] = position
+        self._moved.add(shard)
+        return change
+
+    def take_all(self) -> list[Change]:
+        return [self.take() for _ in range(len(self._fetched))]
+
+    def fetch(self, timeout: float) -> Plan[None]:
+        """Ends when there is a change to take, or the time is over."""
+        deadline = time.monotonic() + timeout
+        while not self._fetched:
+            block_ms = int(1000 * min(deadline - time.monotonic(), self._longest_block))
+            words: list[str | int] = ["XREAD", "COUNT", self._page_size]
+            if block_ms > 0:
+                words += ("BLOCK", block_ms)
+            words += ("STREAMS", *self._streams)
+            words += [f"{version}-{sequence}" for version, sequence in self._positions]
+            [reply] = yield from self._ask([tuple(words)])
+            self._fetched.extend(_decode_streams(reply or {}))
+            if time.monotonic() >= deadline:
+                return
+
+    def _find_ends(self, start: Start) -> Plan[list[Position]]:
+        """XREAD's own `$` would not do, since it tells nothing of the shards that stay quiet."""
+        positions = []
+        for first in range(0, len(self._streams), INFO_WINDOW):
+            streams = self._streams[first : first + INFO_WINDOW]
+            for info in (yield from self._ask([("XINFO", "STREAM", stream) for stream in streams])):
+                oldest = _decode_position(info[b"max-deleted-entry-id"])
+                newest = max(oldest, _decode_position(info[b"last-generated-id"]))
+                positions.append(newest if start == "now" else oldest)
+        return positions
+
+    def _ask(self, commands: list[Words]) -> Plan[list[Any]]:
+        route = self._first_route + int((time.monotonic() - self._opened_at) / FOLLOWER_SECONDS)
+        replies = yield from self._calls.ask_all([Command(route, "write", words) for words in commands])
+        for reply in replies:
+            if isinstance(reply, LianaError):
+                raise reply
+        return replies
+
+
+def _decode_streams(reply: dict[bytes, Any]) -> list[tuple[Position, int, Change]]:
+    """Versions are close to the time, and rise within a shard. So sorting keeps each shard's order."""
+    changes = []
+    for stream, entries in reply.items():
+        shard = int(stream.partition(b":")[2])
+        for entry_id, fields in entries:
+            position = _decode_position(entry_id)
+            changes.append((position, shard, _decode_change(position[0], fields)))
+    return sorted(changes)
+
+
+def _decode_position(entry_id: bytes) -> Position:
+    version, _, sequence = entry_id.partition(b"-")
+    return int(version), int(sequence)
+
+
+def _decode_change(version: int, words: list[Any]) -> Change:
+    fields = dict(zip(words[::2], words[1::2], strict=True))
+    id2, link_time = (int(fields[name]) if name in fields else None for name in (b"id2", b"time"))
+    op, type = fields[b"op"].decode(), fields[b"type"].decode()
+    return Change(op, int(fields[b"id"]), type, version, id2, link_time, fields.get(b"data"))

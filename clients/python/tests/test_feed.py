@@ -1,0 +1,84 @@
+import itertools
+
+import pytest
+from test_retries import DISCOVERY, play
+
+import liana
+from liana import Change
+from liana._core.calls import Calls
+from liana._core.cursor import decode_cursor, encode_cursor, encode_position
+from liana._core.feed import FeedReader
+from liana.errors import error_for
+
+
+def take(feed, count, ids):
+    return list(itertools.islice((change for change in feed if change.id in ids), count))
+
+
+def test_the_feed_tells_of_every_kind_of_change_from_now_on(graph, id):
+    session = graph.session()
+    session.put_object(id, "post", "too early")
+    feed = graph.changes()
+    assert take(feed.poll(0), 1, [id]) == []
+    put = session.put_object(id, "post", b"\xff")
+    linked = session.add_link(id, "saved", 7, time=5, data="x")
+    unlinked = session.delete_link(id, "saved", 7)
+    deleted = session.delete_object(id)
+    assert take(feed, 4, [id]) == [
+        Change("put", id, "post", put.version, data=b"\xff"),
+        Change("link", id, "saved", linked.version, id2=7, time=5, data=b"x"),
+        Change("unlink", id, "saved", unlinked.version, id2=7),
+        Change("del", id, "post", deleted.version),
+    ]
+
+
+def test_a_cursor_from_the_middle_of_a_page_resumes_exactly_in_another_region(connect, graph, id):
+    feed, block, ids = graph.changes(), graph.session().block(), range(id, id + 60)
+    for each in ids:
+        block.put_object(each, "note", "")
+    block.commit()
+    first = take(feed, 25, ids)
+    rest = take(connect(region="frankfurt").changes(feed.cursor), 35, ids)
+    assert sorted(change.id for change in first + rest) == list(ids)
+
+
+def test_a_busy_shard_does_not_hold_up_a_quiet_one(graph, id):
+    quiet = next(
+        other for other in itertools.count(id) if graph.locate(other).shard != graph.locate(id).shard
+    )
+    feed, session = graph.changes(page_size=10), graph.session()
+    block = session.block()
+    for id2 in range(200):
+        block.add_link(id, "saved", id2)
+    block.commit()
+    session.put_object(quiet, "note", "")
+    assert quiet in [change.id for change in take(feed, 50, [id, quiet])]
+
+
+@pytest.mark.parametrize("start", ["oldest", "beginning"])
+def test_the_feed_can_start_in_the_past(graph, id, start):
+    graph.session().put_object(id, "post", "earlier")
+    assert take(graph.changes(start=start), 1, [id])[0].data == b"earlier"
+
+
+def test_a_garbled_cursor_is_refused(graph):
+    cursor = graph.changes().cursor
+    for garbled in ("", cursor[:-1], cursor[1:], "é" + cursor):
+        with pytest.raises(liana.InvalidCommand, match="cursor"):
+            graph.changes(garbled)
+
+
+def test_a_cursor_has_the_form_that_all_clients_share():
+    positions = [(0, 0), (1_800_000_000_000_000, 0), (2**63 - 1, 37)]
+    cursor = encode_cursor(list(map(encode_position, positions)), "ours")
+    assert cursor == "0.hq1ol1dkw0.1y2p0ij32e8e7-11_pos"
+    assert decode_cursor(cursor, "ours", 3) == positions
+    with pytest.raises(liana.InvalidCommand):
+        decode_cursor(cursor, "theirs", 3)
+
+
+def test_a_trimmed_feed_is_an_error_of_its_own_and_is_not_retried():
+    reader = FeedReader(Calls(["one:1"], None, retry_for=60), page_size=10, socket_timeout=6)
+    play(reader.open(None, "beginning"), *DISCOVERY)
+    with pytest.raises(liana.Trimmed, match="changes:2"):
+        play(reader.fetch(1), error_for("TRIMMED", "changes:2 has kept only the changes after 9-0"))

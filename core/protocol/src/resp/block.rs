@@ -20,7 +20,7 @@ pub enum InvalidBlock {
     #[error("it has a command that cannot be in a block; send that command by itself")]
     ForbiddenCommand,
     /// The block has both reads and writes.
-    #[error("it has both reads and writes; send the reads in a block or a pipeline of their own")]
+    #[error("it has both writes and other commands, such as reads or PING; send those by themselves")]
     ReadsAndWrites,
     /// The block is over [`block::MAX_WRITES`] or [`block::MAX_BYTES`].
     #[error("a block holds at most 1,000 writes and 4 MiB")]

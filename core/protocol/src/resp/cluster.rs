@@ -108,6 +108,7 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("readonly", 1, OTHER, 0),
     command("readwrite", 1, OTHER, 0),
     command("select", 2, OTHER, 0),
+    command("unwatch", 1, OTHER, 0),
 ];
 
 /// Keeps the reply to `COMMAND INFO` small, whatever is asked.

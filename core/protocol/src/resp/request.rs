@@ -136,7 +136,7 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"SELECT" if arguments.number("the database")? == 0 => Control::NoOp,
         b"SELECT" => return Err(invalid("there is only database 0")),
         b"COMMAND" => Control::Command(cluster::command_request(arguments)?),
-        b"READONLY" | b"READWRITE" => Control::NoOp,
+        b"READONLY" | b"READWRITE" | b"UNWATCH" => Control::NoOp,
         b"INFO" => {
             arguments.words = &[];
             Control::Info

@@ -2,13 +2,13 @@
 
 use liana_protocol::buffer::discard;
 use liana_protocol::resp::{
-    Access, Code, Control, Frame, Framing, ParseError, ReadRequest, Request, ScanRequest,
+    Access, Code, Control, FeedRequest, Frame, Framing, ParseError, ReadRequest, Request, ScanRequest,
 };
 
 use super::read_ahead::ReadAheadBuffer;
 use super::reads::{not_reading, too_busy};
 use super::state::{CatalogCheck, FEW_COMMANDS, Session, ThreadState};
-use crate::job::{Answer, AnswerContent, JobKind, PartitionJob, ScanJob, error_reply};
+use crate::job::{Answer, AnswerContent, FeedJob, JobKind, PartitionJob, ScanJob, error_reply};
 use crate::shared::NodeView;
 use crate::timeouts::READ_TIMEOUT;
 
@@ -198,6 +198,9 @@ impl Session {
                 let is_own = request.session.is_none();
                 self.submit_write(request, is_own, view, thread)
             }
+            // The feed must show the connection's own earlier writes, so the command waits for their replies.
+            Ok(Request::Feed(_)) if !self.own_writes.is_empty() => return false,
+            Ok(Request::Feed(request)) => self.read_feed(*request, thread),
             Ok(Request::Scan(request)) => self.scan(*request, thread),
             Ok(Request::Control(Control::LinkTypes)) if view.catalog().names().len() == 0 => {
                 return self.no_link_types(view, thread);
@@ -249,6 +252,18 @@ impl Session {
         } else {
             batch.keep(view);
         }
+    }
+
+    fn read_feed(&mut self, request: FeedRequest, thread: &mut ThreadState) {
+        let reply_id = self.output.reserve();
+        let job = FeedJob {
+            client: self.client,
+            protocol: self.protocol,
+            reply_id,
+            request,
+            arrived_at: self.arrived_at,
+        };
+        thread.jobs.push(PartitionJob(JobKind::Feed(Box::new(job))));
     }
 
     fn scan(&mut self, request: ScanRequest, thread: &mut ThreadState) {

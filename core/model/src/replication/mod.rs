@@ -2,6 +2,7 @@
 
 pub mod block;
 pub mod command;
+pub mod feed;
 pub mod history;
 pub mod recovery;
 pub mod scan;

@@ -34,6 +34,7 @@ check: lint ## Run the lints and the fast tests, which take under a minute once 
 	cargo test $(CARGO_FLAGS) --lib --test stories
 
 test: build lint ## Run the lints and every test, as CI does
+	@scripts/install.sh postgres
 	cargo test $(CARGO_FLAGS)
 	target/release/liana-sim --seeds 0..2000
 	target/release/liana-sim --damage --seeds 0..500

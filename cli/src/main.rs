@@ -37,6 +37,8 @@ enum Command {
     Fault(liana_dev::fault::Args),
     /// Load objects or links from CSV or JSON lines
     Import(liana_data::import::Args),
+    /// Copy PostgreSQL tables into Liana, and keep them in step by logical replication
+    Follow(liana_postgres::Args),
     /// Write the objects or links of one type to CSV or JSON lines
     Export(liana_data::export::Args),
     /// Back up a live cluster to a folder, including every write acknowledged so far
@@ -65,6 +67,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Dev(args) => liana_dev::dev::run(args),
         Command::Fault(args) => liana_dev::fault::run(args),
         Command::Import(args) => liana_data::import::run(args),
+        Command::Follow(args) => liana_postgres::run(args),
         Command::Export(args) => liana_data::export::run(args),
         Command::Backup(args) => liana_data::backup::create::run(args),
         Command::Restore(args) => liana_data::backup::restore::run(args),

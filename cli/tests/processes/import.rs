@@ -107,3 +107,48 @@ fn a_second_table_with_the_same_ids_replaces_the_first_only_on_request() {
     env.run(&format!("{} --replace-other-types", import("post", "hello")));
     assert_eq!(stored(), ["hello", "hello"]);
 }
+
+#[test]
+fn sql_tables_keep_their_types_and_get_ids_that_do_not_collide() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let import = format!("import --connect {}", env.address());
+    let users = "id,name,age,verified,settings,joined\n1,30,30,t,\"{\"\"a\"\": 1}\",2024-03-01 10:00:00+00\n2,,,f,,\n3,,old,f,,\n";
+    fs::write(env.path("users.csv"), users).unwrap();
+    fs::write(env.path("posts.csv"), "id,author,at\n1,1,2024-03-01 11:00:00.25+01\n").unwrap();
+    let types = "age=integer,verified=boolean,settings=json,joined=timestamp";
+    let output = env.run_failing(&format!("{import} --objects user --id-space 1 --types {types} users.csv"));
+    assert!(output.contains("users.csv:4: in 'age', 'old' is not a whole number"), "{output}");
+    env.run(&format!("{import} --objects post --id-space 2 posts.csv"));
+    let columns = "--id1 author --id1-space 1 --id2 id --id2-space 2 --time at";
+    env.run(&format!("{import} --links posted --no-inverse {columns} posts.csv"));
+
+    let mut db = Client::connect(&env.address());
+    let first =
+        r#"{"name":"30","age":30,"verified":true,"settings":{"a": 1},"joined":"2024-03-01T10:00:00+00:00"}"#;
+    assert_eq!(db.data("1000000000001").unwrap(), first);
+    let second = r#"{"name":"","age":null,"verified":false,"settings":null,"joined":null}"#;
+    assert_eq!(db.data("1000000000002").unwrap(), second);
+    let (_, _, posted): List = db.call("LINK.RANGE 1000000000001 posted 0 10");
+    assert_eq!(posted, [(2_000_000_000_001, 1_709_287_200_250, String::new())]);
+}
+
+#[test]
+fn a_backfill_that_keeps_what_exists_overwrites_nothing() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let import = format!("import --connect {} --keep-existing", env.address());
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE likes");
+    db.write("OBJ.PUT 1 user newer");
+    db.write("LINK.ADD 1 likes 1 TIME 9 DATA newer");
+    fs::write(env.path("users.csv"), "id,data\n1,older\n2,older\n").unwrap();
+    fs::write(env.path("likes.csv"), "id1,id2,time,data\n1,1,5,older\n1,2,5,older\n").unwrap();
+
+    assert!(env.run(&format!("{import} --objects user users.csv")).contains("1 of them are new"));
+    assert!(env.run(&format!("{import} --links likes likes.csv")).contains("1 of them are new"));
+    assert!(env.run_failing(&format!("{import} --objects post users.csv")).contains("--id-space"));
+    assert_eq!([db.data(1).unwrap(), db.data(2).unwrap()], ["newer", "older"]);
+    let (_, _, likes): List = db.call("LINK.RANGE 1 likes 0 10");
+    assert_eq!(likes, [(1, 9, "newer".into()), (2, 5, "older".into())]);
+}

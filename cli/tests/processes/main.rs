@@ -17,6 +17,7 @@ mod disk_failures;
 mod fallback;
 mod faults;
 mod feed;
+mod follow;
 mod harness;
 mod import;
 mod init;

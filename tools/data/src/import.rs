@@ -2,7 +2,7 @@
 //!
 //! Each row replaces the object or link that it names, so running an import again does no harm. An object of another
 //! type is replaced only on request: each SQL table numbers its rows from 1, but all objects share one id space, so
-//! importing a second table would otherwise overwrite the first.
+//! importing a second table would otherwise overwrite the first. `--id-space` gives each table ids of its own.
 
 use std::path::PathBuf;
 
@@ -11,7 +11,7 @@ use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
 use liana_client::{Client, Error, item};
 
-use crate::cluster::{Cluster, InFlightArgs, Loader};
+use crate::cluster::{Cluster, InFlightArgs, Loader, Overwrite};
 use crate::files::{Columns, Dialect, Lines, Reader};
 use crate::progress::Progress;
 use crate::row::RowType;
@@ -34,6 +34,9 @@ pub struct Args {
     /// Replace objects of other types that have the same ids. Without this, the first such row stops the import
     #[arg(long, conflicts_with = "links")]
     replace_other_types: bool,
+    /// Overwrite nothing: skip each row whose object or link already exists
+    #[arg(long, conflicts_with = "replace_other_types")]
+    keep_existing: bool,
     #[command(flatten)]
     dialect: Dialect,
     #[command(flatten)]
@@ -44,10 +47,22 @@ pub struct Args {
     connect: ConnectArgs,
 }
 
+impl Args {
+    fn overwrite(&self) -> Overwrite {
+        if self.keep_existing {
+            Overwrite::Nothing
+        } else if self.replace_other_types {
+            Overwrite::Anything
+        } else {
+            Overwrite::SameType
+        }
+    }
+}
+
 #[derive(Default)]
 struct RowCounts {
     new: u64,
-    replaced: u64,
+    existing: u64,
     invalid: u64,
 }
 
@@ -71,15 +86,15 @@ pub fn run(args: Args) -> Result<()> {
                 reader.name(),
                 reader.describe()
             ));
-            let loader =
-                Loader::new(&cluster.client, args.in_flight).keeping_types(!args.replace_other_types);
+            let loader = Loader::new(&cluster.client, args.in_flight).overwriting(args.overwrite());
             let loaded = load(reader, loader, &args, &mut counts, &progress).await;
             loaded.context("the import stopped; it is safe to run it again")?;
         }
         let time = progress.finish();
-        let all = HumanCount(counts.new + counts.replaced);
+        let all = HumanCount(counts.new + counts.existing);
         let new = HumanCount(counts.new);
-        println!("Imported {all} {} {time}; {new} of them are new", args.row_type);
+        let others = if args.keep_existing { ", and the others were left as they were" } else { "" };
+        println!("Imported {all} {} {time}; {new} of them are new{others}", args.row_type);
         ensure!(
             counts.invalid == 0,
             "invalid rows were skipped: {}, listed above",
@@ -118,14 +133,14 @@ async fn load(
     let mut count = |(line, outcome)| {
         match outcome {
             Ok(true) => counts.new += 1,
-            Ok(false) => counts.replaced += 1,
+            Ok(false) => counts.existing += 1,
             Err(Error::Invalid(reason)) => {
                 counts.invalid += 1;
                 progress.print(format!("{name}:{line}: {reason}"));
             }
             Err(Error::Conflict(reason)) => bail!(
                 "{name}:{line}: this row's id is taken, and {reason}. Objects of all types share one set of ids, so \
-                 give each table ids of its own, such as by adding an offset; or add --replace-other-types"
+                 give each table ids of its own, with --id-space; or add --replace-other-types"
             ),
             Err(error) => return Err(error).context(format!("{name}:{line}")),
         }

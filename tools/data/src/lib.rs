@@ -9,7 +9,8 @@
 //! - **Loading.** A loader keeps many ordinary writes in flight, and keeps the writes to the same object or link in
 //!   order. Every write replaces what was there, so an interrupted command can simply be run again.
 //!
-//! The `files` module reads and writes rows, which are objects or links, as CSV and as JSON lines.
+//! The `files` module reads and writes rows, which are objects or links, as CSV and as JSON lines. The [`sql`] module
+//! converts the keys and values of SQL tables.
 
 #![warn(missing_docs)]
 
@@ -17,8 +18,11 @@ pub mod backup;
 pub mod check;
 pub mod export;
 pub mod import;
+pub mod sql;
 
 mod cluster;
 mod files;
 mod progress;
 mod row;
+
+pub use cluster::{Cluster, Page, ReadView, Scan, ScannedList, Shard};

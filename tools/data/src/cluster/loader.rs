@@ -4,7 +4,7 @@ use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 use std::time::Instant;
 
-use liana_client::{Client, Id, Sequence, Window};
+use liana_client::{Client, Error, Id, Sequence, Window, item};
 use tokio::task::JoinSet;
 
 use crate::row::Row;
@@ -16,6 +16,16 @@ pub struct InFlightArgs {
     /// The maximum number of unanswered writes. Lower it to put less load on a cluster that is in use
     #[arg(long, value_name = "N", default_value_t = 100_000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     in_flight: u32,
+}
+
+/// What a row may replace.
+#[derive(Clone, Copy)]
+pub enum Overwrite {
+    Anything,
+    /// A row that would replace an object of another type fails with a conflict.
+    SameType,
+    /// As `SameType`, but a row whose object or link already exists is skipped, and counts as not new.
+    Nothing,
 }
 
 /// Identifies what a row writes. A link and its reverse have the same key, since one may be the other's inverse.
@@ -32,7 +42,7 @@ pub struct Loader<T> {
     /// Adapts the number of writes in flight to what the cluster can take.
     window: Window,
     max_rows: usize,
-    keeps_types: bool,
+    overwrite: Overwrite,
     /// Each task returns its row's key and size, its sequence number in the window, and its outcome.
     in_flight: JoinSet<(Key, usize, Sequence, Outcome<T>)>,
     /// For each key with a write in flight, the later writes to that key. Writes to other keys overtake them, which
@@ -49,7 +59,7 @@ impl<T: Send + 'static> Loader<T> {
             client: client.clone(),
             window: Window::new(Instant::now()),
             max_rows: limit.in_flight as usize,
-            keeps_types: false,
+            overwrite: Overwrite::Anything,
             in_flight: JoinSet::new(),
             queued: HashMap::new(),
             rows: 0,
@@ -57,9 +67,8 @@ impl<T: Send + 'static> Loader<T> {
         }
     }
 
-    /// Whether a row that would replace an object of another type fails with a conflict.
-    pub fn keeping_types(self, keeps_types: bool) -> Self {
-        Loader { keeps_types, ..self }
+    pub fn overwriting(self, overwrite: Overwrite) -> Self {
+        Loader { overwrite, ..self }
     }
 
     /// If the loader is full, waits for one outcome and returns it. Call this until it returns `None` before each
@@ -102,10 +111,9 @@ impl<T: Send + 'static> Loader<T> {
         let key = key(&row);
         let bytes = row.data().len();
         let sequence = self.window.note_sent(Instant::now());
-        let keeps_types = self.keeps_types;
-        self.in_flight.spawn(async move {
-            (key, bytes, sequence, (tag, write(&client, &kind, row, keeps_types).await))
-        });
+        let overwrite = self.overwrite;
+        self.in_flight
+            .spawn(async move { (key, bytes, sequence, (tag, write(&client, &kind, row, overwrite).await)) });
     }
 }
 
@@ -116,11 +124,20 @@ fn key(row: &Row) -> Key {
     }
 }
 
-async fn write(client: &Client, kind: &str, row: Row, keeps_types: bool) -> liana_client::Result<bool> {
+async fn write(client: &Client, kind: &str, row: Row, overwrite: Overwrite) -> liana_client::Result<bool> {
     let written = match row {
-        Row::Object { id, data } if keeps_types => client.put_object_keeping_type(id, kind, data).await,
-        Row::Object { id, data } => client.put_object(id, kind, data).await,
+        Row::Object { id, data } => match overwrite {
+            Overwrite::Anything => client.put_object(id, kind, data).await,
+            Overwrite::SameType => client.put_object_keeping_type(id, kind, data).await,
+            Overwrite::Nothing => return put_object_if_absent(client, id, kind, data).await,
+        },
         Row::Link { id1, id2, time, data } => {
+            // Links have no conditional write, so a link that someone adds right after this read is still replaced.
+            if matches!(overwrite, Overwrite::Nothing)
+                && client.read(item::link(id1, kind, id2)).fresh().await?.is_some()
+            {
+                return Ok(false);
+            }
             let mut add = client.add_link(id1, kind, id2).data(data);
             if let Some(time) = time {
                 add = add.time(time);
@@ -129,4 +146,22 @@ async fn write(client: &Client, kind: &str, row: Row, keeps_types: bool) -> lian
         }
     };
     written.map(|written| written.result)
+}
+
+async fn put_object_if_absent(
+    client: &Client,
+    id: Id,
+    kind: &str,
+    data: Vec<u8>,
+) -> liana_client::Result<bool> {
+    match client.put_object(id, kind, data).if_version(0).await {
+        Ok(_) => Ok(true),
+        Err(Error::Conflict(_)) => match client.read(item::object(id)).fresh().await? {
+            Some(object) if object.kind != kind => {
+                Err(Error::Conflict(format!("the object's type is '{}'", object.kind)))
+            }
+            _ => Ok(false),
+        },
+        Err(error) => Err(error),
+    }
 }

@@ -3,5 +3,5 @@
 mod loader;
 mod shards;
 
-pub use loader::{InFlightArgs, Loader};
-pub use shards::{Cluster, Page, ReadView, ScannedList, Shard};
+pub use loader::{InFlightArgs, Loader, Overwrite};
+pub use shards::{Cluster, Page, ReadView, Scan, ScannedList, Shard};

@@ -8,6 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::{Client, Id, Link, LinkType, Object, Version};
 use redis::{FromRedisValue, Value, cmd};
 
+/// A shard's number.
 pub type Shard = u16;
 
 /// How many shards are processed at once. Each of them has one page in flight at a time.
@@ -15,7 +16,9 @@ const CONCURRENT_SHARDS: usize = 8;
 
 /// A client, with the facts that the commands need about its cluster.
 pub struct Cluster {
+    /// The connection to the followers of one region.
     pub client: Client,
+    /// The id that the cluster got when it was bootstrapped.
     pub id: String,
     /// The data shards. The catalog's number is the end of this range.
     pub shards: Range<Shard>,
@@ -24,31 +27,51 @@ pub struct Cluster {
 /// A snapshot of a shard at one log index, which includes every write acknowledged before the view was opened.
 #[derive(Clone, Copy)]
 pub struct ReadView {
+    /// The shard that the view shows.
     pub shard: Shard,
+    /// The log index at which every replica took the snapshot.
     pub index: u64,
+}
+
+/// A scan of one read view. Its pages come from the nearest healthy replica. A replica that has restarted or is new
+/// lacks the view, and the scan then continues on any other replica.
+pub struct Scan<'c> {
+    cluster: &'c Cluster,
+    read_view: ReadView,
+    /// The cursor of the next page, or `None` at the end of the shard.
+    cursor: Option<String>,
+    fallback_replica: Option<String>,
 }
 
 /// One page of a scan.
 pub struct Page {
     /// The cursor of the next page, or `None` at the end of the shard.
     pub next: Option<String>,
+    /// Is the same at every replica that holds the same data.
     pub checksum: String,
+    /// The page's objects, of all types.
     pub objects: Vec<(Id, Object)>,
+    /// The page's lists, of all types.
     pub lists: Vec<ScannedList>,
 }
 
 /// The part of a list that is on one page. A long list continues as the first list of the next page.
 #[derive(PartialEq)]
 pub struct ScannedList {
+    /// The id1 of the list's links.
     pub id: Id,
+    /// The type of the list's links.
     pub kind: LinkType,
+    /// The version of the whole list.
     pub version: Version,
     /// The stored count of the whole list.
     pub count: u64,
+    /// The links that are on this page.
     pub links: Vec<Link>,
 }
 
 impl Cluster {
+    /// Asks the follower for the cluster's id and its number of shards.
     pub async fn new(client: Client) -> Result<Cluster> {
         let info: redis::InfoDict = client.call(&cmd("INFO")).await?;
         let known = info.get("cluster_id").zip(info.get("shards"));
@@ -73,6 +96,7 @@ impl Cluster {
         Ok(self.client.link_types().await?)
     }
 
+    /// Makes every replica of the shard take a snapshot at the same log index.
     pub async fn open_read_view(&self, shard: Shard) -> Result<ReadView> {
         Ok(ReadView { shard, index: self.admin_command(cmd("SHARD.READVIEW").arg(shard)).await? })
     }
@@ -87,6 +111,7 @@ impl Cluster {
         self.admin_command(cmd("SHARD.RESERVE").arg(shard).arg(id)).await
     }
 
+    /// Asks the follower which shard holds the id.
     pub async fn shard_of(&self, id: Id) -> Result<Shard> {
         Ok(self.client.call::<(Shard, Value, Value)>(cmd("LOCATE").arg(id)).await?.0)
     }
@@ -96,28 +121,22 @@ impl Cluster {
         Ok(self.client.call(cmd("SHARD.REPLICAS").arg(shard)).await?)
     }
 
-    /// Opens a read view of the shard, and visits all its pages. They come from the nearest healthy replica. A replica
-    /// that has restarted or is new lacks the view, and the scan then continues on any other replica.
+    /// Opens a read view of the shard, and visits all its pages.
     pub async fn scan(&self, shard: Shard, mut visit: impl FnMut(Page) -> Result<()>) -> Result<()> {
-        let read_view = self.open_read_view(shard).await?;
-        let mut next = Some(Page::FIRST.to_owned());
-        let mut fallback_replica: Option<String> = None;
-        while let Some(cursor) = next {
-            let options: Vec<_> = fallback_replica.iter().flat_map(|node| ["REPLICA", node]).collect();
-            let mut page = match self.page(read_view, &cursor, &options).await {
-                Ok(page) => page,
-                Err(error) => {
-                    let (node, page) = self.page_from_any(read_view, &cursor).await.ok_or(error)?;
-                    fallback_replica = Some(node);
-                    page
-                }
-            };
-            next = page.next.take();
+        let mut scan = self.start_scan(shard).await?;
+        while let Some(page) = scan.next_page().await? {
             visit(page)?;
         }
         Ok(())
     }
 
+    /// Opens a read view of the shard, for a caller that fetches the pages itself.
+    pub async fn start_scan(&self, shard: Shard) -> Result<Scan<'_>> {
+        let read_view = self.open_read_view(shard).await?;
+        Ok(Scan { cluster: self, read_view, cursor: Some(Page::FIRST.to_owned()), fallback_replica: None })
+    }
+
+    /// Reads the page at `cursor`. The options are those of `SHARD.SCAN`.
     pub async fn page(&self, read_view: ReadView, cursor: &str, options: &[&str]) -> Result<Page> {
         let mut command = cmd("SHARD.SCAN");
         command.arg(read_view.shard).arg(read_view.index).arg(cursor).arg(options);
@@ -141,6 +160,24 @@ impl Cluster {
 
     async fn admin_command(&self, command: &mut redis::Cmd) -> Result<u64> {
         Ok(self.client.call::<(u64, Value, Value)>(command).await?.0)
+    }
+}
+
+impl Scan<'_> {
+    /// Returns `None` at the end of the shard.
+    pub async fn next_page(&mut self) -> Result<Option<Page>> {
+        let Some(cursor) = &self.cursor else { return Ok(None) };
+        let options: Vec<_> = self.fallback_replica.iter().flat_map(|node| ["REPLICA", node]).collect();
+        let mut page = match self.cluster.page(self.read_view, cursor, &options).await {
+            Ok(page) => page,
+            Err(error) => {
+                let (node, page) = self.cluster.page_from_any(self.read_view, cursor).await.ok_or(error)?;
+                self.fallback_replica = Some(node);
+                page
+            }
+        };
+        self.cursor = page.next.take();
+        Ok(Some(page))
     }
 }
 

@@ -2,6 +2,9 @@
 
 use liana_client::Id;
 
+use crate::row::Row;
+use crate::sql::{ColumnType, IdSpace, parse_link_time};
+
 /// The error says why a row is invalid.
 pub type Parsed<T> = Result<T, String>;
 
@@ -15,7 +18,7 @@ pub struct Columns {
     /// A link's destination id [default: the second column, or the field `id2`]
     #[arg(long, value_name = "COLUMN", conflicts_with = "objects")]
     pub id2: Option<String>,
-    /// A link's time, as a whole number [default: `time` if there is one, or else now]
+    /// A link's time, as a whole number or a timestamp [default: `time` if there is one, or else now]
     #[arg(long, value_name = "COLUMN", conflicts_with = "objects")]
     pub time: Option<String>,
     /// An object's id [default: the first column, or the field `id`]
@@ -25,9 +28,46 @@ pub struct Columns {
     /// only one is `data`]
     #[arg(long, value_name = "COLUMN")]
     pub data: Option<String>,
+    /// The types of the CSV columns that become an object's JSON: integer, number, boolean, json, timestamp or text,
+    /// with [] for an array. An empty value is then null, unless it is text [default: text]
+    #[arg(long, value_name = "COLUMN=TYPE,...", value_delimiter = ',', value_parser = typed_column)]
+    #[arg(conflicts_with_all = ["links", "data"])]
+    pub types: Vec<(String, ColumnType)>,
+    /// Add N x 10^12 to each object's id. Give each table its own N, from 1 to 1000, so that their ids do not collide
+    #[arg(long, value_name = "N", conflicts_with = "links")]
+    id_space: Option<IdSpace>,
+    /// The id space of the objects that id1 refers to
+    #[arg(long, value_name = "N", conflicts_with = "objects")]
+    id1_space: Option<IdSpace>,
+    /// The id space of the objects that id2 refers to
+    #[arg(long, value_name = "N", conflicts_with = "objects")]
+    id2_space: Option<IdSpace>,
 }
 
-/// Parses an id or a time. `what` names the value in the error.
+impl Columns {
+    /// Turns the keys that a row has in its file into ids.
+    pub fn move_to_id_spaces(&self, mut row: Row) -> Parsed<Row> {
+        match &mut row {
+            Row::Object { id, .. } => *id = self.id_space.unwrap_or_default().id(*id)?,
+            Row::Link { id1, id2, .. } => {
+                *id1 = self.id1_space.unwrap_or_default().id(*id1)?;
+                *id2 = self.id2_space.unwrap_or_default().id(*id2)?;
+            }
+        }
+        Ok(row)
+    }
+}
+
+fn typed_column(text: &str) -> Parsed<(String, ColumnType)> {
+    let (column, type_name) = text.rsplit_once('=').ok_or("write it as COLUMN=TYPE, such as age=integer")?;
+    Ok((column.to_owned(), type_name.parse()?))
+}
+
+pub fn link_time(text: &[u8]) -> Parsed<u64> {
+    parse_link_time(&String::from_utf8_lossy(text))
+}
+
+/// Parses an id. `what` names the value in the error.
 pub fn number(what: &str, text: &[u8]) -> Parsed<u64> {
     let digits = str::from_utf8(text.trim_ascii()).ok().filter(|text| !text.starts_with('+'));
     let number = digits.and_then(|digits| digits.parse().ok()).filter(|&number| number <= i64::MAX as Id);

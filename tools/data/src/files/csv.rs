@@ -4,10 +4,12 @@
 use anyhow::{Context, Result, bail, ensure};
 use csv_core::ReadRecordResult;
 use indexmap::IndexMap;
+use serde_json::value::RawValue;
 
-use super::columns::{Columns, Parsed, number};
+use super::columns::{Columns, Parsed, link_time, number};
 use super::lines::Lines;
 use crate::row::Row;
+use crate::sql::ColumnType;
 
 type Record = Vec<Vec<u8>>;
 
@@ -63,6 +65,7 @@ fn is_properly_quoted(field: &[u8], text: &[u8]) -> bool {
 /// The index of the column that holds each part of a row.
 pub struct ColumnMap {
     names: Vec<String>,
+    types: Vec<ColumnType>,
     id: usize,
     /// `None` if the rows are objects.
     id2: Option<usize>,
@@ -90,7 +93,8 @@ impl ColumnMap {
             id = find(&columns.id)?.unwrap_or(0);
             id2 = None;
             time = None;
-            data = find(&columns.data)?.or(named("data").filter(|_| names.len() == 2));
+            data = find(&columns.data)?
+                .or(named("data").filter(|_| names.len() == 2 && columns.types.is_empty()));
             let repeated = names.iter().enumerate().find(|&(index, name)| named(name) != Some(index));
             if data.is_none()
                 && let Some((_, name)) = repeated
@@ -103,7 +107,11 @@ impl ColumnMap {
             !is_row,
             "the first line looks like a row, not a header; if the file has no header, add --no-header"
         );
-        Ok(ColumnMap { names, id, id2, time, data })
+        let mut types = vec![ColumnType::Text; names.len()];
+        for (column, column_type) in &columns.types {
+            types[locate(column, &names)?] = column_type.clone();
+        }
+        Ok(ColumnMap { names, types, id, id2, time, data })
     }
 
     pub fn row(&self, mut record: Record) -> Parsed<Row> {
@@ -119,7 +127,7 @@ impl ColumnMap {
         Ok(Row::Link {
             id1: number("id1", &record[self.id])?,
             id2: number("id2", &record[id2])?,
-            time: self.time.map(|index| number("the time", &record[index])).transpose()?,
+            time: self.time.map(|index| link_time(&record[index])).transpose()?,
             data: self.data.map_or(Vec::new(), |index| record.swap_remove(index)),
         })
     }
@@ -143,10 +151,16 @@ impl ColumnMap {
 
     fn rest_as_json(&self, record: &Record) -> Parsed<Vec<u8>> {
         let mut fields = IndexMap::new();
-        for (_, (name, value)) in
+        for (index, (name, value)) in
             self.names.iter().zip(record).enumerate().filter(|(index, _)| *index != self.id)
         {
-            fields.insert(name, str::from_utf8(value).map_err(|_| format!("'{name}' is not UTF-8"))?);
+            let text = str::from_utf8(value).map_err(|_| format!("'{name}' is not UTF-8"))?;
+            let json = if text.is_empty() && self.types[index] != ColumnType::Text {
+                "null".to_owned()
+            } else {
+                self.types[index].to_json(text).map_err(|reason| format!("in '{name}', {reason}"))?
+            };
+            fields.insert(name, RawValue::from_string(json).map_err(|error| error.to_string())?);
         }
         serde_json::to_vec(&fields).map_err(|error| error.to_string())
     }

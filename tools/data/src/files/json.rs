@@ -8,7 +8,7 @@ use liana_client::Id;
 use serde::Serialize;
 use serde_json::value::RawValue;
 
-use super::columns::{Columns, Parsed, number};
+use super::columns::{Columns, Parsed, link_time, number};
 use crate::row::Row;
 
 const BASE64: &str = "data_base64";
@@ -73,7 +73,7 @@ impl<'l> Fields<'l> {
         let id2 = id(&columns.id2, "id2")?;
         let time =
             columns.time.as_ref().map(|name| self.require(name)).or_else(|| self.take("time")).transpose()?;
-        let time = time.map(|time| number("the time", &time)).transpose()?;
+        let time = time.map(|time| link_time(&time)).transpose()?;
         Ok(Row::Link { id1, id2, time, data: self.data(columns)? })
     }
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 
 use super::columns::{Columns, Parsed};
 use super::csv::{ColumnMap, Splitter};
@@ -31,6 +31,7 @@ impl<'c> Reader<'c> {
         let mut first = None;
         let format = dialect.format(Path::new(&name));
         let is_json = format.map_or_else(|| lines.starts_with(b'{'), |format| format == Format::Jsonl);
+        ensure!(!is_json || columns.types.is_empty(), "{name}: --types is for CSV; JSON already has types");
         if !is_json && let Some(text) = lines.next()? {
             let line = lines.number;
             let mut splitter = Splitter::new(dialect.delimiter(Path::new(&name)));
@@ -40,7 +41,7 @@ impl<'c> Reader<'c> {
             let column_map =
                 ColumnMap::new(&record, !dialect.no_header, is_links, columns).with_context(location)?;
             if dialect.no_header {
-                first = Some((line, column_map.row(record)));
+                first = Some((line, column_map.row(record).and_then(|row| columns.move_to_id_spaces(row))));
             }
             csv = Some((splitter, column_map));
         }
@@ -68,6 +69,7 @@ impl<'c> Reader<'c> {
             }
             None => Fields::parse(&text).and_then(|fields| fields.row(self.is_links, self.columns)),
         };
+        let row = row.and_then(|row| self.columns.move_to_id_spaces(row));
         let last = self.lines.number;
         let extent =
             |reason| if last > line { format!("{reason} (the row runs to line {last})") } else { reason };

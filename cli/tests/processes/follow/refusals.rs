@@ -1,0 +1,106 @@
+//! What `liana follow` cannot do correctly stops it, with a message that says what to do.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use super::{MAPPING, Migration, USERS};
+use crate::harness::{Client, Process, TestEnv, eventually};
+
+#[track_caller]
+fn assert_stops_with(mut follow: Process, message: &str) {
+    assert_eq!(follow.wait().code(), Some(1));
+    assert!(follow.output().contains(message), "{}", follow.output());
+}
+
+#[test]
+fn a_table_that_cannot_be_followed_is_refused_before_anything_changes() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    migration.sql(
+        "CREATE VIEW a_view AS TABLE users;
+         CREATE TABLE uuids (id uuid PRIMARY KEY);
+         CREATE TABLE deferred (id int PRIMARY KEY DEFERRABLE);
+         CREATE TABLE repeats (id int PRIMARY KEY, user_id int, post_id int);
+         CREATE TABLE numbered (id int PRIMARY KEY, user_id int, post_id int, UNIQUE (user_id, post_id))",
+    );
+    for (right, wrong, message) in [
+        ("users", "nobody", "PostgreSQL has no table nobody"),
+        ("users", "a_view", "not an ordinary table"),
+        ("users", "uuids", "'id' is not an integer"),
+        ("users", "deferred", "two rows could have the same (id)"),
+        ("table = \"likes", "table = \"repeats", "CREATE UNIQUE INDEX ON repeats (user_id, post_id)"),
+        ("table = \"likes", "table = \"numbered", "ALTER TABLE numbered REPLICA IDENTITY FULL"),
+        ("body", "title", "no column 'title'"),
+        ("id_space = 2", "id_space = 1", "their ids would collide"),
+    ] {
+        migration.set_mapping(&MAPPING.replace(right, wrong));
+        migration.assert_fails_with("", message);
+    }
+    migration.set_mapping(MAPPING);
+    let output = env.run_failing(&migration.command("").replace("secret", "wrong"));
+    assert!(output.contains("password authentication failed"), "{output}");
+
+    assert_eq!(migration.sql("SELECT 1 FROM pg_replication_slots UNION SELECT 1 FROM pg_publication"), "");
+    assert_eq!(Client::connect(&env.address()).call::<Vec<redis::Value>>("LINK.TYPES"), []);
+}
+
+#[test]
+fn a_changed_schema_stops_it_until_the_tables_are_copied_again() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    migration.sql("INSERT INTO users (karma) VALUES (1), (2)");
+    let follow = migration.follow("");
+    migration.sql("ALTER TABLE users ADD active bool DEFAULT true; UPDATE users SET karma = 5 WHERE id = 1");
+    assert_stops_with(follow, "the table users has changed");
+    migration.assert_fails_with("", "the table users has changed");
+
+    let follow = migration.follow("--copy-again");
+    let data = Client::connect(&env.address()).data(format!("{} FRESH", USERS + 2));
+    assert_eq!(data.as_deref(), Some(r#"{"karma":2,"bio":null,"active":true}"#));
+
+    // The stream says nothing of this change.
+    migration.sql("ALTER PUBLICATION liana DROP TABLE likes");
+    assert_stops_with(follow, "the publication 'liana' no longer has every change");
+}
+
+#[test]
+fn a_row_that_does_not_fit_stops_it_and_is_not_skipped() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let follow = migration.follow("");
+    migration.sql("INSERT INTO users (id, bio) VALUES (7, repeat('x', 1100000))");
+    let too_large = format!("Liana refuses the user {} (table users)", USERS + 7);
+    assert_stops_with(follow, &too_large);
+    migration.assert_fails_with("", &too_large);
+
+    migration.sql("UPDATE users SET id = -7, bio = NULL");
+    migration.assert_fails_with("--copy-again", "the row of users where id = -7");
+}
+
+#[test]
+fn it_does_not_continue_over_a_gap() {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let migration = Migration::new(&env);
+    migration.follow("").stop(Signal::KILL);
+    env.run(&format!("backup --connect {} backup", env.address()));
+    let mut follow = migration.follow("");
+    migration.commit("INSERT INTO users (karma) VALUES (1)");
+    let lsn = migration.sql("SELECT pg_current_wal_flush_lsn()");
+    let is_confirmed = format!("SELECT confirmed_flush_lsn >= '{lsn}' FROM pg_replication_slots");
+    eventually("the insert is confirmed", || migration.sql(&is_confirmed) == "t");
+    follow.stop(Signal::KILL);
+
+    server.stop(Signal::KILL);
+    fs::remove_dir_all(env.path("data")).unwrap();
+    let _server = env.serve("");
+    migration.assert_fails_with("", "this cluster has no checkpoint");
+    env.run(&format!("restore --connect {} backup", env.address()));
+    migration.assert_fails_with("", "is ahead of this cluster's checkpoint");
+    migration.sql("SELECT pg_drop_replication_slot('liana')");
+    migration.assert_fails_with("", "the replication slot 'liana' does not exist");
+}

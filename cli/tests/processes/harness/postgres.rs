@@ -1,0 +1,111 @@
+//! A real PostgreSQL server, which `scripts/install.sh postgres` installs.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::{PermissionsExt, chown};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+
+use rustix::process::{Pid, Signal, geteuid, kill_process};
+
+use super::{TestEnv, eventually};
+
+/// The last port of the test's block, which no cluster of a test reaches.
+const PORT_OFFSET: u16 = 48;
+/// PostgreSQL refuses to run as root, so tests that run as root start it as `nobody`.
+const NOBODY: u32 = 65534;
+/// The odd defaults show that `liana follow` does not depend on them.
+const SETTINGS: &str = "listen_addresses = '127.0.0.1'\nunix_socket_directories = ''\nwal_level = logical\n\
+    shared_buffers = 16MB\ntimezone = 'Asia/Kolkata'\ndatestyle = 'German'\n";
+
+/// A running PostgreSQL, which stops when it is dropped.
+pub struct Postgres {
+    /// The connection string, with a password.
+    pub url: String,
+    folder: PathBuf,
+    server: Child,
+}
+
+impl Postgres {
+    pub fn start(env: &TestEnv) -> Postgres {
+        let folder = env.path("postgres");
+        let port = env.port + PORT_OFFSET;
+        fs::create_dir(&folder).unwrap();
+        fs::write(folder.join("password"), "secret").unwrap();
+        if geteuid().is_root() {
+            fs::set_permissions(env.path(""), Permissions::from_mode(0o711)).unwrap();
+            chown(&folder, Some(NOBODY), None).unwrap();
+        }
+        let flags =
+            "-D data -U postgres --pwfile password --auth scram-sha-256 -E UTF8 --no-locale --no-sync";
+        let status = server_command("initdb", &folder).args(flags.split(' ')).status();
+        assert!(status.expect("PostgreSQL is missing; run scripts/install.sh postgres").success());
+        fs::write(folder.join("data/postgresql.conf"), format!("port = {port}\n{SETTINGS}")).unwrap();
+        let url = format!("postgres://postgres:secret@127.0.0.1:{port}/postgres");
+        let postgres = Postgres { url, server: spawn_server(&folder), folder };
+        postgres.await_ready();
+        postgres
+    }
+
+    /// Stops the server at once, as a crash does, and starts it again. It then recovers from its log.
+    pub fn crash_and_restart(&mut self) {
+        self.crash();
+        self.server = spawn_server(&self.folder);
+        self.await_ready();
+    }
+
+    /// Runs statements that must succeed, in one transaction, and returns the rows with `|` between the columns.
+    #[track_caller]
+    pub fn sql(&self, sql: &str) -> String {
+        let output = psql(&self.url, sql).output().unwrap();
+        assert!(output.status.success(), "{sql}: {}", String::from_utf8_lossy(&output.stderr));
+        String::from_utf8(output.stdout).unwrap().trim().to_owned()
+    }
+
+    /// Runs statements on the server at `url`, which may be down, and returns whether they succeeded.
+    pub fn try_sql(url: &str, sql: &str) -> bool {
+        psql(url, sql).output().unwrap().status.success()
+    }
+
+    fn await_ready(&self) {
+        eventually("PostgreSQL is ready", || Postgres::try_sql(&self.url, "SELECT"));
+    }
+
+    fn crash(&mut self) {
+        kill_process(Pid::from_child(&self.server), Signal::QUIT).unwrap();
+        self.server.wait().unwrap();
+    }
+}
+
+impl Drop for Postgres {
+    fn drop(&mut self) {
+        self.crash();
+    }
+}
+
+fn psql(url: &str, sql: &str) -> Command {
+    let mut command = Command::new(program("psql"));
+    command.args([url, "--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--command", sql]);
+    command
+}
+
+fn spawn_server(folder: &Path) -> Child {
+    server_command("postgres", folder).args(["-D", "data"]).spawn().unwrap()
+}
+
+fn server_command(name: &str, folder: &Path) -> Command {
+    let log = File::options().create(true).append(true).open(folder.join("log")).unwrap();
+    let mut command = Command::new(program(name));
+    command.current_dir(folder).stdin(Stdio::null()).stdout(log.try_clone().unwrap()).stderr(log);
+    if geteuid().is_root() {
+        command.uid(NOBODY).gid(NOBODY);
+    }
+    command
+}
+
+/// Debian keeps the programs of each version outside the `PATH`.
+fn program(name: &str) -> PathBuf {
+    let versions = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
+    let programs = versions.map(|version| version.path().join("bin").join(name));
+    programs.filter(|program| program.exists()).max().unwrap_or_else(|| name.into())
+}

@@ -1,0 +1,69 @@
+//! Reads timestamps, in PostgreSQL's format or in ISO 8601.
+
+use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, Utc};
+
+/// Parses a link's time. A whole number stays as it is. A timestamp or a date becomes Unix milliseconds, and is taken
+/// to be in UTC unless it has an offset.
+pub fn parse_link_time(text: &str) -> Result<u64, String> {
+    let text = text.trim();
+    let time = if text.bytes().all(|byte| byte.is_ascii_digit()) {
+        text.parse::<i64>().ok()
+    } else {
+        parse_instant(text).map(|instant| instant.timestamp_millis())
+    };
+    time.and_then(|time| u64::try_from(time).ok()).ok_or_else(|| {
+        format!(
+            "the time must be a whole number from 0 to 2^63-1, or a timestamp from 1970 on, not '{text:.40}'"
+        )
+    })
+}
+
+/// Rewrites a timestamp in ISO 8601, as PostgreSQL's `to_json` does. Returns `None` if the text is not a timestamp.
+pub(super) fn to_iso_8601(text: &str) -> Option<String> {
+    parse_instant(text)?;
+    let mut iso = text.replacen(' ', "T", 1);
+    let offset_lacks_minutes = text.contains(':') && matches!(text.as_bytes(), [.., b'+' | b'-', _, _]);
+    if offset_lacks_minutes {
+        iso.push_str(":00");
+    }
+    Some(iso)
+}
+
+fn parse_instant(text: &str) -> Option<DateTime<Utc>> {
+    let text = text.replacen('T', " ", 1);
+    if let Ok(instant) = DateTime::parse_from_str(&text, "%Y-%m-%d %H:%M:%S%.f%#z") {
+        return Some(instant.to_utc());
+    }
+    if let Ok(instant) = NaiveDateTime::parse_from_str(&text, "%Y-%m-%d %H:%M:%S%.f") {
+        return Some(instant.and_utc());
+    }
+    let date = NaiveDate::parse_from_str(&text, "%Y-%m-%d").ok()?;
+    Some(date.and_time(NaiveTime::MIN).and_utc())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_spelling_of_an_instant_gives_the_same_time() {
+        for text in [
+            "1709287200250",
+            "2024-03-01 10:00:00.25",
+            "2024-03-01 10:00:00.250999+00",
+            "2024-03-01 15:30:00.25+05:30",
+            "2024-03-01T02:00:00.25-08:00",
+            "2024-03-01T10:00:00.250Z",
+        ] {
+            assert_eq!(parse_link_time(text), Ok(1_709_287_200_250), "{text}");
+        }
+        assert_eq!(parse_link_time("1970-01-02"), Ok(86_400_000));
+    }
+
+    #[test]
+    fn a_time_that_a_link_cannot_hold_is_refused() {
+        for text in ["", "-1", "+1", "9223372036854775808", "1969-12-31 23:59:59", "infinity", "2024-02-30"] {
+            assert!(parse_link_time(text).is_err(), "{text}");
+        }
+    }
+}

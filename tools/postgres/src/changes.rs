@@ -1,0 +1,206 @@
+//! Turns the messages of logical replication into changes to objects and links.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, bail};
+use liana_data::sql::ColumnType;
+use pg_walstream::{ColumnInfo, LogicalReplicationMessage as Message, TupleData};
+use serde::{Deserialize, Serialize};
+
+use crate::projection::{Cell, Key, Oid, PartialValue, Projection, Schema};
+
+/// A log sequence number: an offset in PostgreSQL's write-ahead log.
+pub type Lsn = u64;
+
+/// A place in the stream. It can be inside a transaction, so that a transaction need not fit in memory.
+///
+/// It covers every transaction whose commit record begins before `lsn`, and the first `changes` changes of the
+/// transaction whose commit record begins at `lsn`. A stream that starts at `lsn` sends that transaction again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct StreamPosition {
+    pub lsn: Lsn,
+    pub changes: u64,
+}
+
+#[derive(Debug)]
+pub enum Change {
+    Put(Key, PartialValue),
+    Delete(Key),
+    /// Deletes every item of the projections with these indexes.
+    Truncate(Vec<usize>),
+    /// Changes nothing, but moves the position on.
+    Progress,
+}
+
+/// The state that it takes to understand the stream's messages.
+pub struct Decoder<'s> {
+    schema: &'s Schema,
+    /// For each table that the stream has described, its projections and where their columns are in its rows.
+    tables: HashMap<Oid, Vec<(&'s Projection, Vec<usize>)>>,
+    /// The position of the last change, while the stream is inside a transaction.
+    transaction: Option<StreamPosition>,
+}
+
+impl StreamPosition {
+    /// The position between two transactions.
+    pub fn at(lsn: Lsn) -> StreamPosition {
+        StreamPosition { lsn, changes: 0 }
+    }
+}
+
+impl<'s> Decoder<'s> {
+    pub fn new(schema: &'s Schema) -> Self {
+        Decoder { schema, tables: HashMap::new(), transaction: None }
+    }
+
+    /// Handles a keepalive, which says that every transaction before `lsn` has been sent. Following these positions lets
+    /// PostgreSQL delete its log while only other tables are written.
+    pub fn keepalive(&self, lsn: Lsn) -> Option<(StreamPosition, Change)> {
+        if self.transaction.is_some() { None } else { Some((StreamPosition::at(lsn), Change::Progress)) }
+    }
+
+    pub fn decode(&mut self, message: &Message) -> Result<Vec<(StreamPosition, Change)>> {
+        let changes = match message {
+            Message::Begin { final_lsn, .. } => {
+                self.transaction = Some(StreamPosition::at(*final_lsn));
+                return Ok(Vec::new());
+            }
+            Message::Commit { end_lsn, .. } => {
+                self.transaction = None;
+                return Ok(vec![(StreamPosition::at(*end_lsn), Change::Progress)]);
+            }
+            Message::Relation { relation_id, columns, .. } => {
+                self.describe_table(*relation_id, columns)?;
+                return Ok(Vec::new());
+            }
+            Message::Insert { relation_id, tuple } => self.row_changes(*relation_id, None, Some(tuple))?,
+            Message::Update { relation_id, old_tuple, new_tuple, key_type } => {
+                // The old row is left out if its key is unchanged, and is whole only under REPLICA IDENTITY FULL.
+                let tuple = old_tuple.as_ref().unwrap_or(new_tuple);
+                let old = OldRow { tuple, is_whole: *key_type == Some('O') };
+                self.row_changes(*relation_id, Some(old), Some(new_tuple))?
+            }
+            Message::Delete { relation_id, old_tuple, .. } => {
+                self.row_changes(*relation_id, Some(OldRow { tuple: old_tuple, is_whole: false }), None)?
+            }
+            Message::Truncate { relation_ids, .. } => {
+                let projections = self.schema.projections.iter();
+                let truncated = projections.filter(|projection| relation_ids.contains(&projection.table_oid));
+                vec![Change::Truncate(truncated.map(|projection| projection.index).collect())]
+            }
+            _ => return Ok(Vec::new()),
+        };
+        let position = self.transaction.as_mut().context("PostgreSQL sent a change outside a transaction")?;
+        let number = |change| {
+            position.changes += 1;
+            (*position, change)
+        };
+        Ok(changes.into_iter().map(number).collect())
+    }
+
+    /// PostgreSQL describes a table before its first change, and again after each change to its definition.
+    fn describe_table(&mut self, table: Oid, sent: &[ColumnInfo]) -> Result<()> {
+        let mut projections = Vec::new();
+        for projection in self.schema.projections.iter().filter(|projection| projection.table_oid == table) {
+            match self.locate_columns(projection, sent) {
+                Ok(indexes) => projections.push((projection, indexes)),
+                Err(what) => bail!(
+                    "the table {} has changed: {what}. Check the mapping, and run again with --copy-again",
+                    projection.rule.table
+                ),
+            }
+        }
+        self.tables.insert(table, projections);
+        Ok(())
+    }
+
+    fn locate_columns(&self, projection: &Projection, sent: &[ColumnInfo]) -> Result<Vec<usize>, String> {
+        let mut indexes = Vec::new();
+        for (place, column) in projection.columns.iter().enumerate() {
+            let name = &column.name;
+            let index = sent.iter().position(|sent| *sent.name == **name);
+            let index = index.ok_or_else(|| format!("the column '{name}' is gone"))?;
+            if *self.schema.types.get(&sent[index].type_id).unwrap_or(&ColumnType::Text) != column.column_type
+            {
+                return Err(format!("the column '{name}' has another type"));
+            }
+            if place < projection.rule.ids.len() && !sent[index].is_key() {
+                return Err(format!("the column '{name}' is no longer part of the replica identity"));
+            }
+            indexes.push(index);
+        }
+        if projection.rule.columns.is_none()
+            && let Some(added) = (0..sent.len()).find(|index| !indexes.contains(index))
+        {
+            return Err(format!("the column '{}' is new", sent[added].name));
+        }
+        Ok(indexes)
+    }
+
+    fn row_changes(&self, table: Oid, old: Option<OldRow>, new: Option<&TupleData>) -> Result<Vec<Change>> {
+        let mut changes = Vec::new();
+        for (projection, indexes) in
+            self.tables.get(&table).context("PostgreSQL sent a row of an unknown table")?
+        {
+            let mut old_key = None;
+            let mut whole_old_row = None;
+            if let Some(old) = old {
+                let row = cells(old.tuple, indexes)?;
+                old_key = projection.key_of(&row)?;
+                if old.is_whole {
+                    whole_old_row = Some(row);
+                }
+            }
+            let mut new_key = None;
+            if let Some(new) = new {
+                let mut row = cells(new, indexes)?;
+                if let Some(old_row) = whole_old_row {
+                    fill_unchanged(&mut row, &old_row);
+                    if row == old_row {
+                        continue;
+                    }
+                }
+                new_key = projection.key_of(&row)?;
+                if let Some(key) = new_key {
+                    changes.push(Change::Put(key, projection.partial_value_of(&row, old_key)?));
+                }
+            }
+            // The delete comes second, since the new item may take unchanged values from the old item.
+            if old_key != new_key {
+                changes.extend(old_key.map(Change::Delete));
+            }
+        }
+        Ok(changes)
+    }
+}
+
+/// A row before an update or a delete. Unless it is whole, only the columns of the replica identity are meaningful.
+#[derive(Clone, Copy)]
+struct OldRow<'m> {
+    tuple: &'m TupleData,
+    is_whole: bool,
+}
+
+fn cells<'m>(tuple: &'m TupleData, indexes: &[usize]) -> Result<Vec<Cell<'m>>> {
+    let cell = |&index: &usize| {
+        let column = tuple.get_column(index).context("PostgreSQL sent a row with too few columns")?;
+        if column.is_null() {
+            Ok(Cell::Null)
+        } else if column.is_unchanged() {
+            Ok(Cell::Unchanged)
+        } else {
+            Ok(Cell::Text(
+                str::from_utf8(column.as_bytes()).context("PostgreSQL sent text that is not UTF-8")?,
+            ))
+        }
+    };
+    indexes.iter().map(cell).collect()
+}
+
+fn fill_unchanged<'m>(row: &mut [Cell<'m>], old_row: &[Cell<'m>]) {
+    for (cell, old_cell) in row.iter_mut().zip(old_row) {
+        if *cell == Cell::Unchanged {
+            *cell = *old_cell;
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! The command line of `liana follow`.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use liana_admin::ConnectArgs;
+
+use crate::follow::Migration;
+use crate::mapping::Mapping;
+
+/// The arguments of `liana follow`.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// PostgreSQL's connection string, such as postgres://USER@HOST/DATABASE. Put the password in PGPASSWORD
+    #[arg(value_name = "POSTGRES")]
+    connection_string: String,
+    /// The TOML file that maps tables to objects and links
+    #[arg(value_name = "MAPPING")]
+    mapping: PathBuf,
+    #[command(flatten)]
+    action: Action,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+#[derive(clap::Args)]
+#[group(multiple = false)]
+struct Action {
+    /// Copy the tables again, delete the objects and links of the mapped types that have no row, and then follow
+    #[arg(long)]
+    copy_again: bool,
+    /// Print the lag of a running `liana follow` as JSON. Exits with 1 unless it is following changes
+    #[arg(long)]
+    status: bool,
+    /// Wait until a running `liana follow` has saved everything that is committed now
+    #[arg(long)]
+    wait: bool,
+    /// Compare every row with Liana. Exits with 1 if they differ
+    #[arg(long)]
+    compare: bool,
+    /// Remove the replication slot, the publication and the checkpoint. The objects and links stay
+    #[arg(long)]
+    finish: bool,
+}
+
+/// Copies and follows until the process is stopped, unless a flag asks for another action.
+pub fn run(Args { connection_string, mapping: path, action, connect }: Args) -> Result<()> {
+    let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mapping =
+        Mapping::parse(&text).with_context(|| format!("{} is not a valid mapping", path.display()))?;
+    connect.run(async |client| {
+        let migration = Migration { connection_string, mapping, client };
+        if action.status {
+            migration.print_status().await
+        } else if action.wait {
+            migration.wait().await
+        } else if action.compare {
+            migration.compare().await
+        } else if action.finish {
+            migration.finish().await
+        } else {
+            migration.follow(action.copy_again).await
+        }
+    })
+}

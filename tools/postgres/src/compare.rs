@@ -1,0 +1,187 @@
+//! Compares PostgreSQL with Liana, while both may be changing.
+//!
+//! One pass reads every row and looks it up in Liana. A second pass scans Liana and looks each item up in PostgreSQL.
+//! A mismatch is only a *suspect*, since the row may have changed a moment ago. Each suspect is examined again: read the
+//! row, wait until Liana has caught up, read the item, and read the row once more. The item is wrong if it matches
+//! neither reading of a row that did not change.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Result, ensure};
+use indicatif::HumanCount;
+
+use crate::follow::Migration;
+use crate::projection::{Key, Projection, Value};
+use crate::source::Postgres;
+use crate::target::Target;
+
+/// Suspects are examined whenever there are this many, which bounds the memory.
+const MAX_SUSPECTS: usize = 10_000;
+/// How many suspects have their values in memory at once.
+const SUSPECTS_PER_READ: usize = 1000;
+/// A row may change and change back between two readings, so a suspect must fail this many examinations.
+const EXAMINATIONS: usize = 3;
+const MAX_PRINTED: u64 = 100;
+const MAX_PRINTED_CHARACTERS: usize = 200;
+
+struct Comparison<'c> {
+    migration: &'c Migration,
+    target: &'c Target<'c>,
+    /// A connection outside the snapshot, which sees the rows as they are now.
+    postgres: Postgres,
+    suspects: HashSet<Key>,
+    /// Becomes false once a wait has shown that nothing applies the stream.
+    is_following: bool,
+    differences: u64,
+    /// The suspects whose rows changed during every examination.
+    undecided: u64,
+}
+
+/// A suspect that failed an examination.
+struct Mismatch {
+    key: Key,
+    /// `None` if the row changed meanwhile.
+    description: Option<String>,
+}
+
+impl Migration {
+    /// Prints the differences, and fails if there are any.
+    pub async fn compare(&self) -> Result<()> {
+        let mut snapshot = Postgres::connect(&self.connection_string)?;
+        let schema = snapshot.read_schema(&self.mapping)?;
+        let target = &Target::new(&self.client, &schema).await?;
+        let mut comparison = Comparison {
+            migration: self,
+            target,
+            postgres: Postgres::connect(&self.connection_string)?,
+            suspects: HashSet::new(),
+            is_following: true,
+            differences: 0,
+            undecided: 0,
+        };
+        let mut rows = 0;
+        snapshot.begin_snapshot()?;
+        for projection in &schema.projections {
+            let mut scan = snapshot.scan(projection)?;
+            while let Some(items) = scan.next_page()? {
+                rows += items.len() as u64;
+                comparison.check_rows(items).await?;
+            }
+        }
+        snapshot.end_snapshot()?;
+        comparison.examine_suspects().await?;
+        target.scan_keys(async |projection, keys| comparison.check_items(projection, keys).await).await?;
+        comparison.examine_suspects().await?;
+
+        println!(
+            "Compared {} objects and links: {} differ",
+            HumanCount(rows),
+            HumanCount(comparison.differences)
+        );
+        if comparison.undecided > 0 {
+            println!("{} changed too often to be compared", HumanCount(comparison.undecided));
+        }
+        ensure!(comparison.differences == 0, "Liana differs from PostgreSQL; `--copy-again` repairs that");
+        Ok(())
+    }
+}
+
+impl Comparison<'_> {
+    async fn check_rows(&mut self, rows: Vec<(Key, Value)>) -> Result<()> {
+        let keys: Vec<Key> = rows.iter().map(|row| row.0).collect();
+        for ((key, expected), found) in rows.into_iter().zip(self.target.read(&keys).await?) {
+            if found != Some(expected) {
+                self.add_suspect(key).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn check_items(&mut self, projection: &Projection, keys: Vec<Key>) -> Result<()> {
+        let rows = self.postgres.look_up(projection, &keys)?;
+        for key in keys.into_iter().filter(|key| !rows.contains_key(key)) {
+            self.add_suspect(key).await?;
+        }
+        Ok(())
+    }
+
+    async fn add_suspect(&mut self, key: Key) -> Result<()> {
+        self.suspects.insert(key);
+        if self.suspects.len() >= MAX_SUSPECTS {
+            self.examine_suspects().await?;
+        }
+        Ok(())
+    }
+
+    async fn examine_suspects(&mut self) -> Result<()> {
+        let mut suspects: Vec<Key> = self.suspects.drain().collect();
+        suspects.sort_by_key(|key| (key.projection, key.id1, key.id2));
+        for suspects in suspects.chunks(SUSPECTS_PER_READ) {
+            let mut mismatches = self.examine(suspects).await?;
+            for _ in 1..EXAMINATIONS {
+                let keys: Vec<Key> = mismatches.iter().map(|mismatch| mismatch.key).collect();
+                mismatches = self.examine(&keys).await?;
+            }
+            mismatches.into_iter().for_each(|mismatch| self.report(mismatch));
+        }
+        Ok(())
+    }
+
+    async fn examine(&mut self, keys: &[Key]) -> Result<Vec<Mismatch>> {
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        let before = self.read_rows(keys)?;
+        if self.is_following {
+            let mark = self.postgres.mark_log()?;
+            self.is_following = self.migration.await_saved(&mut self.postgres, mark).await?;
+            if !self.is_following {
+                println!("`liana follow` is not running, so recent changes count as differences");
+            }
+        }
+        let items = self.target.read(keys).await?;
+        let after = self.read_rows(keys)?;
+        let mut mismatches = Vec::new();
+        for (&key, item) in keys.iter().zip(&items) {
+            let row = after.get(&key);
+            if item.as_ref() == row || item.as_ref() == before.get(&key) {
+                continue;
+            }
+            let mut description = None;
+            if row == before.get(&key) {
+                description = Some(format!(
+                    "PostgreSQL has {}, and Liana has {}",
+                    show(key, row),
+                    show(key, item.as_ref())
+                ));
+            }
+            mismatches.push(Mismatch { key, description });
+        }
+        Ok(mismatches)
+    }
+
+    fn read_rows(&mut self, keys: &[Key]) -> Result<HashMap<Key, Value>> {
+        let mut rows = HashMap::new();
+        for keys in keys.chunk_by(|a, b| a.projection == b.projection) {
+            rows.extend(self.postgres.look_up(&self.target.schema.projections[keys[0].projection], keys)?);
+        }
+        Ok(rows)
+    }
+
+    fn report(&mut self, mismatch: Mismatch) {
+        let Some(description) = mismatch.description else {
+            self.undecided += 1;
+            return;
+        };
+        self.differences += 1;
+        if self.differences <= MAX_PRINTED {
+            println!("For {}, {description}", self.target.schema.describe(mismatch.key));
+        }
+    }
+}
+
+fn show(key: Key, value: Option<&Value>) -> String {
+    let Some(value) = value else { return "nothing".to_owned() };
+    let data = format!("{:.MAX_PRINTED_CHARACTERS$}", String::from_utf8_lossy(&value.data));
+    if key.id2.is_some() { format!("the time {} and the data '{data}'", value.time) } else { data }
+}

@@ -1,0 +1,95 @@
+//! Copies the tables from the snapshot of a new replication slot.
+
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use indicatif::HumanCount;
+
+use crate::changes::StreamPosition;
+use crate::lag::REPORT_INTERVAL;
+use crate::projection::Projection;
+use crate::source::Postgres;
+use crate::target::{Checkpoint, CheckpointStore, Progress, Target, Writer};
+
+/// Liana answers every write within 5 seconds. A new copy has other values than the run before it, so `ONCE` cannot
+/// stop that run's last writes from overtaking the copy's. The copy waits for them instead.
+const EARLIER_WRITES_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// Makes Liana equal to a new snapshot, and returns the progress from which the stream continues.
+///
+/// A snapshot ends with its connection, so an interrupted copy starts over. `is_repeat` says that an earlier run has
+/// written to Liana, and so Liana may hold items whose rows have since been deleted.
+pub async fn copy(
+    postgres: &mut Postgres,
+    target: &Target<'_>,
+    checkpoints: &mut CheckpointStore,
+    name: &str,
+    is_repeat: bool,
+) -> Result<Progress> {
+    postgres.publish(name, target.schema)?;
+    target.define_link_types().await?;
+    checkpoints.save(&Checkpoint::Copying).await?;
+    postgres.drop_slot(name)?;
+    if is_repeat {
+        println!("Starting the copy again, once the writes of the last run have ended");
+        tokio::time::sleep(EARLIER_WRITES_TIMEOUT).await;
+    }
+    println!("Creating the replication slot '{name}', which waits for PostgreSQL's open transactions");
+    let start = StreamPosition::at(postgres.create_slot_and_begin_snapshot(name)?);
+
+    let copy_id = rand::random();
+    let mut writer = Writer::new(target, format!("{copy_id:x}"));
+    if is_repeat {
+        delete_items_without_rows(postgres, target, &mut writer).await?;
+    }
+    for projection in &target.schema.projections {
+        copy_table(postgres, projection, &mut writer).await?;
+    }
+    postgres.end_snapshot()?;
+
+    let fingerprints = target.schema.fingerprints();
+    let progress = Progress { copy_id, fingerprints, saved: start, writing: start };
+    checkpoints.save_progress(&progress).await?;
+    Ok(progress)
+}
+
+async fn copy_table(postgres: &mut Postgres, projection: &Projection, writer: &mut Writer<'_>) -> Result<()> {
+    let what = format!("rows of {} to '{}'", projection.rule.table, projection.rule.kind);
+    let started_at = Instant::now();
+    let mut reported_at = started_at;
+    let mut rows = 0;
+    let mut scan = postgres.scan(projection)?;
+    while let Some(items) = scan.next_page()? {
+        rows += items.len() as u64;
+        for (key, value) in items {
+            writer.send(key, Some(value)).await?;
+        }
+        if reported_at.elapsed() >= REPORT_INTERVAL {
+            reported_at = Instant::now();
+            println!("Copying {what}: {} so far", HumanCount(rows));
+        }
+    }
+    writer.flush().await?;
+    println!("Copied {} {what} in {:.1} s", HumanCount(rows), started_at.elapsed().as_secs_f64());
+    Ok(())
+}
+
+async fn delete_items_without_rows(
+    postgres: &mut Postgres,
+    target: &Target<'_>,
+    writer: &mut Writer<'_>,
+) -> Result<()> {
+    let mut deleted = 0;
+    let visit = async |projection: &Projection, keys: Vec<_>| {
+        let rows = postgres.look_up(projection, &keys)?;
+        for key in keys.into_iter().filter(|key| !rows.contains_key(key)) {
+            writer.send(key, None).await?;
+            deleted += 1;
+        }
+        Ok(())
+    };
+    target.scan_keys(visit).await?;
+    writer.flush().await?;
+    println!("Deleted {} objects and links whose rows are gone", HumanCount(deleted));
+    Ok(())
+}

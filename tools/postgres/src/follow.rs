@@ -1,0 +1,110 @@
+//! Runs the copy and the stream, and starts again from the checkpoint after each temporary failure.
+
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail};
+use liana_client::Client;
+use pg_walstream::format_lsn;
+
+use crate::copy::copy;
+use crate::lag::LagMeter;
+use crate::mapping::Mapping;
+use crate::monitor::{Monitor, check_schema};
+use crate::replicate::Replicator;
+use crate::retry::is_temporary;
+use crate::source::{Postgres, Slot};
+use crate::target::{Checkpoint, CheckpointStore, Progress, Target};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A failure that lasts this long before anything has worked is probably a mistake, such as a wrong address.
+const STARTUP_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The two sides, and the mapping between them.
+pub struct Migration {
+    pub connection_string: String,
+    pub mapping: Mapping,
+    pub client: Client,
+}
+
+/// What lasts from one attempt to the next.
+struct Attempts {
+    must_copy_again: bool,
+    has_connected: bool,
+}
+
+impl Migration {
+    /// Returns only with a failure that needs an operator.
+    pub async fn follow(&self, must_copy_again: bool) -> Result<()> {
+        let started_at = Instant::now();
+        let mut attempts = Attempts { must_copy_again, has_connected: false };
+        loop {
+            let Err(error) = self.attempt(&mut attempts).await;
+            if !is_temporary(&error) || (!attempts.has_connected && started_at.elapsed() > STARTUP_TIMEOUT) {
+                return Err(error);
+            }
+            eprintln!("Trying again after this failure: {error:#}");
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn attempt(&self, attempts: &mut Attempts) -> Result<Infallible> {
+        let name = &self.mapping.name;
+        let mut sql = Postgres::connect(&self.connection_string)?;
+        sql.check_wal_level()?;
+        let schema = sql.read_schema(&self.mapping)?;
+        let mut replication = Postgres::connect_for_replication(&self.connection_string)?;
+        replication.lock(name)?;
+        let target = Target::new(&self.client, &schema).await?;
+        let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
+        let slot = replication.read_slot(name)?;
+        attempts.has_connected = true;
+
+        let progress = match checkpoint {
+            Some(Checkpoint::Following(progress)) if !attempts.must_copy_again => {
+                check_slot(name, slot, &progress)?;
+                check_schema(&mut replication, name, &schema, &progress.fingerprints)?;
+                progress
+            }
+            None if slot.is_some() && !attempts.must_copy_again => bail!(
+                "PostgreSQL has a replication slot '{name}', but this cluster has no checkpoint for it. If the slot \
+                 feeds another cluster, give the mapping another name. Otherwise run again with --copy-again"
+            ),
+            _ => {
+                let is_repeat = checkpoint.is_some() || attempts.must_copy_again;
+                copy(&mut replication, &target, &mut checkpoints, name, is_repeat).await?
+            }
+        };
+        attempts.must_copy_again = false;
+
+        let stream = replication.start_stream(name, progress.saved.lsn)?;
+        println!("Following PostgreSQL from {}", format_lsn(progress.saved.lsn));
+        let lag = Arc::new(Mutex::new(LagMeter::new(progress.saved.lsn, Instant::now())));
+        let monitor = Monitor {
+            postgres: sql,
+            mapping: self.mapping.clone(),
+            fingerprints: progress.fingerprints.clone(),
+            lag: Arc::downgrade(&lag),
+        };
+        let replicator = Replicator::new(&target, &lag, &progress);
+        tokio::select! {
+            failure = replicator.read_stream(stream) => failure,
+            failure = replicator.write_batches(checkpoints, progress) => failure,
+            failure = tokio::task::spawn_blocking(|| monitor.run()) => failure?,
+        }
+    }
+}
+
+/// Checks that the slot can still send every change after the checkpoint.
+pub fn check_slot(name: &str, slot: Option<Slot>, progress: &Progress) -> Result<Slot> {
+    let problem = match slot {
+        None => "does not exist, as after a failover of PostgreSQL",
+        Some(slot) if slot.is_lost => "fell so far behind that PostgreSQL deleted its log",
+        Some(slot) if slot.confirmed > progress.saved.lsn => {
+            "is ahead of this cluster's checkpoint, as after a restore of Liana"
+        }
+        Some(slot) => return Ok(slot),
+    };
+    bail!("the replication slot '{name}' {problem}, so changes may be missing; run again with --copy-again")
+}

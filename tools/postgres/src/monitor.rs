@@ -1,0 +1,67 @@
+//! Watches PostgreSQL beside the stream, on a thread of its own.
+
+use std::convert::Infallible;
+use std::sync::{Mutex, Weak};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::changes::Lsn;
+use crate::lag::LagMeter;
+use crate::mapping::Mapping;
+use crate::projection::Schema;
+use crate::source::Postgres;
+
+const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Reports the lag. It also checks the catalog, since the stream says nothing when a table is dropped or leaves the
+/// publication, and describes an altered table only with its next row.
+pub struct Monitor {
+    pub postgres: Postgres,
+    pub mapping: Mapping,
+    /// The schema that the tables were copied with.
+    pub fingerprints: Vec<u64>,
+    /// The monitor ends when the stream's owner drops the meter.
+    pub lag: Weak<Mutex<LagMeter>>,
+}
+
+impl Monitor {
+    pub fn run(mut self) -> Result<Infallible> {
+        loop {
+            let end_of_log = self.postgres.current_lsn()?;
+            if let Some(line) = self.sample(end_of_log)? {
+                println!("{line}");
+                let schema = self.postgres.read_schema(&self.mapping)?;
+                check_schema(&mut self.postgres, &self.mapping.name, &schema, &self.fingerprints)?;
+            }
+            std::thread::sleep(LAG_SAMPLE_INTERVAL);
+        }
+    }
+
+    /// Returns the report, if one is due.
+    fn sample(&self, end_of_log: Lsn) -> Result<Option<String>> {
+        let lag = self.lag.upgrade().context("the stream has ended")?;
+        let mut lag = lag.lock().expect("the meter does not panic");
+        lag.note_end_of_log(end_of_log, Instant::now());
+        Ok(lag.report(Instant::now()))
+    }
+}
+
+/// Checks that the stream still leads from what was copied to what the mapping now asks for.
+pub fn check_schema(postgres: &mut Postgres, name: &str, schema: &Schema, copied: &[u64]) -> Result<()> {
+    let fingerprints = schema.fingerprints();
+    for (projection, fingerprint) in schema.projections.iter().zip(&fingerprints) {
+        ensure!(
+            copied.contains(fingerprint),
+            "the table {} has changed since it was copied, or its mapping has. Check the mapping, and run again with \
+             --copy-again",
+            projection.rule.table
+        );
+    }
+    ensure!(fingerprints == copied, "the mapping has changed since the copy; run again with --copy-again");
+    ensure!(
+        postgres.is_published(name, schema)?,
+        "the publication '{name}' no longer has every change to the mapped tables; run again with --copy-again"
+    );
+    Ok(())
+}

@@ -1,0 +1,154 @@
+//! Applies the stream to Liana, one batch at a time. The crate's introduction explains why that survives a crash.
+
+use std::cell::{Cell, RefCell};
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use tokio::sync::Notify;
+use tokio::time::{MissedTickBehavior, interval, timeout};
+
+use crate::batch::{Batch, Batcher};
+use crate::changes::{Decoder, Lsn};
+use crate::lag::LagMeter;
+use crate::projection::{Key, Projection};
+use crate::source::{ChangeStream, Event};
+use crate::target::{CheckpointStore, Progress, Target, Writer};
+
+/// How often the position is confirmed, which also tells PostgreSQL that this process is alive. While no mapped table
+/// changes, the checkpoint follows the log at the same pace.
+const CONFIRM_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What the reader of the stream and the writer of batches share. Both run in one task.
+pub struct Replicator<'r> {
+    target: &'r Target<'r>,
+    lag: &'r Mutex<LagMeter>,
+    batcher: RefCell<Batcher>,
+    has_changes: Notify,
+    has_room: Notify,
+    /// The saved position of the last checkpoint that Liana acknowledged. No later position is ever confirmed.
+    checkpointed: Cell<Lsn>,
+}
+
+impl<'r> Replicator<'r> {
+    pub fn new(target: &'r Target<'r>, lag: &'r Mutex<LagMeter>, progress: &Progress) -> Self {
+        Replicator {
+            target,
+            lag,
+            batcher: RefCell::new(Batcher::new(progress.saved, progress.writing)),
+            has_changes: Notify::new(),
+            has_room: Notify::new(),
+            checkpointed: Cell::new(progress.saved.lsn),
+        }
+    }
+
+    /// Fills the next batch, and confirms positions.
+    pub async fn read_stream(&self, mut stream: ChangeStream) -> Result<Infallible> {
+        let mut decoder = Decoder::new(self.target.schema);
+        let mut confirm_timer = interval(CONFIRM_INTERVAL);
+        confirm_timer.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            // Buffered messages never make the task yield, which would hold up the writer and the timers.
+            tokio::task::coop::consume_budget().await;
+            let is_full = self.batcher.borrow().is_full();
+            let event = tokio::select! {
+                event = stream.next(), if !is_full => event?,
+                () = self.has_room.notified(), if is_full => continue,
+                _ = confirm_timer.tick() => {
+                    stream.confirm(self.checkpointed.get(), !is_full).await?;
+                    continue;
+                }
+            };
+            let changes = match event {
+                Event::Message(message) => decoder.decode(&message)?,
+                Event::Keepalive(lsn) => Vec::from_iter(decoder.keepalive(lsn)),
+            };
+            let mut batcher = self.batcher.borrow_mut();
+            for (position, change) in changes {
+                batcher.push(position, change);
+            }
+            if batcher.has_changes() {
+                self.has_changes.notify_one();
+            }
+        }
+    }
+
+    /// Takes each batch, records it in the checkpoint, and writes it.
+    pub async fn write_batches(
+        &self,
+        mut checkpoints: CheckpointStore,
+        mut progress: Progress,
+    ) -> Result<Infallible> {
+        let mut saved = progress.saved;
+        loop {
+            let Some(batch) = self.batcher.borrow_mut().take() else {
+                self.await_changes().await;
+                continue;
+            };
+            self.has_room.notify_one();
+            let has_changes = batch.changes > 0;
+            if !has_changes {
+                saved = batch.end;
+                self.note_saved(&batch);
+            }
+            if (saved, batch.end) != (progress.saved, progress.writing) {
+                assert!(batch.end >= progress.writing, "a batch ends before one that was already sent");
+                progress.saved = saved;
+                progress.writing = batch.end;
+                checkpoints.save_progress(&progress).await?;
+                self.checkpointed.set(saved.lsn);
+            }
+            if has_changes {
+                let once = format!("{:x}-{:x}-{:x}", progress.copy_id, batch.end.lsn, batch.end.changes);
+                self.write_batch(&batch, Writer::new(self.target, once)).await?;
+                saved = batch.end;
+                self.note_saved(&batch);
+            } else if !self.batcher.borrow().has_changes() {
+                self.await_changes().await;
+            }
+        }
+    }
+
+    fn note_saved(&self, batch: &Batch) {
+        let mut lag = self.lag.lock().expect("the meter does not panic");
+        lag.note_saved(batch.end.lsn, batch.changes, Instant::now());
+    }
+
+    async fn await_changes(&self) {
+        _ = timeout(CONFIRM_INTERVAL, self.has_changes.notified()).await;
+    }
+
+    async fn write_batch(&self, batch: &Batch, mut writer: Writer<'_>) -> Result<()> {
+        if !batch.truncated.is_empty() {
+            self.truncate(&batch.truncated, &mut writer).await?;
+        }
+        let schema = self.target.schema;
+        let sources: Vec<Key> = batch.sources.iter().copied().collect();
+        let values = self.target.read(&sources).await?;
+        let stored: HashMap<_, _> = sources.into_iter().zip(values).collect();
+        for (&key, value) in &batch.writes {
+            let projection = &schema.projections[key.projection];
+            let value = value.as_ref().map(|value| projection.complete(value, &stored)).transpose();
+            writer.send(key, value.with_context(|| schema.describe(key))?).await?;
+        }
+        writer.flush().await
+    }
+
+    /// PostgreSQL does not list the rows that `TRUNCATE` removes, so this finds their items by a scan of the cluster.
+    async fn truncate(&self, projections: &[usize], writer: &mut Writer<'_>) -> Result<()> {
+        for rule in projections.iter().map(|&index| &self.target.schema.projections[index].rule) {
+            println!("The table {} was truncated; deleting every '{}'", rule.table, rule.kind);
+        }
+        let visit = async |projection: &Projection, keys: Vec<Key>| {
+            if projections.contains(&projection.index) {
+                for key in keys {
+                    writer.send(key, None).await?;
+                }
+            }
+            Ok(())
+        };
+        self.target.scan_keys(visit).await
+    }
+}

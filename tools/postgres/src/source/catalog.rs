@@ -1,0 +1,174 @@
+//! Matches the mapping with PostgreSQL's catalog, and refuses the tables that could not be followed correctly.
+
+use std::collections::{HashMap, HashSet};
+
+use anyhow::{Context, Result, ensure};
+use liana_data::sql::ColumnType;
+use pg_walstream::quote_literal;
+
+use super::Postgres;
+use crate::mapping::{Mapping, Rule};
+use crate::projection::{Column, Oid, Projection, Schema};
+
+/// Finds the built-in type behind each domain, and behind the elements of each array. It leaves out the few arrays
+/// that are not printed with braces and commas.
+const TYPES: &str = "
+    WITH RECURSIVE resolved(oid, base, is_array) AS (
+        SELECT oid, oid, false FROM pg_type WHERE typtype <> 'c'
+        UNION ALL
+        SELECT r.oid, CASE WHEN t.typtype = 'd' THEN t.typbasetype ELSE t.typelem END, r.is_array OR t.typtype <> 'd'
+        FROM resolved r JOIN pg_type t ON t.oid = r.base
+        WHERE t.typtype = 'd' OR (t.typoutput = 'array_out'::regproc AND t.typdelim = ',' AND NOT r.is_array))
+    SELECT r.oid, CASE WHEN t.typnamespace = 'pg_catalog'::regnamespace THEN t.typname END, r.is_array
+    FROM resolved r JOIN pg_type t ON t.oid = r.base
+    WHERE t.typtype <> 'd' AND (r.is_array OR t.typoutput <> 'array_out'::regproc)";
+
+struct Table {
+    oid: Oid,
+    sql_name: String,
+    /// The columns that logical replication sends, which excludes generated columns.
+    columns: Vec<TableColumn>,
+    /// The column numbers of each index that keeps rows unique at every moment.
+    unique_indexes: Vec<Vec<String>>,
+}
+
+struct TableColumn {
+    name: String,
+    number: String,
+    type_oid: Oid,
+    /// Whether PostgreSQL logs the column's old value in updates and deletes.
+    is_in_replica_identity: bool,
+}
+
+impl Postgres {
+    pub fn read_schema(&mut self, mapping: &Mapping) -> Result<Schema> {
+        let types = self.read_types()?;
+        let mut projections = Vec::new();
+        for (index, rule) in mapping.rules.iter().enumerate() {
+            let table = self.read_table(&rule.table)?;
+            let columns = table
+                .project(rule, &types)
+                .with_context(|| format!("cannot map the table {} to '{}'", rule.table, rule.kind))?;
+            let rule = rule.clone();
+            projections.push(Projection {
+                index,
+                rule,
+                table_oid: table.oid,
+                sql_table: table.sql_name,
+                columns,
+            });
+        }
+        Ok(Schema { projections, types })
+    }
+
+    fn read_types(&mut self) -> Result<HashMap<Oid, ColumnType>> {
+        let mut types = HashMap::new();
+        for [oid, base, is_array] in self.query(TYPES)? {
+            let base = match base.as_str() {
+                "int2" | "int4" | "int8" => ColumnType::Integer,
+                "numeric" | "float4" | "float8" => ColumnType::Number,
+                "bool" => ColumnType::Boolean,
+                "json" | "jsonb" => ColumnType::Json,
+                "timestamp" | "timestamptz" | "date" => ColumnType::Timestamp,
+                _ => ColumnType::Text,
+            };
+            types
+                .insert(oid.parse()?, if is_array == "t" { ColumnType::Array(Box::new(base)) } else { base });
+        }
+        Ok(types)
+    }
+
+    fn read_table(&mut self, name: &str) -> Result<Table> {
+        let sql = format!(
+            "SELECT oid, oid::regclass, relkind = 'r' AND relpersistence = 'p' FROM pg_class WHERE oid = to_regclass({})",
+            quote_literal(name)?
+        );
+        let [oid, sql_name, is_ordinary] =
+            self.query(&sql)?.pop().with_context(|| format!("PostgreSQL has no table {name}"))?;
+        ensure!(
+            is_ordinary == "t",
+            "{name} is not an ordinary table; views, and partitioned or unlogged tables, cannot be followed"
+        );
+        let sql = format!(
+            "SELECT attname, attnum, atttypid, relreplident = 'f' OR EXISTS (
+                 SELECT FROM pg_index WHERE indexrelid = pg_get_replica_identity_index({oid})
+                 AND attnum = ANY((indkey::int2[])[0:indnkeyatts - 1]))
+             FROM pg_attribute JOIN pg_class ON oid = attrelid
+             WHERE attrelid = {oid} AND attnum > 0 AND NOT attisdropped AND attgenerated = '' ORDER BY attnum"
+        );
+        let mut columns = Vec::new();
+        for [name, number, type_oid, is_logged] in self.query(&sql)? {
+            let type_oid = type_oid.parse()?;
+            columns.push(TableColumn { name, number, type_oid, is_in_replica_identity: is_logged == "t" });
+        }
+        let sql = format!(
+            "SELECT array_to_string((indkey::int2[])[0:indnkeyatts - 1], ' ') FROM pg_index
+             WHERE indrelid = {oid} AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL"
+        );
+        let indexes = self.query(&sql)?;
+        let unique_indexes =
+            indexes.iter().map(|[numbers]| numbers.split(' ').map(str::to_owned).collect()).collect();
+        Ok(Table { oid: oid.parse()?, sql_name, columns, unique_indexes })
+    }
+}
+
+impl Table {
+    /// Returns the columns that the rule reads, in the order of a projection.
+    fn project(&self, rule: &Rule, types: &HashMap<Oid, ColumnType>) -> Result<Vec<Column>> {
+        let column = |name: &str| -> Result<Column> {
+            let column_type = types.get(&self.column(name)?.type_oid).cloned().unwrap_or(ColumnType::Text);
+            Ok(Column { name: name.to_owned(), column_type })
+        };
+        let mut columns = Vec::new();
+        for id in &rule.ids {
+            let id = column(&id.name)?;
+            ensure!(
+                id.column_type == ColumnType::Integer,
+                "the column '{}' is not an integer, so it cannot be an id; add a unique bigint column",
+                id.name
+            );
+            columns.push(id);
+        }
+        self.check_ids(rule)?;
+        if let Some(name) = &rule.time {
+            let time = column(name)?;
+            let is_time = matches!(time.column_type, ColumnType::Integer | ColumnType::Timestamp);
+            ensure!(
+                is_time,
+                "the column '{name}' is not a timestamp, a date or an integer, so it cannot be a time"
+            );
+            columns.push(time);
+        }
+        let all = self.columns.iter().map(|column| &column.name).filter(|&name| *name != rule.ids[0].name);
+        let data: Vec<&String> =
+            rule.columns.as_ref().map_or_else(|| all.collect(), |names| names.iter().collect());
+        let mut seen = HashSet::new();
+        for name in data {
+            ensure!(seen.insert(name), "the column '{name}' is listed twice");
+            columns.push(column(name)?);
+        }
+        Ok(columns)
+    }
+
+    fn check_ids(&self, rule: &Rule) -> Result<()> {
+        let ids = rule.ids.iter().map(|id| self.column(&id.name)).collect::<Result<Vec<_>>>()?;
+        let names = ids.iter().map(|id| id.name.as_str()).collect::<Vec<_>>().join(", ");
+        let table = &self.sql_name;
+        // If two rows had one key, deleting either row would delete the item that the other still stands for.
+        let is_id = |number: &String| ids.iter().any(|id| id.number == *number);
+        ensure!(
+            self.unique_indexes.iter().any(|index| index.iter().all(is_id)),
+            "two rows could have the same ({names}), at least within a transaction; run: CREATE UNIQUE INDEX ON {table} ({names})"
+        );
+        ensure!(
+            ids.iter().all(|id| id.is_in_replica_identity),
+            "PostgreSQL would not say which ({names}) an updated or deleted row had; run: ALTER TABLE {table} REPLICA IDENTITY FULL"
+        );
+        Ok(())
+    }
+
+    fn column(&self, name: &str) -> Result<&TableColumn> {
+        let column = self.columns.iter().find(|column| column.name == name);
+        column.with_context(|| format!("it has no column '{name}', or that column is generated"))
+    }
+}

@@ -1,0 +1,97 @@
+//! Reads a table's rows, as the objects or links that they stand for.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
+use pg_walstream::{PgResult, quote_ident};
+
+use super::Postgres;
+use crate::projection::{Cell, Key, Projection, Value};
+
+/// A row may be as large as 1 MiB, so this is also the bound on a page's MiB.
+const ROWS_PER_PAGE: usize = 500;
+
+/// A cursor over all the rows of one projection.
+pub struct TableScan<'s> {
+    postgres: &'s mut Postgres,
+    projection: &'s Projection,
+}
+
+impl Postgres {
+    /// Begins a transaction in which every query sees the same snapshot.
+    pub fn begin_snapshot(&mut self) -> Result<()> {
+        self.execute("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").map(drop)
+    }
+
+    pub fn end_snapshot(&mut self) -> Result<()> {
+        self.execute("COMMIT").map(drop)
+    }
+
+    /// Opens a cursor, which needs a snapshot to be open.
+    pub fn scan<'s>(&'s mut self, projection: &'s Projection) -> Result<TableScan<'s>> {
+        self.execute(&format!("DECLARE table_scan NO SCROLL CURSOR FOR {}", select(projection)?))?;
+        Ok(TableScan { postgres: self, projection })
+    }
+
+    /// Returns the items with these keys, for those that have a row. The table's unique index makes this fast.
+    pub fn look_up(&mut self, projection: &Projection, keys: &[Key]) -> Result<HashMap<Key, Value>> {
+        let ids = &projection.rule.ids;
+        let columns = ids.iter().map(|id| quote_ident(&id.name)).collect::<Result<Vec<_>, _>>()?.join(", ");
+        let mut items = HashMap::new();
+        for keys in keys.chunks(ROWS_PER_PAGE) {
+            let mut wanted = Vec::new();
+            for key in keys {
+                let outside = "an id is outside its id space";
+                let first = ids[0].space.key(key.id1).context(outside)?;
+                let Some(id2) = key.id2 else {
+                    wanted.push(format!("({first})"));
+                    continue;
+                };
+                let second = ids[1].space.key(id2).context(outside)?;
+                wanted.push(format!("({first}, {second})"));
+                if projection.rule.is_symmetric() {
+                    wanted.push(format!("({second}, {first})"));
+                }
+            }
+            let sql = format!("{} WHERE ({columns}) IN (VALUES {})", select(projection)?, wanted.join(", "));
+            items.extend(convert(projection, &self.execute(&sql)?)?);
+        }
+        Ok(items)
+    }
+}
+
+impl TableScan<'_> {
+    /// Returns `None` at the end of the table, and closes the cursor.
+    pub fn next_page(&mut self) -> Result<Option<Vec<(Key, Value)>>> {
+        let rows = self.postgres.execute(&format!("FETCH {ROWS_PER_PAGE} FROM table_scan"))?;
+        if rows.ntuples() == 0 {
+            self.postgres.execute("CLOSE table_scan")?;
+            return Ok(None);
+        }
+        convert(self.projection, &rows).map(Some)
+    }
+}
+
+fn select(projection: &Projection) -> Result<String> {
+    let names = projection.columns.iter().map(|column| quote_ident(&column.name));
+    Ok(format!(
+        "SELECT {} FROM ONLY {}",
+        names.collect::<Result<Vec<_>, _>>()?.join(", "),
+        projection.sql_table
+    ))
+}
+
+fn convert(projection: &Projection, rows: &PgResult) -> Result<Vec<(Key, Value)>> {
+    let mut items = Vec::new();
+    for row in 0..rows.ntuples() {
+        let cell = |column| match rows.get_bytes(row, column) {
+            Some(bytes) => {
+                str::from_utf8(bytes).map(Cell::Text).context("PostgreSQL sent text that is not UTF-8")
+            }
+            None => Ok(Cell::Null),
+        };
+        let cells = (0..rows.nfields()).map(cell).collect::<Result<Vec<_>>>()?;
+        items.extend(projection.item_of(&cells)?);
+    }
+    Ok(items)
+}

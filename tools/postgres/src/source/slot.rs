@@ -1,0 +1,145 @@
+//! The replication slot and the publication, which share the mapping's name. That name needs no escaping.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Context, Result, ensure};
+use pg_walstream::parse_lsn;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Postgres;
+use crate::changes::Lsn;
+use crate::projection::Schema;
+use crate::retry::Temporary;
+
+/// What PostgreSQL knows of a replication slot.
+pub struct Slot {
+    /// Whether a process is streaming from the slot.
+    pub is_active: bool,
+    /// PostgreSQL can no longer send the transactions before this position.
+    pub confirmed: Lsn,
+    /// Whether PostgreSQL has deleted log that the slot needs, because of `max_slot_wal_keep_size`.
+    pub is_lost: bool,
+    /// The bytes of log that PostgreSQL keeps for the slot.
+    pub retained_bytes: u64,
+}
+
+impl Postgres {
+    pub fn check_wal_level(&mut self) -> Result<()> {
+        let [level] = self.query_one("SELECT current_setting('wal_level')")?;
+        ensure!(
+            level == "logical",
+            "PostgreSQL's wal_level is '{level}'; run ALTER SYSTEM SET wal_level = logical, and restart PostgreSQL"
+        );
+        Ok(())
+    }
+
+    /// Takes a lock that lasts as long as this connection, so that only one process at a time uses the name.
+    pub fn lock(&mut self, name: &str) -> Result<()> {
+        let [is_locked] = self.query_one(&format!("SELECT pg_try_advisory_lock({})", lock_key(name)))?;
+        ensure!(
+            is_locked == "t",
+            Temporary(format!("another `liana follow` is running with the name '{name}'"))
+        );
+        Ok(())
+    }
+
+    /// Whether some process holds the lock, and so is copying or streaming.
+    pub fn is_locked(&mut self, name: &str) -> Result<bool> {
+        let sql = format!(
+            "SELECT 1 FROM pg_locks WHERE locktype = 'advisory' AND (classid::bigint << 32) + objid::bigint = {}",
+            lock_key(name)
+        );
+        Ok(self.execute(&sql)?.ntuples() > 0)
+    }
+
+    pub fn read_slot(&mut self, name: &str) -> Result<Option<Slot>> {
+        let sql = format!(
+            "SELECT database = current_database(), active, coalesce(confirmed_flush_lsn, '0/0'), wal_status,
+                    coalesce(greatest(pg_current_wal_lsn() - restart_lsn, 0), 0)
+             FROM pg_replication_slots WHERE slot_name = '{name}'"
+        );
+        let Some([is_ours, is_active, confirmed, status, retained]) = self.query(&sql)?.pop() else {
+            return Ok(None);
+        };
+        ensure!(
+            is_ours == "t",
+            "another database has a replication slot '{name}'; give the mapping another name"
+        );
+        Ok(Some(Slot {
+            is_active: is_active == "t",
+            confirmed: parse_lsn(&confirmed)?,
+            is_lost: status == "lost",
+            retained_bytes: retained.parse()?,
+        }))
+    }
+
+    /// Creates the slot, and begins a transaction whose snapshot ends exactly where the slot's stream begins. Returns
+    /// that position. PostgreSQL first waits for the transactions that are open.
+    pub fn create_slot_and_begin_snapshot(&mut self, name: &str) -> Result<Lsn> {
+        self.begin_snapshot()?;
+        let [_, start] =
+            self.query_one(&format!("CREATE_REPLICATION_SLOT \"{name}\" LOGICAL pgoutput USE_SNAPSHOT"))?;
+        Ok(parse_lsn(&start)?)
+    }
+
+    pub fn drop_slot(&mut self, name: &str) -> Result<()> {
+        if self.read_slot(name)?.is_some() {
+            self.execute(&format!("SELECT pg_drop_replication_slot('{name}')"))?;
+        }
+        Ok(())
+    }
+
+    /// Whether the publication has every change to every mapped table.
+    pub fn is_published(&mut self, name: &str, schema: &Schema) -> Result<bool> {
+        // Only PostgreSQL 15 and later have row filters, so the query cannot name that column.
+        let sql = format!(
+            "SELECT to_regclass(format('%I.%I', schemaname, tablename))::oid
+             FROM pg_publication_tables t JOIN pg_publication USING (pubname)
+             WHERE pubname = '{name}' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
+             AND to_jsonb(t) ->> 'rowfilter' IS NULL"
+        );
+        let published = self.query(&sql)?;
+        Ok(schema
+            .projections
+            .iter()
+            .all(|projection| published.contains(&[projection.table_oid.to_string()])))
+    }
+
+    /// Creates the publication, unless a suitable one exists. Only the tables' owner can create one, so an
+    /// administrator may have done so beforehand.
+    pub fn publish(&mut self, name: &str, schema: &Schema) -> Result<()> {
+        if self.is_published(name, schema)? {
+            return Ok(());
+        }
+        let tables: BTreeSet<_> =
+            schema.projections.iter().map(|projection| format!("ONLY {}", projection.sql_table)).collect();
+        let sql = format!(
+            "DROP PUBLICATION IF EXISTS \"{name}\"; CREATE PUBLICATION \"{name}\" FOR TABLE {}",
+            Vec::from_iter(tables).join(", ")
+        );
+        self.execute(&sql).map(drop).with_context(|| format!("ask the tables' owner to run: {sql}"))
+    }
+
+    pub fn drop_publication(&mut self, name: &str) -> Result<()> {
+        self.execute(&format!("DROP PUBLICATION IF EXISTS \"{name}\"")).map(drop)
+    }
+
+    /// The end of the log on disk.
+    pub fn current_lsn(&mut self) -> Result<Lsn> {
+        let [lsn] = self.query_one("SELECT pg_current_wal_flush_lsn()")?;
+        Ok(parse_lsn(&lsn)?)
+    }
+
+    /// Returns a position after every transaction that has committed, which the stream is sure to pass soon.
+    ///
+    /// It commits an empty message, which also flushes the transactions that committed asynchronously.
+    pub fn mark_log(&mut self) -> Result<Lsn> {
+        let [lsn] = self.query_one("SELECT pg_logical_emit_message(true, 'liana', '')")?;
+        Ok(parse_lsn(&lsn)?)
+    }
+}
+
+/// The key of the advisory lock, which must fit in a `bigint`.
+fn lock_key(name: &str) -> u64 {
+    xxh3_64(format!("liana follow {name}").as_bytes()) >> 1
+}

@@ -1,0 +1,79 @@
+//! The checkpoint, which is an object in Liana. Kept there, it is as durable as the data that it describes, and any
+//! machine can resume from it.
+
+use anyhow::{Context, Result, bail};
+use liana_client::{Client, Error, Id, Version, item};
+use liana_data::sql::IdSpace;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::changes::StreamPosition;
+use crate::retry::Temporary;
+
+const OBJECT_TYPE: &str = "postgres_checkpoint";
+
+#[derive(Serialize, Deserialize)]
+#[serde(tag = "phase", rename_all = "lowercase")]
+pub enum Checkpoint {
+    /// A copy has begun, so Liana may hold any part of it.
+    Copying,
+    Following(Progress),
+}
+
+/// How far the stream has been applied, since the copy ended.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Progress {
+    /// A random number that sets the `ONCE` keys of this copy and its stream apart from those of any other.
+    pub copy_id: u64,
+    /// The schema that the tables were copied with.
+    pub fingerprints: Vec<u64>,
+    /// Liana has saved every change up to this position.
+    pub saved: StreamPosition,
+    /// No change after this position has been sent to Liana.
+    pub writing: StreamPosition,
+}
+
+/// Reads and writes the checkpoint of one name.
+pub struct CheckpointStore {
+    client: Client,
+    id: Id,
+    /// The version that was last read or written. A write fails if another process has written since.
+    version: Version,
+}
+
+impl CheckpointStore {
+    pub async fn open(client: &Client, name: &str) -> Result<(CheckpointStore, Option<Checkpoint>)> {
+        let id = IdSpace::TOOLS
+            .id(u64::from(xxh3_64(name.as_bytes()) as u32))
+            .expect("32 bits fit in an id space");
+        let mut store = CheckpointStore { client: client.clone(), id, version: 0 };
+        let Some(object) = client.read(item::object(id)).fresh().await.context("Liana")? else {
+            return Ok((store, None));
+        };
+        store.version = object.version;
+        match serde_json::from_slice(&object.data) {
+            Ok(checkpoint) if object.kind == OBJECT_TYPE => Ok((store, Some(checkpoint))),
+            _ => bail!("the object {id} is not a checkpoint; delete it, or give the mapping another name"),
+        }
+    }
+
+    pub async fn save_progress(&mut self, progress: &Progress) -> Result<()> {
+        self.save(&Checkpoint::Following(progress.clone())).await
+    }
+
+    pub async fn save(&mut self, checkpoint: &Checkpoint) -> Result<()> {
+        let write = self.client.put_object(self.id, OBJECT_TYPE, serde_json::to_vec(checkpoint)?);
+        match write.if_version(self.version).await {
+            Ok(written) => self.version = written.version,
+            Err(Error::Conflict(_)) => {
+                bail!(Temporary("another process has written the checkpoint".to_owned()))
+            }
+            Err(error) => return Err(error).context("Liana did not save the checkpoint"),
+        }
+        Ok(())
+    }
+
+    pub async fn delete(self) -> Result<()> {
+        self.client.delete_object(self.id).await.map(drop).context("Liana did not delete the checkpoint")
+    }
+}

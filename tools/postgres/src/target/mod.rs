@@ -1,0 +1,98 @@
+//! Everything that talks to Liana.
+
+mod checkpoint;
+mod writer;
+
+use anyhow::{Context, Result};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use liana_client::{Client, item};
+use liana_data::{Cluster, Page};
+
+pub use checkpoint::{Checkpoint, CheckpointStore, Progress};
+pub use writer::Writer;
+
+use crate::projection::{Key, Projection, Schema, Value};
+
+/// Items may be as large as 1 MiB, so a read asks for few enough to keep its reply within a follower's limits.
+const ITEMS_PER_READ: usize = 16;
+const CONCURRENT_READS: usize = 64;
+
+/// Liana, as the holder of the mapped objects and links.
+pub struct Target<'s> {
+    pub cluster: Cluster,
+    pub schema: &'s Schema,
+}
+
+impl<'s> Target<'s> {
+    pub async fn new(client: &Client, schema: &'s Schema) -> Result<Self> {
+        Ok(Target { cluster: Cluster::new(client.clone()).await?, schema })
+    }
+
+    pub async fn define_link_types(&self) -> Result<()> {
+        for rule in self.schema.projections.iter().map(|projection| &projection.rule) {
+            if rule.is_link() {
+                let defined = self.cluster.client.define(&rule.kind, rule.inverse.as_deref()).await;
+                defined.with_context(|| format!("cannot define the link type '{}'", rule.kind))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the present value of each key, in the keys' order. An object of another type counts as absent.
+    pub async fn read(&self, keys: &[Key]) -> Result<Vec<Option<Value>>> {
+        let runs =
+            keys.chunk_by(|a, b| a.projection == b.projection).flat_map(|run| run.chunks(ITEMS_PER_READ));
+        stream::iter(runs).map(|keys| self.read_one_type(keys)).buffered(CONCURRENT_READS).try_concat().await
+    }
+
+    async fn read_one_type(&self, keys: &[Key]) -> Result<Vec<Option<Value>>> {
+        let rule = &self.schema.projections[keys[0].projection].rule;
+        let client = &self.cluster.client;
+        if rule.is_link() {
+            let items = keys.iter().filter_map(|key| Some(item::link(key.id1, &rule.kind, key.id2?)));
+            let links = client.read(items.collect::<Vec<_>>()).fresh().await?;
+            let value = |link: liana_client::Link| Value { time: link.time, data: link.data };
+            return Ok(links.into_iter().map(|link| link.map(value)).collect());
+        }
+        let objects =
+            client.read(keys.iter().map(|key| item::object(key.id1)).collect::<Vec<_>>()).fresh().await?;
+        let value = |object: Option<liana_client::Object>| match object {
+            Some(object) if object.kind == rule.kind => Some(Value { time: 0, data: object.data }),
+            _ => None,
+        };
+        Ok(objects.into_iter().map(value).collect())
+    }
+
+    /// Scans the whole cluster, and visits the keys of the mapped items, some of one projection at a time.
+    pub async fn scan_keys(
+        &self,
+        mut visit: impl AsyncFnMut(&Projection, Vec<Key>) -> Result<()>,
+    ) -> Result<()> {
+        for shard in self.cluster.shards.clone() {
+            let mut scan = self.cluster.start_scan(shard).await?;
+            while let Some(page) = scan.next_page().await? {
+                for projection in &self.schema.projections {
+                    visit(projection, keys_on_page(projection, &page)).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// An item belongs to a projection if it has the projection's type, and its ids are in the projection's id spaces.
+fn keys_on_page(projection: &Projection, page: &Page) -> Vec<Key> {
+    let rule = &projection.rule;
+    let is_in_space = |end: usize, id| rule.ids[end].space.key(id).is_some();
+    if !rule.is_link() {
+        let objects =
+            page.objects.iter().filter(|(id, object)| object.kind == rule.kind && is_in_space(0, *id));
+        return objects.map(|(id, _)| projection.key(*id, None)).collect();
+    }
+    let mut keys = Vec::new();
+    for list in page.lists.iter().filter(|list| list.kind.name == rule.kind && is_in_space(0, list.id)) {
+        let links = list.links.iter().filter(|link| is_in_space(1, link.id2));
+        keys.extend(links.map(|link| projection.key(list.id, Some(link.id2))));
+    }
+    keys
+}

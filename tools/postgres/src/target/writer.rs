@@ -1,0 +1,107 @@
+//! Sends many writes at once. They may take effect in any order, so each must name a different item.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result, bail};
+use liana_client::{Client, Error, Sequence, Window};
+use tokio::task::JoinSet;
+
+use super::Target;
+use crate::projection::{Key, Value};
+
+const MAX_WRITES: usize = 100_000;
+const MAX_BYTES: usize = 32 << 20;
+
+pub struct Writer<'t> {
+    target: &'t Target<'t>,
+    /// The `ONCE` key of every write. Different commands may share a key.
+    once: String,
+    /// Adapts the number of writes in flight to what the cluster can take.
+    window: Window,
+    in_flight: JoinSet<Answer>,
+    bytes_in_flight: usize,
+}
+
+struct Answer {
+    key: Key,
+    bytes: usize,
+    sequence: Sequence,
+    result: liana_client::Result<()>,
+}
+
+impl<'t> Writer<'t> {
+    pub fn new(target: &'t Target<'t>, once: String) -> Self {
+        Writer {
+            target,
+            once,
+            window: Window::new(Instant::now()),
+            in_flight: JoinSet::new(),
+            bytes_in_flight: 0,
+        }
+    }
+
+    /// Sends a write as soon as there is room for it. A value of `None` deletes the item.
+    pub async fn send(&mut self, key: Key, value: Option<Value>) -> Result<()> {
+        while self.window.room(Instant::now()) == 0
+            || self.in_flight.len() >= MAX_WRITES
+            || self.bytes_in_flight >= MAX_BYTES
+        {
+            self.await_one().await?;
+        }
+        let client = self.target.cluster.client.clone();
+        let kind = self.target.schema.projections[key.projection].rule.kind.clone();
+        let once = self.once.clone();
+        let bytes = value.as_ref().map_or(0, |value| value.data.len());
+        let sequence = self.window.note_sent(Instant::now());
+        self.bytes_in_flight += bytes;
+        self.in_flight.spawn(async move {
+            Answer { key, bytes, sequence, result: write(&client, &kind, key, value, once).await }
+        });
+        Ok(())
+    }
+
+    /// Returns once Liana has saved every write that was sent.
+    pub async fn flush(&mut self) -> Result<()> {
+        while !self.in_flight.is_empty() {
+            self.await_one().await?;
+        }
+        Ok(())
+    }
+
+    async fn await_one(&mut self) -> Result<()> {
+        let answer = self.in_flight.join_next().await.expect("a write is in flight")?;
+        self.bytes_in_flight -= answer.bytes;
+        self.window.note_answered(answer.sequence, answer.result.is_ok(), Instant::now());
+        let item = || self.target.schema.describe(answer.key);
+        match answer.result {
+            Err(Error::Conflict(reason)) => bail!(
+                "the id of {} is taken, and {reason}. Give each table an id_space of its own, and run again with \
+                 --copy-again",
+                item()
+            ),
+            Err(Error::Invalid(reason)) => bail!(
+                "Liana refuses {}: {reason}. Fix the row or the mapping, and run again with --copy-again",
+                item()
+            ),
+            result => result.with_context(|| format!("Liana did not save {}", item())),
+        }
+    }
+}
+
+async fn write(
+    client: &Client,
+    kind: &str,
+    key: Key,
+    value: Option<Value>,
+    once: String,
+) -> liana_client::Result<()> {
+    let written = match (key.id2, value) {
+        (None, Some(value)) => client.put_object_keeping_type(key.id1, kind, value.data).once(once).await,
+        (None, None) => client.delete_object(key.id1).once(once).await,
+        (Some(id2), Some(value)) => {
+            client.add_link(key.id1, kind, id2).time(value.time).data(value.data).once(once).await
+        }
+        (Some(id2), None) => client.delete_link(key.id1, kind, id2).once(once).await,
+    };
+    written.map(drop)
+}

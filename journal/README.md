@@ -74,6 +74,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [Write amplification: how often a byte is written to disk](write-volume.md): what saved a sixth, and why saving half needs another design.
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, compared with replicating each write's effects.
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs of shards, and a missed target.
+- [Several writes at once](blocks.md): atomic blocks without two-phase commit, and what they cost in five regions.
 - [The latency of a single write, compared with PostgreSQL](single-write-latency.md): fewer wake-ups, a padded log, and why PostgreSQL is still ahead.
 
 ### Threads and batching
@@ -115,6 +116,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [Running a cluster on one machine: `liana dev`](local-cluster.md): how a TCP relay injects delays and network partitions.
 - [Running on real machines](real-machines.md): why 100 nodes carried less than 25, and what power cuts and wrong clocks found.
 - [The feed benchmark's graph and traffic](benchmark-workload.md): what a render is, and how every answer is checked.
+- [Earlier benchmark figures](earlier-figures.md): the results that later runs replaced, and those that have not been repeated.
 - [Making the comparison with Redis and PostgreSQL fair](benchmark-baselines.md): how the baseline is configured, and what the load generator costs.
 
 ### Clients and operations

@@ -72,7 +72,7 @@ A lower threshold than 64 would cut that, but would hold a closed loop of that m
 
 ## The starved follower
 
-The trial with a follower that is starved of CPU had once been only 98.9% on time. In 35 more runs of 15 s, with up to ten on one cluster, 18 were under 99.9%. Each run now ends with [what the machine did](../benchmarks/python/witness.py) in its late seconds, and that showed three causes.
+The trial with a follower that is starved of CPU had once been only 98.9% on time. In 35 more runs of 15 s, with up to ten on one cluster, 18 were under 99.9%. Each run now ends with [what the machine did](../benchmarks/python/late_seconds.py) in its late seconds, and that showed three causes.
 
 - **The host took up to two of the machine's eight cores.** Every region was then late, with a fault or without. That accounts for the worst runs, all on one machine.
 - **The runs' own writes grow the graph.** After seven runs, misses were 7.4% of reads, against 3.3% in the search. The load was no longer 70% of the highest rate, and a compaction was enough to make it late.
@@ -103,5 +103,5 @@ With no fault, `make bench` at fe6d8c5 gave 0.95, 0.96 and 0.99 times the render
 
 Eight more cold restarts, at 60,000 renders/s on shared cores, were all 99% on time within 1 s. The restart that once took 7 s was of a single region with a larger graph, which we did not run again.
 
-**Still open:** the slow disk. At 85,000 renders/s its region is late for up to four seconds after the fault begins, in seven runs of nine. Our guess is that a follower has
-too many misses waiting to hedge them, and so is slow to learn that the second copy is faster. We have not tested that.
+**The slow disk** was late for up to four seconds after the fault began, in seven runs of nine at 85,000 renders/s. We guessed that a follower had too many misses waiting to hedge them.
+That was [one of three causes](second-copy.md#finding-a-slow-leader-when-few-hedges-can-be-sent).

@@ -13,7 +13,8 @@ use liana_protocol::resp::{
 };
 
 use super::reads::too_busy;
-use super::state::{Session, ThreadState};
+use super::state::Session;
+use super::thread_state::ThreadState;
 use super::writes::place;
 use crate::shared::NodeView;
 

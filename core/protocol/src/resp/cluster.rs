@@ -83,6 +83,7 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("link.define", 2, WRITE, 1),
     command("link.types", 1, READ, 0),
     command("locate", 2, READ, 1),
+    command("session.merge", 2, READ, 0),
     command("xread", 4, READ, 0),
     command("xrange", 4, READ, 1),
     command("xinfo", 3, READ, 2),
@@ -110,6 +111,7 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("readonly", 1, OTHER, 0),
     command("readwrite", 1, OTHER, 0),
     command("select", 2, OTHER, 0),
+    command("unwatch", 1, OTHER, 0),
 ];
 
 /// Keeps the reply to `COMMAND INFO` small, whatever is asked.

@@ -29,8 +29,11 @@ pub struct SentWrite {
 pub struct WriteOrder(Map<(Key, Id), u64>);
 
 /// Whether a write may have to wait for the answer to an earlier write of its connection. That is so if they name the same
-/// object or link, and at least one of them is a block.
+/// object or link, and at least one of them is a block, or if one is a purge that may delete what the other names.
 pub fn must_wait_for(earlier: &Operation, later: &Operation) -> bool {
+    if is_purge_of(earlier, later) || is_purge_of(later, earlier) {
+        return true;
+    }
     let subjects = |operation: &Operation| -> Vec<(Id, Option<Id>)> {
         let subject = |write: Operation| match write {
             Operation::Object { id, .. } => Some((id, None)),
@@ -42,6 +45,16 @@ pub fn must_wait_for(earlier: &Operation, later: &Operation) -> bool {
     let earlier_subjects = subjects(earlier);
     [earlier, later].iter().any(|operation| matches!(operation, Operation::Block(_)))
         && subjects(later).iter().any(|subject| earlier_subjects.contains(subject))
+}
+
+fn is_purge_of(purge: &Operation, other: &Operation) -> bool {
+    let Operation::Purge(target) = purge else { return false };
+    single_writes(other).into_iter().any(|write| match write {
+        Operation::Object { id, .. } => id == target.id && target.kind.is_none(),
+        Operation::Link { id1, id2, .. } => id1 == target.id || id2 == target.id,
+        Operation::Purge(other) => other.id == target.id,
+        _ => false,
+    })
 }
 
 fn single_writes(operation: &Operation) -> Vec<Operation> {

@@ -95,6 +95,7 @@ impl Model {
         };
         for (number, logged) in (first..).zip(sent).filter(is_new) {
             let version = self.next_version(to);
+            self.inverse_write_versions.insert((to, version));
             if number <= base {
                 self.apply_logged(logged, version)?;
             } else if let Some((write, named, edits)) = self.outboxes[&(from, to)].issued[&number].clone() {

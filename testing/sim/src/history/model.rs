@@ -48,6 +48,8 @@ pub struct Model {
     pub(super) shards: Vec<ShardCounters>,
     /// By source shard and destination shard.
     pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
+    /// The shard and version of each inverse write that has been executed.
+    pub(super) inverse_write_versions: BTreeSet<(ShardId, Version)>,
     /// When the entry that is being executed was first applied.
     pub(super) now: Micros,
     /// The names of the link types that have been defined.
@@ -67,6 +69,7 @@ impl Model {
             shards: vec![ShardCounters::default(); topology.shards().len()],
             topology,
             outboxes: BTreeMap::new(),
+            inverse_write_versions: BTreeSet::new(),
             now: 0,
             types: BTreeSet::new(),
             effects: 0,

@@ -20,6 +20,7 @@ use crate::violation::{Checked, Promise, check, violated};
 struct ExpectedCopy<'a> {
     report: &'a CopyReport,
     items: &'a Items,
+    inverse_write_versions: &'a BTreeSet<(ShardId, Version)>,
     /// The shard's version after the last entry that the copy had applied.
     applied: Version,
     /// The shard's version after the last committed entry that the copy's log is known to hold.
@@ -88,6 +89,7 @@ impl ReplicaChecker {
         ExpectedCopy {
             report,
             items: &model.former[&history],
+            inverse_write_versions: &model.inverse_write_versions,
             applied: position.version,
             version: known.clone().last().map_or(position.version, |entry| entry.version),
             has_unknown_entries: known.count() < unapplied,
@@ -135,10 +137,12 @@ impl ExpectedCopy<'_> {
     }
 
     /// A copy that has lost its outbox cursors cannot tell that an unapplied inverse write is the next in its sequence, and
-    /// the operator is told so. The list must then be exactly as the copy had applied it.
+    /// the operator is told so. The list must then be exactly as the copy had applied it. No other kind of write may be
+    /// skipped, so the list's next write must be an inverse write.
     fn may_have_skipped_inverse_writes(&self, key: Key, found: &State) -> bool {
         let as_applied = self.items.last_where(key, |state| state.version <= self.applied);
-        !key.is_object()
+        let next = self.items.states(key).iter().find(|state| state.version > self.applied);
+        next.is_some_and(|next| self.inverse_write_versions.contains(&(self.report.shard, next.version)))
             && self.report.unreadable.contains(&Unreadable::Bookkeeping)
             && (found.version, &found.value) == (as_applied.version, &as_applied.value)
     }

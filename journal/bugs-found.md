@@ -504,6 +504,6 @@ These were the only failures in the 40,000 damage seeds from 610000. In each, th
 | Seed | What happened | The correction |
 |---|---|---|
 | 611162 | All voters came back on old disks and forked. The primary truncated the entry at the fork in the iteration that applied it, so the simulator could not see the fork, and took the fork's entries for the true log. | When that entry is gone, a replica also counts as forked if its version is below the entry's, or if it has itself reported the divergence. |
-| 616526 | Every node lost the last three cluster configs. The simulator still waited for the newest of them to take effect. | After a recovery of the catalog, if every node is running, the simulator goes by the newest config that survives. |
-| 619968 | The chosen copy had lost an outbox cursor, so it skipped an inverse write at the end of its log. `liana recover` had reported that damage, and the operator had accepted it. The check allowed the write to have a different effect, but not to have none. | With that kind of damage reported, a list may also be exactly as the copy had applied it. We considered guessing the cursor from the log. A wrong guess would drop an earlier inverse write that is still on its way, so we did not. |
+| 616526 | Every node lost the last of three cluster configs. The simulator still waited for that config to take effect. | After a recovery of the catalog, if every node is running, the simulator goes by the newest config that survives. |
+| 619968 | The chosen copy had lost an outbox cursor, so it skipped an inverse write at the end of its log. `liana recover` had reported that damage, and the operator had accepted it. The check allowed the write to have a different effect, but not to have none. | With that kind of damage reported, a list whose next write was an inverse write may also be exactly as the copy had applied it. We considered guessing the cursor from the log. A wrong guess would drop an earlier inverse write that is still on its way, so we did not. |
 | 623971 | The simulator itself panicked, when it wrote a report of damage to a full disk. | It writes that report whether or not the disk is full. |

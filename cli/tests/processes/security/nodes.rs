@@ -7,6 +7,9 @@ use liana_security::{Credentials, Identity, KeyFolder};
 use super::{Cluster, init, serve};
 use crate::harness::{Client, DevCluster, TestEnv, eventually, wait_for};
 
+/// What a node logs when a connection to a peer is established.
+const CONNECTED: &str = "link up";
+
 #[test]
 fn only_a_nodes_own_certificate_lets_it_connect_as_a_peer() {
     let env = TestEnv::new();
@@ -38,8 +41,12 @@ fn peers_do_not_connect_if_only_one_has_keys_or_the_leader_has_a_foreign_certifi
         for (node, error) in nodes.iter().zip(errors) {
             eventually(error, || node.output().contains(error));
         }
-        assert!(nodes.iter().all(|node| !node.output().contains("link up")));
+        assert!(nodes.iter().all(|node| !node.output().contains(CONNECTED)));
     }
+
+    // The same nodes connect with matching keys, which shows that the check above looks for the right line.
+    let nodes = ["a-leader-1", "a-follower-1"].map(|node| serve(&env, node, "--keys cluster.keys"));
+    eventually("the nodes connect", || nodes.iter().all(|node| node.output().contains(CONNECTED)));
 }
 
 #[test]

@@ -89,24 +89,24 @@ def followers(nodes):
 
 @pytest.fixture
 def fault(nodes):
-    """`with fault("kill", target)` strikes, and afterwards waits until the cluster is whole again."""
+    """`with fault("kill", target)` injects it, and later waits until the cluster is healthy."""
     undo = {"kill": "start", "pause": "resume"}
 
     @contextlib.contextmanager
     def fault(action, *targets):
         for target in targets:
-            strike(action, target)
+            inject_fault(action, target)
         try:
             yield
         finally:
             for target in targets:
-                strike(*([undo[action], target] if action in undo else ["heal"]))
+                inject_fault(*([undo[action], target] if action in undo else ["heal"]))
             _wait_until_ready(nodes)
 
     return fault
 
 
-def strike(*words):
+def inject_fault(*words):
     subprocess.run([os.environ["LIANA_BIN"], "fault", "--dir", os.environ["LIANA_DIR"], *words], check=True)
 
 

@@ -57,7 +57,7 @@ def test_a_write_that_reached_no_follower_is_known_to_have_failed(connect, follo
         graph.session().put_object(id, "post", "never")
 
 
-def test_a_cut_off_region_reads_on_and_its_doubtful_write_can_be_settled(connect, fault, id):
+def test_a_cut_off_region_still_reads_and_its_unknown_write_can_be_retried(connect, fault, id):
     graph = connect(retry_for=0)
     session = graph.session()
     connect().session().put_object(id, "post", "before")
@@ -70,9 +70,9 @@ def test_a_cut_off_region_reads_on_and_its_doubtful_write_can_be_settled(connect
         assert not write.done(), "the read waited for the write"
         with pytest.raises(liana.Unavailable):
             session.get(query.obj(id), fresh=True)
-        doubt = write.exception()
-    assert isinstance(doubt, liana.UnknownOutcome)
+        unknown = write.exception()
+    assert isinstance(unknown, liana.UnknownOutcome)
 
     session = connect(retry_for=30).session()
-    assert session.update_object(id, "after", if_version=before.version, once=doubt.once).found
+    assert session.update_object(id, "after", if_version=before.version, once=unknown.once).found
     assert session.get(query.obj(id)).data == b"after"

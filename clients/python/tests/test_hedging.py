@@ -6,15 +6,15 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 import pytest
-from conftest import ADDRESS, strike
+from conftest import ADDRESS, inject_fault
 
 import liana
 from liana import query
 from liana._core.monitor import Budget, Monitor
-from liana._core.steps import Source
+from liana._core.steps import Origin
 from liana._core.versions import KEPT, Versions
 
-A, B = Source("a", 1), Source("b", 2)
+A, B = Origin("a", 1), Origin("b", 2)
 
 
 def run(monitor, ticks, stalled):
@@ -120,12 +120,12 @@ def test_a_hedge_to_a_stale_follower_never_goes_back(connect, followers, fault, 
             list(threads.map(lambda id: far_away.session().put_object(id, "post", "new"), ids))
             while not (new := [post.id for post in read_all() if post.data == b"new"]):
                 time.sleep(0.1)
-            strike("pause", current.name)
+            inject_fault("pause", current.name)
             try:
                 again = threads.submit(graph.session().get, query.obj(new[0]))
                 time.sleep(0.5)
             finally:
-                strike("resume", current.name)
+                inject_fault("resume", current.name)
         assert again.result().data == b"new"
 
 

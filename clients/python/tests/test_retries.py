@@ -42,12 +42,14 @@ def test_a_shed_write_goes_again_unchanged_to_another_follower(calls):
 
 
 def test_a_follower_that_seems_cut_off_is_avoided_by_the_next_call(calls):
-    _, (stranded, _) = play(calls.write(1, ("OBJ.DEL", 1), "", None), liana.UnknownOutcome(), [1, 5, b"t"])
+    _, (first_cut_off, _) = play(
+        calls.write(1, ("OBJ.DEL", 1), "", None), liana.UnknownOutcome(), [1, 5, b"t"]
+    )
     _, [following] = play(calls.read([query.obj(1)], ""), [None])
-    assert following.address != stranded.address
+    assert following.address != first_cut_off.address
 
 
-def test_a_refusal_after_a_doubtful_attempt_does_not_end_the_doubt(calls):
+def test_a_refusal_after_an_unknown_outcome_leaves_the_outcome_unknown(calls):
     with pytest.raises(liana.UnknownOutcome) as raised:
         play(calls.write(1, ("OBJ.DEL", 1), "", "key"), liana.UnknownOutcome(), liana.Conflict())
     assert raised.value.once == "key"

@@ -1,4 +1,4 @@
-// When a call tries again, and when it gives up.
+// Decides when a call is retried, with exponential backoff, and when it fails.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import { NoAnswer, Overloaded, Unavailable, UnknownOutcome } from "./errors.js";
@@ -10,7 +10,7 @@ const NONE: ReadonlySet<string> = new Set();
 export class Attempts {
   tried: ReadonlySet<string> = NONE;
   /** The first follower to say that it could not reach the cluster. */
-  stranded?: string;
+  firstCutOff?: string;
   readonly #deadline: number;
   #pause = FIRST_PAUSE_MS;
 
@@ -27,7 +27,7 @@ export class Attempts {
     this.tried = new Set(this.tried).add(address);
     if (!(error instanceof NoAnswer)) {
       this.refusalsLeft--;
-      if (!(error instanceof Overloaded)) this.stranded ??= address;
+      if (!(error instanceof Overloaded)) this.firstCutOff ??= address;
     }
     const pause = this.#pause * (0.5 + Math.random() / 2);
     this.#pause = Math.min(this.#pause * 2, LONGEST_PAUSE_MS);
@@ -35,11 +35,11 @@ export class Attempts {
     await sleep(pause);
   }
 
-  /** The same allowance, for one part of a call that goes its own way from here. */
+  /** Copies the deadline and the remaining retries, for a part of a call that is retried separately. */
   fork(): Attempts {
     const fork = new Attempts(this.#deadline - performance.now(), this.refusalsLeft);
     fork.#pause = this.#pause;
-    fork.stranded = this.stranded;
+    fork.firstCutOff = this.firstCutOff;
     fork.tried = this.tried;
     return fork;
   }

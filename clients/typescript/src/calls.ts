@@ -2,7 +2,7 @@
 
 import { randomUUID } from "node:crypto";
 import { Attempts } from "./attempts.js";
-import type { Lane } from "./connections.js";
+import type { ConnectionKind } from "./connections.js";
 import { InvalidCommand, NoAnswer, UnknownOutcome } from "./errors.js";
 import type { Query } from "./query.js";
 import { type Options, Reads } from "./reads.js";
@@ -10,9 +10,9 @@ import type { Region } from "./region.js";
 import type { Reply, Word } from "./wire.js";
 
 const MAX_ITEMS = 1000;
-// Somebody is waiting for a read, and a region that refuses it three times is not about to relent.
+// A user is waiting for a read, and a region that has refused it three times will probably refuse it again.
 const READ_REFUSALS = 3;
-// A ONCE key lasts five minutes, and the last attempt must be well inside them.
+// A ONCE key lasts five minutes, so the last attempt must start long before that time is up.
 const MAX_RETRY_MS = 240_000;
 
 export class Calls {
@@ -35,7 +35,7 @@ export class Calls {
   /** Every attempt carries the same key, so at most one of them takes effect. */
   async write(id: bigint, words: Word[], token: string, once: string = randomUUID()): Promise<Reply> {
     try {
-      // SESSION goes even when empty, or the shared connection would become the session.
+      // SESSION is sent even when it is empty, or the shared connection would become the session.
       return await this.ask(id, "write", [...words, "SESSION", token, "ONCE", once]);
     } catch (error) {
       if (error instanceof UnknownOutcome) error.once = once;
@@ -43,24 +43,24 @@ export class Calls {
     }
   }
 
-  async ask(id: bigint, lane: Lane, words: Word[]): Promise<Reply> {
+  async ask(id: bigint, kind: ConnectionKind, words: Word[]): Promise<Reply> {
     const attempts = new Attempts(this.retryForMs);
-    let inDoubt = false;
+    let isOutcomeUnknown = false;
     try {
       if (!this.region.isKnown) await this.region.discover(attempts);
       for (;;) {
         const address = this.region.chooser(attempts)(id);
-        const { error, reply } = await this.region.send(address, lane, words);
+        const { error, reply } = await this.region.send(address, kind, words);
         if (!error) {
           this.region.succeeded(attempts);
           return reply;
         }
-        inDoubt ||= lane === "write" && leavesDoubt(error);
+        isOutcomeUnknown ||= kind === "write" && mayHaveApplied(error);
         await attempts.after(address, error);
       }
     } catch (cause) {
-      if (!inDoubt) throw cause;
-      // An error speaks of its own attempt alone, and an earlier one may yet take effect.
+      if (!isOutcomeUnknown) throw cause;
+      // An error describes only its own attempt. An earlier attempt may still take effect.
       throw new UnknownOutcome(`the write may or may not take effect; last: ${(cause as Error).message}`, {
         cause,
       });
@@ -68,6 +68,6 @@ export class Calls {
   }
 }
 
-function leavesDoubt(error: unknown): boolean {
+function mayHaveApplied(error: unknown): boolean {
   return error instanceof NoAnswer ? error.sent : error instanceof UnknownOutcome;
 }

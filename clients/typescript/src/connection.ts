@@ -10,7 +10,7 @@ import type { Reply } from "./wire.js";
 /** All sockets read into this buffer. A stream's `data` event would allocate 64 KiB for each read. */
 const READ_BUFFER = Buffer.allocUnsafeSlow(64 << 10);
 
-/** The names are ioredis's. */
+/** The options have the same names as in ioredis. */
 export interface SocketOptions {
   username?: string;
   password?: string;
@@ -21,13 +21,13 @@ export interface SocketOptions {
   socketTimeout?: number;
 }
 
-/** A follower, until one of its connections is replaced. Answers may go back on a new connection. */
-export type Source = { readonly address: string };
+/** Where an answer came from. A reconnection makes a new origin, because it may give older answers. */
+export type Origin = { readonly address: string };
 
-/** What came of a command, and where from. */
-export type Outcome = { error?: Error; reply: Reply; source: Source };
+/** A command's reply or error, and its origin. */
+export type Outcome = { error?: Error; reply: Reply; origin: Origin };
 
-/** Given a follower that is late with a read, names another to ask too, if one may be. */
+/** Takes the follower that is late with a read, and returns the follower to hedge at, if any. */
 export type ChooseSecond = (late: string) => string | undefined;
 
 /** A command, which may be sent on several connections. The first answer wins, or else the last error. */
@@ -53,27 +53,27 @@ export class Connection {
   readonly #socket: Socket;
   readonly #timeout: number;
   #timer?: NodeJS.Timeout;
-  /** No command leaves until the greeting is answered, so any that fail before then were not sent. */
-  #greetingsOwed: number;
+  /** No command leaves until the handshake is answered, so any that fail before then were not sent. */
+  #handshakeRepliesLeft: number;
   #unsent: (string | Buffer)[] = [];
   #waiting: Attempt[] = [];
-  /** Each with the place of its item in the reply, unless it stands for the whole. */
+  /** Each ticket has its item's position in the reply, unless it replaces the whole reply. */
   readonly #tickets = new Map<number, { attempt: Attempt; place?: number }>();
 
   constructor(
-    public source: Source,
+    public origin: Origin,
     { username, password, tls, connectTimeout = 2000, socketTimeout = 6000 }: SocketOptions,
     private readonly progress: Progress,
   ) {
-    const { host, port } = split(source.address);
+    const { host, port } = split(origin.address);
     const login = password ? [["AUTH", ...(username ? [username] : []), password]] : [];
-    const greeting = [...login, ["HELLO", "3"], ["CLIENT", "TICKETS"]];
+    const handshake = [...login, ["HELLO", "3"], ["CLIENT", "TICKETS"]];
     const servername = isIP(host) ? undefined : host;
     this.#timeout = socketTimeout;
-    this.#greetingsOwed = greeting.length;
+    this.#handshakeRepliesLeft = handshake.length;
     const endpoint = { host, port, onread: { buffer: READ_BUFFER, callback: this.#reader() } };
     this.#socket = tls ? connectTls({ ...endpoint, servername, ...tls }) : connect(endpoint);
-    this.#socket.setNoDelay().setTimeout(connectTimeout).write(greeting.map(encode).join(""));
+    this.#socket.setNoDelay().setTimeout(connectTimeout).write(handshake.map(encode).join(""));
     this.#listen();
   }
 
@@ -87,7 +87,7 @@ export class Connection {
     this.#timer ??= setTimeout(() => this.#checkDeadline(), this.#timeout);
   }
 
-  /** Those with no answer yet, oldest first. */
+  /** The attempts that have no answer yet, oldest first. */
   attempts(): Set<Attempt> {
     return new Set([...[...this.#tickets.values()].map(({ attempt }) => attempt), ...this.#waiting]);
   }
@@ -99,7 +99,10 @@ export class Connection {
     clearTimeout(this.#timer);
     this.progress.replied += this.#waiting.length;
     for (const attempt of this.attempts())
-      this.#finish(attempt, refusal ?? new NoAnswer(this.source.address, cause, this.#greetingsOwed === 0));
+      this.#finish(
+        attempt,
+        refusal ?? new NoAnswer(this.origin.address, cause, this.#handshakeRepliesLeft === 0),
+      );
     this.#waiting = [];
     this.#tickets.clear();
   }
@@ -108,7 +111,7 @@ export class Connection {
   #reader(): (length: number) => boolean {
     const parser = new Parser((reply, isPush) => {
       if (this.isClosed) return;
-      if (this.#greetingsOwed > 0) this.#takeGreeting(reply);
+      if (this.#handshakeRepliesLeft > 0) this.#takeHandshake(reply);
       else if (isPush) this.#takePush(reply[1], reply[2]);
       else this.#takeReply(reply);
     });
@@ -131,9 +134,9 @@ export class Connection {
     this.#socket.on("close", () => this.close(new Error("it closed the connection")));
   }
 
-  #takeGreeting(reply: Reply): void {
+  #takeHandshake(reply: Reply): void {
     if (reply instanceof Error) return this.close(reply, errorFor(reply.message));
-    if (--this.#greetingsOwed > 0) return;
+    if (--this.#handshakeRepliesLeft > 0) return;
     this.#socket.setTimeout(0);
     this.#flush();
   }
@@ -169,11 +172,11 @@ export class Connection {
     if (error instanceof Overloaded) this.progress.overloaded++;
     if (call.isSettled || (error && call.attempts > 0)) return;
     call.isSettled = true;
-    call.settle({ error, reply, source: this.source });
+    call.settle({ error, reply, origin: this.origin });
   }
 
   #flush(): void {
-    if (this.#greetingsOwed > 0 || this.isClosed || this.#unsent.length === 0) return;
+    if (this.#handshakeRepliesLeft > 0 || this.isClosed || this.#unsent.length === 0) return;
     const commands = this.#unsent;
     this.#unsent = [];
     const isText = commands.every((command) => typeof command === "string");
@@ -188,7 +191,7 @@ export class Connection {
   }
 }
 
-/** READ puts the errors of single items among its replies. */
+/** Finds an error in a reply. READ puts the error of a single item among the other items' answers. */
 function errorIn(reply: Reply): Error | undefined {
   const error = Array.isArray(reply) ? reply.find((item) => item instanceof Error) : reply;
   return error instanceof Error ? errorFor(error.message) : undefined;

@@ -1,4 +1,4 @@
-// Two connections to each follower. It hedges the reads that wait for a late one.
+// Keeps two connections to each follower, and hedges the reads that wait for a late follower.
 
 import { type ChooseSecond, Connection, type Outcome, type SocketOptions } from "./connection.js";
 import { InvalidCommand } from "./errors.js";
@@ -7,26 +7,31 @@ import { encode } from "./resp.js";
 import type { Word } from "./wire.js";
 
 /**
- * A flood of writes can make a follower stop reading a connection, so reads have their own. Reads that may cross
- * regions go with the writes, and are not hedged.
+ * A flood of writes can make a follower stop reading a connection, so reads have their own connection. Reads that
+ * may cross regions use the connection for writes, and are not hedged.
  */
-export type Lane = "read" | "write";
+export type ConnectionKind = "read" | "write";
 
 export class Connections {
   readonly monitor = new Monitor();
-  readonly #lanes = { read: new Map<string, Connection>(), write: new Map<string, Connection>() };
+  readonly #byKind = { read: new Map<string, Connection>(), write: new Map<string, Connection>() };
   #nextTick?: NodeJS.Timeout;
   #closed = false;
 
   constructor(private readonly options: SocketOptions) {}
 
-  send(address: string, lane: Lane, words: readonly Word[], chooseSecond?: ChooseSecond): Promise<Outcome> {
+  send(
+    address: string,
+    kind: ConnectionKind,
+    words: readonly Word[],
+    chooseSecond?: ChooseSecond,
+  ): Promise<Outcome> {
     if (this.#closed) throw new InvalidCommand("the client is closed");
     const command = encode(words);
     const hasItems = words[0] === "READ";
     if (chooseSecond && !this.#nextTick) this.#scheduleTick();
     return new Promise((settle) => {
-      this.#connection(address, lane).send({
+      this.#connection(address, kind).send({
         command,
         hasItems,
         chooseSecond,
@@ -39,18 +44,18 @@ export class Connections {
 
   close(): void {
     this.#closed = true;
-    for (const connection of [...this.#lanes.read.values(), ...this.#lanes.write.values()])
+    for (const connection of [...this.#byKind.read.values(), ...this.#byKind.write.values()])
       connection.close(new Error("the client was closed"));
   }
 
-  #connection(address: string, lane: Lane): Connection {
-    let connection = this.#lanes[lane].get(address);
+  #connection(address: string, kind: ConnectionKind): Connection {
+    let connection = this.#byKind[kind].get(address);
     if (!connection || connection.isClosed) {
-      const progress = lane === "read" ? this.monitor.progress(address) : new Progress();
-      const other = this.#lanes[lane === "read" ? "write" : "read"].get(address);
-      const source = other && !connection ? other.source : { address };
-      if (other) other.source = source;
-      this.#lanes[lane].set(address, (connection = new Connection(source, this.options, progress)));
+      const progress = kind === "read" ? this.monitor.progress(address) : new Progress();
+      const other = this.#byKind[kind === "read" ? "write" : "read"].get(address);
+      const origin = other && !connection ? other.origin : { address };
+      if (other) other.origin = origin;
+      this.#byKind[kind].set(address, (connection = new Connection(origin, this.options, progress)));
     }
     return connection;
   }
@@ -71,7 +76,7 @@ export class Connections {
   }
 
   #hedgeReadsAt(address: string): void {
-    for (const attempt of this.#lanes.read.get(address)?.attempts() ?? []) {
+    for (const attempt of this.#byKind.read.get(address)?.attempts() ?? []) {
       const second = !attempt.isHedged && !attempt.call.isSettled && attempt.call.chooseSecond?.(address);
       if (!second) continue;
       attempt.isHedged = true;

@@ -18,12 +18,12 @@ export class Conflict extends LianaError {
   override readonly code = "CONFLICT";
 }
 
-/** The nodes that the call needs cannot be reached. A write so refused never takes effect. */
+/** The nodes that the call needs cannot be reached. A refused write never takes effect. */
 export class Unavailable extends LianaError {
   override readonly code = "UNAVAILABLE";
 }
 
-/** The cluster is shedding load. A write so refused never takes effect. */
+/** The cluster is shedding load. A refused write never takes effect. */
 export class Overloaded extends LianaError {
   override readonly code = "OVERLOADED";
 }

@@ -1,49 +1,49 @@
-// Which followers to stay away from.
+// Tracks which followers have failed, so that requests avoid them.
 
-// Longer than a request waits for its answer, so that one request at a time tries a silent follower.
-const REST_MS = 10_000;
+// The backoff outlasts a request's timeout, so only one request at a time tries a silent follower.
+const BACKOFF_MS = 10_000;
 const SUSPECT_MS = 30_000;
 
 export class Health {
-  readonly #restsUntil = new Map<string, number>();
+  readonly #backoffUntil = new Map<string, number>();
   #suspect = { address: "", until: 0 };
 
-  /** Those that are not slow, have not failed lately and were not tried; failing that, the next best. */
+  /** Leaves out followers that were tried, have failed or are slow, unless that would leave none. */
   usable(
     addresses: readonly string[],
     tried: ReadonlySet<string>,
     slow?: ReadonlySet<string>,
   ): readonly string[] {
     const suspect = this.#suspect.until > performance.now() ? this.#suspect.address : undefined;
-    if (!suspect && !tried.size && !slow?.size && !this.#restsUntil.size) return addresses;
+    if (!suspect && !tried.size && !slow?.size && !this.#backoffUntil.size) return addresses;
     const untried = prefer(addresses, (address) => !tried.has(address));
     const alive = prefer(untried, (address) => this.isAlive(address));
-    const prompt = prefer(alive, (address) => !slow?.has(address));
-    return prefer(prompt, (address) => address !== suspect);
+    const responsive = prefer(alive, (address) => !slow?.has(address));
+    return prefer(responsive, (address) => address !== suspect);
   }
 
   isAlive(address: string): boolean {
-    return (this.#restsUntil.get(address) ?? 0) <= performance.now();
+    return (this.#backoffUntil.get(address) ?? 0) <= performance.now();
   }
 
   /**
-   * It could not reach the cluster where another follower could, so it may be cut off. The fault may have been
-   * the cluster's, so there is one suspect at most: a wrong guess moves little load.
+   * Avoids a follower that could not reach the cluster when another could, as it may be cut off. The fault may have
+   * been the cluster's. Only one follower is suspected, so a mistake moves little load.
    */
   suspect(address: string): void {
     this.#suspect = { address, until: performance.now() + SUSPECT_MS };
   }
 
   asking(address: string): void {
-    if (this.#restsUntil.has(address)) this.failed(address);
+    if (this.#backoffUntil.has(address)) this.failed(address);
   }
 
   failed(address: string): void {
-    this.#restsUntil.set(address, performance.now() + REST_MS);
+    this.#backoffUntil.set(address, performance.now() + BACKOFF_MS);
   }
 
   answered(address: string): void {
-    this.#restsUntil.delete(address);
+    this.#backoffUntil.delete(address);
   }
 }
 

@@ -1,18 +1,18 @@
-// Which followers are late, and which to avoid. docs/hedging.md gives the rules.
+// Decides which followers are late, and which to avoid. docs/hedging.md gives the rules.
 //
 // The monitor counts ticks, not time, so a client that was itself stalled does not blame a follower.
 
 export const TICK_MS = 5;
-// The rest are in ticks.
+// The other durations are in ticks.
 const LATE_AFTER = 4;
 const SHORTEST_PENALTY = 10;
 const LONGEST_PENALTY = 2000;
-// A penalty reaches this after five ejections in a row.
+// A penalty reaches this after five ejections in a row. Such a follower is chronically slow.
 const CHRONIC_PENALTY = 160;
 const PENALTY_HALF_LIFE = 200;
 const OVERLOAD_LASTS = 200;
-// A tick in which a reply has been owed for 10 ms adds a step to the strain, and any other takes one off.
-const [STRAIN_STEP, BUSY_STRAIN, MOST_STRAIN] = [8, 16, 200];
+// A follower's load score rises by a step in a tick when a reply is 10 ms old, and otherwise falls by one.
+const [LOAD_SCORE_STEP, BUSY_LOAD_SCORE, MAX_LOAD_SCORE] = [8, 16, 200];
 
 /** Running totals of the reads and pings at one follower. A ticket counts as a reply. */
 export class Progress {
@@ -24,16 +24,16 @@ export class Progress {
 
 class Follower {
   readonly progress = new Progress();
-  /** What to do now: hedge the reads that wait for it, and send it a PING. */
+  /** Whether to hedge the reads that wait for this follower, and whether to send it a PING. */
   hedge = false;
   ping = false;
   overloadedFor = 0;
   avoidedFor = 0;
-  /** While it is late: the count of replies that shows that it has caught up. */
+  /** While the follower is late, this is the count of replies at which it will have caught up. */
   #lateUntil?: number;
   #lastPenalty = 0;
-  #promptFor = 0;
-  #strain = 0;
+  #onTimeFor = 0;
+  #loadScore = 0;
   readonly #history = Array.from({ length: LATE_AFTER }, () => new Progress());
 
   get isLate(): boolean {
@@ -45,7 +45,7 @@ class Follower {
   }
 
   get isBusy(): boolean {
-    return this.#strain > BUSY_STRAIN;
+    return this.#loadScore > BUSY_LOAD_SCORE;
   }
 
   get isChronicallySlow(): boolean {
@@ -54,7 +54,9 @@ class Follower {
 
   observe(): void {
     const isSlow = this.progress.replied < this.#history[LATE_AFTER / 2]!.sent;
-    this.#strain = isSlow ? Math.min(this.#strain + STRAIN_STEP, MOST_STRAIN) : Math.max(0, this.#strain - 1);
+    this.#loadScore = isSlow
+      ? Math.min(this.#loadScore + LOAD_SCORE_STEP, MAX_LOAD_SCORE)
+      : Math.max(0, this.#loadScore - 1);
     const [now, latest, oldest] = [this.progress, this.#history.at(-1)!, this.#history.shift()!];
     this.#history.push({ ...now });
     this.overloadedFor =
@@ -73,10 +75,10 @@ class Follower {
     if (this.hedge && this.avoidedFor === 0) {
       this.#lastPenalty = Math.min(Math.max(2 * this.#lastPenalty, SHORTEST_PENALTY), LONGEST_PENALTY);
       this.avoidedFor = this.#lastPenalty;
-      this.#promptFor = 0;
+      this.#onTimeFor = 0;
     } else if (!this.isLate && this.avoidedFor > 0) {
       this.avoidedFor--;
-    } else if (!this.isLate && ++this.#promptFor % PENALTY_HALF_LIFE === 0) {
+    } else if (!this.isLate && ++this.#onTimeFor % PENALTY_HALF_LIFE === 0) {
       this.#lastPenalty >>= 1;
     }
   }
@@ -85,7 +87,7 @@ class Follower {
 export class Monitor {
   followers = new Map<string, Follower>();
   avoided: ReadonlySet<string> = new Set();
-  /** A seed has a connection before it is known to be one of the region's followers. */
+  /** A seed address has a connection before it is known to be one of the region's followers. */
   readonly #everSeen = new Map<string, Follower>();
 
   progress(address: string): Progress {
@@ -100,7 +102,7 @@ export class Monitor {
     return [...this.followers.values()].every((follower) => follower.isIdle);
   }
 
-  /** To be called after reading the replies that have come. Ticks that were missed are not made up. */
+  /** Call this after reading the replies that have arrived. Missed ticks are skipped. */
   tick(): void {
     const all = [...this.followers.values()];
     all.forEach((follower) => follower.observe());
@@ -125,7 +127,7 @@ export class Monitor {
   }
 }
 
-/** Ends the penalties that are nearest their ends, while the others would have too much to carry. */
+/** If too many followers are avoided, ends the penalties that have the least time left. */
 function keepEnoughFollowers(all: Follower[]): void {
   const avoided = all.filter((follower) => follower.avoidedFor > 0);
   avoided.sort(

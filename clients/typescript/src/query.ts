@@ -5,7 +5,7 @@ import type { Reply, Word } from "./wire.js";
 
 export interface Query<T> {
   readonly id: bigint;
-  /** Stands for the object or the list that it reads. */
+  /** Identifies the object or the list that the query reads. */
   readonly item: string;
   readonly words: readonly Word[];
   decode(reply: Reply): T;

@@ -1,8 +1,8 @@
-// A batch of reads: one READ for each follower, until every answer is good.
+// A batch of reads: one READ for each follower, retried until every answer is valid.
 
 import type { Attempts } from "./attempts.js";
-import type { Source } from "./connection.js";
-import type { Lane } from "./connections.js";
+import type { Origin } from "./connection.js";
+import type { ConnectionKind } from "./connections.js";
 import { Overloaded } from "./errors.js";
 import { Budget } from "./monitor.js";
 import type { Query } from "./query.js";
@@ -11,7 +11,7 @@ import { type Known, RETRIES_BEFORE_FRESH, Versions } from "./versions.js";
 import type { Reply, Word } from "./wire.js";
 
 /** The end of a READ, the connection that it goes on, and whether it gives up once it is shed. */
-export type Options = { lane: Lane; words: Word[]; fresh?: boolean; yields?: boolean };
+export type Options = { kind: ConnectionKind; words: Word[]; fresh?: boolean; failsIfShed?: boolean };
 
 type Batch = {
   readonly queries: readonly Query<unknown>[];
@@ -20,7 +20,7 @@ type Batch = {
   readonly answers: unknown[];
 };
 
-/** The places of some of a batch's queries. Those of one id go, and go again, together: they share a version. */
+/** The positions of some of a batch's queries. Queries of one id are sent together, so that they see one version. */
 type Part = {
   readonly address: string;
   readonly places: number[];
@@ -75,20 +75,20 @@ export class Reads {
     for (const query of queries) words.push(...query.words);
     words.push(...batch.options.words);
     if (fresh) words.push("FRESH");
-    const lane = fresh ? "write" : batch.options.lane;
+    const kind = fresh ? "write" : batch.options.kind;
     const before = fresh ? queries.map((query) => this.#versions.known(query.item)) : undefined;
-    const chooseSecond = lane === "read" ? (late: string) => this.#chooseSecond(queries, late) : undefined;
+    const chooseSecond = kind === "read" ? (late: string) => this.#chooseSecond(queries, late) : undefined;
 
-    const { error, reply, source } = await this.region.send(address, lane, words, chooseSecond);
+    const { error, reply, origin } = await this.region.send(address, kind, words, chooseSecond);
     if (error) {
       // Another follower would miss, and add to the load.
-      if (batch.options.yields && error instanceof Overloaded) throw error;
+      if (batch.options.failsIfShed && error instanceof Overloaded) throw error;
       const own = attempts.fork();
-      await own.after(source.address, error);
+      await own.after(origin.address, error);
       await this.#scatter(batch, places, own, discards);
       return this.region.succeeded(own);
     }
-    const ahead = this.#admit(queries, reply, source, before);
+    const ahead = this.#admit(queries, reply, origin, before);
     if (ahead) return this.#scatter(batch, places, attempts, discards + 1, ahead.address);
     queries.forEach((query, at) => (batch.answers[places[at]!] = query.decode(reply[at])));
   }
@@ -98,19 +98,19 @@ export class Reads {
     return second && this.#budget.tryHedge(queries.length) ? second : undefined;
   }
 
-  /** If a reply is older than one that was returned before, gives where that one came from. */
+  /** If a reply is older than an answer that was already returned, returns that answer's origin. */
   #admit(
     queries: Query<unknown>[],
     replies: Reply[],
-    source: Source,
+    origin: Origin,
     beforeFresh?: (Known | undefined)[],
-  ): Source | undefined {
+  ): Origin | undefined {
     for (let at = 0; at < queries.length; at++) {
       const { item } = queries[at]!;
       const version = replies[at]?.[0];
       const ahead = beforeFresh
-        ? this.#versions.admitFresh(item, version, source, beforeFresh[at])
-        : this.#versions.admit(item, version, source);
+        ? this.#versions.admitFresh(item, version, origin, beforeFresh[at])
+        : this.#versions.admit(item, version, origin);
       if (ahead) return ahead;
     }
     return undefined;

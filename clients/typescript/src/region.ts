@@ -2,7 +2,7 @@
 
 import { Attempts } from "./attempts.js";
 import type { ChooseSecond, Outcome } from "./connection.js";
-import type { Connections, Lane } from "./connections.js";
+import type { Connections, ConnectionKind } from "./connections.js";
 import { InvalidCommand, NoAnswer } from "./errors.js";
 import { Health } from "./health.js";
 import { Router } from "./routing.js";
@@ -12,7 +12,7 @@ const REDISCOVER_MS = 60_000;
 
 export class Region {
   readonly #health = new Health();
-  /** A seed's address is known to work from here, through a tunnel say, so it outranks TOPOLOGY's. */
+  /** A seed address is known to work from here, perhaps through a tunnel, so it overrides TOPOLOGY's. */
   readonly #reachedAt = new Map<string, string>();
   #router?: Router;
   #rediscoverAt = 0;
@@ -49,19 +49,24 @@ export class Region {
     return healthy.length > 0 ? this.#router!.choose(id, healthy) : undefined;
   }
 
-  send(address: string, lane: Lane, words: readonly Word[], chooseSecond?: ChooseSecond): Promise<Outcome> {
+  send(
+    address: string,
+    kind: ConnectionKind,
+    words: readonly Word[],
+    chooseSecond?: ChooseSecond,
+  ): Promise<Outcome> {
     this.#health.asking(address);
-    return this.connections.send(address, lane, words, chooseSecond).then(this.#noteOutcome);
+    return this.connections.send(address, kind, words, chooseSecond).then(this.#noteOutcome);
   }
 
   readonly #noteOutcome = (outcome: Outcome): Outcome => {
-    if (outcome.error instanceof NoAnswer) this.#health.failed(outcome.source.address);
-    else this.#health.answered(outcome.source.address);
+    if (outcome.error instanceof NoAnswer) this.#health.failed(outcome.origin.address);
+    else this.#health.answered(outcome.origin.address);
     return outcome;
   };
 
   succeeded(attempts: Attempts): void {
-    if (attempts.stranded) this.#health.suspect(attempts.stranded);
+    if (attempts.firstCutOff) this.#health.suspect(attempts.firstCutOff);
   }
 
   async #rediscover(known: Router): Promise<void> {

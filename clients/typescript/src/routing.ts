@@ -1,4 +1,4 @@
-// Which follower to ask, by the rule in docs/protocol.md. A poor choice costs only time.
+// Chooses an id's follower, by the rule in docs/protocol.md. A poor choice costs only time.
 
 const SLOTS = 16384;
 /** Neighbouring slots have the same owner, so a hot id is spread over slots that are this far apart. */
@@ -13,7 +13,7 @@ export class Router {
   /** By slot. */
   readonly #owners = new Array<string | undefined>(SLOTS).fill(undefined);
   /** Each client has its own, so that many clients spread a hot id among them. */
-  readonly #lot = Math.floor(Math.random() * 2 ** 30);
+  readonly #spreadSeed = Math.floor(Math.random() * 2 ** 30);
   /** The CRCs of the ids that were asked for lately. Few ids share one with a hot id. */
   #asked: number[] = [];
   /** How many followers each hot id needs, by its CRC. */
@@ -30,8 +30,8 @@ export class Router {
     const crc = crc16(id.toString());
     this.#asked.push(crc);
     const needed = this.#hot.get(crc) ?? 1;
-    if (needed >= this.addresses.length) return usable[this.#lot % usable.length]!;
-    const slot = (crc + (this.#lot % needed) * STRIDE) % SLOTS;
+    if (needed >= this.addresses.length) return usable[this.#spreadSeed % usable.length]!;
+    const slot = (crc + (this.#spreadSeed % needed) * STRIDE) % SLOTS;
     const owner = this.#owners[slot];
     return owner && (usable === this.addresses || usable.includes(owner))
       ? owner

@@ -37,7 +37,7 @@ export class Session {
     this.#token = token;
   }
 
-  /** Stands for the session's writes so far. It needs no escaping in a cookie. */
+  /** The token that covers the session's writes so far. It needs no escaping in a cookie. */
   get token(): string {
     return this.#token;
   }
@@ -54,16 +54,16 @@ export class Session {
     const words = option("SESSION", this.#token || undefined);
     words.push(...intOption("MAXAGE", maxAgeMs), ...intOption("PRIORITY", priority));
     // A short MAXAGE is met in the same way as FRESH.
-    const lane = maxAgeMs !== undefined && maxAgeMs < 1000 ? "write" : "read";
+    const kind = maxAgeMs !== undefined && maxAgeMs < 1000 ? "write" : "read";
     return (await this.calls.read(queries, {
-      lane,
+      kind,
       words,
       fresh,
-      yields: priority !== undefined,
+      failsIfShed: priority !== undefined,
     })) as Answers<Q>;
   }
 
-  /** Walks a whole list, newest first. Each link that is left alone meanwhile comes exactly once. */
+  /** Walks a whole list, newest first. Each link that does not change meanwhile comes exactly once. */
   async *links(
     id1: Int,
     type: string,

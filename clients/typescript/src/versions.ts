@@ -4,10 +4,10 @@
 // absent object has no version, so only the connection that showed an object can say that it is gone, and only the
 // one that said so can say that it is back.
 
-import type { Source } from "./connection.js";
+import type { Origin } from "./connection.js";
 
 export const KEPT = 16_384;
-/** A discarded read goes again this many times to the follower that was ahead, and after that with FRESH. */
+/** A discarded read is retried this many times at the follower that was ahead, and after that with FRESH. */
 export const RETRIES_BEFORE_FRESH = 2;
 
 type Version = number | bigint;
@@ -15,8 +15,8 @@ type Version = number | bigint;
 export type Known = {
   readonly version: Version;
   readonly isAbsent: boolean;
-  readonly source: Source;
-  /** What was known before that source took over, which is all that an overtaken answer from it must reach. */
+  readonly origin: Origin;
+  /** The last version from any other origin. Overlapping reads at this origin need only reach that version. */
   readonly inherited: Version;
 };
 
@@ -29,34 +29,34 @@ export class Versions {
     return this.#known.get(item);
   }
 
-  /** Records an answer. If it may be older than one before, returns where that one came from. */
-  admit(item: string, version: Version | undefined, source: Source): Source | undefined {
+  /** Records an answer. If it may be older than an earlier answer, returns that answer's origin. */
+  admit(item: string, version: Version | undefined, origin: Origin): Origin | undefined {
     const known = this.#known.get(item);
     if (known && version === (known.isAbsent ? undefined : known.version)) return undefined;
     if (known && version !== undefined && version <= known.version)
-      return source === known.source && version >= known.inherited ? undefined : known.source;
-    if (known && known.isAbsent !== (version === undefined) && source !== known.source) return known.source;
-    return this.#record(item, version, source);
+      return origin === known.origin && version >= known.inherited ? undefined : known.origin;
+    if (known && known.isAbsent !== (version === undefined) && origin !== known.origin) return known.origin;
+    return this.#record(item, version, origin);
   }
 
-  /** The same for a FRESH read, which overrules what was known when it was sent. */
-  admitFresh(item: string, version: Version | undefined, source: Source, before?: Known): Source | undefined {
+  /** Like `admit`, but for a FRESH read, which overrules what was known when it was sent. */
+  admitFresh(item: string, version: Version | undefined, origin: Origin, before?: Known): Origin | undefined {
     const known = this.#known.get(item);
-    if (!known || known === before) return this.#record(item, version, source);
-    if (version === undefined) return known.isAbsent ? undefined : known.source;
-    return version > known.version ? this.#record(item, version, source) : undefined;
+    if (!known || known === before) return this.#record(item, version, origin);
+    if (version === undefined) return known.isAbsent ? undefined : known.origin;
+    return version > known.version ? this.#record(item, version, origin) : undefined;
   }
 
-  #record(item: string, answered: Version | undefined, source: Source): undefined {
+  #record(item: string, answered: Version | undefined, origin: Origin): undefined {
     const known = this.#known.get(item);
     const version = answered ?? known?.version ?? 0;
     if (!known && version <= this.#forgotten) return;
     const inherited = !known
       ? 0
-      : source === known.source
+      : origin === known.origin
         ? known.inherited
         : BigInt(known.version) + BigInt(known.isAbsent);
-    this.#known.set(item, { version, isAbsent: answered === undefined, source, inherited });
+    this.#known.set(item, { version, isAbsent: answered === undefined, origin, inherited });
     if (this.#known.size <= 2 * KEPT) return;
     const versions = [...this.#known.values()].map((it) => it.version);
     this.#forgotten = versions.sort((one, other) => (one < other ? -1 : Number(one > other)))[KEPT]!;

@@ -1,10 +1,10 @@
-// The protocol's words and replies.
+// Builds the arguments of commands, and decodes their replies.
 
 import { InvalidCommand } from "./errors.js";
 import { type Data, type Int, type Node, exact } from "./values.js";
 
 export type Word = string | bigint | Buffer;
-/** Nested arrays of integers (numbers, or bigints if they are long), buffers and nulls. Each command knows its own shape. */
+/** Nested arrays of integers (numbers, or bigints if they are long), buffers and nulls. The layout depends on the command. */
 export type Reply = any;
 
 /** An option, or nothing if it has no value. */

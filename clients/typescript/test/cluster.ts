@@ -41,22 +41,22 @@ export async function until(what: string, holds: () => boolean | Promise<boolean
   }
 }
 
-export async function strike(...words: string[]): Promise<void> {
+export async function injectFault(...words: string[]): Promise<void> {
   await promisify(execFile)(LIANA_BIN, ["fault", "--dir", LIANA_DIR, ...words]);
 }
 
-/** Strikes, and afterwards waits until the cluster is whole again. */
+/** Injects a fault, and afterwards waits until the cluster is healthy. */
 export async function during<T>(
   action: "kill" | "pause" | "isolate",
   targets: string[],
   run: () => Promise<T>,
 ): Promise<T> {
-  for (const target of targets) await strike(action, target);
+  for (const target of targets) await injectFault(action, target);
   try {
     return await run();
   } finally {
     for (const target of targets)
-      await strike(...{ kill: ["start", target], pause: ["resume", target], isolate: ["heal"] }[action]);
+      await injectFault(...{ kill: ["start", target], pause: ["resume", target], isolate: ["heal"] }[action]);
     for (const node of nodes) {
       await until(`${node.name} is back`, () =>
         fetch(`http://${node.http}/ready`).then(

@@ -70,13 +70,13 @@ test("a write that reached no follower is known to have failed", async () => {
   );
 });
 
-test("a cut-off region reads on, and its doubtful write can be settled", async () => {
+test("a cut-off region still reads, and its unknown write can be retried", async () => {
   const [client, id] = [connect({ retryForMs: 0 }), newId()];
   await graph.session().putObject(id, "post", "before");
   const before = await client.session().get(query.obj(id), { fresh: true });
   const ifVersion = before?.version;
 
-  const doubt = await during("isolate", ["virginia"], async () => {
+  const unknown = await during("isolate", ["virginia"], async () => {
     // Enough of them to fill every connection that they are allowed.
     const fresh = newIds(20).map(() =>
       rejects(client.session().get(query.obj(id), { fresh: true }), Unavailable),
@@ -92,9 +92,9 @@ test("a cut-off region reads on, and its doubtful write can be settled", async (
     await Promise.all([...fresh, ...writes]);
     return writes[0];
   });
-  ok(doubt instanceof UnknownOutcome);
+  ok(unknown instanceof UnknownOutcome);
 
   const session = connect({ retryForMs: 30_000 }).session();
-  ok((await session.updateObject(id, "after", { ifVersion, once: doubt.once })).found);
+  ok((await session.updateObject(id, "after", { ifVersion, once: unknown.once })).found);
   equal(String((await session.get(query.obj(id)))?.data), "after");
 });

@@ -6,7 +6,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { type Client, Unavailable, query } from "../src/index.js";
 import { Budget, Monitor } from "../src/monitor.js";
 import { KEPT, Versions } from "../src/versions.js";
-import { connect, during, followers, newId, newIds, strike, until } from "./cluster.js";
+import { connect, during, followers, newId, newIds, injectFault, until } from "./cluster.js";
 
 const [A, B] = [{ address: "a" }, { address: "b" }];
 
@@ -57,7 +57,7 @@ test("one read in twenty may be hedged", () => {
 
 test("an answer that may be older names the follower that was ahead", () => {
   const versions = new Versions();
-  const admit = (version: number | undefined, source: typeof A) => versions.admit("1", version, source);
+  const admit = (version: number | undefined, origin: typeof A) => versions.admit("1", version, origin);
   deepEqual([admit(5, A), admit(4, B), admit(undefined, B)], [undefined, A, A]);
   deepEqual([admit(undefined, A), admit(undefined, B)], [undefined, undefined]);
   deepEqual([admit(5, B), admit(6, B), admit(9, A)], [A, A, undefined]);
@@ -85,7 +85,7 @@ test("many old items do not push out a recent one", () => {
 /** Connects to both followers, and earns a budget. */
 async function warmUp(graph: Client): Promise<void> {
   const queries = newIds(1000).map(query.obj);
-  for (let turn = 0; turn < 20; turn++) await graph.session().read(queries);
+  for (let round = 0; round < 20; round++) await graph.session().read(queries);
 }
 
 test("a read that waits for a paused follower is answered by another", async () => {
@@ -123,10 +123,10 @@ test("a hedge to a stale follower never goes back", async () => {
       seen = (await readAll()).find((post) => String(post?.data) === "new")?.id;
       return seen !== undefined;
     });
-    await strike("pause", current);
+    await injectFault("pause", current);
     const again = graph.session().get(query.obj(seen!));
     await sleep(500);
-    await strike("resume", current);
+    await injectFault("resume", current);
     return { again };
   });
   equal(String((await again)?.data), "new");

@@ -10,7 +10,7 @@ import { Region } from "../src/region.js";
 import { Session } from "../src/session.js";
 import type { Word } from "../src/wire.js";
 
-const PLAIN = { lane: "read" as const, words: [] };
+const PLAIN = { kind: "read" as const, words: [] };
 
 const DISCOVERY = [
   "node:one\r\nregion:here\r\nshards:4\r\n",
@@ -21,11 +21,11 @@ const DISCOVERY = [
 function scripted(...answers: unknown[]) {
   const script = [...DISCOVERY, ...answers];
   const sent: { address: string; words: readonly Word[] }[] = [];
-  async function send(address: string, _lane: string, words: readonly Word[]) {
+  async function send(address: string, _kind: string, words: readonly Word[]) {
     sent.push({ address, words });
     const answer = script.shift();
     const error = [answer].flat().find((item) => item instanceof Error);
-    return { error, reply: answer, source: { address } };
+    return { error, reply: answer, origin: { address } };
   }
   return { calls: new Calls(new Region({ send, monitor: new Monitor() }, ["one:1"]), 60_000), sent };
 }
@@ -42,11 +42,11 @@ test("a follower that seems cut off is avoided by the next call", async () => {
   const { calls, sent } = scripted(new UnknownOutcome(), ["1", "5", "token"], [null]);
   await calls.write(1n, ["OBJ.DEL", 1n], "");
   await calls.read([query.obj(1)], PLAIN);
-  const [stranded, , next] = sent.slice(DISCOVERY.length);
-  notEqual(next?.address, stranded?.address);
+  const [firstCutOff, , next] = sent.slice(DISCOVERY.length);
+  notEqual(next?.address, firstCutOff?.address);
 });
 
-test("a refusal after a doubtful attempt does not end the doubt", async () => {
+test("a refusal after an unknown outcome leaves the outcome unknown", async () => {
   const { calls } = scripted(new UnknownOutcome(), new Conflict());
   await rejects(calls.write(1n, ["OBJ.DEL", 1n], "", "key"), { code: "UNKNOWN", once: "key" });
 });

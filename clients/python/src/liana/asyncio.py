@@ -5,8 +5,8 @@ from collections.abc import AsyncIterator, Coroutine, Sequence
 from typing import Any, Self, Unpack, overload
 
 from ._core.calls import Calls
-from ._core.hints import A, B, C, D, ReadOptions
 from ._core.steps import Plan
+from ._core.type_hints import A, B, C, D, ReadOptions
 from ._core.writes import Writes
 from ._io.asyncio_runner import Runner
 from ._io.settings import Settings, seeds_of
@@ -59,7 +59,7 @@ class Session(Writes[Coroutine[Any, Any, Added], Coroutine[Any, Any, Put], Corou
     def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
         super().__init__(calls, token)
         self._runner = runner
-        self._turn = asyncio.Lock()
+        self._write_lock = asyncio.Lock()
 
     async def get(self, query: Query[A], **options: Unpack[ReadOptions]) -> A:
         return (await self.read(query, **options))[0]
@@ -90,6 +90,6 @@ class Session(Writes[Coroutine[Any, Any, Added], Coroutine[Any, Any, Put], Corou
                 return
             last = links[-1]
 
-    async def _in_turn(self, plan: Plan[Any]) -> Any:
-        async with self._turn:
+    async def _in_order(self, plan: Plan[Any]) -> Any:
+        async with self._write_lock:
             return await self._runner.run(plan)

@@ -5,8 +5,8 @@ from collections.abc import Iterator, Sequence
 from typing import Any, Self, Unpack, overload
 
 from ._core.calls import Calls
-from ._core.hints import A, B, C, D, ReadOptions
 from ._core.steps import Plan
+from ._core.type_hints import A, B, C, D, ReadOptions
 from ._core.writes import Writes
 from ._io.blocking_runner import Runner
 from ._io.settings import Settings, seeds_of
@@ -67,7 +67,7 @@ class Session(Writes[Added, Put, Changed]):
     def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
         super().__init__(calls, token)
         self._runner = runner
-        self._turn = threading.Lock()
+        self._write_lock = threading.Lock()
 
     def get(self, query: Query[A], **options: Unpack[ReadOptions]) -> A:
         return self.read(query, **options)[0]
@@ -91,7 +91,7 @@ class Session(Writes[Added, Put, Changed]):
     def links(
         self, id1: int, type: str, *, page_size: int = 1000, **options: Unpack[ReadOptions]
     ) -> Iterator[Link]:
-        """Walks a whole list, newest first. Each link that is left alone meanwhile comes exactly once."""
+        """Walks a whole list, newest first. Each link that does not change meanwhile comes exactly once."""
         last = None
         while links := self.get(page(id1, type, page_size, after=last), **options).links:
             yield from links
@@ -99,6 +99,6 @@ class Session(Writes[Added, Put, Changed]):
                 return
             last = links[-1]
 
-    def _in_turn(self, plan: Plan[Any]) -> Any:
-        with self._turn:
+    def _in_order(self, plan: Plan[Any]) -> Any:
+        with self._write_lock:
             return self._runner.run(plan)

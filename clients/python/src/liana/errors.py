@@ -24,13 +24,13 @@ class Conflict(LianaError):
 
 
 class Unavailable(LianaError):
-    """The nodes that the call needs cannot be reached. A write so refused never takes effect."""
+    """The nodes that the call needs cannot be reached. A refused write never takes effect."""
 
     code = "UNAVAILABLE"
 
 
 class Overloaded(LianaError):
-    """The cluster is shedding load. A write so refused never takes effect."""
+    """The cluster is shedding load. A refused write never takes effect."""
 
     code = "OVERLOADED"
 

@@ -19,7 +19,7 @@ class Query(Generic[T_co]):
 
     @property
     def item(self) -> Hashable:
-        """Stands for the object or the list that it reads."""
+        """Identifies the object or the list that the query reads."""
         return self.words[1:3]
 
 

@@ -1,4 +1,4 @@
-"""When a call tries again, and when it gives up."""
+"""Decides when a call is retried, with exponential backoff, and when it fails."""
 
 import math
 import random
@@ -15,7 +15,7 @@ class Attempts:
     def __init__(self, seconds: float, refusals: float = math.inf) -> None:
         self.tried: set[str] = set()
         # The first follower to say that it could not reach the cluster.
-        self.stranded: str | None = None
+        self.first_cut_off: str | None = None
         self._deadline = time.monotonic() + seconds
         self._refusals_left = refusals
         self._pause = FIRST_PAUSE
@@ -23,7 +23,7 @@ class Attempts:
     def failed_at(self, address: str, error: LianaError) -> None:
         self.tried.add(address)
         if isinstance(error, Unavailable | UnknownOutcome) and not isinstance(error, NoAnswer):
-            self.stranded = self.stranded or address
+            self.first_cut_off = self.first_cut_off or address
 
     def after(self, error: LianaError) -> Pause | None:
         """How long to wait before the next attempt, or None if there is to be none."""

@@ -10,12 +10,12 @@ from ..values import Location, Node
 from .attempts import Attempts
 from .reads import FRESH, Reads
 from .region import Region, decode_nodes
-from .steps import Lane, NoAnswer, Plan, Request, Words
+from .steps import ConnectionKind, NoAnswer, Plan, Request, Words
 
 MAX_ITEMS = 1000
-# Somebody is waiting for a read, and a region that refuses it three times is not about to relent.
+# A user is waiting for a read, and a region that has refused it three times will probably refuse it again.
 READ_REFUSALS = 3
-# A ONCE key lasts five minutes, and the last attempt must be well inside them.
+# A ONCE key lasts five minutes, so the last attempt must start long before that time is up.
 MAX_RETRY_SECONDS = 240
 
 
@@ -47,15 +47,15 @@ class Calls:
             options += (FRESH,)
         # A short MAXAGE is met in the same way as FRESH.
         may_cross_regions = fresh or (isinstance(max_age_ms, int) and max_age_ms < 1000)
-        lane: Lane = "write" if may_cross_regions else "read"
+        kind: ConnectionKind = "write" if may_cross_regions else "read"
         attempts = Attempts(self._retry_for, READ_REFUSALS)
-        return self._reads.read(queries, lane, options, priority is not None, attempts)
+        return self._reads.read(queries, kind, options, priority is not None, attempts)
 
     def write(self, id: int, words: Words, token: str, once: str | None) -> Plan[Any]:
         """Every attempt carries the same key, so at most one of them takes effect."""
         once = secrets.token_urlsafe(16) if once is None else once
         try:
-            # SESSION goes even when empty, or the shared connection would become the session.
+            # SESSION is sent even when it is empty, or the shared connection would become the session.
             return (yield from self._ask(id, "write", (*words, "SESSION", token, "ONCE", once)))
         except UnknownOutcome as error:
             error.once = once
@@ -75,23 +75,23 @@ class Calls:
         shard, home, leader, *_ = yield from self._ask(id, "read", ("LOCATE", id))
         return Location(shard, home.decode(), leader and leader.decode())
 
-    def _ask(self, id: int, lane: Lane, words: Words) -> Plan[Any]:
+    def _ask(self, id: int, kind: ConnectionKind, words: Words) -> Plan[Any]:
         attempts = Attempts(self._retry_for)
-        in_doubt = False
+        is_outcome_unknown = False
         while True:
             if self._region.needs_discovery():
                 yield from self._region.discover(attempts)
             [address] = self._region.divide([id], attempts)
-            [outcome] = yield from self._region.send([Request(address, lane, words)])
+            [outcome] = yield from self._region.send([Request(address, kind, words)])
             if not isinstance(outcome, LianaError):
                 self._region.succeeded(attempts)
                 return outcome
             attempts.failed_at(address, outcome)
-            in_doubt |= lane == "write" and _leaves_doubt(outcome)
+            is_outcome_unknown |= kind == "write" and _may_have_applied(outcome)
             if pause := attempts.after(outcome):
                 yield pause
-            elif in_doubt:
-                # An error speaks of its own attempt alone, and an earlier one may yet take effect.
+            elif is_outcome_unknown:
+                # An error describes only its own attempt. An earlier attempt may still take effect.
                 raise UnknownOutcome(f"the write may or may not take effect; last: {outcome}") from outcome
             else:
                 raise outcome
@@ -102,5 +102,5 @@ def present(**options: str | bytes | int | None) -> Words:
     return tuple([word for name, value in options.items() if value is not None for word in (name, value)])
 
 
-def _leaves_doubt(error: LianaError) -> bool:
+def _may_have_applied(error: LianaError) -> bool:
     return error.sent if isinstance(error, NoAnswer) else isinstance(error, UnknownOutcome)

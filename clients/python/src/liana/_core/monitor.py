@@ -1,4 +1,4 @@
-"""Which followers are late, and which to avoid. docs/hedging.md gives the rules.
+"""Decides which followers are late, and which to avoid. docs/hedging.md gives the rules.
 
 The monitor counts ticks, not time, so a client that was itself stalled does not blame a follower.
 """
@@ -9,16 +9,16 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 TICK_SECONDS = 0.005
-# The rest are in ticks.
+# The other durations are in ticks.
 LATE_AFTER = 4
 SHORTEST_PENALTY = 10
 LONGEST_PENALTY = 2000
-# A penalty reaches this after five ejections in a row.
+# A penalty reaches this after five ejections in a row. Such a follower is chronically slow.
 CHRONIC_PENALTY = 160
 PENALTY_HALF_LIFE = 200
 OVERLOAD_LASTS = 200
-# A tick in which a reply has been owed for 10 ms adds a step to the strain, and any other takes one off.
-STRAIN_STEP, BUSY_STRAIN, MOST_STRAIN = 8, 16, 200
+# A follower's load score rises by a step in a tick when a reply is 10 ms old, and otherwise falls by one.
+LOAD_SCORE_STEP, BUSY_LOAD_SCORE, MAX_LOAD_SCORE = 8, 16, 200
 
 
 @dataclass(slots=True)
@@ -41,26 +41,30 @@ class _Sample(NamedTuple):
 class Follower:
     def __init__(self) -> None:
         self.progress = Progress()
-        # What to do now: hedge the reads that wait for it, and send it a PING.
+        # Whether to hedge the reads that wait for this follower, and whether to send it a PING.
         self.hedge = self.ping = False
-        # While it is late: the count of replies that shows that it has caught up.
+        # While the follower is late, this is the count of replies at which it will have caught up.
         self.late_until: int | None = None
         self.overloaded_for = self.avoided_for = 0
-        self._last_penalty = self._prompt_for = self._strain = 0
+        self._last_penalty = self._on_time_for = self._load_score = 0
         self._history = deque([_Sample()] * LATE_AFTER, LATE_AFTER)
 
     def is_idle(self) -> bool:
         return not (self.progress.finished < self.progress.sent or self.avoided_for or self.overloaded_for)
 
     def is_busy(self) -> bool:
-        return self._strain > BUSY_STRAIN
+        return self._load_score > BUSY_LOAD_SCORE
 
     def is_chronically_slow(self) -> bool:
         return self._last_penalty >= CHRONIC_PENALTY
 
     def observe(self) -> None:
         is_slow = self.progress.replied < self._history[LATE_AFTER // 2].sent
-        self._strain = min(self._strain + STRAIN_STEP, MOST_STRAIN) if is_slow else max(0, self._strain - 1)
+        self._load_score = (
+            min(self._load_score + LOAD_SCORE_STEP, MAX_LOAD_SCORE)
+            if is_slow
+            else max(0, self._load_score - 1)
+        )
         oldest, latest, now = self._history[0], self._history[-1], self.progress
         is_awaited = now.finished < now.sent
         self._history.append(_Sample(now.sent, now.replied, now.overloaded, is_awaited))
@@ -81,12 +85,12 @@ class Follower:
         self.hedge = is_late and may_move_reads
         if self.hedge and not self.avoided_for:
             self._last_penalty = min(max(2 * self._last_penalty, SHORTEST_PENALTY), LONGEST_PENALTY)
-            self.avoided_for, self._prompt_for = self._last_penalty, 0
+            self.avoided_for, self._on_time_for = self._last_penalty, 0
         elif not is_late and self.avoided_for:
             self.avoided_for -= 1
         elif not is_late:
-            self._prompt_for = (self._prompt_for + 1) % PENALTY_HALF_LIFE
-            if self._prompt_for == 0:
+            self._on_time_for = (self._on_time_for + 1) % PENALTY_HALF_LIFE
+            if self._on_time_for == 0:
                 self._last_penalty //= 2
 
 
@@ -94,7 +98,7 @@ class Monitor:
     def __init__(self) -> None:
         self.followers: dict[str, Follower] = {}
         self.avoided: set[str] = set()
-        # A seed has a connection before it is known to be one of the region's followers.
+        # A seed address has a connection before it is known to be one of the region's followers.
         self._ever_seen: defaultdict[str, Follower] = defaultdict(Follower)
 
     def progress(self, address: str) -> Progress:
@@ -113,7 +117,7 @@ class Monitor:
         return all(follower.is_idle() for follower in self.followers.values())
 
     def tick(self) -> None:
-        """To be called after reading the replies that have come. Ticks that were missed are not made up."""
+        """Call this after reading the replies that have arrived. Missed ticks are skipped."""
         followers = self.followers.values()
         for follower in followers:
             follower.observe()
@@ -129,7 +133,7 @@ class Monitor:
         self.avoided = {address for address, follower in self.followers.items() if follower.avoided_for}
 
     def _keep_enough_followers(self) -> None:
-        """Ends the penalties that are nearest their ends, while the others would have too much to carry."""
+        """If too many followers are avoided, ends the penalties that have the least time left."""
         count = len(self.followers)
         avoided = [follower for follower in self.followers.values() if follower.avoided_for]
         avoided.sort(key=lambda follower: (follower.late_until is not None, follower.avoided_for))

@@ -1,4 +1,4 @@
-"""The plan of a batch of reads: one READ for each follower, until every answer is good."""
+"""The plan of a batch of reads: one READ for each follower, retried until every answer is valid."""
 
 from collections.abc import Sequence
 from functools import partial
@@ -9,10 +9,10 @@ from ..query import Query
 from .attempts import Attempts
 from .monitor import Budget
 from .region import Region
-from .steps import Lane, Pause, Plan, Request, Source, Words, error_in
+from .steps import ConnectionKind, Origin, Pause, Plan, Request, Words, error_in
 from .versions import RETRIES_BEFORE_FRESH, Known, Versions
 
-# It is bytes, so that no token can be taken for it.
+# This is bytes and not str, so that no token can be mistaken for it.
 FRESH = b"FRESH"
 
 
@@ -23,22 +23,27 @@ class Reads:
         self._versions = Versions()
 
     def read(
-        self, queries: Sequence[Query[Any]], lane: Lane, options: Words, yields: bool, attempts: Attempts
+        self,
+        queries: Sequence[Query[Any]],
+        kind: ConnectionKind,
+        options: Words,
+        fails_if_shed: bool,
+        attempts: Attempts,
     ) -> Plan[tuple[Any, ...]]:
-        """Queries of one id go, and go again, together: they share a version."""
+        """The queries of one id are sent and retried together, so that they see one version."""
         self._budget.note_reads(len(queries))
         answers: list[Any] = [None] * len(queries)
-        # The queries that have no good answer yet, and the position of each in the batch.
+        # The queries that have no valid answer yet, and the position of each in the batch.
         waiting = queries
         positions: Sequence[int] = range(len(queries))
         discards, ahead = 0, None
         while waiting:
             if discards > RETRIES_BEFORE_FRESH and FRESH not in options:
-                lane, options = "write", (*options, FRESH)
+                kind, options = "write", (*options, FRESH)
             if self._region.needs_discovery():
                 yield from self._region.discover(attempts)
             shares = self._region.divide([query.id for query in waiting], attempts, ahead)
-            requests = [self._request(to, waiting, share, lane, options) for to, share in shares.items()]
+            requests = [self._request(to, waiting, share, kind, options) for to, share in shares.items()]
             before = [self._versions.known(query.item) for query in waiting] if FRESH in options else None
             outcomes = yield from self._region.send(requests)
 
@@ -46,9 +51,9 @@ class Reads:
             failure = ahead = None
             for share, request, outcome in zip(shares.values(), requests, outcomes, strict=True):
                 if error := error_in(outcome):
-                    attempts.failed_at(request.source.address, error)
+                    attempts.failed_at(request.origin.address, error)
                     failure, again = error, again + share
-                elif newer := self._admit(waiting, share, outcome, request.source, before):
+                elif newer := self._admit(waiting, share, outcome, request.origin, before):
                     ahead, again = newer, again + share
                 else:
                     for number, at in enumerate(share):
@@ -59,21 +64,26 @@ class Reads:
             if ahead:
                 discards += 1
             if failure:
-                yield _pause_after(failure, yields, attempts)
+                yield _pause_after(failure, fails_if_shed, attempts)
         self._region.succeeded(attempts)
         return tuple(answers)
 
     def _request(
-        self, address: str, queries: Sequence[Query[Any]], share: list[int], lane: Lane, options: Words
+        self,
+        address: str,
+        queries: Sequence[Query[Any]],
+        share: list[int],
+        kind: ConnectionKind,
+        options: Words,
     ) -> Request:
         words: list[str | bytes | int] = ["READ"]
         for at in share:
             words += queries[at].words
         words += options
         choose_second = None
-        if lane == "read":
+        if kind == "read":
             choose_second = partial(self._choose_second, queries[share[0]].id, len(share))
-        return Request(address, lane, tuple(words), choose_second)
+        return Request(address, kind, tuple(words), choose_second)
 
     def _choose_second(self, first_id: int, items: int, late: str) -> str | None:
         second = self._region.second_choice(first_id, late)
@@ -84,24 +94,24 @@ class Reads:
         queries: Sequence[Query[Any]],
         share: list[int],
         replies: list[Any],
-        source: Source,
+        origin: Origin,
         before_fresh: list[Known] | None,
-    ) -> Source | None:
-        """If a reply is older than one that was returned before, gives where that one came from."""
+    ) -> Origin | None:
+        """If a reply is older than an answer that was already returned, returns that answer's origin."""
         for number, at in enumerate(share):
             reply = replies[number]
             item, version = queries[at].item, reply and reply[0]
             if before_fresh:
-                newer = self._versions.admit_fresh(item, version, source, before_fresh[at])
+                newer = self._versions.admit_fresh(item, version, origin, before_fresh[at])
             else:
-                newer = self._versions.admit(item, version, source)
+                newer = self._versions.admit(item, version, origin)
             if newer:
                 return newer
         return None
 
 
-def _pause_after(error: LianaError, yields: bool, attempts: Attempts) -> Pause:
-    # To name a priority is to prefer a refusal. Another follower would miss, and add to the load.
-    if (yields and isinstance(error, Overloaded)) or not (pause := attempts.after(error)):
+def _pause_after(error: LianaError, fails_if_shed: bool, attempts: Attempts) -> Pause:
+    # A read that names a priority is not retried when it is shed: a retry would only add to the load.
+    if (fails_if_shed and isinstance(error, Overloaded)) or not (pause := attempts.after(error)):
         raise error
     return pause

@@ -11,7 +11,7 @@ from .attempts import Attempts
 from .health import Health
 from .monitor import Monitor
 from .routing import Router
-from .steps import NoAnswer, Outcome, Plan, Request, Source
+from .steps import NoAnswer, Origin, Outcome, Plan, Request
 
 REDISCOVER_SECONDS = 60
 
@@ -24,7 +24,7 @@ class Region:
         self._health = Health()
         self._router: Router | None = None
         self._rediscover_at = -math.inf
-        # A seed's address is known to work from here, through a tunnel say, so it outranks TOPOLOGY's.
+        # A seed address is known to work from here, perhaps through a tunnel, so it overrides TOPOLOGY's.
         self._reached_at: dict[str, str] = {}
 
     def needs_discovery(self) -> bool:
@@ -43,7 +43,7 @@ class Region:
                 yield pause
 
     def divide(
-        self, ids: Sequence[int], attempts: Attempts, preferred: Source | None = None
+        self, ids: Sequence[int], attempts: Attempts, preferred: Origin | None = None
     ) -> dict[str, list[int]]:
         """Gives each follower's share of the ids, as positions. A usable `preferred` follower gets all."""
         assert self._router
@@ -74,14 +74,14 @@ class Region:
         outcomes = yield requests
         for position, outcome in enumerate(outcomes):
             if isinstance(outcome, NoAnswer):
-                self._health.failed(requests[position].source.address)
+                self._health.failed(requests[position].origin.address)
             elif self._health.has_failures():
-                self._health.answered(requests[position].source.address)
+                self._health.answered(requests[position].origin.address)
         return outcomes
 
     def succeeded(self, attempts: Attempts) -> None:
-        if attempts.stranded:
-            self._health.suspect(attempts.stranded)
+        if attempts.first_cut_off:
+            self._health.suspect(attempts.first_cut_off)
 
     def _discover(self, addresses: Sequence[str], tried: set[str]) -> Plan[LianaError | None]:
         usable = self._health.usable(addresses, tried)

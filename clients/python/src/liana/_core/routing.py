@@ -1,4 +1,4 @@
-"""Which follower to ask, by the rule in docs/protocol.md. A poor choice costs only time."""
+"""Chooses an id's follower, by the rule in docs/protocol.md. A poor choice costs only time."""
 
 import random
 from binascii import crc_hqx
@@ -25,18 +25,18 @@ class Router:
         self._window = _WINDOW * len(names)
         # How many followers each hot id needs.
         self._hot: dict[int, int] = {}
-        self._lot = random.getrandbits(32)
+        self._spread_seed = random.getrandbits(32)
 
     def choose(self, id: int, usable: Collection[str]) -> str:
         self._asked.append(id)
         if len(self._asked) >= self._window:
             self._find_hot_ids()
         slot = crc_hqx(b"%d" % id, 0)
-        # Each client has its own lot and order of addresses, so that many clients spread a hot id among them.
+        # Each client has its own seed and order of addresses, so many clients spread a hot id among them.
         if needed := self._hot.get(id):
             if needed >= len(self.addresses):
                 return _first_usable(self.addresses, usable)
-            slot += self._lot % needed * _STRIDE
+            slot += self._spread_seed % needed * _STRIDE
         slot %= _SLOTS
         ranking = self._rankings.get(slot) or self._rank(slot)
         return ranking[0] if ranking[0] in usable else _first_usable(ranking, usable)

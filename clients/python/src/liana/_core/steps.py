@@ -1,4 +1,4 @@
-"""A call is a *plan*: a generator that yields what to send, and is given what came of it."""
+"""Each call is a *plan*: a generator that yields requests, and is sent their outcomes. It does no I/O."""
 
 from collections.abc import Callable, Generator
 from dataclasses import dataclass
@@ -7,14 +7,15 @@ from typing import Any, Literal, NamedTuple, TypeAlias, TypeVar
 from ..errors import LianaError, Unavailable
 
 T = TypeVar("T")
+# A command's name and arguments.
 Words = tuple[str | bytes | int, ...]
-# A flood of writes can make a follower stop reading a connection, so reads have their own. Reads that may
-# cross regions go with the writes, and are not hedged.
-Lane = Literal["read", "write"]
+# A flood of writes can make a follower stop reading a connection, so reads have their own connection.
+# Reads that may cross regions use the connection for writes, and are not hedged.
+ConnectionKind = Literal["read", "write"]
 
 
-class Source(NamedTuple):
-    """A follower, until one of its connections is replaced. Answers may go back on a new connection."""
+class Origin(NamedTuple):
+    """Where an answer came from. A reconnection makes a new origin, because it may give older answers."""
 
     address: str
     number: int
@@ -23,16 +24,16 @@ class Source(NamedTuple):
 @dataclass(slots=True)
 class Request:
     address: str
-    lane: Lane
+    kind: ConnectionKind
     words: Words
-    # Given a follower that is late with this read, names another to ask too, if one may be.
+    # Takes the follower that is late with this read, and returns the follower to hedge at, if any.
     choose_second: Callable[[str], str | None] | None = None
     # The runner sets this to where the outcome came from.
-    answered_by: Source | None = None
+    answered_by: Origin | None = None
 
     @property
-    def source(self) -> Source:
-        return self.answered_by or Source(self.address, 0)
+    def origin(self) -> Origin:
+        return self.answered_by or Origin(self.address, 0)
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,7 +55,7 @@ Plan = Generator[list[Request] | Pause, list[Outcome], T]
 
 
 def error_in(outcome: Outcome) -> LianaError | None:
-    """READ puts the errors of single items among its replies."""
+    """Finds an error in a reply. READ puts the error of a single item among the other items' answers."""
     for item in outcome if type(outcome) is list else (outcome,):
         if isinstance(item, LianaError):
             return item

@@ -1,4 +1,4 @@
-"""A session's writes, spelled once for both clients."""
+"""A session's writes, which the blocking and asyncio clients share."""
 
 import random
 from abc import ABC, abstractmethod
@@ -25,7 +25,7 @@ class Writes(ABC, Generic[AddedT, PutT, ChangedT]):
 
     @property
     def token(self) -> str:
-        """Stands for the session's writes so far. It needs no escaping in a cookie."""
+        """The token that covers the session's writes so far. It needs no escaping in a cookie."""
         return self._token
 
     def add_object(
@@ -40,7 +40,7 @@ class Writes(ABC, Generic[AddedT, PutT, ChangedT]):
         """Creates an object with a new id, homed in this region or in `home`, or on the shard of `near`."""
         words = ("OBJ.ADD", type, data, *present(HOME=home, NEAR=near))
         route = random.getrandbits(63) if near is None else near
-        return cast(AddedT, self._in_turn(self._write(route, words, once, Added)))
+        return cast(AddedT, self._in_order(self._write(route, words, once, Added)))
 
     def put_object(
         self, id: int, type: str, data: Data, *, if_version: int | None = None, once: str | None = None
@@ -88,11 +88,11 @@ class Writes(ABC, Generic[AddedT, PutT, ChangedT]):
 
     def _put(self, id: int, words: Words, once: str | None) -> PutT:
         plan = self._write(id, words, once, lambda result, version: Put(bool(result), version))
-        return cast(PutT, self._in_turn(plan))
+        return cast(PutT, self._in_order(plan))
 
     def _change(self, id: int, words: Words, once: str | None) -> ChangedT:
         plan = self._write(id, words, once, lambda result, version: Changed(bool(result), version))
-        return cast(ChangedT, self._in_turn(plan))
+        return cast(ChangedT, self._in_order(plan))
 
     def _write(self, id: int, words: Words, once: str | None, answer: Callable[[int, int], Any]) -> Plan[Any]:
         result, version, token = yield from self._calls.write(id, words, self._token, once)
@@ -100,5 +100,5 @@ class Writes(ABC, Generic[AddedT, PutT, ChangedT]):
         return answer(result, version)
 
     @abstractmethod
-    def _in_turn(self, plan: Plan[Any]) -> Any:
+    def _in_order(self, plan: Plan[Any]) -> Any:
         """Runs the write after the session's earlier ones, so that its token covers them and stays short."""

@@ -36,7 +36,7 @@ class Runner:
         for task in self._connecting:
             task.cancel()
         self._pool.close()
-        # A transport releases its socket in the loop's next turn.
+        # A transport releases its socket in the loop's next iteration.
         await asyncio.sleep(0)
 
     def call_soon(self, callback: Callable[[], None]) -> object:

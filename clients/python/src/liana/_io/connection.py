@@ -8,7 +8,7 @@ from typing import Any, cast
 import hiredis
 
 from .._core.monitor import Progress
-from .._core.steps import NoAnswer, Outcome, Request, Source, Words, error_in
+from .._core.steps import NoAnswer, Origin, Outcome, Request, Words, error_in
 from ..errors import InvalidCommand, LianaError, Overloaded, error_for
 from .loop import Cancellable, Loop, Transport
 from .settings import Settings
@@ -49,22 +49,22 @@ class Attempt:
 
 
 class Connection:
-    def __init__(self, source: Source, loop: Loop, settings: Settings, progress: Progress) -> None:
+    def __init__(self, origin: Origin, loop: Loop, settings: Settings, progress: Progress) -> None:
         self.progress = progress
         self.is_closed = False
-        self.source = source
+        self.origin = origin
         self._settings = settings
         self._loop = loop
         self._parser = hiredis.Reader(replyError=_refusal)
         self._transport: Transport | None = None
-        # No command leaves until the greeting is answered, so any that fail before then were not sent.
-        self._greetings_owed = len(settings.greeting())
+        # No command leaves until the handshake is answered, so any that fail before then were not sent.
+        self._handshake_replies_left = len(settings.handshake())
         self._unsent: list[bytes] = []
         self._waiting: deque[Attempt] = deque()
-        # Each with the place of its item in the reply, or None if it stands for the whole.
+        # Each ticket has its item's position in the reply, or None if it replaces the whole reply.
         self._tickets: dict[int, tuple[Attempt, int | None]] = {}
         self._timer: Cancellable | None = None
-        host, _, port = source.address.rpartition(":")
+        host, _, port = origin.address.rpartition(":")
         loop.connect(self, host.strip("[]"), int(port))
 
     def send(self, call: Call) -> None:
@@ -78,11 +78,11 @@ class Connection:
         if len(self._waiting) == 1:
             self._flush()
         elif len(self._unsent) == 1:
-            # On a busy connection, all that is sent in one turn of the loop shares a packet.
+            # On a busy connection, all that is sent in one iteration of the loop shares a packet.
             self._loop.call_soon(self._flush)
 
     def attempts(self) -> Iterator[Attempt]:
-        """Those with no answer yet, oldest first."""
+        """The attempts that have no answer yet, oldest first."""
         yield from dict.fromkeys(attempt for attempt, _ in self._tickets.values())
         yield from self._waiting
 
@@ -96,8 +96,8 @@ class Connection:
             self._transport.abort()
         self.progress.replied += len(self._waiting)
         for attempt in self.attempts():
-            message = f"no answer from {self.source.address}: {reason}"
-            self._finish(attempt, refusal or NoAnswer(message, sent=not self._greetings_owed))
+            message = f"no answer from {self.origin.address}: {reason}"
+            self._finish(attempt, refusal or NoAnswer(message, sent=not self._handshake_replies_left))
         self._waiting.clear()
         self._tickets.clear()
 
@@ -105,7 +105,7 @@ class Connection:
         if self.is_closed:
             return transport.abort()
         self._transport = transport
-        transport.write(b"".join(map(encode, self._settings.greeting())))
+        transport.write(b"".join(map(encode, self._settings.handshake())))
 
     def connection_lost(self, error: Exception | None) -> None:
         self.close(str(error) or repr(error) if error else "it closed the connection")
@@ -122,18 +122,18 @@ class Connection:
     def data_received(self, data: bytes) -> None:
         self._parser.feed(data)
         while not self.is_closed and (reply := self._parser.gets()) is not False:
-            if self._greetings_owed:
-                self._take_greeting(reply)
+            if self._handshake_replies_left:
+                self._take_handshake(reply)
             elif type(reply) is hiredis.PushNotification:
                 self._take_push(reply[1], reply[2])
             else:
                 self.progress.replied += 1
                 self._take_reply(self._waiting.popleft(), reply)
 
-    def _take_greeting(self, reply: Any) -> None:
+    def _take_handshake(self, reply: Any) -> None:
         if isinstance(reply, LianaError):
             return self.close(reply, refusal=reply)
-        self._greetings_owed -= 1
+        self._handshake_replies_left -= 1
         self._flush()
 
     def _take_reply(self, attempt: Attempt, reply: Any) -> None:
@@ -165,14 +165,14 @@ class Connection:
         if isinstance(error, Overloaded):
             self.progress.overloaded += 1
         if not call.request.answered_by and not (error and call.attempts):
-            call.request.answered_by = self.source
+            call.request.answered_by = self.origin
             call.step.outcomes[call.place] = error or outcome
             call.step.missing -= 1
             if not call.step.missing:
                 call.step.on_answered()
 
     def _flush(self) -> None:
-        if self._transport and self._unsent and not self._greetings_owed and not self.is_closed:
+        if self._transport and self._unsent and not self._handshake_replies_left and not self.is_closed:
             self._transport.write(b"".join(self._unsent))
             self._unsent.clear()
 

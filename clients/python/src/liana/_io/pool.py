@@ -1,10 +1,10 @@
-"""Two connections to each follower. It hedges the reads that wait for a late one."""
+"""Keeps two connections to each follower, and hedges the reads that wait for a late follower."""
 
 import itertools
 from collections.abc import Callable
 
 from .._core.monitor import TICK_SECONDS, Monitor, Progress
-from .._core.steps import Lane, Outcome, Request, Source
+from .._core.steps import ConnectionKind, Origin, Outcome, Request
 from ..errors import InvalidCommand
 from .connection import Call, Connection, Step, encode
 from .loop import Cancellable, Loop
@@ -16,7 +16,7 @@ _numbers = itertools.count(1)
 class Pool:
     def __init__(self, loop: Loop, settings: Settings, monitor: Monitor) -> None:
         self._loop, self._settings, self._monitor = loop, settings, monitor
-        self._connections: dict[tuple[str, Lane], Connection] = {}
+        self._connections: dict[tuple[str, ConnectionKind], Connection] = {}
         self._next_tick: Cancellable | None = None
         self._is_closed = False
 
@@ -28,7 +28,7 @@ class Pool:
         step = Step(len(requests), on_answered)
         for place, request in enumerate(requests):
             call = Call(request, encode(request.words), step, place)
-            self._connection(request.address, request.lane).send(call)
+            self._connection(request.address, request.kind).send(call)
         if not self._next_tick and requests[0].choose_second:
             self._next_tick = self._loop.call_later(TICK_SECONDS, self._tick)
         return step.outcomes
@@ -44,16 +44,16 @@ class Pool:
         self._is_closed = True
         self.hang_up("the client was closed")
 
-    def _connection(self, address: str, lane: Lane) -> Connection:
-        connection = self._connections.get((address, lane))
+    def _connection(self, address: str, kind: ConnectionKind) -> Connection:
+        connection = self._connections.get((address, kind))
         if connection is None or connection.is_closed:
-            progress = self._monitor.progress(address) if lane == "read" else Progress()
-            other = self._connections.get((address, "write" if lane == "read" else "read"))
-            source = other.source if other and not connection else Source(address, next(_numbers))
+            progress = self._monitor.progress(address) if kind == "read" else Progress()
+            other = self._connections.get((address, "write" if kind == "read" else "read"))
+            origin = other.origin if other and not connection else Origin(address, next(_numbers))
             if other:
-                other.source = source
-            connection = Connection(source, self._loop, self._settings, progress)
-            self._connections[address, lane] = connection
+                other.origin = origin
+            connection = Connection(origin, self._loop, self._settings, progress)
+            self._connections[address, kind] = connection
         return connection
 
     def _tick(self) -> None:

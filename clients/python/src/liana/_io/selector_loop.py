@@ -54,7 +54,7 @@ class SelectorLoop:
             self._ready.pop()()
 
     def catch_up(self) -> None:
-        """After a rest, finds the connections that were closed meanwhile, before a write is sent on one."""
+        """After a pause, finds the connections that were closed meanwhile, before a write is sent on one."""
         if not self.is_polling and time.monotonic() > self._polled_at + TICK_SECONDS:
             self.poll(0)
 

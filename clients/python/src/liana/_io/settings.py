@@ -8,7 +8,7 @@ from functools import cached_property
 
 @dataclass(frozen=True, repr=False)
 class Settings:
-    """The names are redis-py's. `ssl` is True, or a context of your own."""
+    """The options have the same names as in redis-py. `ssl` is True, or a context of your own."""
 
     username: str | None = None
     password: str | None = None
@@ -24,7 +24,7 @@ class Settings:
             return self.ssl
         return tls.create_default_context(cafile=self.ssl_ca_certs) if self.ssl else None
 
-    def greeting(self) -> list[tuple[str, ...]]:
+    def handshake(self) -> list[tuple[str, ...]]:
         user = (self.username,) if self.username else ()
         login = [("AUTH", *user, self.password)] if self.password else []
         return [*login, ("HELLO", "3"), ("CLIENT", "TICKETS")]

@@ -1,4 +1,4 @@
-"""Names that let a batch of different queries keep the type of each answer."""
+"""Type hints that let a batch of different queries keep the type of each answer."""
 
 from typing import TypedDict, TypeVar
 

@@ -24,5 +24,5 @@ pub use raft::Ready;
 pub use raft::eraftpb::Entry as LogEntry;
 
 pub use self::messages::{MAX_COUNTER, Outbound, SenderState, outbound};
-pub use self::node::{RaftNode, Role};
-pub use self::progress::{MAX_APPENDS_IN_FLIGHT, PeerProgress};
+pub use self::node::{MAX_APPENDS_IN_FLIGHT, RaftNode, Role};
+pub use self::progress::PeerProgress;

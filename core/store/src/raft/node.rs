@@ -11,11 +11,12 @@ use raft::{Config, RawNode, Ready, StateRole};
 use super::conf_change;
 use super::log::{Log, snapshot_at};
 use super::messages::{self, node_id, raft_id};
-use super::progress::MAX_APPENDS_IN_FLIGHT;
 use crate::engine::{DiskError, Engine, Result};
 use crate::state::{Members, StateMachine};
 use crate::timeouts::LEASE_TICKS;
 
+/// How many appends a peer may have unacknowledged. A busy shard sends many small ones within one round trip.
+pub const MAX_APPENDS_IN_FLIGHT: usize = 1024;
 /// One [`Ready`] hands over about this much of the committed log, so that an event-loop iteration stays short.
 const COMMITTED_BYTES_PER_READY: u64 = 8 << 10;
 

@@ -9,10 +9,7 @@ use raft::eraftpb::{Message, MessageType};
 use raft::{Progress, ProgressState, SnapshotStatus};
 
 use super::messages::raft_id;
-use super::node::RaftNode;
-
-/// How many appends a peer may have unacknowledged. A busy shard sends many small ones within one round trip.
-pub const MAX_APPENDS_IN_FLIGHT: usize = 1024;
+use super::node::{MAX_APPENDS_IN_FLIGHT, RaftNode};
 
 /// A read-only view of one peer in the tracker. It is meaningful only on a primary.
 #[derive(Clone, Copy)]

@@ -26,6 +26,7 @@ mod reported_watermarks;
 mod setup;
 mod state;
 mod transport;
+mod unproven_replicas;
 
 pub use damage::BadBlock;
 pub use environment::NetworkConditions;

@@ -1,6 +1,11 @@
 # Every cargo command here uses the release profile and the whole workspace, so RocksDB is compiled once.
 CARGO_FLAGS := --release --workspace --locked
 
+# `make check` skips the tests whose names contain one of these, because they take most of the time: repairs of
+# damaged RocksDB stores, whole seeds of the simulator, and runs of the load generator. `make test` runs them.
+SLOW_TESTS := disk::rocks::tests::random:: disk::rocks::tests::tables:: \
+	a_seed_replays_exactly seeds_that_once_failed_pass a_correct_server_passes_every_workload
+
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 .PHONY: build demo help lint check test test-cluster-clients planted-defects fuzz disk-trials model-check
@@ -31,7 +36,7 @@ lint: ## Check formatting, lints and the code's documentation
 	@scripts/test/links.py
 
 check: lint ## Run the lints and the fast tests, which take under a minute once built
-	cargo test $(CARGO_FLAGS) --lib --test stories
+	cargo test $(CARGO_FLAGS) --lib --test stories -- $(addprefix --skip ,$(SLOW_TESTS))
 
 test: build lint ## Run the lints and every test, as CI does
 	cargo test $(CARGO_FLAGS)
@@ -65,7 +70,7 @@ model-check: build ## Explore the model of our changes to Raft
 ##@ Benchmarks
 
 bench: build ## Render feeds in five regions, with the store in memory
-	@benchmarks/main-job.sh
+	@benchmarks/renders.sh
 
 bench-disk: build ## Render feeds in one region, from a graph four times the memory
 	@benchmarks/disk.sh

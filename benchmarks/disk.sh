@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The main job in one region, on a graph four times the memory that its three nodes may use, page cache included.
+# The feed benchmark in one region, on a graph four times the memory that its three nodes may use, page cache included.
 # It needs root, for a control group. The last line is `N renders/s/core`.
 #
 #   LIMIT_MIB     for all three nodes together                             768
@@ -9,7 +9,7 @@
 #   RESTARTS      then restart every node with a cold cache, this many times
 export USERS=${USERS:-330000} GENERATORS=${GENERATORS:-2}
 limit_mib=${LIMIT_MIB:-768} leader_mib=${LEADER_MIB:-96}
-# A miss that a follower's cache prevents is the cheapest kind, so the followers get all that the margins leave.
+# A miss that a follower's cache prevents is the cheapest kind, so the followers get all the memory that the nodes' overhead leaves.
 follower_mib=${FOLLOWER_MIB:-$(((limit_mib - leader_mib - 256) / 2))}
 export DEV_FLAGS="--regions local --survive nothing ${DEV_FLAGS:---threads 1}"
 . "$(dirname "$0")/lib/measure.sh"

@@ -4,24 +4,24 @@
 # region of 8 leaders and 32 followers, as its recording had. Each row gets a new cluster, and ends with its worst run.
 # A region's followers together have as much cache as in `make bench`, so that misses are as common.
 #
-# A render costs a load generator about half of what it costs the servers, and a generator cannot shed load. So each generator
-# thread has a core that the servers do not use. In the overload rows, which have their own search for the highest rate, the
-# servers keep only three eighths of the cores. The calm row, and any machine of fewer than 8 cores, shares them all.
+# A render costs a load generator about half of what it costs the servers, and it cannot shed load. So each of its threads
+# has a core that the servers do not use. In the overload rows, which have their own search for the highest rate, the
+# servers keep only three eighths of the cores. The soak row, and any machine of fewer than 8 cores, shares them all.
 #
-#   ROWS          follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload calm
+#   ROWS          follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload soak
 #                 The overload is twice the highest rate, and the deep one three times.
-#                 The row `none` is a run of the usual length with no fault, and `calm` is a long one.
-#   SHARE_CORES   if set, the generators and the servers share all cores
-#   RUNS          3, but the calm row has one
-#   LENGTH        seconds in a run, but for cold, overload and calm  30
-#   MINUTES       the length of the calm row                     30
+#                 The row `none` is a run of the usual length with no fault, and `soak` is a long one.
+#   SHARE_CORES   if set, the load generators and the servers share all cores
+#   RUNS          3, but the soak row has one
+#   LENGTH        seconds in a run, but for cold, overload and soak  30
+#   MINUTES       the length of the soak row                     30
 #   RATE          the highest rate of the three regions, if it is known already
 #   REPLAY_RATE   the same for the replay's region
 #   OVERLOAD_RATE the same for the overload rows
 #   TRACE         a recording, as gzipped CSV                    benchmarks/data/stalls.csv.gz
 #   TRACE_FROM    the second of it at which the first run starts 220
 #   BAD_MACHINE   the machine in it that is starved too          follower-24
-#   RUN_FLAGS     more flags for `liana bench run`, such as --no-hedging; not for cold, overload and calm
+#   RUN_FLAGS     more flags for `liana bench run`, such as --no-hedging; not for cold, overload and soak
 #   KEEP          a folder, to keep each run's report in
 #   PORT, DEV_FLAGS and PEAK_FLAGS are in lib/measure.sh.
 . "$(dirname "$0")/lib/measure.sh"
@@ -81,7 +81,7 @@ run_once() {
     replay)
         local bad=virginia-${BAD_MACHINE:-follower-24}
         gzip -dc "${TRACE:-benchmarks/data/stalls.csv.gz}" >"$scratch/stalls.csv"
-        # The bad machine's unrecorded pauses were short.
+        # The recording lacks this machine's pauses of under 5 ms. Starving it with a short period adds them.
         fault starve "$bad" --cores "$(third_of_cpu_used "$bad")" --period-ms 10
         fault replay virginia "$scratch/stalls.csv" --from-second $((${TRACE_FROM:-220} + (run - 1) * length))
         measure
@@ -118,19 +118,19 @@ run_row() {
     results+=("$1, at $((peak * 70 / 100)) renders/s: $(printf '%s\n' "${runs[@]}" | sort -g | sed -n '1s/^[^ ]* //p')")
 }
 
-# A long run's own writes would multiply a small graph, so the calm row has the soak test's larger one.
-calm_row() {
+# A long run's own writes would multiply a small graph, so the soak row has the larger graph of `make measure-soak`.
+soak_row() {
     stop_server
     DEV_FLAGS="$usual_cluster ${DEV_FLAGS:-}" USERS=${USERS:-$((4 * users))} RATE= PORT=$port benchmarks/measure/soak.sh | tee "$scratch/soak.txt"
-    results+=("calm: $(grep 'on time in the worst region, .* in its worst' "$scratch/soak.txt")")
+    results+=("soak: $(grep 'on time in the worst region, .* in its worst' "$scratch/soak.txt")")
 }
 
-# divide_cores ROW sets the servers' cores, and the generators' threads in each region.
+# divide_cores ROW sets the servers' cores, and the load generators' threads in each region.
 divide_cores() {
     pin_script "${all_cpus[@]}"
     threads=$usual_threads flood_threads= server_cores=$((cores - 3 * usual_threads))
     case $1 in
-    # The replay's one region has as many generator threads as the usual three have in all.
+    # The replay's one region has as many load generator threads as the usual three have in all.
     replay) threads=$((3 * usual_threads)) ;;
     overload | deep-overload)
         server_cores=$((3 * cores / 8))
@@ -146,7 +146,7 @@ divide_cores() {
     fi
 }
 
-for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload calm}; do
+for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload soak}; do
     divide_cores "$row"
     case $row in
     none | follower-stall | leader-stall | follower-cpu | leader-kill | cold) new_cluster "$usual_cluster" usual_peak ;;
@@ -156,7 +156,7 @@ for row in ${ROWS:-follower-stall leader-stall follower-cpu leader-disk replay l
         new_cluster "$usual_cluster --disk-faults" usual_peak
         ;;
     replay) new_cluster "$replay_cluster" replay_peak ;;
-    calm) calm_row; continue ;;
+    soak) soak_row; continue ;;
     *) echo "error: there is no row called $row" >&2 && exit 2 ;;
     esac
     run_row "$row"

@@ -24,7 +24,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }} reaches no copy of {{ $value }} shards, so their misses fail."
+          summary: "{{ $labels.instance }} reaches no replica of {{ $value }} shards, so their misses fail."
           action: Look at the leaders of its region, and at its network.
 
       - alert: LianaShardsUnwritable

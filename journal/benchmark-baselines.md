@@ -1,6 +1,6 @@
 # Making the comparison with Redis and PostgreSQL fair
 
-A ratio against a badly configured baseline means nothing. This entry records the choices behind `make compare-job`, whose baseline is Redis as a look-aside cache over PostgreSQL. The numbers are from single trial runs on a shared machine, and we used them only to make those choices.
+A ratio against a badly configured baseline means nothing. This entry records the choices behind `make compare-look-aside`, whose baseline is Redis as a look-aside cache over PostgreSQL. The numbers are from single trial runs on a shared machine, and we used them only to make those choices.
 
 ## How the baseline is set up
 
@@ -33,5 +33,5 @@ The likely limit of a single follower was its lock. All of its threads waited wh
 
 ## What the load generator costs
 
-The generator's first profile showed 10.6 µs for a render. A third of that was in the kernel, and 14% was processor cache misses on its two tables of recent versions. We made the tables smaller, and put an array with one byte of each key in front of the shared table. A render then took 8.7 µs,
+The load generator's first profile showed 10.6 µs for a render. A third of that was in the kernel, and 14% was processor cache misses on its two tables of recent versions. We made the tables smaller, and put an array with one byte of each key in front of the shared table. A render then took 8.7 µs,
 or 7.9 with fewer connections. Our guess beforehand had been 5. So one thread offers about 100,000 renders/s, and `make bench` runs two threads for each region on a large machine.

@@ -60,7 +60,7 @@ These checks cannot see the loss of another session's new link at a newer versio
 Renders arrive as a Poisson process, and a render is timed from when it was due. A render with an error counts as late. If a connection breaks, its round is sent to another follower while the clock keeps running.
 
 When this entry was written, a load generator thread ran an iteration every 0.5 ms and sent one batch on each connection, with two connections to each follower for reads. That adds up to 2 ms to a render. It does help the server, as any
-client that multiplexes users would. The report gives the generator's own CPU and delay, so that a saturated generator is visible.
+client that multiplexes users would. The report gives the load generator's own CPU and delay, so that a saturated load generator is visible.
 
 `liana bench peak` fills the caches in a closed loop for 30 s, and then bisects the rate with trials of 10 s. The result is the rate of the fastest trial that passed, divided by the CPU that all server processes used in that trial. The
 relays of `liana dev` play the part of the network, and are not counted.

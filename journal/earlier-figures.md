@@ -68,7 +68,7 @@ best in brackets. [The journal](benchmark-baselines.md) tells how the baselines 
 | Hits on one core, 16 connections × 16 | `make compare-hits` | 335,000/s | sorted sets 37,200 | 9.0 (7.9) | 7 |
 | | | | blobs 131,900 | 2.5 (2.3) | 2 |
 | The same, 64 × 1 | | 76,500/s | sorted sets 26,900 | **2.8** (2.2) | 3 |
-| The whole job in one region, for each core used | `make compare-job`¹ | 67,200/s | look-aside 17,700 | 3.8 (3.2) | 3 |
+| The feed benchmark in one region, for each core used | `make compare-look-aside`¹ | 67,200/s | look-aside 17,700 | 3.8 (3.2) | 3 |
 | The same, highest rate on four cores | | 232,000/s | 62,700 | 3.7 (3.1) | 3 |
 | One follower on 8 cores, against itself on one, at 408d902 | `IDS=200000 make compare-cores` | 2,079,000/s | 314,000 | 6.6 (5.9) | 6 |
 | The same, all reads of one post | | 2,375,000/s | 375,000 | 6.3 (5.8) | 6 |
@@ -140,7 +140,7 @@ leader is down sends its misses to the next, and the renders that have one are o
 
 **Thirty minutes** (`make measure-soak`, at 70cac96, alone on 32 cores): 878 million renders at 488,000 a second, none wrong, and **99.68%** on time in
 the worst region, against a target of 99.9%. The other regions had 99.70% to 99.89%, and 0.08% of renders were shed. Most of the late ones came in a dozen periods of
-up to 20 s. In most of those, reads of the store were waiting for the one disk that all five regions share; in others, a generator's thread was full.
+up to 20 s. In most of those, reads of the store were waiting for the one disk that all five regions share; in others, a load generator's thread was full.
 
 **Memory** stayed flat in that run. [memory.md](../docs/memory.md) says how much to allow beyond a node's setting.
 
@@ -164,13 +164,13 @@ With 228 MiB **a follower was killed**, when the leader rose to 251 MiB resident
 
 | | Target | Measured |
 |---|---|---|
-| A lone write at its home, p50, beyond the round trip to a majority | 10 ms | 3.1 to 4.2 ms in the five regions |
+| A single write at its home, p50, beyond the round trip to a majority | 10 ms | 3.1 to 4.2 ms in the five regions |
 | Loading links with `liana import`, through one region | 100,000 links/s | 125,000 |
 | Loading the feed benchmark's graph, which has 0.43 objects for each connection | 100,000 links/s | **80,600** |
 | The same with `DEV_FLAGS="--leaders 2"` | | **89,800, 91,400, 96,100** |
 | 50,000 likes a second of one post, with an inverse, at 10 followers | all taken | all; p99 1.2 s |
 
-On another machine, at 70cac96, the graph loaded at **66,300 to 68,100** in three runs. The load is held back by a lone leader's one thread. With two leaders it is the disk, to which the five regions write 12.4 GB.
+On another machine, at 70cac96, the graph loaded at **66,300 to 68,100** in three runs. The load is held back by a single leader's one thread. With two leaders it is the disk, to which the five regions write 12.4 GB.
 [The journal](commit-path.md) has the rest.
 
 These ran on a virtual machine of 8 cores, the first three times at 296be8f, and the second once at 18d568c:
@@ -229,7 +229,7 @@ newest likes are read 3 million times a second, while it gets 10,000 new likes a
 | The same with an inverse² | all taken | all, p99 3.4 s; reads missed some for **2.1 s** |
 | Sent to a follower at 1,000, 10,000 and 50,000 likes a second | far slower growth | 127, 160 and 154 KB/s |
 | "Did I like this?" reaches the store, of those who did not | under 5% | 0.3% |
-| The same, if the questions begin at the moment that the post turns hot | under 5% | **all for 0.4 s**, then 0.1% |
+| The same, if the checks begin at the moment that the post turns hot | under 5% | **all for 0.4 s**, then 0.1% |
 
 ¹ In nine shorter trials with the same setting, on a busier machine, p99 rose 1.2 to 1.8 times, and once **2.2**; and in four of them the
 post's own renders were only **95% to 99%** on time.
@@ -240,7 +240,7 @@ and none missed for over 0.2 s.
 ### More followers
 
 `FOLLOWERS="10 80" RUNS=1 benchmarks/measure/fan-out.sh`, four times: twice beside builds, and then twice on quieter cores. Each follower gets 60 renders a second from clients that route.
-Leaders, generators and the graph grow with the followers. [The journal](fan-out.md) compares the designs.
+Leaders, load generators and the graph grow with the followers. [The journal](fan-out.md) compares the designs.
 
 | | 50 followers | 400 followers | Target |
 |---|---|---|---|
@@ -258,7 +258,7 @@ the machine runs. Clients that do not route gain nothing from
 more followers: each soon holds the same items, and hears every change.
 
 Adding or removing a follower moves its own slots and no others, and no share is more than about a quarter above an even one
-(`cargo test -p liana-model owners`, in nine shapes of up to 80 followers).
+(`cargo test -p liana-model owners`, in nine clusters of up to 80 followers).
 
 ### A thousand nodes
 

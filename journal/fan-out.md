@@ -99,7 +99,7 @@ So shrinking a region by a lot spoils the pairing, until followers are added aga
 Ten followers serve 400,000 renders a second on 12 cores. A profile of 150 followers showed 70% of all time in the kernel, with a quarter in `send`. With ten followers, each packet carries dozens of reads. With 80 in a region, a render is seven packets of one or two reads, and each packet wakes
 a sleeping process whose memory has left the processor's caches. The relay of `liana dev` then handles each miss twice more. So the servers, the relay and the load generator saturated the machine.
 
-| 400 followers, 20 leaders, 60,000 renders/s | On time | Servers' cores | Relay and generator | Connections at a leader |
+| 400 followers, 20 leaders, 60,000 renders/s | On time | Servers' cores | Relay and load generator | Connections at a leader |
 |---|---|---|---|---|
 | Before | 89% | 17.3 | 8.3 | 419 |
 | Subscriptions, and no idle connections to other regions | 89% | 16.9 | 7.8 | 99 |

@@ -74,7 +74,7 @@ of replies, so that the misses overlap, brought it to under 5%.
 |---|---|
 | It held reads for 0.1 ms for each follower, to batch them. The client did that only on request. | Both do so by default, while 64 or more batches are in flight. A bulk job with exactly that many in flight is slowed, and can opt out. |
 | It had up to eight connections for writes to each follower, with replies in order. | It has one, with tickets. The median write fell from 690 to 400 ms. Loading the graph still uses several connections. |
-| It sent once in each iteration of 0.5 ms. | It [now sends when the client would](overload-trial.md#the-generator-now-sends-as-the-rust-client-does). |
+| It sent once in each iteration of 0.5 ms. | It [now sends when the client would](overload-trial.md#the-load-generator-now-sends-as-the-rust-client-does). |
 | It gave each page a priority. | The client now does too, for the reads of one session. |
 
 In one way the load generator does less than the client. Once it has hedged a read, it ignores the first follower's answer.

@@ -39,6 +39,6 @@ It now gives 256, rounded down so that every region is home to the same number. 
 
 We had expected the cost of idle shards to decide this number, and had thousands in mind. In fact the cost under load decides it. With more shards, fewer writes share a log entry, and each follower is sent more watermarks.
 Compared with 20 shards, a render cost 7% more CPU with 255, 20% more with 1,024 and 43% more with 4,096, and loading was 13%, 47% and 83% slower.
-Those are medians of three runs of `RATE=25000 make measure-shards-job`, on a virtual machine of 8 cores, where each leader holds every shard.
+Those are medians of three runs of `RATE=25000 make measure-shards-renders`, on a virtual machine of 8 cores, where each leader holds every shard.
 
 256 shards are enough to give four each to 64 leaders in a region, and a shard of an 8 TB graph then has 32 GB. `liana dev` keeps four for each leader, since its clusters never grow far.

@@ -8,19 +8,19 @@ had kept 72% to 135%. Either the followers collapse when there are more of them,
 ## The queue was in the load generators
 
 A render costs a load generator about 20 µs, since it plans the reads and checks every answer. A render costs the servers about 45. At twice the highest
-rate the generators therefore need four of the eight cores, and they do not get them. They go on starting renders on schedule, while replies
+rate the load generators therefore need four of the eight cores, and they do not get them. They go on starting renders on schedule, while replies
 lie unread in their sockets. The followers see short waits, so they rightly refuse little.
 
 Each row has two floods of 12 s, on three regions of two leaders and four followers. The first three ran at 1341b4e, and the last at 4728bbf.
 
-| The servers' cores | Highest rate | On time in the flood, against that rate | Generators' cores, used of available | Median render |
+| The servers' cores | Highest rate | On time in the flood, against that rate | Load generators' cores, used of available | Median render |
 |---|---|---|---|---|
 | All 8, shared | 93,000 | 5%, 2% | 3.4 and 3.6, shared | over 2 s |
 | 4 | 85,000 | 11%, 16% | 3.9 of 4 | 1.8 s |
 | 3 | 45,000 | 170%, 178% | 2.5 of 5 | 9 ms |
 | 3, on another machine | 54,000 | 146%, 134% | 2.5 of 5 | 18 ms, 39 ms |
 
-In the first row a follower used 0.15 cores, which is no more than at the highest rate, and the first error was the generator's own: "too many renders were in flight".
+In the first row a follower used 0.15 cores, which is no more than at the highest rate, and the first error was the load generator's own: "too many renders were in flight".
 **So the followers did not collapse, and we changed nothing in them.** `make bench-stalls` now gives the servers three eighths of the cores in this row.
 
 ## Keeping the trial hard
@@ -31,7 +31,7 @@ servers finish, and both rows print the share of renders that failed. A flood in
 
 Three attempts went wrong.
 
-- **Twice the generator threads for the flood, and for the normal load after it.** Six clients at 70% are each too idle to batch their reads. They cost the servers more than
+- **Twice the load generator threads for the flood, and for the normal load after it.** Six clients at 70% are each too idle to batch their reads. They cost the servers more than
   three clients at 100%, so the load that was meant to be normal was too heavy. The trial at three times the rate still has this flaw, because of the next point.
 - **The usual number of threads, at three times the rate.** Those threads saturated, and the trial kept 42% and 105%.
 - **Twice the threads for the search too.** The highest rate fell to 14,000, and twice that was no overload at all.
@@ -40,7 +40,7 @@ Three attempts went wrong.
 priorities when its own reads are slow. But it would have to tell a queue from a distant cluster, and the application has already paid for a page by the time that it reads.
 The place to refuse such a page is where the application accepts it.
 
-## The generator now sends as the Rust client does
+## The load generator now sends as the Rust client does
 
 The load generator had two advantages over that client's defaults.
 
@@ -54,10 +54,10 @@ request. So a session now draws a priority, and the reads that are given it shar
 | **A priority for each session** | A read with no session, a stream, and a read `without_priority` are retried as before. |
 
 The price is that a read with a session can now fail with `Overloaded` at once, where it used to be retried for ten seconds. It is retried at another follower only while no
-other is shedding, so a follower that refuses alone costs no page. The generator does not make that retry. Its writes no longer name a priority, since the client's do not.
+other is shedding, so a follower that refuses alone costs no page. The load generator does not make that retry. Its writes no longer name a priority, since the client's do not.
 
-**Iterations 0.5 ms apart.** The generator slept between iterations at any load. The client sends at once until 64 batches are in flight, and then on each tick of Tokio's millisecond timer. With `--route`
-the generator now does the same, from the same function. Stock clients and the look-aside cache keep the sleeps, so that no baseline gets worse.
+**Iterations 0.5 ms apart.** The load generator slept between iterations at any load. The client sends at once until 64 batches are in flight, and then on each tick of Tokio's millisecond timer. With `--route`
+the load generator now does the same, from the same function. Stock clients and the look-aside cache keep the sleeps, so that no baseline gets worse.
 
 `make bench PEAK_FLAGS="--warm-up 15 --seconds 5 --budget 68"`, alternating, on two machines of 8 cores:
 
@@ -76,7 +76,7 @@ The trial with a follower that is starved of CPU had once been only 98.9% on tim
 
 - **The host took up to two of the machine's eight cores.** Every region was then late, with a fault or without. That accounts for the worst runs, all on one machine.
 - **The runs' own writes grow the graph.** After seven runs, misses were 7.4% of reads, against 3.3% in the search. The load was no longer 70% of the highest rate, and a compaction was enough to make it late.
-- **A generator was probably short of a core.** Virginia's renders took 0.7 s for four seconds, while no follower had a queue to shed. The generators now have their own cores in these rows too.
+- **A load generator was probably short of a core.** Virginia's renders took 0.7 s for four seconds, while no follower had a queue to shed. The load generators now have their own cores in these rows too.
 
 [Our guess](hedging.md#the-policy) had been that the starved follower got its traffic back while the others counted as busy. The share of reads kept off it hardly differed between good runs and most bad ones,
 so that was not the main cause. The sequence is possible, though, and a test now shows it. So a follower that has been ejected five times in a row is ejected again even
@@ -85,7 +85,7 @@ if the others are busy. We have no measurement that shows a gain from this.
 ## The table before these changes
 
 These ran at fec3985 with all 8 cores shared, at 62,000 renders/s, and the replay at 27,000. The last column is one run each at e8d6e74, with twice the followers' cache (sixteen times in the replay).
-[The present table](../docs/benchmarks.md#when-a-machine-is-slow) runs at 85,000 on five cores, because the search finds a higher rate when the generators have their own. It is a harder trial, and has more misses.
+[The present table](../docs/benchmarks.md#when-a-machine-is-slow) runs at 85,000 on five cores, because the search finds a higher rate when the load generators have their own. It is a harder trial, and has more misses.
 
 | Fault | Each run | Before hedging |
 |---|---|---|

@@ -52,8 +52,8 @@ The table gives the rate of renders on time at twice the highest rate, as a shar
 
 The stock clients' figures are shares of the routing clients' highest rate, which is above their own. Stock clients lose all of the first three seconds. We accepted that, since it is the cost of serving a long pipeline without errors.
 
-**We wrongly guessed that the 47% came from an oscillating threshold.** A trace showed the threshold steady, with waits of 12 ms, while renders took 100. The queue was in the load generator, which handled megabytes of replies before it sent anything. So the generator, the followers and the leader passed
-one large convoy of work around, and each was idle half the time. Our own machine was also short of cores for the generators at twice the rate.
+**We wrongly guessed that the 47% came from an oscillating threshold.** A trace showed the threshold steady, with waits of 12 ms, while renders took 100. The queue was in the load generator, which handled megabytes of replies before it sent anything. So the load generator, the followers and the leader passed
+one large convoy of work around, and each was idle half the time. Our own machine was also short of cores for the load generators at twice the rate.
 
 **A target of 12 ms was a trap**, because it is less than commands wait at the highest rate that the servers can carry. Once a brief stall had started the shedding, it never ended: 1 to 2% of renders were still refused at 70% load. With a target of 20 ms, a third of the renders that were served took nearly
 100 ms. We chose 18. Shedding now ends according to where the threshold settles, and not according to each small movement.
@@ -70,9 +70,9 @@ Now commands with a priority and commands without one have separate thresholds, 
 |---|---|
 | [Tickets](tickets.md) | 59% against 50% in order, on two cores of a busy machine, once. In five regions the highest rate rose too, and the share stayed at 65 to 69%. |
 | A shed read keeps its place in the batch, so that the hits around it are still prefetched together | 85% and 90%, against 86% and 96% before: lost in the noise. Kept, since it does less work. |
-| Servers on a quarter of the cores, and generators on the rest | 76%, 91% and 111%. |
+| Servers on a quarter of the cores, and load generators on the rest | 76%, 91% and 111%. |
 
-The last row suggests that the load generators cause much of the trouble. On twelve shared cores, the generators' threads were 88% busy and the followers' 55%, and 2% of renders were on time. But that is no
+The last row suggests that the load generators cause much of the trouble. On twelve shared cores, the load generators' threads were 88% busy and the followers' 55%, and 2% of renders were on time. But that is no
 proof. An independent check found that the last trial is easier, because on few cores the search for the highest rate stops far below what the servers can carry. So we counted the target of 80% as missed. **We did not try** telling clients the threshold, so that they could refuse pages themselves.
 
 ## Twice the rate, measured again
@@ -81,7 +81,7 @@ Runs with the graph on disk had kept only 1% of the highest rate on time. The ca
 and with [fair shares](fair-shares.md) 136%. A figure above 100% is possible for two reasons. A trial passes only at 99.9% on time, which is well below the most that the servers can do, and the pages that survive are more often the cheap ones.
 The overload and the normal load after it are now one run on the same connections, since a connection's own threshold would otherwise be forgotten between them.
 
-With the graph in memory, the load generators remained the trouble. With a core for each node, a search with two generator threads stopped at 164,000 renders/s, while four threads got 256,000 through on time.
+With the graph in memory, the load generators remained the trouble. With a core for each node, a search with two load generator threads stopped at 164,000 renders/s, while four threads got 256,000 through on time.
 At 320,000 those threads were over 90% busy, and the share on time swung from 21% to 131% between runs. So we made `make measure-overload` confine the servers to two cores.
 
 A connection's own threshold has a target wait of 10 ms. That can be below the target for the common wait, because this threshold falls whenever the connection has no backlog. At 320,000 renders/s, on a virtual machine whose host was shared, we made two runs

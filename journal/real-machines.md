@@ -14,7 +14,7 @@ We ruled out *pacing each follower's connection* on paper. Such a machine handle
 |---|---|---|
 | As it was | 5% | 0% |
 | Each follower's slots on one leader, and packets between regions 10 ms apart | 95% | 82% |
-| Only one generator reads the servers' metrics; three generators in each region | 89% | 87% |
+| Only one load generator reads the servers' metrics; three load generators in each region | 89% | 87% |
 | Leaders on the machines that lose least time to their hosts; packets up to 20 ms apart | 99.5% | 98.6% |
 | Syncs up to as far apart as the packets | 99.92% | 99.84% |
 
@@ -52,12 +52,12 @@ So these machines cannot tell 99.9% from 99%: the same rate gave 100% and 40% wi
 We had 100 machines, and then 150, with load generators beside them. The first of those runs led to [fewer packets for leaders](packet-pacing.md). With that change and tickets, the rates that passed rose from 51,900 to 82,100 at 25 nodes, and from 130,000 to 259,900 at 100. At 250 nodes no trial passed. The first series had once passed at 165,000, but this
 time we tried nothing under 208,000. The highest rate with 99% on time rose from 260,000 to 410,000. These were different machines, so the figures are not ratios from one run.
 
-- **The load generators caused much of the lateness.** Each read its replies and sent its next rounds once every 4 ms. On a machine that lost time to its host, replies missed the next iteration, and every round took two iterations. One generator was 73% on time, while two others that used the same followers were at 99.9%.
-- **We varied the generators' interval**, with 40 followers and on eight machines of 2, 3 and 4 cores. The median render took 15 to 40 ms with iterations every 4 ms (on three machines), 13 to 36 with 1 ms, 16 to 59 with 2 ms, 28 to 82 with 8, and 13 to 48
-  when the generator never slept. We chose 1 and 2 ms, and left the batching of reads to the client library.
+- **The load generators caused much of the lateness.** Each read its replies and sent its next rounds once every 4 ms. On a machine that lost time to its host, replies missed the next iteration, and every round took two iterations. One load generator was 73% on time, while two others that used the same followers were at 99.9%.
+- **We varied the load generators' interval**, with 40 followers and on eight machines of 2, 3 and 4 cores. The median render took 15 to 40 ms with iterations every 4 ms (on three machines), 13 to 36 with 1 ms, 16 to 59 with 2 ms, 28 to 82 with 8, and 13 to 48
+  when the load generator never slept. We chose 1 and 2 ms, and left the batching of reads to the client library.
 - **We wrongly guessed that large machines lose more time than small ones.** Machines of two cores lost as much, and the loss came and went within a minute. So choosing the best machines helps only for a while.
 - **One follower's machine** lost half of its time, in stalls of up to 65 ms. Its region was the one that failed in six of the seven failed trials at 100 nodes.
-  At 250 nodes, stopping that follower did not make a trial pass, because generators and other machines stalled instead. This is the case for which we had built [asking another follower](tickets.md), and which that trial had never met. We had no machines left to try it again.
+  At 250 nodes, stopping that follower did not make a trial pass, because load generators and other machines stalled instead. This is the case for which we had built [asking another follower](tickets.md), and which that trial had never met. We had no machines left to try it again.
 - **We threw away two series at 250 nodes.** One began while a region was still loading the graph, and rightly reported 78,000 missing items and links. Three trials on the same cluster, once it was loaded, reported none.
   Those three began late and out of step, and we used them only to choose machines.
 

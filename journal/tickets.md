@@ -45,4 +45,4 @@ none made renders visibly late. Where the servers were short of cores the slow s
 Besides, the loss of a follower sends the leader just as many misses, and nothing can slow those. We removed it.
 
 **Asking another follower.** If a follower had owed a reply for 30 ms and sent nothing, the load generator asked other followers until that one spoke again (c77899e). In regions of four followers that never happened. In the region of twenty, it gave 99.96% and 99.68% on time against 99.97% and 99.96%,
-and at the higher rate 99.0% and 99.7% against 98.1% and 98.7%. That is no clear gain. Renders there were delayed by a leader's machine or by the generator's own, and no other follower can help with either. We removed it, and [later built it again](hedging.md), since that trial had contained no slow follower.
+and at the higher rate 99.0% and 99.7% against 98.1% and 98.7%. That is no clear gain. Renders there were delayed by a leader's machine or by the load generator's own, and no other follower can help with either. We removed it, and [later built it again](hedging.md), since that trial had contained no slow follower.

@@ -69,4 +69,4 @@ A separate mapping for the cache's segments would waste less, but the cache coul
 On 32 idle cores, three alternating runs gave 42,773, 44,052 and 46,212 renders/s/core with these changes, against 48,069, 46,095 and 53,292 for 6fd6d29. That is **0.92** times the old figure, with two thirds of the memory.
 
 The remaining gap has no single cause. The leader's cache of items is a quarter of its old size, since the memory setting now covers RocksDB too, and it answers 2% of misses where it used to answer 19%.
-The highest rate was 0.85 times the old one, but the load generator limits that rate. The generator uses a fifth more CPU, partly because it now hedges, and its threads were saturated in nearly every trial that failed.
+The highest rate was 0.85 times the old one, but the load generator limits that rate. The load generator uses a fifth more CPU, partly because it now hedges, and its threads were saturated in nearly every trial that failed.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Five regions on this machine, a small social graph, and ten seconds of feed renders. The cluster then stays up
-# until Ctrl-C, and takes its data with it. PORT moves its ports.
+# until Ctrl-C, which also deletes its data. PORT sets its first port.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 . scripts/lib/server.sh

@@ -2,7 +2,7 @@
 # Blocking clients, one command at a time, against Liana and against PostgreSQL on the same cores. Both hold the same
 # objects of 250 bytes in memory, and fsync every write. The ids are uniform, and 31% of commands overwrite an object.
 #
-#   CORES     for all of a side's servers    4, or 1 on a small machine
+#   CORES     for each system's servers      4, or 1 on a small machine
 #   CLIENTS   the counts to try              1 2 4 8 16 32 64 128 256
 #   THREADS   for each of Liana's two nodes  half of CORES
 #   RUNS      1

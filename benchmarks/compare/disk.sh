@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The job of `make bench-disk`, for Redis as a look-aside cache over PostgreSQL: the same graph, traffic and limit on
+# The workload of `make bench-disk`, for Redis as a look-aside cache over PostgreSQL: the same graph, traffic and limit on
 # memory, page cache included. It needs root. The last line is `N renders/s/core`.
 #
 #   LIMIT_MIB    for all the servers together       768

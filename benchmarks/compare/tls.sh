@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# What TLS and passwords cost the main job. Two clusters, one with them and one without, are offered the same fixed
+# What TLS and passwords cost the feed benchmark. Two clusters, one with them and one without, are offered the same fixed
 # rate at the same time, so that they meet the same noise. The figure is renders a second for each busy server core.
 #
 #   RATE   renders/s over all regions, for each cluster   1,000 for each core

@@ -1,4 +1,4 @@
-# Sourced by the measurements. It starts the main job's cluster and loads it, as `make bench` does.
+# Sourced by the measurements. It starts the feed benchmark's cluster and loads it, as `make bench` does.
 #
 #   RATE                    the highest rate, if it is known already
 #   PORT                    the first of a thousand ports    8000
@@ -9,7 +9,7 @@ cd "$(dirname "${BASH_SOURCE[0]}")/../.."
 . scripts/lib/server.sh
 . benchmarks/lib/graph.sh
 port=${PORT:-8000}
-. benchmarks/lib/job.sh
+. benchmarks/lib/cluster.sh
 
 # find_peak sets $peak to the highest rate that is 99.9% on time. If RATE gives that rate, it only warms the caches.
 find_peak() {
@@ -30,7 +30,7 @@ offer() {
 # flood SECONDS MULTIPLE offers that multiple of the highest rate, and then 70% of it on the same connections.
 flood() {
     local seconds=${1:-15} multiple=${2:-2}
-    # The usual generators could not offer twice as much.
+    # The usual load generators could not offer twice as much.
     threads=${flood_threads:-$((2 * threads))} offer $((100 * multiple)) $((seconds + 15)) --warm-up 0 --change-after "$seconds" --change-to $((peak * 70 / 100)) >"$scratch/run.txt"
     echo "$multiple times the highest rate for $seconds s: $(benchmarks/python/summary.py flood "$scratch/run.json" "$peak" "$seconds")"
 }

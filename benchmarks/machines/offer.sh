@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
-# Offers one rate after another, as one of several generators. Run it on each with the same START and RATES.
+# Offers one rate after another, as one of several load generators. Run it on each with the same START and RATES.
 #
 #   offer.sh LIANA FOLDER START WARM_UP SECONDS "RATE..." [flags of `liana bench run`]
 #
-# START is a Unix time. A RATE is that of one region, so pass --regions, and --part if generators share one.
+# START is a Unix time. A RATE is that of one region, so pass --regions, and --part if load generators share one.
 # The reports are FOLDER/STEP-RATE.json; join those of one step with `liana bench merge`.
 set -euo pipefail
 liana=$1 folder=$2 start=$3 warm_up=$4 seconds=$5 rates=$6

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The main job in one region, on a graph ten times the memory that its nodes may use, page cache included. It loads the
+# The feed benchmark in one region, on a graph ten times the memory that its nodes may use, page cache included. It loads the
 # graph, finds the highest rate, offers 70% of that for half an hour, and reports each minute. It needs root, for a control
 # group, and 45 GB of free disk under TMPDIR. It takes about an hour.
 #
@@ -21,7 +21,7 @@ liana=$(confined "$liana") start_cluster
 benchmarks/python/minutes.py await-compactions "$scratch/dev/cluster.toml"
 find_peak
 
-# The generator first works out the length of every list, which takes a few seconds for each million users.
+# The load generator first works out the length of every list, which takes a few seconds for each million users.
 minutes=${MINUTES:-30} start=$(($(date +%s) + 5 + USERS / 100000)) warm_up=2
 benchmarks/python/minutes.py record "$scratch/dev/cluster.toml" $((start + warm_up)) "$minutes" >"$scratch/samples" &
 recorder=$!

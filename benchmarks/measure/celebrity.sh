@@ -26,7 +26,7 @@ for followers in ${FOLLOWERS:-2 40}; do
     "$liana" bench load "${address[@]}" --users 5000 >/dev/null
 
     restart
-    echo "-- Hot without warning, on cold followers"
+    echo "-- The post suddenly becomes hot, while the caches are cold"
     post --renders "$renders" --seconds 5
 
     echo "-- Ordinary traffic, alone and then beside the post"

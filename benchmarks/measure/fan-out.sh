@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# The main job on more and more followers in five regions. All else grows with them: for each ten followers of a region
-# there are a leader, a generator and 2,000 users, and each tier's caches hold a quarter of the graph.
+# The feed benchmark on more and more followers in five regions. All else grows with them: for each ten followers of a region
+# there are a leader, a load generator and 2,000 users, and each tier's caches hold a quarter of the graph.
 #
 #   FOLLOWERS   for each region; one cluster for each number   10 80
 #   EACH        renders a second for each follower             60

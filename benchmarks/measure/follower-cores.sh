@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # One follower on many cores against itself on one, with about 5% misses and one write for every 500 items read. Every answer
-# is checked. The leader and the generators share the other cores, and need about as many as the follower has.
+# is checked. The leader and the load generators share the other cores, and need about as many as the follower has.
 #
 #   CORES     16
 #   OBJECTS   1500000; the cache has room for about half

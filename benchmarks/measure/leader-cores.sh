@@ -3,7 +3,7 @@
 # other cores, and caches so small that nearly every read misses. The leader's own cache holds a tenth of the objects.
 #
 #   CORES       8
-#   FOLLOWERS   8, each with one thread and one generator
+#   FOLLOWERS   8, each with one thread and one load generator
 liana_only=yes
 . "$(dirname "$0")/../lib/compare.sh"
 . benchmarks/lib/nodes.sh

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Loads the main job's graph, and reports the rate, what the leaders wrote to disk, and their peak memory. Linux only.
+# Loads the feed benchmark's graph, and reports the rate, what the leaders wrote to disk, and their peak memory. Linux only.
 #
 #   LEADER_MEMORY   each leader's --memory    that of `make bench`
 #

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # One region of three leaders. One of them misses the whole load, and catches up from the log. Then it loses its disk,
-# and is rebuilt from snapshots while the main job's renders go on.
+# and is rebuilt from snapshots while the feed benchmark's renders go on.
 #
 #   RATE            renders a second during the rebuild    5000
 #   SNAPSHOT_RATE   each leader's --snapshot-rate          its default

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# What a second copy costs the main job. Three regions each have one leader, then two leaders that divide one copy, and
+# What a second copy costs the feed benchmark. Three regions each have one leader, then two leaders that divide one copy, and
 # then two leaders that each hold a copy. It finds the highest rate of each, and then offers them all the same rate.
 # The servers have one half of the cores, and the load generators have the other.
 #

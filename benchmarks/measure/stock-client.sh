@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# What the main job costs the servers when a stock Redis Cluster client drives it, against our own client at the same
+# What the feed benchmark costs the servers when a stock Redis Cluster client drives it, against our own client at the same
 # rate. Their runs alternate on one cluster. The stock client sends each command alone, and then each round as a pipeline.
 # The servers have one half of the cores, and the load generators have the other.
 #

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# In five regions: the rate of loading the main job's graph, a single write's latency beside the round trip that it must
+# In five regions: the rate of loading the feed benchmark's graph, a single write's latency beside the round trip that it must
 # make, the rate of importing links through one region, and 50,000 likes a second, with an inverse, of one post.
 #
 #   LINKS   to import    2000000

@@ -4,7 +4,7 @@
   late_seconds.py record FOLDER SECONDS GENERATOR_PID   samples the machine and every thread once a second
   late_seconds.py report FOLDER FIRST_SECOND            prints each late period with its samples and the nodes' warnings
 
-FOLDER holds the cluster in dev/, and the generator's report in run.json. FIRST_SECOND is a Unix time.
+FOLDER holds the cluster in dev/, and the load generator's report in run.json. FIRST_SECOND is a Unix time.
 """
 import json
 import sys
@@ -119,7 +119,7 @@ def report(folder, first):
         around = range(period[0], period[-1] + 2)
         delay = max(seconds[number]["start_delay_ms"] for seconds in regions.values() for number in period)
         print(f"seconds {period[0]} to {period[-1]}: late", ", ".join(f"{n} in {region}" for region, n in late_in(period).most_common()))
-        print(f"    at worst, the generator was {delay} ms behind;", describe([samples.get(number, usual) for number in around]))
+        print(f"    at worst, the load generator was {delay} ms behind;", describe([samples.get(number, usual) for number in around]))
         for line in [line for number in around for line in sorted(logged[int(first) + number])][:WARNINGS_SHOWN]:
             print("   ", line)
 

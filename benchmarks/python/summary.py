@@ -63,7 +63,7 @@ def flood(report, peak, length):
     delay = max(second["start_delay_ms"] for second in during)
     return (
         f"{per_second:.0f} renders/s on time, {per_second / int(peak):.0%} of the highest rate ({failed:.0%} of renders "
-        f"failed, and the generators were at most {delay} ms behind); "
+        f"failed, and the load generators were at most {delay} ms behind); "
         f"after it, {recovery(report, 0.999, int(length))}, and the worst has {afterwards:.3%} from second {WINDOW} on"
     )
 

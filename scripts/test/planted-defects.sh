@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Shows that the simulator can fail. It turns on each defect of testing/sim/planted-defects.txt (or those named), and expects
-# the seeds or the scenario tests of `make test` to catch it. JOBS defects run at once, one for each core by default.
+# the seeds or the stories of `make test` to catch it. JOBS defects run at once, one for each core by default.
 #
 # With --check, it only makes sure that the list and the code name the same defects.
 set -euo pipefail
@@ -22,7 +22,7 @@ cargo build --quiet "${flags[@]}"
 stories=$(cargo test "${flags[@]}" --test stories --no-run 2>&1 | sed -n 's/.*Executable.*(\(.*\))$/\1/p')
 [ -x "$stories" ] || { echo "error: the simulator's tests do not build" >&2 && exit 1; }
 
-"$stories" >/dev/null || { echo "error: the scenario tests fail with no defect, so a failure would prove nothing" >&2 && exit 1; }
+"$stories" >/dev/null || { echo "error: the stories fail with no defect, so a failure would prove nothing" >&2 && exit 1; }
 
 try_defect() {
     local seeds=(--seeds 0..2000) caught

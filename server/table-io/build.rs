@@ -1,3 +1,5 @@
+//! Compiles the C++ file system that RocksDB reads its tables through.
+
 use std::env::var;
 
 fn main() {

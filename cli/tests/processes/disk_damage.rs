@@ -26,7 +26,7 @@ fn corrupt(data: &Path, extension: &str) {
 
 /// Damages a standalone server's files of one kind, and starts it again. The server must report the damage,
 /// quarantine the files, and fail `liana status`. Returns how many of its 300 objects it refuses. It must serve the others.
-fn objects_refused_by_a_standalone_server_after_damage(extension: &str, restarts: usize) -> usize {
+fn objects_refused_by_a_standasingle_server_after_damage(extension: &str, restarts: usize) -> usize {
     let env = TestEnv::new();
     let mut writes = RecordedWrites::default();
     let mut server = env.serve("");
@@ -53,18 +53,18 @@ fn objects_refused_by_a_standalone_server_after_damage(extension: &str, restarts
 }
 
 #[test]
-fn a_standalone_server_with_damage_in_its_write_ahead_log_refuses_every_shard() {
-    assert_eq!(objects_refused_by_a_standalone_server_after_damage("log", 0), 300);
+fn a_standasingle_server_with_damage_in_its_write_ahead_log_refuses_every_shard() {
+    assert_eq!(objects_refused_by_a_standasingle_server_after_damage("log", 0), 300);
 }
 
 #[test]
-fn a_standalone_server_with_damage_in_a_table_refuses_the_shards_that_it_touches_and_serves_the_others() {
-    let refused = objects_refused_by_a_standalone_server_after_damage("sst", 1);
+fn a_standasingle_server_with_damage_in_a_table_refuses_the_shards_that_it_touches_and_serves_the_others() {
+    let refused = objects_refused_by_a_standasingle_server_after_damage("sst", 1);
     assert!((1..200).contains(&refused), "{refused} objects are not one or two shards of the four");
 }
 
 #[test]
-fn a_standalone_server_loses_no_data_when_its_auxiliary_files_are_garbled_or_deleted() {
+fn a_standasingle_server_loses_no_data_when_its_auxiliary_files_are_garbled_or_deleted() {
     let env = TestEnv::new();
     let mut writes = RecordedWrites::default();
     let groups = [

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use crate::harness::{Client, DevCluster, List, TestEnv, peak_mebibytes, read_until_closed};
 
-/// How long a flood lasts. This is longer than a follower lets a queue stand before it sheds.
+/// How long a flood lasts. A follower with a long queue begins to shed load sooner than this.
 const FLOOD: Duration = Duration::from_secs(5);
 const SMALL_CLUSTER: &str =
     "--survive nothing --followers 1 --threads 1 --follower-memory 32MiB --leader-memory 32MiB";
@@ -91,7 +91,7 @@ fn endless_large_reads_writes_and_merges_fail_none_of_a_neighbours_commands() {
 }
 
 #[test]
-fn floods_of_writes_on_many_connections_keep_both_nodes_within_their_margins() {
+fn floods_of_writes_on_many_connections_keep_both_nodes_within_their_memory_limits() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a"], 0, SMALL_CLUSTER);
     let large = |id| {

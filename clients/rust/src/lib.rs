@@ -34,8 +34,6 @@
 //! 4. If the follower is slow, the `READ` is also sent to a second follower, and the first answer wins ([`hedging`]).
 //! 5. If an answer is older than an answer that this client has already returned, the `READ` is sent again.
 
-#![warn(missing_docs)]
-
 mod client;
 mod config;
 mod error;

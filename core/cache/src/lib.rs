@@ -24,8 +24,6 @@
 //! **A hit** takes `&self`, and writes nothing once the entry has its three reads. So threads that read one hot entry
 //! do not contend.
 
-#![warn(missing_docs)]
-
 mod arena;
 mod generations;
 mod index;

@@ -52,8 +52,6 @@
 //! | `monitoring` | Counters and status. |
 //! | `timeouts` | The timeouts, with the reason for the length of each. |
 
-#![warn(missing_docs)]
-
 mod admission;
 mod auditor;
 mod context;

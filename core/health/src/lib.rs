@@ -8,8 +8,6 @@
 //!
 //! [`admin`] holds what `liana bootstrap` and `liana recover` exchange with a node.
 
-#![warn(missing_docs)]
-
 pub mod admin;
 
 mod figures;

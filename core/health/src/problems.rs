@@ -12,7 +12,7 @@ const TOO_FAR_BEHIND: Millis = 2000;
 const EXAMPLES: usize = 3;
 
 /// The only problem reported for a cluster whose nodes are all empty, because its shards' other problems follow from
-/// status.
+/// this one.
 pub const NO_HISTORY: &str = "no node has a history, so no shard serves: run `liana bootstrap` if the cluster is new; \
     if it is not, its disks are missing";
 

@@ -40,8 +40,6 @@
 //! 2. Call [`Leader::flush`] once, and run the [`ReadBatch`]es that it returns on any thread.
 //! 3. Give [`Leader::take_output`] to the [`Dispatcher`], which holds the node's connections.
 
-#![warn(missing_docs)]
-
 mod damage;
 mod fills;
 mod forwarding;

@@ -176,7 +176,7 @@ impl Channel {
     /// Proposes the next batch of inverse writes, if the window has room for any.
     fn send(&mut self, (source, destination): ShardPair, router: &mut Router, now: Now) -> Result<()> {
         let Some(replica) = router.store.replica(source) else { return Ok(()) };
-        // A replica that has diverged may have applied writes that the shard's true history does not have.
+        // A replica that has diverged may have applied writes that the rest of its group never committed.
         if replica.loss(now) == Some(Loss::Divergence) {
             return Ok(());
         }

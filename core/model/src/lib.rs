@@ -38,8 +38,6 @@
 //! | [`cluster`] | The cluster config: the nodes, where each shard's replicas go, and which follower owns each slot. |
 //! | `replication` | Log [commands](command), [tokens](token), [subscriptions], [histories](history), [recovery] and [scans](scan). |
 
-#![warn(missing_docs)]
-
 pub mod cluster;
 mod graph;
 mod replication;

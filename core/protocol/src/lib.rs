@@ -11,8 +11,6 @@
 //!
 //! All input is untrusted. Malformed bytes give an error, and never a panic or an unbounded allocation.
 
-#![warn(missing_docs)]
-
 pub mod buffer;
 pub mod peer;
 pub mod resp;

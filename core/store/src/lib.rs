@@ -46,8 +46,6 @@
 //! | `replica` | What Liana adds to Raft: ranked elections, recovering voters, loss detection, idle shards and snapshots. |
 //! | `store` | Runs many replicas together, and shares the node's disk, memory and network among them. |
 
-#![warn(missing_docs)]
-
 pub mod engine;
 
 mod assignment;

@@ -17,8 +17,6 @@
 //!
 //! The node owns the sockets and TLS, and calls [`router`] for the routes.
 
-#![warn(missing_docs)]
-
 pub mod survey;
 
 mod api;

@@ -20,8 +20,6 @@
 //! clock, pacing, slow_steps time
 //! ```
 
-#![warn(missing_docs)]
-
 mod admin;
 mod clock;
 mod context;

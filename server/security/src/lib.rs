@@ -15,8 +15,6 @@
 //!
 //! A node loads its files as an [`Identity`]. The `liana` program's own commands connect with [`Credentials`].
 
-#![warn(missing_docs)]
-
 pub mod cli;
 
 mod credentials;

@@ -18,8 +18,6 @@
 //! threads is about to wait for the disk ([`WaitObserver`]). And it pads the write-ahead log with zeros, so that a
 //! sync seldom has to save a new file length (`file_system.cc`).
 
-#![warn(missing_docs)]
-
 #[cfg(target_os = "linux")]
 mod linux;
 #[cfg(not(target_os = "linux"))]

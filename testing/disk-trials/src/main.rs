@@ -14,8 +14,6 @@
 //! files differ between runs. The folder of a failed trial is therefore kept, with the nodes' logs and a
 //! `trial.log` of each step.
 
-#![warn(missing_docs)]
-
 mod client;
 mod cluster;
 mod damage;

@@ -22,8 +22,6 @@
 //!
 //! The server implements these rules in `core/store`. A change to either must be made in both.
 
-#![warn(missing_docs)]
-
 pub mod bounds;
 pub mod check;
 pub mod cluster;

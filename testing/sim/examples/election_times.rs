@@ -33,9 +33,9 @@ fn main() {
                 |time: fn(&Run) -> Micros| 100 * runs.iter().map(time).sum::<u64>() / (RUNS * WATCHED_FOR);
             let median = elected(&runs[runs.len() / 2]);
             let worst = elected(&runs[runs.len() - 1]);
-            let led = percent(|run| run.with_primary);
+            let with_primary = percent(|run| run.with_primary);
             let current = percent(|run| run.all_current);
-            println!("{voters:6}{:11} ms{median:>22}{worst:>11}{led:14}%{current:16}%", sync / MS);
+            println!("{voters:6}{:11} ms{median:>22}{worst:>11}{with_primary:14}%{current:16}%", sync / MS);
         }
     }
 }

@@ -40,8 +40,6 @@
 //! different run, and the seeds that once found bugs then no longer cover them. Give a new feature a forked
 //! generator.
 
-#![warn(missing_docs)]
-
 pub mod clients;
 pub mod history;
 pub mod world;

@@ -20,8 +20,6 @@
 //!    so a node that has restarted since, perhaps with another disk, rejects it. A node answers an order only after it
 //!    has synced the result.
 
-#![warn(missing_docs)]
-
 pub mod bootstrap;
 pub mod reconfigure;
 pub mod recover;

@@ -21,8 +21,6 @@
 //! graph                  the generated graph
 //! ```
 
-#![warn(missing_docs)]
-
 mod celebrity;
 mod check;
 mod cli;
@@ -102,7 +100,7 @@ fn drive(target: &impl Target, setup: &Setup, action: &Action) -> anyhow::Result
                 }
                 None => Pace::Open(share(*rate)),
             };
-            let trial = Trial { pace, lead_in: seconds(*warm_up), length: seconds(measure.seconds) };
+            let trial = Trial { pace, warm_up: seconds(*warm_up), length: seconds(measure.seconds) };
             publish(&bench.run(trial)?, measure.json.as_deref())
         }
         Action::Peak(Peak { warm_up, budget, measure, .. }) => {

@@ -11,8 +11,6 @@
 //!
 //! The `files` module reads and writes rows, which are objects or links, as CSV and as JSON lines.
 
-#![warn(missing_docs)]
-
 pub mod backup;
 pub mod check;
 pub mod export;

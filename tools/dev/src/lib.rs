@@ -14,8 +14,6 @@
 //! kill, pause and stall a node, and a preloaded library slows its disk. All traffic between nodes passes through a TCP
 //! relay, which adds the delay between regions and holds traffic during a network partition.
 
-#![warn(missing_docs)]
-
 mod cluster_file;
 mod control;
 pub mod dev;

@@ -23,8 +23,6 @@
 //! behind the same bug in the checker. It shares only the code for TLS and authentication, and uses the Rust
 //! client only as a subject of the test.
 
-#![warn(missing_docs)]
-
 mod analysis;
 pub mod checkers;
 mod command;

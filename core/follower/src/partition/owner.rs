@@ -13,6 +13,9 @@ use crate::shared::{PartitionView, Shared};
 
 /// One share of a follower's shards, with their cache.
 ///
+/// All threads read the cache through a shared view. To change the cache, the owner *withdraws* that view from
+/// the readers, and afterwards *publishes* it again.
+///
 /// In each iteration the owner calls [`handle`](Partition::handle), [`publish`](Partition::publish),
 /// [`submit`](Partition::submit) for each job, [`tick`](Partition::tick) if a tick is due, and
 /// [`flush`](Partition::flush). It then collects [`take_jobs`](Partition::take_jobs) and

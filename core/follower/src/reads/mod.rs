@@ -18,7 +18,8 @@
 //! 4. If the cache cannot answer, the read joins the item's one *fetch*. The leader sends a fill on the
 //!    stream, which is cached and answers all the readers. Links that lie too deep in a list to be cached are
 //!    requested by an *uncached query* instead, in [pages] if they are large.
-//! 5. If the source is slow and the region has a second copy, the miss is [hedged](hedges).
+//! 5. If the source is slow and the region has a second copy, the miss is [hedged](hedges). While the source
+//!    is silent, new misses are *diverted*: they go to the second copy first.
 //! 6. [`replies`] checks that the answer is no older than what the connection has seen, and encodes it.
 //!
 //! A miss survives a change of source: it is sent again on the new stream, or starts again at step 1 after a

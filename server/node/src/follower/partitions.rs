@@ -92,7 +92,7 @@ impl<'a> PartitionRunner<'a> {
         !self.follow_up_jobs.is_empty()
     }
 
-    /// Ends the thread's own iteration. Returns the worker, if any, that was sent mail without being notified.
+    /// Ends the thread's own iteration. Returns the worker, if any, that was sent items without being notified.
     pub fn take_sleeper(&mut self) -> Option<usize> {
         self.may_run_sleeper = false;
         self.sleeper.take()

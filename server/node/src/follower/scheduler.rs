@@ -25,7 +25,7 @@ const EVENTS_PER_POLL: usize = 1024;
 pub trait EventLoop<'a>: Send {
     fn worker(&mut self) -> &mut Worker<'a>;
 
-    /// How long the thread may sleep if no event, mail or tick comes.
+    /// How long the thread may sleep if no socket event, mailbox item or tick comes.
     fn poll_timeout(&self) -> Duration;
 
     /// Starts an iteration, and returns whether a tick is due. Only the worker's own thread runs this step.

@@ -9,15 +9,15 @@ use liana_protocol::resp::Value as Reply;
 pub struct PartialReply {
     items: Vec<Reply>,
     /// Whether the reply is one value, and not an array of answers.
-    is_lone: bool,
+    is_single: bool,
 }
 
 impl PartialReply {
     /// `items` is the number of items that the command named.
     pub fn new(reply: Reply, items: usize) -> PartialReply {
         match reply {
-            Reply::Array(answers) if items > 1 => PartialReply { items: answers, is_lone: false },
-            lone => PartialReply { items: vec![lone], is_lone: true },
+            Reply::Array(answers) if items > 1 => PartialReply { items: answers, is_single: false },
+            single => PartialReply { items: vec![single], is_single: true },
         }
     }
 
@@ -33,6 +33,6 @@ impl PartialReply {
     }
 
     pub fn into_reply(mut self) -> Reply {
-        if self.is_lone { self.items.remove(0) } else { Reply::Array(self.items) }
+        if self.is_single { self.items.remove(0) } else { Reply::Array(self.items) }
     }
 }

@@ -59,7 +59,7 @@ fn a_read_that_meets_damage_is_answered_by_another_replica_and_never_as_absent()
 /// A replica that starts again empty forgets the term, so it accepts a deposed primary's uncommitted entries. The
 /// true primary's heartbeat then tells it to commit up to an index, without comparing logs.
 #[test]
-fn a_heartbeat_does_not_commit_a_deposed_primary_s_entries_on_a_replica_that_was_damaged() -> Checked {
+fn a_heartbeat_does_not_commit_the_entries_of_a_deposed_primary_on_a_replica_that_was_damaged() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
     let client = cluster.connect(HOME.follower);
@@ -150,8 +150,8 @@ fn empty_voters_do_not_elect_the_one_that_is_left_and_the_right_disks_end_the_re
 }
 
 #[test]
-fn a_lone_server_whose_engine_has_lost_synced_writes_refuses() -> Checked {
-    let (mut cluster, id) = start_cluster(lone_server())?;
+fn a_single_server_whose_engine_has_lost_synced_writes_refuses() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
     let old_disk = cluster.world.back_up(HOME.leader);
     save(&mut cluster, HOME.follower, put(id, "lost"))?;
 
@@ -219,7 +219,7 @@ fn a_damaged_copy_exposes_old_disks_and_is_not_deleted() -> Checked {
 /// The node starts again from its cluster file, which is from before the shard moved to it.
 #[test]
 fn a_node_that_loses_its_cluster_config_with_its_manifest_keeps_its_copy() -> Checked {
-    let (mut cluster, id) = start_cluster(lone_server())?;
+    let (mut cluster, id) = start_cluster(single_server())?;
     save(&mut cluster, HOME.follower, put(id, "the last copy"))?;
     let edits = [add_node(cluster.world.topology(), 0, Role::Leader), Edit::Remove(HOME.leader)];
     reconfigure(&mut cluster, &edits, 30 * SECOND)?;
@@ -277,7 +277,7 @@ fn a_loss_that_nothing_survives_to_show_goes_unnoticed() -> Checked {
 /// The primary sends the learner a snapshot that ends there. The snapshot has the learner's nonce and a lower
 /// version, so it looks merely old, but Raft would install it. That needs a short log and slow syncs.
 #[test]
-fn a_snapshot_from_voters_with_old_disks_does_not_overwrite_a_learner_s_later_write() -> Checked {
+fn a_snapshot_from_voters_with_old_disks_does_not_overwrite_a_later_write_on_a_learner() -> Checked {
     let voters = [0, 1, 2];
     for (sync, seed) in
         [30 * MS, 100 * MS, 300 * MS].into_iter().flat_map(|sync| (0..10).map(move |seed| (sync, seed)))

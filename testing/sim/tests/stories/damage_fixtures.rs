@@ -16,7 +16,7 @@ pub fn voter_and_learner() -> Setup {
     Setup::standard(2, Survive::Nothing)
 }
 
-pub fn lone_server() -> Setup {
+pub fn single_server() -> Setup {
     Setup::standard(1, Survive::Nothing)
 }
 

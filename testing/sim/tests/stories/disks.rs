@@ -31,7 +31,7 @@ fn a_voter_with_an_old_disk_does_not_help_to_lose_a_write() -> Checked {
 }
 
 #[test]
-fn nothing_is_lost_when_all_the_power_goes_and_the_leader_s_disk_with_it() -> Checked {
+fn nothing_is_lost_when_all_the_power_goes_and_the_disk_of_the_leader_with_it() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
 

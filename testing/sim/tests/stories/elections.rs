@@ -142,7 +142,7 @@ fn a_candidate_whose_disk_hangs_does_not_hold_up_the_election() -> Checked {
 /// The next voter in rank is delayed by about its head start, so that it campaigns together with the voter
 /// after it.
 #[test]
-fn voters_that_need_each_other_s_votes_do_not_split_the_vote() -> Checked {
+fn voters_that_need_each_other_do_not_split_the_vote() -> Checked {
     for regions in [3, 5] {
         for lateness in (300..800).step_by(20) {
             let mut setup = Setup::standard(regions, Survive::Region);

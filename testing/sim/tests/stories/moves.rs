@@ -99,7 +99,7 @@ fn with_two_copies_no_miss_waits_while_each_leader_restarts() -> Checked {
 }
 
 #[test]
-fn a_region_s_only_leader_answers_misses_for_as_long_as_it_hands_over() -> Checked {
+fn the_only_leader_of_a_region_answers_misses_for_as_long_as_it_hands_over() -> Checked {
     for leader in (0..10).step_by(2) {
         let mut cluster = five_regions(1)?;
         let mut readers = Readers::new(&cluster);

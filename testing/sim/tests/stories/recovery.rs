@@ -29,7 +29,7 @@ fn add(cluster: &mut Cluster) -> Checked<Id> {
 }
 
 #[test]
-fn a_learner_s_copy_replaces_a_lost_voter_and_a_token_for_a_lost_write_still_works() -> Checked {
+fn the_copy_on_a_learner_replaces_a_lost_voter_and_a_token_for_a_lost_write_still_works() -> Checked {
     let (mut cluster, id) = start_cluster(voter_and_learner())?;
     save(&mut cluster, HOME.follower, put(id, "on the learner"))?;
     cluster.run_for(SECOND)?;
@@ -51,7 +51,7 @@ fn a_learner_s_copy_replaces_a_lost_voter_and_a_token_for_a_lost_write_still_wor
 /// No survivor has seen the lost write, so the new history starts ten minutes below its version.
 #[test]
 fn a_token_for_a_lost_write_works_even_if_a_fast_clock_gave_its_version() -> Checked {
-    let (mut cluster, id) = start_cluster(lone_server())?;
+    let (mut cluster, id) = start_cluster(single_server())?;
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
     let old_disk = cluster.world.back_up(HOME.leader);
     cluster.world.set_clock(HOME.leader, 600 * SECOND as i64);
@@ -133,8 +133,8 @@ fn a_recovery_keeps_an_acknowledged_write_that_the_copy_had_not_applied() -> Che
 }
 
 #[test]
-fn a_lone_server_loses_only_the_unreadable_link_and_counts_the_list_again() -> Checked {
-    let (mut cluster, id) = start_cluster(lone_server())?;
+fn a_single_server_loses_only_the_unreadable_link_and_counts_the_list_again() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
     (1..=100).try_for_each(|id2| save(&mut cluster, HOME.follower, link(id, TAG, id2, id2)))?;
 
     // The rows end with the list's 100 links, and then their 100 times.
@@ -151,7 +151,7 @@ fn a_lone_server_loses_only_the_unreadable_link_and_counts_the_list_again() -> C
 /// If the log were applied again, the check in `Cluster::recover` would find the object twice, under two ids.
 #[test]
 fn a_copy_that_no_longer_knows_its_progress_does_not_apply_its_log_again() -> Checked {
-    let mut cluster = Cluster::ready(lone_server())?;
+    let mut cluster = Cluster::ready(single_server())?;
     let id = add(&mut cluster)?;
     let shard = cluster.world.topology().shard_of(id);
     let progress = rows(&cluster, HOME.leader, shard, Space::Graph).remove(0);
@@ -165,7 +165,7 @@ fn a_copy_that_no_longer_knows_its_progress_does_not_apply_its_log_again() -> Ch
 
 #[test]
 fn new_versions_are_above_the_surviving_items_even_if_only_those_items_remember_them() -> Checked {
-    let (mut cluster, id) = start_cluster(lone_server())?;
+    let (mut cluster, id) = start_cluster(single_server())?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;
     let old_version = cluster.model.items.latest(Key::object(id)).version;
     let progress = rows(&cluster, HOME.leader, SHARD, Space::Graph).remove(0);
@@ -192,7 +192,7 @@ fn damage_to_the_inventory_that_nobody_has_found_does_not_stop_a_recovery() -> C
 
 #[test]
 fn two_recoveries_from_the_same_old_disk_do_not_hand_out_the_same_ids() -> Checked {
-    let mut cluster = Cluster::ready(lone_server())?;
+    let mut cluster = Cluster::ready(single_server())?;
     let mut old_disk = cluster.world.back_up(HOME.leader);
     let mut ids = Vec::new();
     for round in 0..3 {

@@ -22,7 +22,7 @@ fn is_sent_to_far_follower(cluster: &mut Cluster, id: Id, data: usize) -> Checke
 }
 
 #[test]
-fn a_follower_is_sent_an_item_s_changes_only_while_the_item_is_being_read() -> Checked {
+fn a_follower_is_sent_the_changes_to_an_item_only_while_the_item_is_being_read() -> Checked {
     // With no room for subscriptions to single items, the follower subscribes to a whole slot.
     for items_per_slot in [32, 0] {
         let unsubscribe_policy = UnsubscribePolicy { items_per_slot, grace: 500, few_followers: 0 };

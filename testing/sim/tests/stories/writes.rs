@@ -94,8 +94,7 @@ fn a_write_that_waits_for_its_inverse_outlasts_a_handover_and_holds_up_no_other(
 }
 
 #[test]
-fn a_write_outlasts_its_follower_s_move_to_a_nearer_replica_and_a_failover_of_its_inverse_s_shard() -> Checked
-{
+fn a_write_outlasts_a_move_to_a_nearer_replica_and_a_failover_of_the_destination_shard() -> Checked {
     let (mut cluster, _) = start_cluster(three_regions())?;
     cluster.world.block_packets(&[NEAR.leader], &[NEAR.follower]);
     cluster.run_for(4 * SECOND)?;

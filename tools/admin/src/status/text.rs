@@ -58,8 +58,8 @@ fn damage(status: &Status) -> Option<String> {
     }
     let affected = status.nodes.iter().filter(|node| node.damage != DamageReport::default());
     let rows = affected.map(|node| {
-        let DamageReport { found, repaired, rebuilding, copies_quarantined: copies_set_aside } = node.damage;
-        let counts = [found, repaired, rebuilding as u64, copies_set_aside as u64];
+        let DamageReport { found, repaired, rebuilding, copies_quarantined } = node.damage;
+        let counts = [found, repaired, rebuilding as u64, copies_quarantined as u64];
         [node.member.name.clone()].into_iter().chain(counts.map(|count| count.to_string())).collect()
     });
     Some(table(&["NODE", "REPLICAS FOUND DAMAGED", "REPAIRED", "REBUILDING", "QUARANTINED COPIES"], rows))

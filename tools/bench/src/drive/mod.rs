@@ -46,7 +46,7 @@ pub struct Trial {
     /// The rate is the total over all regions; the number in flight is for each thread.
     pub pace: Pace,
     /// Load is offered, and answers are checked, for this long before measuring starts.
-    pub lead_in: Duration,
+    pub warm_up: Duration,
     pub length: Duration,
 }
 
@@ -91,7 +91,7 @@ impl<T: Target> Bench<'_, T> {
             origin: Instant::now() + TIME_TO_CONNECT,
             origin_unix: unix_time() + TIME_TO_CONNECT,
         };
-        let window = trial.lead_in..trial.lead_in + trial.length;
+        let window = trial.warm_up..trial.warm_up + trial.length;
         let pace = trial.pace.split(worker_regions.len());
         let drive = |number: usize, region: usize| {
             let client = self.target.connect(&regions[region], &self.graph.payloads)?;

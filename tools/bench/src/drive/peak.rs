@@ -14,7 +14,7 @@ const FIRST_SHARE: f64 = 0.7;
 const MIN_FIRST_RATE: f64 = 10.0;
 /// Until a trial fails, each trial raises the rate by this factor.
 const GROWTH: f64 = 1.4;
-const LEAD_IN: Duration = Duration::from_secs(2);
+const TRIAL_WARM_UP: Duration = Duration::from_secs(2);
 /// The search ends when the ratio of a failed rate to a passed rate is this small.
 const PRECISION: f64 = 1.04;
 
@@ -28,7 +28,7 @@ pub fn peak(
 ) -> anyhow::Result<Report> {
     let began = Instant::now();
     let pace = Pace::Closed(WARMING_IN_FLIGHT);
-    let warm = bench.run(Trial { pace, lead_in: warm_up * 3 / 4, length: warm_up / 4 })?;
+    let warm = bench.run(Trial { pace, warm_up: warm_up * 3 / 4, length: warm_up / 4 })?;
     warm.require_right_answers()?;
     println!("warmed up, at {:.0} renders/s in a closed loop", warm.finished_per_second());
     let mut search = Search {
@@ -38,9 +38,9 @@ pub fn peak(
     };
     let mut best = None;
     while let Some(rate) = search.next_rate()
-        && began.elapsed() + LEAD_IN + length <= budget
+        && began.elapsed() + TRIAL_WARM_UP + length <= budget
     {
-        let report = bench.run(Trial { pace: Pace::Open(rate), lead_in: LEAD_IN, length })?;
+        let report = bench.run(Trial { pace: Pace::Open(rate), warm_up: TRIAL_WARM_UP, length })?;
         report.require_right_answers()?;
         println!("{}", report.one_line());
         if report.failure_reason().is_none() {

@@ -47,6 +47,6 @@ impl Harness {
     /// Offers about this many renders, however slow the machine is.
     fn run(&self, renders: u32) -> Report {
         let pace = Pace::Open(f64::from(renders) * 4.0);
-        self.bench().run(Trial { pace, lead_in: Duration::ZERO, length: Duration::from_millis(250) }).unwrap()
+        self.bench().run(Trial { pace, warm_up: Duration::ZERO, length: Duration::from_millis(250) }).unwrap()
     }
 }

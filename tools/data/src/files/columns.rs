@@ -9,10 +9,10 @@ pub type Parsed<T> = Result<T, String>;
 #[derive(Default, clap::Args)]
 #[command(next_help_heading = "Columns, by name or by number from 1")]
 pub struct Columns {
-    /// A link's source id [default: the first column, or the field `id1`]
+    /// The id that a link starts from [default: the first column, or the field `id1`]
     #[arg(long, value_name = "COLUMN", conflicts_with = "objects")]
     pub id1: Option<String>,
-    /// A link's destination id [default: the second column, or the field `id2`]
+    /// The id that a link points to [default: the second column, or the field `id2`]
     #[arg(long, value_name = "COLUMN", conflicts_with = "objects")]
     pub id2: Option<String>,
     /// A link's time, as a whole number [default: `time` if there is one, or else now]

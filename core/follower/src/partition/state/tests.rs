@@ -89,7 +89,8 @@ fn among_a_thousand_nodes_a_follower_dials_only_its_own_region_and_the_other_hol
 
 /// The next advance may create the object, so the absence must not be dated after it.
 #[test]
-fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_advances_in_the_same_turn() {
+fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_advances_in_the_same_iteration()
+ {
     let me = 1;
     let remote_leader = 2;
     let now = Now::default();

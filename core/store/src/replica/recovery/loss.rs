@@ -25,7 +25,7 @@
 //! replica keeps a failover log that says at which version each nonce ended. A learner, a follower or a quarantined
 //! copy that has seen the upper branch reports its position. A replica has proof of a loss if any of these happens:
 //!
-//! - It passes a reported position without passing through it.
+//! - It gets beyond a reported position, and its own history does not contain that position.
 //! - As the primary, it commits an entry that it proposed after the report, and has still not reached the position.
 //! - It is sent an entry or a snapshot that does not follow from what it has applied.
 //!
@@ -129,7 +129,7 @@ impl Replica {
 
     /// Deletes each quarantined copy that the rebuilt replica is known to have passed.
     pub(crate) fn delete_redundant_copies(&mut self, batch: &mut WriteBatch) {
-        if self.inventory.quarantined().is_empty() || !self.has_sound_live_copy() {
+        if self.inventory.quarantined().is_empty() || !self.has_intact_live_copy() {
             return;
         }
         for copy in self.inventory.quarantined().to_vec() {
@@ -139,7 +139,7 @@ impl Replica {
         }
     }
 
-    fn has_sound_live_copy(&self) -> bool {
+    fn has_intact_live_copy(&self) -> bool {
         fail::fail_point!("copy-deleted-before-rebuild", |_| true);
         !self.is_rebuilding() && !self.inventory.diverged
     }

@@ -1,4 +1,4 @@
-//! What happens when a replica's disk no longer holds what the replica once promised.
+//! What happens when a replica's disk no longer holds what the replica once acknowledged.
 //!
 //! Raft assumes that a node never forgets what it has synced. Real disks do: they are replaced, damaged, or restored
 //! from an old volume snapshot. Liana distinguishes three cases, from mild to grave.

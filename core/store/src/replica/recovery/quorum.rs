@@ -1,4 +1,4 @@
-//! Keeps a voter that may have forgotten its promises from breaking Raft's safety.
+//! Keeps a voter that may have forgotten its votes and entries from breaking Raft's safety.
 //!
 //! # The problem
 //!
@@ -20,9 +20,9 @@
 //! 3. **Unanimity does not count if a majority is known to have lost data.** The second rule assumes that only a
 //!    minority has forgotten anything. A replica that is empty, damaged or rolled back knows that it has, and says that
 //!    it is *rebuilding*. The other voters are *intact*, and they must be a majority.
-//! 4. **A replica has recovered when it applies an entry that carries its boot nonce.** The primary puts the nonces of
+//! 4. **A replica stops recovering when it applies an entry with its boot nonce.** The primary puts the nonces of
 //!    its recovering peers into each entry. Such an entry was proposed after the replica started, and was committed
-//!    without relying on it, so the replica now holds all that it ever promised.
+//!    without relying on it, so the replica now holds all that it ever acknowledged.
 //!
 //! During joint consensus, "every voter" means those of both sets.
 //!

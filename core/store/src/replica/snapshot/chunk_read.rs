@@ -52,7 +52,7 @@ impl ChunkRead {
     /// Reads from the engine, and may block. Damage is no error here: it only ends the transfer.
     pub fn run(self) -> Result<ChunkReadResult> {
         let chunks = match self.scan() {
-            // The view is an old one, so the replica's present rows may be sound. If they are not, the engine reports
+            // The view is an old one, so the replica's present rows may be intact. If they are not, the engine reports
             // the damage, and the next tick quarantines the copy.
             Err(DiskError::Damaged(_)) => None,
             chunks => Some(chunks?),

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# What the number of shards costs the main job: the servers' CPU for a render, at one rate. The runs alternate.
+# What the number of shards costs the feed benchmark: the servers' CPU for a render, at one rate. The runs alternate.
 #
 #   SHARDS   the numbers to try                       20 255 1024 4096
 #   RATE     renders a second, in all five regions    40000

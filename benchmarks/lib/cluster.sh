@@ -1,13 +1,15 @@
-# Sourced after graph.sh, with $port set. It starts the main job's cluster, and gives the flags that drive it as $load and $threads.
+# Sourced after graph.sh, with $port set. It starts the feed benchmark's cluster, and sets $load and $threads to
+# the flags that drive it.
 #
-#   GENERATORS      threads for each region that offer the load
+#   GENERATORS      the load generator's threads for each region
 #   STOCK_CLIENTS   if set, send each read to any follower, instead of routing it as our clients do
 
-# One generator thread offers about 100,000 renders/s. Either way, a follower gets two connections for reads.
+# One thread of the load generator can send about 100,000 renders/s. With one thread or with two, each follower gets
+# two connections for reads.
 threads=${GENERATORS:-$((cores < 16 ? 1 : 2))}
-generators=(--connections $((threads < 2 ? 2 : 1)))
-[ -n "${STOCK_CLIENTS:-}" ] || generators+=(--route)
-load=(--address "127.0.0.1:$port" "${graph[@]}" "${generators[@]}")
+client_flags=(--connections $((threads < 2 ? 2 : 1)))
+[ -n "${STOCK_CLIENTS:-}" ] || client_flags+=(--route)
+load=(--address "127.0.0.1:$port" "${graph[@]}" "${client_flags[@]}")
 
 # If $server_cores is set, the cluster keeps that many cores to itself, and all that the script starts later gets the others.
 all_cpus=($(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))' 2>/dev/null || true))

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# The whole job in one region: Liana against Redis as a look-aside cache over PostgreSQL. Both get the same
+# The feed benchmark in one region: Liana against Redis as a look-aside cache over PostgreSQL. Both get the same
 # graph, traffic and cores, and fsync every write. Redis gets the followers' memory, and PostgreSQL the leader's.
 #
-#   CORES        for all of a side's servers    4, or 1 on a small machine
+#   CORES        for each system's servers      4, or 1 on a small machine
 #   PEAK_FLAGS   for `liana bench peak`
 #   WORKLOAD, USERS and CACHE_SHARE are in ../lib/graph.sh.
 . "$(dirname "$0")/../lib/compare.sh"
@@ -24,7 +24,7 @@ start_caches() {
 }
 
 create_postgres "$cache_kib"
-echo "Loading PostgreSQL, which alone is spared fsync while it loads."
+echo "Loading PostgreSQL, with fsync off during the load. Liana loads with fsync on."
 start_postgres "0-$((cores - 1))" off
 start_caches
 "$liana" bench load "${look_aside[@]}" "${graph[@]}" --threads "$server_cores"
@@ -33,13 +33,13 @@ start_postgres "$pinned" on
 start_caches
 
 echo "Loading Liana."
-# As many followers as there are Redis servers, and they too share the memory.
+# There are as many followers as Redis servers, and they divide the same memory.
 followers=$cache_servers
 start_liana --threads $((server_cores / cache_servers)) --follower-memory "$((cache_kib / cache_servers))KiB" --leader-memory "${cache_kib}KiB"
 "$liana" bench load --address "127.0.0.1:$port" "${graph[@]}" --threads "$server_cores"
 pin $follower "$leader"
 
-# peak NAME FLAGS... finds one side's highest rate, and records it in total and for each core.
+# peak NAME FLAGS... finds one system's highest rate, and records it in total and for each core.
 peak() {
     "$liana" bench peak "${@:2}" "${graph[@]}" --threads "$server_cores" ${PEAK_FLAGS:---warm-up 15 --seconds 6 --budget 75} |
         tee "$scratch/peak"

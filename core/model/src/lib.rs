@@ -38,8 +38,6 @@
 //! | [`cluster`] | The cluster config: the nodes, where each shard's replicas go, and which follower owns each slot. |
 //! | `replication` | Log [commands](command), [blocks](block), [purges](purge), [tokens](token), [subscriptions], [histories](history), [recovery], [scans](scan) and the change [feed]. |
 
-#![warn(missing_docs)]
-
 pub mod cluster;
 mod graph;
 mod replication;

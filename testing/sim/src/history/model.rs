@@ -50,6 +50,8 @@ pub struct Model {
     /// By source shard and destination shard.
     pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
     pub(super) purges: Purges,
+    /// The shard and version of each inverse write that has been executed.
+    pub(super) inverse_write_versions: BTreeSet<(ShardId, Version)>,
     /// When the entry that is being executed was first applied.
     pub(super) now: Micros,
     /// The names of the link types that have been defined.
@@ -70,6 +72,7 @@ impl Model {
             topology,
             outboxes: BTreeMap::new(),
             purges: Purges::default(),
+            inverse_write_versions: BTreeSet::new(),
             now: 0,
             types: BTreeSet::new(),
             effects: 0,

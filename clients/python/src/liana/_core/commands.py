@@ -6,14 +6,14 @@ from typing import NamedTuple
 from ..errors import LianaError, UnknownOutcome
 from .attempts import Attempts, is_transient
 from .region import Region
-from .steps import Lane, NoAnswer, Outcome, Plan, Request, Words
+from .steps import ConnectionKind, NoAnswer, Outcome, Plan, Request, Words
 
 
 class Command(NamedTuple):
     """A command that is safe to repeat. `id` only chooses the follower."""
 
     id: int
-    lane: Lane
+    kind: ConnectionKind
     words: Words
     queued: Sequence[Words] = ()
     is_write: bool = False
@@ -26,7 +26,7 @@ def send_with_retries(region: Region, commands: Sequence[Command], attempts: Att
         yield from region.discover(attempts)
     outcomes: list[Outcome] = [None] * len(commands)
     # The writes of which some attempt may have taken effect.
-    in_doubt: set[int] = set()
+    is_outcome_unknown: set[int] = set()
     waiting = list(range(len(commands)))
     while True:
         requests = _route(region, [commands[at] for at in waiting], attempts)
@@ -35,12 +35,12 @@ def send_with_retries(region: Region, commands: Sequence[Command], attempts: Att
         for at, request, outcome in zip(waiting, requests, replies, strict=True):
             outcomes[at] = outcome
             if not isinstance(outcome, LianaError):
-                in_doubt.discard(at)
+                is_outcome_unknown.discard(at)
             elif is_transient(outcome):
                 attempts.failed_at(request.address, outcome)
                 again.append(at)
-                if commands[at].is_write and _leaves_doubt(outcome):
-                    in_doubt.add(at)
+                if commands[at].is_write and _may_have_applied(outcome):
+                    is_outcome_unknown.add(at)
         waiting = again
         if not waiting or not (pause := attempts.after(outcomes[waiting[0]])):
             break
@@ -48,7 +48,7 @@ def send_with_retries(region: Region, commands: Sequence[Command], attempts: Att
 
     if not any(isinstance(outcome, LianaError) for outcome in outcomes):
         region.succeeded(attempts)
-    for at in in_doubt:
+    for at in is_outcome_unknown:
         outcomes[at] = _unknown_outcome(outcomes[at], commands[at].once)
     return outcomes
 
@@ -56,10 +56,10 @@ def send_with_retries(region: Region, commands: Sequence[Command], attempts: Att
 def _route(region: Region, commands: list[Command], attempts: Attempts) -> list[Request]:
     shares = region.divide([command.id for command in commands], attempts)
     addresses = {at: address for address, share in shares.items() for at in share}
-    return [Request(addresses[at], it.lane, it.words, queued=it.queued) for at, it in enumerate(commands)]
+    return [Request(addresses[at], it.kind, it.words, queued=it.queued) for at, it in enumerate(commands)]
 
 
-def _leaves_doubt(error: LianaError) -> bool:
+def _may_have_applied(error: LianaError) -> bool:
     return error.sent if isinstance(error, NoAnswer) else isinstance(error, UnknownOutcome)
 
 

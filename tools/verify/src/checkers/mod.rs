@@ -19,6 +19,7 @@ mod one_order;
 mod outlive_the_wan;
 mod own_writes;
 mod pipelines;
+mod purges;
 mod saved;
 mod verdict;
 
@@ -66,6 +67,7 @@ pub fn check(history: &History, tolerances: Tolerances) -> Report {
         new_ids::check(analysis),
         pipelines::check(analysis),
         blocks::check(analysis),
+        purges::check(history),
         answers::on_time(history),
         answers::well_formed(history),
     ];

@@ -5,6 +5,7 @@ mod fault;
 mod file;
 mod item;
 mod operation;
+mod purge;
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +16,7 @@ pub use operation::{
     Ack, Answer, Change, Exchange, Failure, FailureCode, Freshness, Operation, OperationId, Placement,
     Purpose, Read, Write,
 };
+pub use purge::{PurgeTrial, Remains};
 
 /// A duration in microseconds, or a time in microseconds since the recording began.
 pub type Micros = u64;
@@ -38,6 +40,8 @@ pub struct History {
     pub faults: Vec<Fault>,
     /// Every operation, sorted by id. On each connection, that is the order of sending.
     pub operations: Vec<Operation>,
+    /// The purges, whose commands are not among the operations.
+    pub purges: Vec<PurgeTrial>,
 }
 
 /// The facts about a run that are fixed before the load starts.

@@ -39,6 +39,9 @@ pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Re
         request(&mut socket, [args!["LINK.DEFINE", kind.name()], inverse.unwrap_or_default()].concat())
             .await?;
     }
+    for definition in super::purger::definitions() {
+        request(&mut socket, definition).await?;
+    }
     let mut setup = Setup {
         started_at: clock.unix,
         seed: options.seed,

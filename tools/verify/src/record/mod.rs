@@ -16,6 +16,7 @@ mod hedged;
 mod keys;
 mod payload;
 mod probe;
+mod purger;
 mod read_back;
 mod reader;
 mod recent_writes;
@@ -111,17 +112,20 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
     write_initial_data(&recorder, keys, &mut rng).await;
 
     let clients = start_clients(&recorder, options, keys, &mut rng);
+    let purger = tokio::spawn(purger::run(recorder.clone(), keys));
     eprintln!("sending load to {} followers for {} s", recorder.followers.len(), options.seconds);
     let (mut faults, nemesis_outcome) = run_nemesis(&recorder, options).await;
     recorder.end_load();
     clients.join_all().await;
     eprintln!("reading every item back at every follower");
     let outcome = nemesis_outcome.and(read_back::read_back(&recorder).await);
+    let mut purges = purger.await?;
+    purger::read_back(&mut purges, &options.connect).await;
     faults.extend(removals::faults(&recorder).await);
 
     let mut operations = Vec::from_iter(std::mem::take(&mut *recorder.operations()));
     operations.sort_by_key(|operation| operation.id);
-    Ok(Recording { history: History { setup: recorder.setup.clone(), faults, operations }, outcome })
+    Ok(Recording { history: History { setup: recorder.setup.clone(), faults, operations, purges }, outcome })
 }
 
 async fn write_initial_data(recorder: &Arc<Recorder>, keys: Keys, rng: &mut StdRng) {

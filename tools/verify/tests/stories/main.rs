@@ -6,6 +6,7 @@ mod faults;
 mod files;
 mod model;
 mod order;
+mod purges;
 mod sessions;
 mod story;
 mod writes;

@@ -12,7 +12,7 @@ use super::{OutboxCursor, StateMachine};
 use crate::engine::{CopyPrefix, Read, Result, Space, decode, keys};
 
 /// A shard with this many unfinished purges refuses further ones. Every replica holds them all in memory.
-const MAX_PURGES: usize = 16_384;
+pub const MAX_PURGES: usize = 16_384;
 /// Deleting a link rewrites its list's head, so it counts for this much of an entry's cost.
 const COST_PER_LINK: usize = 1 << 10;
 

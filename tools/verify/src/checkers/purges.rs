@@ -29,7 +29,10 @@ fn anomaly(trial: &PurgeTrial) -> Option<String> {
         }
     }
     if found.one_way_links != expected.one_way_links {
-        return Some(format!("left {} links with no inverse, and not {}", found.one_way_links, expected.one_way_links));
+        return Some(format!(
+            "left {} links with no inverse, and not {}",
+            found.one_way_links, expected.one_way_links
+        ));
     }
     if found.has_object != expected.has_object {
         return Some(if found.has_object { "left the object" } else { "deleted the object" }.into());

@@ -1,4 +1,4 @@
-//! The history file. It holds JSON lines: first the setup, then the faults, then the operations.
+//! The history file. It holds JSON lines: first the setup, then the faults, then the operations and the purges.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
@@ -7,7 +7,7 @@ use std::path::Path;
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
 
-use super::{Fault, History, Operation, Setup};
+use super::{Fault, History, Operation, PurgeTrial, Setup};
 
 /// One line of the file. It is generic so that saving can borrow the values, while loading owns them.
 #[derive(Serialize, Deserialize)]
@@ -16,6 +16,7 @@ enum Line<S, F, C> {
     Setup(S),
     Fault(F),
     Operation(C),
+    Purge(PurgeTrial),
 }
 
 impl History {
@@ -25,7 +26,8 @@ impl History {
         let mut file = BufWriter::new(file);
         let faults = self.faults.iter().map(Line::Fault);
         let operations = self.operations.iter().map(Line::Operation);
-        for line in [Line::Setup(&self.setup)].into_iter().chain(faults).chain(operations) {
+        let purges = self.purges.iter().cloned().map(Line::Purge);
+        for line in [Line::Setup(&self.setup)].into_iter().chain(faults).chain(operations).chain(purges) {
             serde_json::to_writer(&mut file, &line)?;
             file.write_all(b"\n")?;
         }
@@ -38,18 +40,20 @@ impl History {
         let mut setup = None;
         let mut faults = Vec::new();
         let mut operations = Vec::new();
+        let mut purges = Vec::new();
         for (index, line) in BufReader::new(file).lines().enumerate() {
             let line: Line<Setup, Fault, Operation> = serde_json::from_str(&line?).with_context(|| {
                 format!("line {} of {} is not a history record", index + 1, path.display())
             })?;
             match line {
                 Line::Setup(found) => setup = Some(found),
+                Line::Purge(trial) => purges.push(trial),
                 Line::Fault(fault) => faults.push(fault),
                 Line::Operation(operation) => operations.push(operation),
             }
         }
         let Some(setup) = setup else { bail!("{} has no setup line", path.display()) };
         operations.sort_by_key(|operation| operation.id);
-        Ok(Self { setup, faults, operations })
+        Ok(Self { setup, faults, operations, purges })
     }
 }

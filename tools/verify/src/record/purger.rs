@@ -87,7 +87,8 @@ impl Purger<'_> {
         for pipeline in writes.chunks(COMMANDS_PER_PIPELINE) {
             self.save(pipeline.to_vec()).await?;
         }
-        let purge = if is_whole_person { args!["OBJ.PURGE", person] } else { args!["LINK.CLEAR", person, TWO_WAY] };
+        let purge =
+            if is_whole_person { args!["OBJ.PURGE", person] } else { args!["LINK.CLEAR", person, TWO_WAY] };
         let result = self.save(vec![purge]).await?;
 
         let new_links: BTreeSet<u64> = (1..=old_links + 1).step_by(NEW_LINK_EVERY as usize).collect();

@@ -9,7 +9,8 @@ const PROMISE: &str = "purges finish";
 /// A person with 100 links is purged, and the link to 7 is added again. `damage` changes what is found in the end.
 fn purge_with(damage: impl FnOnce(&mut Remains)) -> Story {
     let new_links = [7].into();
-    let mut trial = PurgeTrial { person: 1, is_whole_person: true, old_links: 100, result: 1, new_links, remains: None };
+    let mut trial =
+        PurgeTrial { person: 1, is_whole_person: true, old_links: 100, result: 1, new_links, remains: None };
     damage(trial.remains.insert(trial.expected_remains()));
     let mut story = Story::new();
     story.history.purges.push(trial);

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod outbox;
+mod purges;
 mod recovery;
 mod writes;
 

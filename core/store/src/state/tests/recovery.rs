@@ -8,7 +8,7 @@ use crate::engine::{ReadableRows, Space};
 use crate::state::NewHistory;
 
 impl Shard {
-    fn begin_history(&mut self) {
+    pub(super) fn begin_history(&mut self) {
         let new = NewHistory { history: HistoryId(9), term: 9, version: 1 << 40, voter: 0 };
         self.state.begin_history(new, &self.topology, &mut self.batch).unwrap();
     }

@@ -31,6 +31,7 @@ const SLICE_BYTES: usize = 256 << 20;
 /// Decides when a pass is due, and makes it.
 pub struct FullCompaction {
     interval: Duration,
+    pub(super) slice_bytes: usize,
     /// Its time of modification is when the last complete pass began.
     marker: PathBuf,
     /// The next pass begins this long after the last. It is drawn at random, so that leaders do not compact together.
@@ -54,7 +55,14 @@ impl FullCompaction {
         let last_began = modified(&marker).or_else(|_| modified(&rocks.data.join(identity::FILES[0])));
         let last_began = last_began.unwrap_or(UNIX_EPOCH);
         report(rocks, last_began);
-        FullCompaction { interval, marker, wait: draw_wait(interval), last_began, pass: None }
+        FullCompaction {
+            interval,
+            slice_bytes: SLICE_BYTES,
+            marker,
+            wait: draw_wait(interval),
+            last_began,
+            pass: None,
+        }
     }
 
     /// Does the next slice of work, if there is any. Call this every few seconds.
@@ -85,7 +93,7 @@ impl FullCompaction {
 
     fn continue_pass(&mut self, pass: Pass, rocks: &RocksEngine) -> Result<()> {
         let instance = &rocks.view().instance;
-        let end = instance.end_of_slice(pass.next_key.as_deref(), SLICE_BYTES)?;
+        let end = instance.end_of_slice(pass.next_key.as_deref(), self.slice_bytes)?;
         instance.rewrite_tables(Space::Graph, pass.next_key.as_deref(), end.as_deref());
         if end.is_some() {
             self.pass = Some(Pass { next_key: end, ..pass });

@@ -1,0 +1,99 @@
+//! Purges, and the versions of links by which they decide.
+
+use std::collections::BTreeMap;
+
+use liana_model::command::Refusal;
+use liana_model::purge::PurgeTarget;
+
+use super::*;
+use crate::engine::{Engine, ReadableRows};
+use crate::read::Reader;
+use crate::state::purges::MAX_PURGES;
+
+impl Shard {
+    fn purge(&mut self, id: Id) -> CommandResult {
+        let operation = Operation::Purge(PurgeTarget { id, kind: None });
+        self.apply(Command::Write(Write { operation, once: None, expires: Millis::MAX }))
+    }
+
+    /// Reads and applies the next step of the oldest purge. Returns false if there is no purge.
+    fn step_purge(&mut self, mut budget: usize) -> bool {
+        let Some((&version, purge)) = self.state.purges.unfinished.first_key_value() else { return false };
+        let step =
+            Reader::new(self.engine.snapshot()).purge_step(self.state.prefix, (version, purge), &mut budget);
+        self.apply(Command::PurgeSteps(vec![step.unwrap()]));
+        true
+    }
+
+    fn link_versions(&self, list: Key) -> BTreeMap<Id, u64> {
+        let reader = Reader::new(self.engine.snapshot());
+        reader.link_versions(self.state.prefix, list, 0, usize::MAX).unwrap().into_iter().collect()
+    }
+}
+
+#[test]
+fn each_link_keeps_the_version_of_its_last_write_while_its_list_grows_and_shrinks() {
+    let mut shard = Shard::new(0);
+    let list = Key::list(shard.some_id(), LIKES.id);
+    let mut expected = BTreeMap::new();
+    for write in 0..3000 {
+        let id2 = write * 37 % 101;
+        // The list crosses the head's capacity in both directions.
+        if write % 600 < 300 || write % 7 == 0 {
+            shard.add_link(list.id, LIKES, id2, write * 13 % 50);
+            expected.insert(id2, shard.state.watermark().version);
+        } else {
+            shard.edit_link(list.id, LIKES, id2, LinkEdit::Delete);
+            expected.remove(&id2);
+        }
+        assert_eq!(shard.link_versions(list), expected, "after write {write}");
+    }
+}
+
+#[test]
+fn a_purge_goes_on_after_a_restart_and_a_salvage_and_spares_only_the_newer_link() {
+    let mut shard = Shard::new(0);
+    let list = Key::list(shard.some_id(), LIKES.id);
+    for id2 in 0..200 {
+        shard.add_link(list.id, LIKES, id2, id2);
+    }
+    shard.purge(list.id);
+    shard.add_link(list.id, LIKES, 150, 150);
+    shard.step_purge(30);
+    shard.restart();
+    let Shard { topology, engine, batch, state } = &mut shard;
+    ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, topology, batch)).unwrap();
+    batch.write().unwrap();
+
+    while shard.step_purge(30) {}
+    assert_eq!(Vec::from_iter(shard.link_versions(list).into_keys()), [150]);
+    shard.restart();
+    assert!(shard.state.purges.unfinished.is_empty());
+}
+
+#[test]
+fn a_purge_finishes_although_the_ordering_shard_has_lost_the_link() {
+    let (mut source, mut destination) = source_and_destination();
+    let (mut empty_source, _) = source_and_destination();
+    let bob = destination.some_id();
+    source.add_link(source.some_id(), FOLLOWS, bob, 1);
+    source.deliver_all(&mut destination);
+    empty_source.begin_history();
+
+    destination.purge(bob);
+    destination.step_purge(10);
+    destination.deliver_all(&mut empty_source);
+    empty_source.deliver_all(&mut destination);
+    assert!(destination.link_times(Key::list(bob, FOLLOWED_BY)).is_empty());
+    assert!(destination.step_purge(10) && !destination.step_purge(10));
+}
+
+#[test]
+fn a_shard_with_too_many_unfinished_purges_refuses_more() {
+    let mut shard = Shard::new(0);
+    let id = shard.some_id();
+    (0..MAX_PURGES).for_each(|_| _ = shard.purge(id));
+    assert!(matches!(shard.purge(id), CommandResult::Final(Outcome::Refused(Refusal::Overloaded))));
+    shard.step_purge(10);
+    assert!(matches!(shard.purge(id), CommandResult::Final(Outcome::Done(_))));
+}

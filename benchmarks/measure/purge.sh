@@ -7,8 +7,8 @@
 #   ROUNDS    without a failover                                   3
 . "$(dirname "$0")/../lib/measure.sh"
 links=${LINKS:-1000000} percent=${PERCENT:-50}
-# A purge deletes at most 10,000 links a second.
-length=$((links / 10000 + 1))
+# Between these regions, a purge deletes about 5,000 links a second. The renders also cover the compactions after it.
+length=$((links / 4500 + 1))
 
 ask() {
     python3 - "$port" "$@" <<'END'
@@ -55,7 +55,7 @@ done
 add_person 0
 purge &
 for _ in 1 2; do
-    sleep $((length / 4))
+    sleep $((length / 5))
     "$liana" status --connect "127.0.0.1:$port" | grep -A1 'UNFINISHED PURGES' || true
     primary=$(ask LOCATE "$person" | awk '{ print $3 }')
     echo "Killing $primary for 10 s."

@@ -2,6 +2,8 @@
 
 use liana_model::command::{Digest, Receipt, Refusal};
 
+use liana_model::feed::FeedId;
+
 use super::*;
 use crate::engine::Space;
 use crate::timeouts::ONCE_KEY_PERIOD;
@@ -66,12 +68,16 @@ fn a_list_has_rows_for_its_links_only_while_it_is_too_long_for_its_head() {
     for id2 in 0..64 {
         shard.add_link(alice, LIKES, id2, id2);
     }
-    let rows_of_short_list = shard.engine.keys(Space::Graph).len();
+    let rows_besides_feed = |shard: &Shard| {
+        let feed = shard.state.prefix.feed_rows(FeedId::START, FeedId::END);
+        shard.engine.keys(Space::Graph).into_iter().filter(|key| !feed.contains(key)).count()
+    };
+    let rows_of_short_list = rows_besides_feed(&shard);
 
     shard.add_link(alice, LIKES, 64, 64);
-    assert_eq!(shard.engine.keys(Space::Graph).len(), rows_of_short_list + 2 * 65);
+    assert_eq!(rows_besides_feed(&shard), rows_of_short_list + 2 * 65);
 
     // The oldest link is the one that has no room in the head.
     assert_eq!(receipt(shard.edit_link(alice, LIKES, 0, LinkEdit::Delete)).result, 1);
-    assert_eq!(shard.engine.keys(Space::Graph).len(), rows_of_short_list);
+    assert_eq!(rows_besides_feed(&shard), rows_of_short_list);
 }

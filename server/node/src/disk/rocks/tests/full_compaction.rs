@@ -8,8 +8,9 @@ use crate::disk::data_folder::COMPACTED;
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 
 fn is_on_disk(disk: &TestDisk, value: &[u8]) -> bool {
-    let mut files =
-        fs::read_dir(disk.path(STORE)).unwrap().map(|entry| fs::read(entry.unwrap().path()).unwrap());
+    let mut files = fs::read_dir(disk.path(STORE))
+        .unwrap()
+        .map(|entry| fs::read(entry.unwrap().path()).unwrap_or_default());
     files.any(|bytes| bytes.windows(value.len()).any(|part| part == value))
 }
 

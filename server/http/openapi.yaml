@@ -118,8 +118,8 @@ paths:
       parameters: *writeOptions
       responses:
         "200":
-          description: The result is 1 if the object existed, and 0 if not. Its lists are cleared in both cases.
-          content: {application/json: {schema: *writtenSchema}}
+          description: Whether the object existed. Its lists are cleared in both cases.
+          content: {application/json: {schema: {allOf: [*writtenSchema, {required: [existed], properties: {existed: {type: boolean}}}]}}}
         <<: *errors
 
   /v1/lists/{id1}/{type}:
@@ -144,7 +144,9 @@ paths:
       summary: Delete a list's links and their inverses, in the background (LINK.CLEAR)
       parameters: *writeOptions
       responses:
-        "200": {description: The result is how many links the list had., content: {application/json: {schema: *writtenSchema}}}
+        "200":
+          description: How many links the list had.
+          content: {application/json: {schema: {allOf: [*writtenSchema, {required: [count], properties: {count: {type: integer}}}]}}}
         <<: *errors
 
   /v1/lists/{id1}/{type}/count:

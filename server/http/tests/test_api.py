@@ -3,6 +3,7 @@
 import base64
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -38,6 +39,18 @@ def test_the_largest_id_and_the_largest_binary_data_come_back_unchanged(server):
     assert (read["id"], read["data_base64"]) == (LARGEST, data)
     assert server("PUT", path, {"type": "photo", "data": "\0" * 2**20}).status_code == 200
     assert server("PUT", path, {"type": "photo", "data": "x" * (2**20 + 1)}).status_code == 422
+
+
+def test_a_list_is_cleared_and_an_object_is_purged(server):
+    server("PUT", "/v1/objects/900", {"type": "user", "data": "{}"})
+    for id1, id2 in [(900, 1), (901, 1), (901, 2)]:
+        server("PUT", f"/v1/links/{id1}/likes/{id2}", {})
+    assert server("DELETE", "/v1/lists/901/likes").json()["count"] == 2
+    assert [server("POST", "/v1/objects/900/purge").json()["existed"] for _ in range(2)] == [True, False]
+    deadline = time.monotonic() + 30
+    while any(ids(server("GET", f"/v1/lists/{id1}/likes")) for id1 in (900, 901)):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
 
 
 def test_a_block_is_saved_whole_or_not_at_all(server):

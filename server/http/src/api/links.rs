@@ -1,12 +1,13 @@
 //! The routes for the `LINK.*` commands: reads of a list, and writes of one link or a whole list.
 
 use axum::Json;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
+use serde_json::json;
 
 use super::Follower;
 use super::input::{Body, NoParameters, Options, Path, Query, ReadOptions, WriteOptions};
-use super::output::{Count, List, WriteResult};
+use super::output::{Count, List, Merged, WriteResult};
 use super::values::{self, Decimal, Name, not_null};
 use crate::error::{ApiError, Result};
 use crate::gateway::Command;
@@ -142,8 +143,9 @@ pub async fn clear(
     follower: Follower,
     list: ListPath,
     Query(_, options): Query<NoParameters, WriteOptions>,
-) -> Result<Json<WriteResult>> {
-    WriteResult::from_reply(follower.send(options.add_to(on_list("LINK.CLEAR", list))).await?).map(Json)
+) -> Result<Response> {
+    let written = WriteResult::from_reply(follower.send(options.add_to(on_list("LINK.CLEAR", list))).await?)?;
+    Ok(Json(Merged { first: json!({ "count": written.result }), second: written }).into_response())
 }
 
 fn on_list(name: &str, Path((id1, kind)): ListPath) -> Command {

@@ -123,9 +123,10 @@ pub async fn purge(
     follower: Follower,
     Path(id): Path<Decimal>,
     Query(_, options): Query<NoParameters, WriteOptions>,
-) -> Result<Json<WriteResult>> {
-    WriteResult::from_reply(follower.send(options.add_to(Command::new("OBJ.PURGE").word(id))).await?)
-        .map(Json)
+) -> Result<Response> {
+    let written =
+        WriteResult::from_reply(follower.send(options.add_to(Command::new("OBJ.PURGE").word(id))).await?)?;
+    Ok(Json(Merged { first: json!({ "existed": written.result == 1 }), second: written }).into_response())
 }
 
 async fn write(follower: Follower, command: Command, query: Conditional) -> Result<WriteResult> {

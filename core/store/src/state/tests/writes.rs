@@ -1,7 +1,6 @@
 //! Writes that stay on one shard.
 
 use liana_model::command::{Digest, Receipt, Refusal};
-
 use liana_model::feed::FeedId;
 
 use super::*;

@@ -1,10 +1,12 @@
 # Every cargo command here uses the release profile and the whole workspace, so RocksDB is compiled once.
 CARGO_FLAGS := --release --workspace --locked
 
-# `make check` skips the tests whose names contain one of these, because they take most of the time: repairs of
-# damaged RocksDB stores, whole seeds of the simulator, and runs of the load generator. `make test` runs them.
-SLOW_TESTS := disk::rocks::tests::random:: disk::rocks::tests::tables:: \
-	a_seed_replays_exactly seeds_that_once_failed_pass a_correct_server_passes_every_workload
+# `make check` skips the tests whose names contain one of these, because each takes from several seconds to a minute.
+# `make test` runs them.
+SLOW_TESTS := disk::rocks::tests::random:: disk::rocks::tests::tables::
+SLOW_TESTS += a_seed_replays_exactly seeds_that_once_failed_pass
+SLOW_TESTS += no_miss_leaves_its_region_or_waits no_miss_waits_while_each_leader_restarts
+SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests::
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 

@@ -1,7 +1,7 @@
 //! A shard's recent changes, from which each follower's updates and replays are built.
 //!
 //! A long run of changes to one item is *merged*: it is replaced by one change that carries the item's present
-//! state. So a storm of likes costs a follower at most one page of links in each update.
+//! state. So a burst of likes costs a follower at most one page of links in each update.
 
 use std::collections::VecDeque;
 

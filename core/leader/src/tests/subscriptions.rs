@@ -56,7 +56,7 @@ fn dropping_one_item_keeps_the_subscriptions_to_the_rest_of_its_slot() {
 }
 
 #[test]
-fn a_storm_of_likes_reaches_the_follower_as_one_merged_change() {
+fn a_burst_of_likes_reaches_the_follower_as_one_merged_change() {
     let mut cluster = Cluster::one_region();
     let post = cluster.an_id();
     cluster.open_stream(FOLLOWER);

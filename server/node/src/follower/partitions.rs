@@ -67,9 +67,9 @@ pub struct PartitionRunner<'a> {
     /// Jobs for other partitions, produced by the partitions that this thread ran.
     follow_up_jobs: Vec<PartitionJob>,
     /// Whether this thread may [run an iteration](super::scheduler) for a sleeping worker.
-    pub may_run_sleeper: bool,
+    pub may_run_idle_worker: bool,
     /// The sleeping worker for which this thread has decided to run an iteration.
-    sleeper: Option<usize>,
+    idle_worker: Option<usize>,
 }
 
 impl<'a> PartitionRunner<'a> {
@@ -83,8 +83,8 @@ impl<'a> PartitionRunner<'a> {
             inputs: Vec::new(),
             jobs: Vec::new(),
             follow_up_jobs: Vec::new(),
-            may_run_sleeper: false,
-            sleeper: None,
+            may_run_idle_worker: false,
+            idle_worker: None,
         }
     }
 
@@ -93,9 +93,9 @@ impl<'a> PartitionRunner<'a> {
     }
 
     /// Ends the thread's own iteration. Returns the worker, if any, that was sent items without being notified.
-    pub fn take_sleeper(&mut self) -> Option<usize> {
-        self.may_run_sleeper = false;
-        self.sleeper.take()
+    pub fn take_idle_worker(&mut self) -> Option<usize> {
+        self.may_run_idle_worker = false;
+        self.idle_worker.take()
     }
 
     /// Moves all of `inputs` to that partition's queue.
@@ -216,9 +216,9 @@ impl<'a> PartitionRunner<'a> {
             return;
         }
         let mailbox = &self.node.mailboxes[worker];
-        let is_free = self.sleeper.is_none_or(|sleeper| sleeper == worker);
-        if self.may_run_sleeper && is_free && count <= MAX_INLINE_ITEMS && mailbox.is_asleep() {
-            self.sleeper = Some(worker);
+        let is_free = self.idle_worker.is_none_or(|idle_worker| idle_worker == worker);
+        if self.may_run_idle_worker && is_free && count <= MAX_INLINE_ITEMS && mailbox.is_asleep() {
+            self.idle_worker = Some(worker);
         } else {
             mailbox.notify();
         }

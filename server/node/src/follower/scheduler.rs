@@ -95,10 +95,11 @@ impl<'a> Scheduler<'a> {
         let _timer = SlowStepTimer::for_reads("an iteration of a follower's worker");
         let own = &mut scheduled.event_loop;
         let is_tick = own.take_events(events, registry);
-        own.worker().runner.may_run_sleeper = has_slept && !is_tick && events.iter().count() <= FEW_EVENTS;
+        own.worker().runner.may_run_idle_worker =
+            has_slept && !is_tick && events.iter().count() <= FEW_EVENTS;
         own.finish_iteration(is_tick);
-        if let Some(sleeper) = own.worker().runner.take_sleeper() {
-            self.run_or_wake(sleeper);
+        if let Some(idle_worker) = own.worker().runner.take_idle_worker() {
+            self.run_or_wake(idle_worker);
         }
         let timeout = own.poll_timeout().min(own.worker().until_tick());
         scheduled.wakes_at = clock::after(timeout);
@@ -110,11 +111,11 @@ impl<'a> Scheduler<'a> {
     fn run_or_wake(&self, number: usize) {
         let mailbox = &self.node.mailboxes[number];
         if mailbox.is_asleep()
-            && let Some(mut sleeper) = self.workers[number].try_lock()
+            && let Some(mut idle_worker) = self.workers[number].try_lock()
         {
-            sleeper.event_loop.worker().thread_state.now = clock::now();
-            sleeper.event_loop.finish_iteration(false);
-            if clock::after(sleeper.event_loop.poll_timeout()) >= sleeper.wakes_at {
+            idle_worker.event_loop.worker().thread_state.now = clock::now();
+            idle_worker.event_loop.finish_iteration(false);
+            if clock::after(idle_worker.event_loop.poll_timeout()) >= idle_worker.wakes_at {
                 return;
             }
         }

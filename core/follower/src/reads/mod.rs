@@ -26,6 +26,7 @@
 //! fallback. Every queue is bounded, and every read fails at its deadline.
 
 mod freshness;
+mod hedged_misses;
 mod hedges;
 mod leader_health;
 mod misses;

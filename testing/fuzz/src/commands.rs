@@ -34,6 +34,9 @@ pub const GRAPH_COMMANDS: &[&str] = &[
     "LINK.ADD id type n TIME n DATA data write",
     "LINK.DEL id type id write",
     "LINK.RETYPE id type id type write",
+    "XREAD STREAMS stream position",
+    "XREAD COUNT n BLOCK n STREAMS changes:0 changes:1 position position",
+    "XRANGE stream bound bound COUNT n",
 ];
 pub const OTHER_COMMANDS: &[&str] = &[
     "LINK.DEFINE name",
@@ -60,6 +63,8 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "CLUSTER KEYSLOT {1}x",
     "COMMAND INFO read",
     "LOCATE id",
+    "XINFO STREAM stream",
+    "XRANGE stream - +",
     "CONFIG.GET",
     "CONFIG.SET config",
     "SHARD.ARRIVED n n",
@@ -114,6 +119,10 @@ fn word(random: &mut SmallRng, part: &str, topology: &Topology) -> Vec<u8> {
         "view" => random.random_range(0..60).to_string(),
         "cursor" if random.random() => "0".into(),
         "cursor" => [(); 4].map(|()| number(random).to_string()).join(":"),
+        "stream" => format!("changes:{}", random.random_range(0..3)),
+        "position" | "bound" if random.random() => pick(random, &["0", "$", "-", "+", "(0"]).into(),
+        "position" => format!("{}-{}", number(random), number(random)),
+        "bound" => format!("{}{}", pick(random, &["", "("]), number(random)),
         "token" => forged_token(random).encode(topology),
         "data" => match random.random_range(0..200) {
             0 => "x".repeat(pick(random, &[65_536, 65_537, 300_000])),

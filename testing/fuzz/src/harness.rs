@@ -8,6 +8,7 @@ use liana_follower::{
 };
 use liana_leader::{Dispatcher, Leader, Settings, operator};
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
+use liana_model::feed::FeedRetention;
 use liana_model::history::HistoryId;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::{self, ConnectionEvent, Connections, Message};
@@ -220,7 +221,9 @@ fn start_follower(topology: &Arc<Topology>, me: NodeId, now: Now) -> FollowerNod
 }
 
 fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
-    let store = liana_store::Settings { log_entries: 4, snapshot_chunk_bytes: 4 << 10, ..Default::default() };
+    let feed = FeedRetention { age: 10_000, bytes: 32 << 10 };
+    let store =
+        liana_store::Settings { log_entries: 4, snapshot_chunk_bytes: 4 << 10, feed, ..Default::default() };
     let settings = Settings {
         cache_bytes: CACHE_BYTES,
         replay_bytes: 16 << 10,

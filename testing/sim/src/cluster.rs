@@ -6,7 +6,7 @@ use liana_model::command::Operation;
 use liana_model::{Id, NodeId, ShardId};
 use liana_protocol::peer::Health;
 
-use crate::clients::{Clients, CommandId, Read, Reply, User, definitions};
+use crate::clients::{Clients, CommandId, FeedRead, Read, Reply, User, definitions};
 use crate::history::{Model, ReplicaChecker, WriteId};
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check};
@@ -162,6 +162,11 @@ impl Cluster {
     /// Sends a read without waiting. Its reply is checked when it arrives.
     pub fn send_read(&mut self, client: ClientId, read: Read) -> CommandId {
         self.clients.read(client, read, &mut self.world, &self.model)
+    }
+
+    /// Sends an `XREAD` without waiting. Its reply is checked when it arrives.
+    pub fn send_feed_read(&mut self, client: ClientId, read: FeedRead) -> CommandId {
+        self.clients.read_feed(client, read, &mut self.world, &self.model)
     }
 
     /// Sends a registered write without waiting, for the first time or as a retry. With a `user`, the write

@@ -38,6 +38,9 @@ pub enum Promise {
     Inverses,
     /// A connection's writes to one object or link take effect in the order in which they were sent.
     PipelineOrder,
+    /// The change feed has every committed change once and in order, the same at every follower, and says so when it
+    /// has trimmed one.
+    Feed,
     /// Every command gets a well-formed answer within five seconds, and no error without cause.
     Answers,
     /// Raft logs are truncated.

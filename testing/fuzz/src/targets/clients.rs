@@ -103,7 +103,7 @@ fn after_reply(bytes: &[u8]) -> Option<&[u8]> {
     let rest = bytes[end..].strip_prefix(b"\r\n")?;
     let after = |count: usize| (0..count).try_fold(rest, |rest, _| after_reply(rest));
     match line.split_at_checked(1)? {
-        ("+" | "-", _) | ("_", "") | ("$", "-1") => Some(rest),
+        ("+" | "-", _) | ("_", "") | ("$" | "*", "-1") => Some(rest),
         (":", number) => number.parse::<i64>().ok().map(|_| rest),
         ("$", length) => rest.get(length.parse().ok()?..)?.strip_prefix(b"\r\n"),
         ("*", items) => after(items.parse().ok()?),

@@ -106,7 +106,7 @@ impl Samples {
 /// Every tag, length and number in a message is a varint, so random varints soon decode as a message.
 fn random_message(random: &mut SmallRng) -> Vec<u8> {
     loop {
-        let mut body = vec![random.random_range(0..24)];
+        let mut body = vec![random.random_range(0..28)];
         (0..40).for_each(|_| body.extend(varint(number(random))));
         if let Ok((_, rest)) = postcard::take_from_bytes::<Message>(&body) {
             return body[..body.len() - rest.len()].to_vec();

@@ -8,6 +8,7 @@ use liana_protocol::resp::{CommandBuilder, Value as Reply};
 
 use super::command::{Options, Read, words_of_write};
 use super::connection::{Command, CommandId, Connection, Sent};
+use super::feed::{FeedRead, SentFeedRead};
 use super::observations::{Observations, User};
 use super::reads::{SendTime, SentRead};
 use super::writes::SentWrite;
@@ -40,6 +41,8 @@ pub struct Counts {
     pub failed: u64,
     /// The tickets that have been answered.
     pub tickets: u64,
+    /// The entries in all replies to `XREAD`.
+    pub feed_entries: u64,
 }
 
 /// Every open client connection, and what all clients have been told.
@@ -164,6 +167,27 @@ impl Clients {
         self.send(client, &words, command, writable.then_some(Promise::WritesResume), world)
     }
 
+    /// Sends an `XREAD`. It must succeed, and be up to date, whenever all other reads must.
+    pub fn read_feed(
+        &mut self,
+        client: ClientId,
+        read: FeedRead,
+        world: &mut World,
+        model: &Model,
+    ) -> CommandId {
+        let is_excused = read.positions.iter().any(|(shard, _)| model.data_loss.excused.contains(shard));
+        let must_succeed =
+            if self.expectations.converged && !is_excused { Some(Promise::Feed) } else { None };
+        let words = read.words();
+        self.send(
+            client,
+            &words,
+            Command::Feed(SentFeedRead { read, sent_at: world.now() }),
+            must_succeed,
+            world,
+        )
+    }
+
     /// Sends any other command. Its reply must come in time, but is not checked.
     pub fn admin_command(&mut self, client: ClientId, words: &[&[u8]], world: &mut World) -> CommandId {
         let mut command = CommandBuilder::default();
@@ -259,6 +283,11 @@ impl Clients {
             Command::Read(read) => {
                 self.counts.items_read += read.read.items.len() as u64;
                 read.check(&reply, world.skew(), versions, &mut self.observations, model)?
+            }
+            Command::Feed(read) => {
+                let entries = read.check(&reply, sent.must_succeed.is_some(), world.now(), model)?;
+                self.counts.feed_entries += entries.unwrap_or(0) as u64;
+                entries.is_some()
             }
             Command::Write(write) if write.is_uncheckable(&reply, world.topology(), model)? => false,
             Command::Write(write) => {

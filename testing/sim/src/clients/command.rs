@@ -67,7 +67,7 @@ pub fn definitions() -> impl Iterator<Item = Operation> {
     [LIKES, FRIEND, TAG, PIN].into_iter().map(define)
 }
 
-fn name(kind: TypeId) -> &'static str {
+pub(super) fn name(kind: TypeId) -> &'static str {
     NAMES[usize::from(kind) - 1]
 }
 

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use liana_model::NodeId;
 use liana_protocol::resp::Value as Reply;
 
+use super::feed::SentFeedRead;
 use super::reads::{ConnectionVersions, SentRead};
 use super::tickets::PartialReply;
 use super::writes::{SentWrite, WriteOrder};
@@ -21,6 +22,7 @@ pub type CommandId = u64;
 pub enum Command {
     Read(SentRead),
     Write(SentWrite),
+    Feed(SentFeedRead),
     /// `HELLO 3` or `CLIENT TICKETS`. No fault excuses an error.
     Handshake,
     /// An operator's command. It names no item, so its reply is not checked.

@@ -14,6 +14,7 @@
 mod client_pool;
 mod command;
 mod connection;
+mod feed;
 mod observations;
 mod reads;
 mod tickets;
@@ -22,5 +23,6 @@ mod writes;
 pub use client_pool::{Clients, Counts, Expectations};
 pub use command::{FRIEND, LIKED_BY, LIKES, Options, PIN, Read, ReadQuery, TAG, definitions};
 pub use connection::CommandId;
+pub use feed::FeedRead;
 pub use liana_protocol::resp::Value as Reply;
 pub use observations::{USERS, User};

@@ -54,7 +54,19 @@ static UNWRITTEN: [State; 1] = [State { version: 0, committed_at: 0, value: Valu
 
 /// Every state of every item that has been written.
 #[derive(Default)]
-pub struct Items(BTreeMap<Key, Vec<State>>);
+pub struct Items {
+    states: BTreeMap<Key, Vec<State>>,
+    /// The changes that have not yet gone into a [feed](super::Feed), each with its version.
+    changes: Vec<(Version, ItemChange)>,
+}
+
+/// The step from one state of an item to the next.
+pub(super) enum ItemChange {
+    Put { id: Id, kind: String, data: Bytes },
+    Delete { id: Id, kind: String },
+    Link { list: Key, link: Link },
+    Unlink { list: Key, id2: Id },
+}
 
 impl State {
     /// The links of a list, or none if the item is an object or has never been written.
@@ -66,12 +78,12 @@ impl State {
 impl Items {
     /// The keys of the items that have been written, in order.
     pub fn keys(&self) -> impl Iterator<Item = Key> + '_ {
-        self.0.keys().copied()
+        self.states.keys().copied()
     }
 
     /// The item's states, oldest first. The first is always the unwritten state, at version 0.
     pub fn states(&self, key: Key) -> &[State] {
-        self.0.get(&key).map_or(&UNWRITTEN, Vec::as_slice)
+        self.states.get(&key).map_or(&UNWRITTEN, Vec::as_slice)
     }
 
     /// The item's state after the last committed write.
@@ -88,15 +100,26 @@ impl Items {
 
     /// Removes and returns the items for which `is_wanted` is true.
     pub(super) fn split_off(&mut self, is_wanted: impl Fn(Key) -> bool) -> Items {
-        let (taken, kept) = std::mem::take(&mut self.0).into_iter().partition(|(key, _)| is_wanted(*key));
-        self.0 = kept;
-        Items(taken)
+        let (taken, kept) =
+            std::mem::take(&mut self.states).into_iter().partition(|(key, _)| is_wanted(*key));
+        self.states = kept;
+        Items { states: taken, changes: Vec::new() }
     }
 
     /// Appends a state to the item.
     pub(super) fn set(&mut self, key: Key, version: Version, value: Value, now: Micros) {
+        let change = match (&value, &self.latest(key).value) {
+            (Value::Object { kind, data }, _) => {
+                Some(ItemChange::Put { id: key.id, kind: kind.clone(), data: data.clone() })
+            }
+            (Value::Nothing, Value::Object { kind, .. }) => {
+                Some(ItemChange::Delete { id: key.id, kind: kind.clone() })
+            }
+            _ => None,
+        };
+        self.changes.extend(change.map(|change| (version, change)));
         let state = State { version, committed_at: now, value };
-        self.0.entry(key).or_insert_with(|| UNWRITTEN.to_vec()).push(state);
+        self.states.entry(key).or_insert_with(|| UNWRITTEN.to_vec()).push(state);
     }
 
     /// Appends a state in which the list's link to `id2` is replaced by `link`, or is removed if that is
@@ -107,5 +130,12 @@ impl Items {
         links.extend(link);
         links.sort_by_key(|link| Reverse((link.time, link.id2)));
         self.set(list, version, Value::List(links), now);
+        let change = link.map_or(ItemChange::Unlink { list, id2 }, |link| ItemChange::Link { list, link });
+        self.changes.push((version, change));
+    }
+
+    /// Returns the changes that have been made since the last call.
+    pub(super) fn take_changes(&mut self) -> Vec<(Version, ItemChange)> {
+        std::mem::take(&mut self.changes)
     }
 }

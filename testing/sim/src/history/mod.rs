@@ -11,6 +11,7 @@
 //! Only an operator's recovery starts a new true history. [`DataLoss`] says how the checks change around one.
 
 mod data_loss;
+mod feed;
 mod items;
 mod links;
 mod model;
@@ -20,6 +21,7 @@ mod registry;
 mod replica_checker;
 
 pub use data_loss::DataLoss;
+pub use feed::{Feed, TrueEntry};
 pub use items::WriteId;
 pub use items::{Items, Link, State, Value};
 pub use model::Model;

@@ -10,6 +10,7 @@ use liana_model::{Id, Key, Millis, ShardId, Version};
 use liana_store::EntryPayload;
 
 use super::data_loss::DataLoss;
+use super::feed::Feed;
 use super::items::WriteId;
 use super::items::{Items, Value};
 use super::outbox::Outbox;
@@ -46,6 +47,8 @@ pub struct Model {
     pub former: BTreeMap<(ShardId, HistoryId), Items>,
     pub(super) topology: Arc<Topology>,
     pub(super) shards: Vec<ShardCounters>,
+    /// For each shard, the feed of each of its histories, oldest first.
+    pub(super) feeds: Vec<Vec<Feed>>,
     /// By source shard and destination shard.
     pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
     /// When the entry that is being executed was first applied.
@@ -65,6 +68,7 @@ impl Model {
             data_loss: DataLoss::default(),
             former: BTreeMap::new(),
             shards: vec![ShardCounters::default(); topology.shards().len()],
+            feeds: vec![vec![Feed::default()]; topology.shards().len()],
             topology,
             outboxes: BTreeMap::new(),
             now: 0,
@@ -99,6 +103,7 @@ impl Model {
                 _ => {}
             }
         }
+        self.extend_feed(shard, entry.feed_retention);
         Ok(())
     }
 

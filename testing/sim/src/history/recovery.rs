@@ -158,6 +158,7 @@ impl Model {
             incoming.done = cursor.received;
             incoming.done_before_jump = cursor.received_before_jump;
         }
+        self.restart_feed(shard, watermark.version);
         self.data_loss.begin_history(shard);
     }
 }

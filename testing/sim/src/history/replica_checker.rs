@@ -188,7 +188,7 @@ impl ReplicaChecker {
     }
 
     /// Reads every item from the store. Each item must be in the state that it had at its replica's
-    /// watermark.
+    /// watermark. The change feeds are compared with the model too.
     pub fn audit(node: NodeId, store: &Store, model: &Model) -> Checked {
         let reader = store.reader();
         for key in model.items.keys() {
@@ -199,7 +199,7 @@ impl ReplicaChecker {
                 "the store of {node} is wrong about {key:?}"
             );
         }
-        Ok(())
+        store.replicas().try_for_each(|replica| model.audit_feed(node, &reader, replica))
     }
 }
 

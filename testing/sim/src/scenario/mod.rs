@@ -19,6 +19,7 @@ mod damage;
 mod disk_rollbacks;
 mod failover;
 mod faults;
+mod feed_traffic;
 mod operator;
 mod partition_after_faults;
 mod random_faults;

@@ -42,6 +42,8 @@ pub fn draw(random: &mut Random) -> Setup {
     setup.unsubscribe_policy = unsubscribe_policy(random);
     setup.leader.store.prefetch_bytes = random.pick(&[0, 8 << 10, 32 << 20, 32 << 20]);
     setup.follower_page_bytes = random.pick(&[400, 4000, 1 << 20]);
+    setup.leader.store.feed.bytes = random.pick(&[0, 2 << 10, 16 << 10, 256 << 20, 256 << 20, 256 << 20]);
+    setup.leader.store.feed.age = random.pick(&[3000, 86_400_000, 86_400_000]);
     setup
 }
 

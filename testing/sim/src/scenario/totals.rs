@@ -25,6 +25,8 @@ pub struct Totals {
     pub failed: u64,
     /// The tickets that were answered.
     pub tickets: u64,
+    /// The entries of the change feed that were read and checked.
+    pub feed_entries: u64,
     /// The terms that had a primary, over all shards.
     pub elections: u64,
     /// The sum of the cluster config's epoch after each reconfiguration.
@@ -50,6 +52,7 @@ impl Totals {
             writes: counts.writes,
             failed: counts.failed,
             tickets: counts.tickets,
+            feed_entries: counts.feed_entries,
             elections: cluster.replica_checker.elections() as u64,
             fingerprint: world.fingerprint,
             ..self
@@ -74,6 +77,7 @@ impl Totals {
         self.writes += other.writes;
         self.failed += other.failed;
         self.tickets += other.tickets;
+        self.feed_entries += other.feed_entries;
         self.elections += other.elections;
         self.config_changes += other.config_changes;
         self.fingerprint ^= other.fingerprint;
@@ -109,6 +113,7 @@ impl fmt::Display for Totals {
         )?;
         writeln!(out, "faults       {}: {}", self.faults.values().sum::<u64>(), faults.join(", "))?;
         writeln!(out, "tickets      {tickets}")?;
+        writeln!(out, "feed entries {}", self.feed_entries)?;
         writeln!(out, "elections    {elections}")?;
         writeln!(out, "new configs  {config_changes}")?;
         for (outcome, count) in &self.outcomes {

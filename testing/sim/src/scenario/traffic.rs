@@ -6,6 +6,7 @@ use liana_model::command::Operation;
 use liana_model::{Key, NodeId, RegionId};
 
 use super::commands::CommandGenerator;
+use super::feed_traffic::FeedTraffic;
 use crate::clients::USERS;
 use crate::cluster::Cluster;
 use crate::history::WriteId;
@@ -22,6 +23,7 @@ const RETRY_WITHIN: Micros = 300 * SECOND;
 /// Decides when, and on which connection, the next commands are sent.
 pub struct Traffic {
     pub commands: CommandGenerator,
+    feed: FeedTraffic,
     random: Random,
     /// Scales the time between bursts, which is at most four times this.
     gap: Micros,
@@ -46,6 +48,7 @@ impl Traffic {
         let gap = random.pick(&[60 * MS, 200 * MS, 200 * MS]);
         Traffic {
             commands,
+            feed: FeedTraffic::new(random.clone().fork(), cluster),
             random,
             gap,
             next_burst: 0,
@@ -75,6 +78,7 @@ impl Traffic {
         while self.next_burst < end {
             cluster.run_for(self.next_burst.saturating_sub(cluster.world.now()))?;
             self.burst(cluster);
+            self.feed.sometimes_read(cluster);
             let gap = if cluster.world.now() < self.surge_until { SURGE_GAP } else { self.gap };
             self.next_burst = cluster.world.now() + self.random.skewed(4 * gap);
         }

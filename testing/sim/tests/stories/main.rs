@@ -10,6 +10,7 @@ mod damage_fixtures;
 mod disks;
 mod elections;
 mod fallback;
+mod feed;
 mod fixtures;
 mod hedging;
 mod idle;

@@ -1,0 +1,162 @@
+//! The change feed that each shard must have. The model never trims it, but knows which entries the store may have
+//! trimmed.
+
+use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedQuery, FeedRetention};
+use liana_model::{Millis, NodeId, ShardId, Version};
+use liana_store::{Reader, Replica};
+
+use super::items::{ItemChange, Link};
+use super::model::Model;
+use crate::time::Micros;
+use crate::violation::{Checked, Promise, check, violated};
+
+/// An entry takes at most this many bytes on disk, besides its data.
+const MAX_ENTRY_OVERHEAD: u64 = 80;
+/// The store may trim this share of its retention at once.
+const SEGMENTS: u64 = 16;
+
+/// The feed of one history of one shard.
+#[derive(Clone, Default)]
+pub struct Feed {
+    /// The position before the history's first change.
+    pub start: FeedId,
+    /// Every change of the history, in order.
+    pub entries: Vec<TrueEntry>,
+    /// The retention in the shard's latest log entry, and the shard's age after that entry.
+    retention: FeedRetention,
+    age: Millis,
+}
+
+/// An entry that the feed must have.
+#[derive(Clone)]
+pub struct TrueEntry {
+    /// The id and the change.
+    pub entry: FeedEntry,
+    /// When the first replica applied the change.
+    pub committed_at: Micros,
+    /// The shard's age at the change.
+    age: Millis,
+    /// An upper bound on the size of all the entries of earlier log entries, and on the size up to this entry.
+    bytes_before_log_entry: u64,
+    bytes_through: u64,
+}
+
+impl Feed {
+    /// The entries after a position.
+    pub fn after(&self, position: FeedId) -> &[TrueEntry] {
+        &self.entries[self.entries.partition_point(|it| it.entry.id <= position)..]
+    }
+
+    /// Whether a replica may lack some of the changes that follow the position.
+    pub fn may_be_trimmed_after(&self, position: FeedId) -> bool {
+        if position < self.start {
+            return true;
+        }
+        let Some(next) = self.after(position).first() else { return false };
+        let bytes = self.bytes() - next.bytes_before_log_entry + self.retention.bytes / SEGMENTS;
+        self.age - next.age >= self.retention.age || bytes > self.retention.bytes
+    }
+
+    fn bytes(&self) -> u64 {
+        self.entries.last().map_or(0, |last| last.bytes_through)
+    }
+
+    fn next_id(&self, version: Version) -> FeedId {
+        let earlier = self.entries.iter().rev().take_while(|it| it.entry.id.version == version);
+        FeedId { version, sequence: earlier.count() as u64 }
+    }
+}
+
+impl Model {
+    /// The feed of the shard's present history.
+    pub fn feed(&self, shard: ShardId) -> &Feed {
+        self.feeds[usize::from(shard)].last().expect("a shard has a history")
+    }
+
+    /// The feeds that a follower may show. Just after a recovery, those include the former histories'.
+    pub fn visible_feeds(&self, shard: ShardId) -> &[Feed] {
+        if self.data_loss.recovering.contains(&shard) {
+            &self.feeds[usize::from(shard)]
+        } else {
+            std::slice::from_ref(self.feed(shard))
+        }
+    }
+
+    /// Appends to the shard's feed what the log entry that has just been executed did to the items.
+    pub(super) fn extend_feed(&mut self, shard: ShardId, retention: FeedRetention) {
+        let changes = self.items.take_changes();
+        let changes: Vec<_> =
+            changes.into_iter().map(|(version, it)| (version, self.feed_change(it))).collect();
+        let age = self.shards[usize::from(shard)].age;
+        let feed = self.feeds[usize::from(shard)].last_mut().expect("a shard has a history");
+        feed.retention = retention;
+        feed.age = age;
+        let bytes_before_log_entry = feed.bytes();
+        for (version, change) in changes {
+            let bytes_through = feed.bytes() + MAX_ENTRY_OVERHEAD + change.data_len() as u64;
+            let entry = FeedEntry { id: feed.next_id(version), change };
+            feed.entries.push(TrueEntry {
+                entry,
+                committed_at: self.now,
+                age,
+                bytes_before_log_entry,
+                bytes_through,
+            });
+        }
+    }
+
+    /// A recovery starts an empty feed. The items with which the new history begins are not changes.
+    pub(super) fn restart_feed(&mut self, shard: ShardId, version: Version) {
+        self.items.take_changes();
+        let start = FeedId { version, sequence: 0 };
+        self.feeds[usize::from(shard)].push(Feed { start, ..Feed::default() });
+    }
+
+    fn feed_change(&self, change: ItemChange) -> FeedChange {
+        match change {
+            ItemChange::Put { id, kind, data } => FeedChange::Put { id, kind: kind.into(), data },
+            ItemChange::Delete { id, kind } => FeedChange::Delete { id, kind: kind.into() },
+            ItemChange::Link { list, link: Link { time, id2, data } } => {
+                FeedChange::Link { list, id2, time, data: self.registry.link_data(data).clone() }
+            }
+            ItemChange::Unlink { list, id2 } => FeedChange::Unlink { list, id2 },
+        }
+    }
+
+    /// Reads a replica's whole feed. It must hold exactly the changes between its oldest position and its watermark,
+    /// must have trimmed nothing too early, and must be no larger than its retention.
+    pub(super) fn audit_feed(&self, node: NodeId, reader: &Reader, replica: &Replica) -> Checked {
+        let shard = replica.shard();
+        let everything = FeedQuery::Range {
+            after: FeedId::START,
+            through: FeedId::END,
+            count: u64::MAX,
+            max_bytes: u32::MAX,
+        };
+        let Ok(page) = replica.feed().page(reader, everything) else {
+            violated!(Promise::Feed, "{node} cannot read its feed of shard {shard}");
+        };
+        let feed = self.feed(shard);
+        let oldest = page.info.trimmed_through;
+        let truth = feed.after(oldest).iter().map(|it| &it.entry);
+        let is_exact = page.entries.iter().eq(truth.take_while(|entry| entry.id.version <= page.watermark));
+        check!(
+            is_exact && page.info.length == page.entries.len() as u64,
+            Promise::Feed,
+            "the feed of shard {shard} on {node} is wrong: {:?}",
+            page.info
+        );
+        check!(
+            oldest == feed.start || feed.may_be_trimmed_after(oldest.previous()),
+            Promise::Feed,
+            "{node} has trimmed the feed of shard {shard} through {oldest}, which is too far"
+        );
+        let data_bytes: usize = page.entries.iter().map(|entry| entry.change.data_len()).sum();
+        check!(
+            data_bytes as u64 <= feed.retention.bytes,
+            Promise::Feed,
+            "{node} keeps {data_bytes} bytes of the feed of shard {shard}"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,140 @@
+//! The change feed is the same everywhere, through failovers, snapshots and trimming, and a recovery invalidates it.
+//! Every reply is compared with the model's feed, so the stories only need to count entries.
+
+use liana_model::command::{LinkEdit, Operation};
+use liana_model::feed::FeedId;
+use liana_model::recovery::CopyState;
+use liana_model::{Id, NodeId};
+use liana_sim::clients::{Expectations, FeedRead, PIN, Reply, TAG};
+use liana_sim::{Checked, Cluster, MS, SECOND};
+
+use crate::damage_fixtures::*;
+use crate::fixtures::*;
+
+fn send(cluster: &mut Cluster, follower: NodeId, read: FeedRead) -> Checked<Reply> {
+    cluster.call(follower, |cluster, client| cluster.send_feed_read(client, read))
+}
+
+/// How many entries follow the position, or an error's code.
+fn read_after(cluster: &mut Cluster, follower: NodeId, position: FeedId) -> Checked<String> {
+    let reply = send(cluster, follower, FeedRead::after(SHARD, position))?;
+    Ok(reply.code().map_or_else(|| entries_in(&reply).to_string(), String::from))
+}
+
+fn entries_in(reply: &Reply) -> usize {
+    reply.parts().iter().map(|stream| stream.parts()[1].parts().len()).sum()
+}
+
+fn id_of_entry(cluster: &Cluster, index: usize) -> FeedId {
+    cluster.model.feed(SHARD).entries[index].entry.id
+}
+
+fn put_many(cluster: &mut Cluster, id: Id, rounds: std::ops::Range<usize>) -> Checked {
+    rounds.into_iter().try_for_each(|round| save(cluster, HOME.follower, put(id, format!("{round:100}"))))
+}
+
+#[test]
+fn a_consumer_that_stops_between_two_changes_of_one_version_gets_the_second_in_another_region() -> Checked {
+    let (mut cluster, id1) = start_cluster(three_regions())?;
+    let link = |edit| Operation::Link { id1, kind: TAG, id2: 9, edit };
+    save(&mut cluster, HOME.follower, link(LinkEdit::Add { time: Some(1), data: "x".into() }))?;
+    save(&mut cluster, HOME.follower, link(LinkEdit::Retype(PIN)))?;
+    let unlink = id_of_entry(&cluster, 1);
+
+    HOME.nodes().into_iter().for_each(|node| cluster.world.kill(node));
+    cluster.run_for(5 * SECOND)?;
+    save(&mut cluster, FAR.follower, put(id1, "after the failover"))?;
+    assert_eq!(read_after(&mut cluster, FAR.follower, unlink)?, "2");
+    Ok(())
+}
+
+#[test]
+fn a_blocked_read_in_a_far_region_gets_a_change_at_once() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.clients.expect(Expectations { converged: true, ..Expectations::default() });
+    let client = cluster.connect(FAR.follower);
+    let positions = (0..3).map(|shard| (shard, FeedId::START)).collect();
+    let read = cluster.send_feed_read(client, FeedRead { positions, count: None, block_ms: Some(0) });
+    cluster.keep_reply(read);
+    cluster.run_for(2 * SECOND)?;
+
+    save(&mut cluster, HOME.follower, put(id, "news"))?;
+    let acknowledged_at = cluster.world.now();
+    assert_eq!(entries_in(&cluster.reply(read)?), 1);
+    assert!(cluster.world.now() - acknowledged_at < 200 * MS);
+    Ok(())
+}
+
+#[test]
+fn a_stream_that_cannot_be_reached_is_left_out_and_is_unavailable_alone() -> Checked {
+    let mut setup = lone_server();
+    setup.spec = liana_model::cluster::ClusterSpec { shards: 2, ..setup.spec };
+    let (mut cluster, id) = start_cluster(setup)?;
+    let other = cluster.ids_on(1).next().expect("ids do not run out");
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+    save(&mut cluster, HOME.follower, put(other, "kept"))?;
+    flip_bit_in_object(&mut cluster, HOME.leader, id);
+    assert_refuses(&mut cluster, id)?;
+
+    let positions = vec![(SHARD, FeedId::START), (1, FeedId::START)];
+    let reply = send(&mut cluster, HOME.follower, FeedRead { positions, count: None, block_ms: None })?;
+    assert_eq!(entries_in(&reply), 1);
+    assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "UNAVAILABLE");
+    Ok(())
+}
+
+#[test]
+fn a_replica_that_is_rebuilt_from_a_snapshot_has_the_same_feed_and_goes_on_trimming_it() -> Checked {
+    let mut setup = three_regions();
+    setup.leader.store.log_entries = 8;
+    setup.leader.store.feed.bytes = 8 << 10;
+    let (mut cluster, id) = start_cluster(setup)?;
+    put_many(&mut cluster, id, 0..100)?;
+    wipe(&mut cluster, &[FAR.leader])?;
+    cluster.await_healthy()?;
+    put_many(&mut cluster, id, 100..120)?;
+    cluster.run_for(SECOND)?;
+
+    cluster.world.isolate(&FAR.nodes());
+    for index in [0, 50, 80] {
+        let position = id_of_entry(&cluster, index);
+        let answer = read_after(&mut cluster, FAR.follower, position)?;
+        assert_eq!(answer, read_after(&mut cluster, HOME.follower, position)?);
+        assert_eq!(answer, if index < 80 { "TRIMMED" } else { "39" });
+    }
+    cluster.audit()
+}
+
+#[test]
+fn an_idle_shard_drops_its_changes_when_they_expire_but_a_consumer_that_has_seen_them_all_goes_on() -> Checked
+{
+    let mut setup = three_regions();
+    setup.leader.store.feed.age = 60_000;
+    let (mut cluster, id) = start_cluster(setup)?;
+    put_many(&mut cluster, id, 0..3)?;
+    cluster.run_for(55 * SECOND)?;
+    assert_eq!(read_after(&mut cluster, NEAR.follower, FeedId::START)?, "3");
+
+    cluster.run_for(30 * SECOND)?;
+    assert_eq!(read_after(&mut cluster, NEAR.follower, FeedId::START)?, "TRIMMED");
+    put_many(&mut cluster, id, 3..4)?;
+    let last_seen = id_of_entry(&cluster, 2);
+    assert_eq!(read_after(&mut cluster, HOME.follower, last_seen)?, "1");
+    Ok(())
+}
+
+#[test]
+fn after_a_recovery_every_earlier_position_is_trimmed() -> Checked {
+    let (mut cluster, id) = start_cluster(lone_server())?;
+    put_many(&mut cluster, id, 0..3)?;
+    let last_seen = id_of_entry(&cluster, 2);
+    flip_bit_in_object(&mut cluster, HOME.leader, id);
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Damaged)?;
+
+    put_many(&mut cluster, id, 3..4)?;
+    assert_eq!(read_after(&mut cluster, HOME.follower, last_seen)?, "TRIMMED");
+    let start = cluster.model.feed(SHARD).start;
+    assert_eq!(read_after(&mut cluster, HOME.follower, start)?, "1");
+    cluster.audit()
+}

@@ -10,8 +10,12 @@ use liana_protocol::resp::{CommandBuilder, Value as Reply};
 
 use super::command::name;
 use crate::history::{Feed, Model};
-use crate::time::{Micros, SECOND};
+use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check, violated};
+
+const LONGEST_WAIT: Micros = 4 * SECOND;
+/// A follower counts whole milliseconds.
+const CLOCK_ROUNDING: Micros = MS;
 
 /// One `XREAD`.
 #[derive(Clone, Debug)]
@@ -34,6 +38,15 @@ impl FeedRead {
     /// Reads all that one reply can hold of one stream, without waiting.
     pub fn after(shard: ShardId, position: FeedId) -> FeedRead {
         FeedRead { positions: vec![(shard, position)], count: None, block_ms: None }
+    }
+
+    /// How long the command must wait for a change.
+    fn wait(&self) -> Micros {
+        match self.block_ms {
+            None => 0,
+            Some(0) => LONGEST_WAIT,
+            Some(ms) => LONGEST_WAIT.min(ms * MS),
+        }
     }
 
     pub(super) fn words(&self) -> CommandBuilder {
@@ -68,8 +81,9 @@ impl SentFeedRead {
             Reply::Array(streams) if !streams.is_empty() => {}
             _ => violated!(Promise::Answers, "{:?} got {reply:?}", self.read),
         }
-        // An empty reply says that nothing had changed by its own time. Any other reply may have been ready earlier.
-        let due_by = if *reply == Reply::Nil && self.read.block_ms.is_some() { now } else { self.sent_at };
+        // Nil says that nothing had changed when the wait ended. The reply may then have queued behind earlier ones.
+        let due_by = if *reply == Reply::Nil { self.sent_at + self.read.wait() } else { self.sent_at };
+        check!(!fault_free || now + CLOCK_ROUNDING >= due_by, Promise::Feed, "{:?} did not wait", self.read);
         let mut streams = streams_of(reply).into_iter().peekable();
         let mut total = 0;
         for &(shard, position) in &self.read.positions {

@@ -36,6 +36,8 @@ pub enum Promise {
     Once,
     /// A link and its inverse agree.
     Inverses,
+    /// All of a block's writes take effect, or none does.
+    Blocks,
     /// A connection's writes to one object or link take effect in the order in which they were sent.
     PipelineOrder,
     /// The change feed has every committed change once and in order, the same at every follower, and says so when it

@@ -17,7 +17,6 @@ for _ in $(seq "${RUNS:-3}"); do
         offer 100 8 >/dev/null
         offer 100 15 >/dev/null
         echo "    At $peak renders/s: $(benchmarks/python/summary.py cost "$scratch/run.json")"
-        stop_server
-        rm -rf "$scratch/dev"
+        delete_cluster
     done
 done

@@ -8,6 +8,7 @@ mod answers;
 mod blocks;
 mod convergence;
 mod count_and_range;
+mod feed;
 mod freshness;
 mod if_version;
 mod inverses;
@@ -69,6 +70,7 @@ pub fn check(history: &History, tolerances: Tolerances) -> Report {
         answers::on_time(history),
         answers::well_formed(history),
     ];
+    verdicts.extend(feed::check(analysis));
     if history.setup.uses_tickets {
         verdicts.push(answers::tickets(history));
     }

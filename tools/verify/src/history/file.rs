@@ -1,4 +1,4 @@
-//! The history file. It holds JSON lines: first the setup, then the faults, then the operations.
+//! The history file. It holds JSON lines: first the setup, then the faults, the operations and the consumers.
 
 use std::fs::File;
 use std::io::{BufRead, BufReader, BufWriter, Write};
@@ -7,15 +7,16 @@ use std::path::Path;
 use anyhow::{Context, bail};
 use serde::{Deserialize, Serialize};
 
-use super::{Fault, History, Operation, Setup};
+use super::{Consumer, Fault, History, Operation, Setup};
 
 /// One line of the file. It is generic so that saving can borrow the values, while loading owns them.
 #[derive(Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
-enum Line<S, F, C> {
+enum Line<S, F, O, C> {
     Setup(S),
     Fault(F),
-    Operation(C),
+    Operation(O),
+    Consumer(C),
 }
 
 impl History {
@@ -25,7 +26,8 @@ impl History {
         let mut file = BufWriter::new(file);
         let faults = self.faults.iter().map(Line::Fault);
         let operations = self.operations.iter().map(Line::Operation);
-        for line in [Line::Setup(&self.setup)].into_iter().chain(faults).chain(operations) {
+        let consumers = self.consumers.iter().map(Line::Consumer);
+        for line in [Line::Setup(&self.setup)].into_iter().chain(faults).chain(operations).chain(consumers) {
             serde_json::to_writer(&mut file, &line)?;
             file.write_all(b"\n")?;
         }
@@ -38,18 +40,21 @@ impl History {
         let mut setup = None;
         let mut faults = Vec::new();
         let mut operations = Vec::new();
+        let mut consumers = Vec::new();
         for (index, line) in BufReader::new(file).lines().enumerate() {
-            let line: Line<Setup, Fault, Operation> = serde_json::from_str(&line?).with_context(|| {
-                format!("line {} of {} is not a history record", index + 1, path.display())
-            })?;
+            let line: Line<Setup, Fault, Operation, Consumer> =
+                serde_json::from_str(&line?).with_context(|| {
+                    format!("line {} of {} is not a history record", index + 1, path.display())
+                })?;
             match line {
                 Line::Setup(found) => setup = Some(found),
                 Line::Fault(fault) => faults.push(fault),
                 Line::Operation(operation) => operations.push(operation),
+                Line::Consumer(consumer) => consumers.push(consumer),
             }
         }
         let Some(setup) = setup else { bail!("{} has no setup line", path.display()) };
         operations.sort_by_key(|operation| operation.id);
-        Ok(Self { setup, faults, operations })
+        Ok(Self { setup, faults, operations, consumers })
     }
 }

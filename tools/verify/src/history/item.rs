@@ -21,6 +21,9 @@ pub enum LinkType {
 }
 
 impl LinkType {
+    /// Every type.
+    pub const ALL: [Self; 5] = [Self::Likes, Self::Saved, Self::Follows, Self::FollowedBy, Self::Friend];
+
     /// The type's name in the cluster. The prefix keeps it apart from an application's types.
     pub fn name(self) -> &'static str {
         match self {

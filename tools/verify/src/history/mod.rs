@@ -2,6 +2,7 @@
 
 mod clock;
 mod fault;
+mod feed;
 mod file;
 mod item;
 mod operation;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub use clock::Clock;
 pub use fault::{Fault, FaultKind};
+pub use feed::{Consumer, ConsumerEnding, FeedEntry};
 pub use item::{BODY, Edge, Item, Link, LinkType, MERGED, Query, ReadResult, Selection};
 pub use operation::{
     Ack, Answer, Change, Exchange, Failure, FailureCode, Freshness, Operation, OperationId, Placement,
@@ -38,6 +40,8 @@ pub struct History {
     pub faults: Vec<Fault>,
     /// Every operation, sorted by id. On each connection, that is the order of sending.
     pub operations: Vec<Operation>,
+    /// What each consumer of the change feed received.
+    pub consumers: Vec<Consumer>,
 }
 
 /// The facts about a run that are fixed before the load starts.

@@ -70,7 +70,8 @@ pub async fn nodes(socket: &mut Socket) -> anyhow::Result<Vec<Node>> {
     fields(&request(socket, args!["TOPOLOGY"]).await?).iter().map(node).collect()
 }
 
-async fn request(socket: &mut Socket, args: Vec<String>) -> anyhow::Result<Value> {
+/// Sends a command that must succeed.
+pub async fn request(socket: &mut Socket, args: Vec<String>) -> anyhow::Result<Value> {
     socket.send(std::slice::from_ref(&args)).await;
     match socket.receive().await.map_err(|failure| failure.text) {
         Err(text) | Ok(Value::Error(text)) => bail!("`{}` failed: {text}", args.join(" ")),

@@ -6,11 +6,14 @@
 //! 2. The initial data is written.
 //! 3. Readers, writers and probes run at every follower, while the nemesis injects faults.
 //! 4. After the last fault has healed, [`read_back`] reads every written item at every follower.
+//!
+//! A few [consumers](consumer) read the change feed from the second phase to the end.
 
 mod block_writer;
 mod client;
 mod commands;
 mod connection;
+mod consumer;
 mod discover;
 mod hedged;
 mod keys;
@@ -41,6 +44,7 @@ use crate::history::{Clock, Fault, History, Purpose, Survive};
 use crate::nemesis::{Nemesis, Scenario};
 use client::Client;
 use connection::{Connection, Request};
+use consumer::Consumers;
 use keys::Keys;
 use recent_writes::RecentWrites;
 use recorder::Recorder;
@@ -108,6 +112,7 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
     let keys = Keys::new(clock.unix);
     let recorder = Arc::new(Recorder::new(discover::discover(options, clock, keys).await?, clock));
     let mut rng = StdRng::seed_from_u64(options.seed);
+    let consumers = Consumers::start(&recorder, &options.connect).await?;
     write_initial_data(&recorder, keys, &mut rng).await;
 
     let clients = start_clients(&recorder, options, keys, &mut rng);
@@ -117,11 +122,15 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
     clients.join_all().await;
     eprintln!("reading every item back at every follower");
     let outcome = nemesis_outcome.and(read_back::read_back(&recorder).await);
+    let consumers = consumers.finish().await;
     faults.extend(removals::faults(&recorder).await);
 
     let mut operations = Vec::from_iter(std::mem::take(&mut *recorder.operations()));
     operations.sort_by_key(|operation| operation.id);
-    Ok(Recording { history: History { setup: recorder.setup.clone(), faults, operations }, outcome })
+    Ok(Recording {
+        history: History { setup: recorder.setup.clone(), faults, operations, consumers },
+        outcome,
+    })
 }
 
 async fn write_initial_data(recorder: &Arc<Recorder>, keys: Keys, rng: &mut StdRng) {

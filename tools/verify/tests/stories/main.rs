@@ -3,6 +3,7 @@
 
 mod blocks;
 mod faults;
+mod feed;
 mod files;
 mod model;
 mod order;

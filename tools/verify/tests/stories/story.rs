@@ -66,7 +66,10 @@ impl Story {
             nodes,
             probes,
         };
-        Self { history: History { setup, faults: Vec::new(), operations: Vec::new() }, now: 10 * SECOND }
+        Self {
+            history: History { setup, faults: Vec::new(), operations: Vec::new(), consumers: Vec::new() },
+            now: 10 * SECOND,
+        }
     }
 
     pub fn write(

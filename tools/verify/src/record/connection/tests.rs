@@ -35,8 +35,12 @@ async fn report_on_one_read(reply_bytes: &str) -> Report {
         stream
     };
     tokio::join!(follower, connection.execute(Request::plain(vec![Query::whole(Item::Object(1))])));
-    let history =
-        History { setup, faults: Vec::new(), operations: recorder.operations().iter().cloned().collect() };
+    let history = History {
+        setup,
+        faults: Vec::new(),
+        operations: recorder.operations().iter().cloned().collect(),
+        consumers: Vec::new(),
+    };
     check(&history, Tolerances { clock_skew: 0, catch_up: 0 })
 }
 

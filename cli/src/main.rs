@@ -39,6 +39,8 @@ enum Command {
     Import(liana_data::import::Args),
     /// Write the objects or links of one type to CSV or JSON lines
     Export(liana_data::export::Args),
+    /// Print the change feed as JSON lines, from a checkpoint or after a snapshot
+    Changes(liana_data::changes::Args),
     /// Back up a live cluster to a folder, including every write acknowledged so far
     Backup(liana_data::backup::create::Args),
     /// Restore a backup into an empty cluster of any size
@@ -66,6 +68,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Fault(args) => liana_dev::fault::run(args),
         Command::Import(args) => liana_data::import::run(args),
         Command::Export(args) => liana_data::export::run(args),
+        Command::Changes(args) => liana_data::changes::run(args),
         Command::Backup(args) => liana_data::backup::create::run(args),
         Command::Restore(args) => liana_data::backup::restore::run(args),
         Command::Check(args) => liana_data::check::run(args),

@@ -8,6 +8,7 @@ mod bad_input;
 mod bench;
 mod blocks;
 mod bootstrap;
+mod changes;
 mod check;
 mod clocks;
 mod cluster_clients;

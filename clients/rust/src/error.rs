@@ -29,6 +29,9 @@ pub enum Error {
         /// The write's `ONCE` key.
         once: String,
     },
+    /// `TRIMMED`: the change feed no longer reaches back to the position.
+    #[error("{0}")]
+    Trimmed(String),
     /// `NOAUTH`: the cluster wants a password.
     #[error("{0}")]
     NoAuth(String),
@@ -52,6 +55,7 @@ impl Error {
             "UNAVAILABLE" => Error::Unavailable(message),
             "OVERLOADED" => Error::Overloaded(message),
             "UNKNOWN" => Error::Unknown { reason: message, once: String::new() },
+            "TRIMMED" => Error::Trimmed(message),
             "NOAUTH" => Error::NoAuth(message),
             "WRONGPASS" => Error::WrongPassword(message),
             "NOPERM" => Error::NoPermission(message),

@@ -1,4 +1,5 @@
-//! The commands that move or inspect a whole graph: `liana import`, `export`, `backup`, `restore` and `check`.
+//! The commands that move or inspect a whole graph: `liana import`, `export`, `changes`, `backup`, `restore` and
+//! `check`.
 //!
 //! They are ordinary clients of a follower, and know nothing about how a node stores its data. They work on a live
 //! cluster, through two mechanisms in the `cluster` module:
@@ -14,6 +15,7 @@
 #![warn(missing_docs)]
 
 pub mod backup;
+pub mod changes;
 pub mod check;
 pub mod export;
 pub mod import;

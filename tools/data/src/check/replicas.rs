@@ -89,7 +89,7 @@ impl<'a> Comparison<'a> {
                 let what =
                     self.read(node, cursor, false).await.and_then(|theirs| first_difference(&ours, &theirs));
                 let what = what.map_or(String::new(), |what| format!(", first at {what}"));
-                let ReadView { shard, index } = self.read_view;
+                let ReadView { shard, index, .. } = self.read_view;
                 self.findings.report_difference(format!(
                     "replicas differ: {nearest} and {node}, in shard {shard} at log index {index}{what}"
                 ));

@@ -26,6 +26,8 @@ pub struct Cluster {
 pub struct ReadView {
     pub shard: Shard,
     pub index: u64,
+    /// The view has every change up to this version.
+    pub version: Version,
 }
 
 /// One page of a scan.
@@ -74,7 +76,9 @@ impl Cluster {
     }
 
     pub async fn open_read_view(&self, shard: Shard) -> Result<ReadView> {
-        Ok(ReadView { shard, index: self.admin_command(cmd("SHARD.READVIEW").arg(shard)).await? })
+        let (index, version, _token): (_, _, Value) =
+            self.client.call(cmd("SHARD.READVIEW").arg(shard)).await?;
+        Ok(ReadView { shard, index, version })
     }
 
     /// Returns once shard `to` has committed every inverse write that the outbox of `from` holds for it.
@@ -96,10 +100,18 @@ impl Cluster {
         Ok(self.client.call(cmd("SHARD.REPLICAS").arg(shard)).await?)
     }
 
-    /// Opens a read view of the shard, and visits all its pages. They come from the nearest healthy replica. A replica
-    /// that has restarted or is new lacks the view, and the scan then continues on any other replica.
-    pub async fn scan(&self, shard: Shard, mut visit: impl FnMut(Page) -> Result<()>) -> Result<()> {
-        let read_view = self.open_read_view(shard).await?;
+    /// Opens a read view of the shard, and visits all its pages.
+    pub async fn scan(&self, shard: Shard, visit: impl FnMut(Page) -> Result<()>) -> Result<()> {
+        self.scan_view(self.open_read_view(shard).await?, visit).await
+    }
+
+    /// The pages come from the nearest healthy replica. A replica that has restarted or is new lacks the view, and the
+    /// scan then continues on any other replica.
+    pub async fn scan_view(
+        &self,
+        read_view: ReadView,
+        mut visit: impl FnMut(Page) -> Result<()>,
+    ) -> Result<()> {
         let mut next = Some(Page::FIRST.to_owned());
         let mut fallback_replica: Option<String> = None;
         while let Some(cursor) = next {

@@ -1,0 +1,119 @@
+//! `liana changes` keeps a copy of the graph in step, whenever it is killed and whichever follower is lost.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{Client, DevCluster, TestEnv, eventually};
+
+const OBJECTS: u64 = 30_000;
+
+/// Skips the command's messages, and a line that a kill has cut short.
+fn events(output: &str) -> Vec<Value> {
+    output.lines().filter_map(|line| serde_json::from_str(line).ok()).collect()
+}
+
+/// Applies events to a copy of the objects, which maps ids to data.
+fn apply(output: &str, copy: &mut BTreeMap<u64, String>) {
+    let text = |value: &Value| value.as_str().unwrap().to_owned();
+    for event in events(output) {
+        match event["op"].as_str().unwrap() {
+            "d" => copy.remove(&text(&event["before"]["id"]).parse().unwrap()),
+            _ => copy.insert(text(&event["after"]["id"]).parse().unwrap(), text(&event["after"]["data"])),
+        };
+    }
+}
+
+#[test]
+fn a_snapshot_and_then_the_feed_are_printed_in_debeziums_envelope() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    let command =
+        format!("changes --connect {} --checkpoint at.json --from snapshot --until-caught-up", env.address());
+    db.call::<()>("LINK.DEFINE likes");
+    db.write("OBJ.PUT 7 user alice");
+    let snapshot = events(&env.run(&command));
+    assert_eq!(snapshot.len(), 1);
+    assert_eq!(snapshot[0]["op"], "r");
+    assert_eq!(snapshot[0]["after"], json!({"id": "7", "type": "user", "data": "alice"}));
+
+    let (_, version, _) = db.write("LINK.ADD 7 likes 8 TIME 5");
+    db.write("OBJ.DEL 7");
+    let [link, delete] = &events(&env.run(&command))[..] else { panic!("there were two changes") };
+    assert_eq!(link["after"], json!({"id": "7", "type": "likes", "id2": "8", "time": "5", "data": ""}));
+    assert_eq!(link["source"]["position"], format!("{version}-0"));
+    assert_eq!((&delete["op"], &delete["before"]), (&json!("d"), &json!({"id": "7", "type": "user"})));
+    assert_eq!(env.run(&command), "");
+}
+
+#[test]
+fn a_snapshot_joins_the_feed_with_no_gap_although_the_command_is_killed_under_writes() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.write_all((0..OBJECTS).map(|id| format!("OBJ.PUT {id} post first")));
+    let command = format!("changes --connect {} --checkpoint at.json --from snapshot", env.address());
+    let mut copy = BTreeMap::new();
+    let is_writing = AtomicBool::new(true);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            for id in (0..OBJECTS).cycle().step_by(7).take_while(|_| is_writing.load(Ordering::Relaxed)) {
+                db.write(&if id % 2 == 0 {
+                    format!("OBJ.DEL {id}")
+                } else {
+                    format!("OBJ.PUT {id} post second")
+                });
+            }
+        });
+        // The first kills come during the snapshot, and the last comes during the feed.
+        for awaited in [r#""op":"r""#, r#""op":"r""#, r#""op":"d""#] {
+            let mut changes = env.spawn(&command);
+            eventually(awaited, || changes.output().contains(awaited));
+            changes.stop(Signal::KILL);
+            apply(&changes.output(), &mut copy);
+            if changes.output().contains(r#""op":"d""#) {
+                break;
+            }
+        }
+        is_writing.store(false, Ordering::Relaxed);
+    });
+    apply(&env.run(&format!("{command} --until-caught-up")), &mut copy);
+
+    let objects: Vec<Option<(u64, String, String)>> =
+        db.pipeline((0..OBJECTS).map(|id| format!("OBJ.GET {id}")));
+    let truth = (0..).zip(objects).filter_map(|(id, object)| Some((id, object?.2)));
+    assert!(truth.eq(copy));
+}
+
+#[test]
+fn the_command_carries_on_when_its_region_is_lost() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 20, "--shards 3 --followers 1");
+    dev.client("b").write_with_retries("OBJ.PUT 1 post before");
+    let followers =
+        ["a", "b"].map(|region| dev.node(&format!("{region}-follower-1")).client.clone().unwrap());
+    let changes = env.spawn(&format!("changes --connect {} --from oldest", followers.join(",")));
+    eventually("the first change is printed", || changes.output().contains("before\"}"));
+
+    dev.fault("kill a");
+    dev.client("b").write_with_retries("OBJ.PUT 2 post after ONCE 2");
+    eventually("the second change is printed", || events(&changes.output()).len() == 2);
+}
+
+#[test]
+fn a_checkpoint_that_is_trimmed_or_is_another_clusters_stops_the_command() {
+    let env = TestEnv::new();
+    let mut server = env.serve("--feed-size 0");
+    let command = format!("changes --connect {} --checkpoint at.json --until-caught-up", env.address());
+    env.run(&command);
+    Client::connect(&env.address()).write("OBJ.PUT 7 user alice");
+    assert!(env.run_failing(&command).contains("changes have been missed"));
+
+    server.stop(Signal::TERM);
+    std::fs::remove_dir_all(env.path("data")).unwrap();
+    let _server = env.serve("");
+    assert!(env.run_failing(&command).contains("a checkpoint of another cluster"));
+}

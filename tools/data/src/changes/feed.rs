@@ -1,0 +1,68 @@
+//! Sends the feed's commands, and parses their replies.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::{Context, Result};
+use liana_model::feed::FeedId;
+use redis::{Value, cmd, from_redis_value};
+
+use crate::cluster::{Cluster, Shard};
+
+/// This is short, so that an idle command still saves its checkpoint soon after its last line.
+const BLOCK_MS: u64 = 1000;
+
+/// One entry of a shard's stream.
+pub struct Entry {
+    pub shard: Shard,
+    pub id: FeedId,
+    pub fields: HashMap<String, Vec<u8>>,
+}
+
+/// Returns the next entries of every shard that has any, or none after a short wait.
+pub async fn read(cluster: &Cluster, positions: &[FeedId]) -> Result<Vec<Entry>> {
+    let mut command = cmd("XREAD");
+    command.arg("BLOCK").arg(BLOCK_MS).arg("STREAMS");
+    command.arg(cluster.shards.clone().map(stream_name).collect::<Vec<_>>());
+    command.arg(positions.iter().map(FeedId::to_string).collect::<Vec<_>>());
+    let streams: Option<BTreeMap<String, Vec<Value>>> = cluster.client.call(&command).await?;
+    let mut entries = Vec::new();
+    for (name, stream) in streams.unwrap_or_default() {
+        let shard = name.strip_prefix("changes:").and_then(|number| number.parse().ok());
+        let shard =
+            shard.filter(|shard| cluster.shards.contains(shard)).context("XREAD named an unknown stream")?;
+        for entry in stream {
+            let (id, fields): (String, _) = from_redis_value(entry)?;
+            entries.push(Entry { shard, id: parse_id(&id)?, fields });
+        }
+    }
+    Ok(entries)
+}
+
+/// For each shard, the position after the last change that has reached the follower's region.
+pub async fn current_ends(cluster: &Cluster) -> Result<Vec<FeedId>> {
+    positions_from_info(cluster, "last-generated-id").await
+}
+
+/// For each shard, the oldest position that has not been trimmed.
+pub async fn oldest_positions(cluster: &Cluster) -> Result<Vec<FeedId>> {
+    positions_from_info(cluster, "max-deleted-entry-id").await
+}
+
+async fn positions_from_info(cluster: &Cluster, field: &str) -> Result<Vec<FeedId>> {
+    let ask = async |shard| {
+        let mut info: HashMap<String, Value> =
+            cluster.client.call(cmd("XINFO").arg("STREAM").arg(stream_name(shard))).await?;
+        let id: String = from_redis_value(info.remove(field).context("XINFO STREAM lacks a field")?)?;
+        Ok((shard, parse_id(&id)?))
+    };
+    let positions = BTreeMap::from_iter(cluster.for_each_shard(cluster.shards.clone(), ask).await?);
+    Ok(positions.into_values().collect())
+}
+
+fn stream_name(shard: Shard) -> String {
+    format!("changes:{shard}")
+}
+
+fn parse_id(text: &str) -> Result<FeedId> {
+    FeedId::parse(text.as_bytes(), 0).with_context(|| format!("'{text}' is not the id of a feed entry"))
+}

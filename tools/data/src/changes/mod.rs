@@ -1,0 +1,182 @@
+//! `liana changes`: prints the change feed as JSON lines, in Debezium's envelope.
+//!
+//! The command's only state is its [checkpoint], which has a position for each shard. Lines are written out before the
+//! checkpoint moves past them, so a command that is killed repeats some lines and misses none.
+//!
+//! A snapshot joins the feed one shard at a time:
+//!
+//! 1. The command opens a read view of the shard, and saves the view's version as the shard's position.
+//! 2. It prints the view's objects and links, and saves that the shard is done.
+//! 3. Once all shards are done, it reads the feed from the saved positions.
+//!
+//! If it is killed during step 2, it scans a new view, but keeps the first position. Something that the first scan
+//! printed may have been deleted since, and only the feed can say so.
+
+mod checkpoint;
+mod event;
+mod feed;
+
+use std::cell::RefCell;
+use std::fs::File;
+use std::io::Write;
+use std::os::fd::AsFd;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use liana_admin::ConnectArgs;
+use liana_model::feed::FeedId;
+
+use self::checkpoint::Checkpoint;
+use self::event::Event;
+use crate::cluster::{Cluster, Shard};
+
+const SAVE_EVERY: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// The arguments of `liana changes`.
+#[derive(clap::Args)]
+#[group(skip)]
+pub struct Args {
+    /// Keep the position in this file, and continue from it if it exists. After a kill, about a second of changes is
+    /// printed again
+    #[arg(long, value_name = "FILE")]
+    checkpoint: Option<PathBuf>,
+    /// Where to start, if there is no checkpoint yet
+    #[arg(long, value_name = "WHERE", default_value = "now")]
+    from: Start,
+    /// Exit after printing every change that had reached this region when the command began to read the feed
+    #[arg(long)]
+    until_caught_up: bool,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum Start {
+    /// With the next change
+    Now,
+    /// With the oldest change that each shard still keeps
+    Oldest,
+    /// With every object and link, and then the changes to them. This takes the role admin
+    Snapshot,
+}
+
+/// Standard output, with the checkpoint that says how much has been written to it.
+struct Output {
+    out: File,
+    checkpoint: Checkpoint,
+    path: Option<PathBuf>,
+    saved_at: Instant,
+    has_unsaved_lines: bool,
+}
+
+/// Prints changes until the process is stopped, or has caught up if it was asked to stop then.
+pub fn run(args: Args) -> Result<()> {
+    args.connect.run(async |client| {
+        let cluster = &Cluster::new(client).await?;
+        let saved = args.checkpoint.as_deref().map(|path| Checkpoint::load(path, cluster)).transpose()?;
+        let checkpoint = match saved.flatten() {
+            Some(checkpoint) => checkpoint,
+            None => first_checkpoint(cluster, args.from).await?,
+        };
+        let output = RefCell::new(Output::new(checkpoint, args.checkpoint.clone())?);
+        output.borrow_mut().save()?;
+        cluster
+            .for_each_shard(cluster.shards.clone(), async |shard| snapshot(cluster, shard, &output).await)
+            .await?;
+        let ends = if args.until_caught_up { Some(feed::current_ends(cluster).await?) } else { None };
+        follow(cluster, ends.as_deref(), &mut output.into_inner()).await
+    })
+}
+
+async fn first_checkpoint(cluster: &Cluster, start: Start) -> Result<Checkpoint> {
+    let positions = match start {
+        Start::Now => feed::current_ends(cluster).await?,
+        Start::Oldest => feed::oldest_positions(cluster).await?,
+        Start::Snapshot => return Ok(Checkpoint::before_snapshot(cluster)),
+    };
+    Ok(Checkpoint::at(cluster, &positions))
+}
+
+/// Prints the shard's objects and links, if the checkpoint says that this is still to be done.
+async fn snapshot(cluster: &Cluster, shard: Shard, output: &RefCell<Output>) -> Result<()> {
+    if !output.borrow().checkpoint.needs_snapshot(shard) {
+        return Ok(());
+    }
+    let view = cluster.open_read_view(shard).await?;
+    output.borrow_mut().checkpoint.begin_snapshot(shard, FeedId::end_of(view.version));
+    output.borrow_mut().save()?;
+    cluster.scan_view(view, |page| output.borrow_mut().print(&Event::all_of_page(shard, page))).await?;
+    output.borrow_mut().checkpoint.end_snapshot(shard);
+    output.borrow_mut().save()
+}
+
+/// Prints the feed for ever, or until every shard has reached its position in `ends`.
+async fn follow(cluster: &Cluster, ends: Option<&[FeedId]>, output: &mut Output) -> Result<()> {
+    loop {
+        let positions = output.checkpoint.positions();
+        if ends.is_some_and(|ends| ends.iter().zip(&positions).all(|(end, position)| end <= position)) {
+            return output.save();
+        }
+        let entries = match feed::read(cluster, &positions).await {
+            Ok(entries) => entries,
+            Err(error) => {
+                output.save()?;
+                wait_unless_fatal(error).await?;
+                continue;
+            }
+        };
+        output.print(&entries.iter().map(Event::of_entry).collect::<Result<Vec<_>>>()?)?;
+        for entry in &entries {
+            output.checkpoint.advance(entry.shard, entry.id);
+        }
+        if output.has_unsaved_lines && output.saved_at.elapsed() >= SAVE_EVERY {
+            output.save()?;
+        }
+    }
+}
+
+/// The client has already retried for a while. An outage of any length costs a consumer nothing, so it goes on trying.
+async fn wait_unless_fatal(error: anyhow::Error) -> Result<()> {
+    match error.downcast_ref::<liana_client::Error>() {
+        Some(liana_client::Error::Trimmed(reason)) => {
+            bail!("changes have been missed: {reason}, with a new checkpoint and --from snapshot")
+        }
+        Some(cause) if cause.is_transient() => {
+            eprintln!("The feed cannot be read now, so trying again: {cause}")
+        }
+        _ => return Err(error),
+    }
+    tokio::time::sleep(RETRY_PAUSE).await;
+    Ok(())
+}
+
+impl Output {
+    fn new(checkpoint: Checkpoint, path: Option<PathBuf>) -> Result<Output> {
+        let out = std::io::stdout().as_fd().try_clone_to_owned()?.into();
+        Ok(Output { out, checkpoint, path, saved_at: Instant::now(), has_unsaved_lines: false })
+    }
+
+    /// Writes whole lines, with no buffer that a kill could lose.
+    fn print(&mut self, events: &[Event]) -> Result<()> {
+        let mut lines = Vec::new();
+        for event in events {
+            serde_json::to_writer(&mut lines, event)?;
+            lines.push(b'\n');
+            self.has_unsaved_lines = true;
+        }
+        self.out.write_all(&lines).context("cannot write the changes")
+    }
+
+    fn save(&mut self) -> Result<()> {
+        let Some(path) = &self.path else { return Ok(()) };
+        if self.out.metadata()?.is_file() {
+            self.out.sync_data().context("cannot write the changes")?;
+        }
+        self.checkpoint.save(path).with_context(|| format!("cannot write {}", path.display()))?;
+        self.saved_at = Instant::now();
+        self.has_unsaved_lines = false;
+        Ok(())
+    }
+}

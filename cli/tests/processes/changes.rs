@@ -60,7 +60,8 @@ fn a_snapshot_joins_the_feed_with_no_gap_although_the_command_is_killed_under_wr
     let is_writing = AtomicBool::new(true);
     std::thread::scope(|scope| {
         scope.spawn(|| {
-            for id in (0..OBJECTS).cycle().step_by(7).take_while(|_| is_writing.load(Ordering::Relaxed)) {
+            for id in (0..OBJECTS).map(|n| n * 7 % OBJECTS).take_while(|_| is_writing.load(Ordering::Relaxed))
+            {
                 db.write(&if id % 2 == 0 {
                     format!("OBJ.DEL {id}")
                 } else {
@@ -68,15 +69,12 @@ fn a_snapshot_joins_the_feed_with_no_gap_although_the_command_is_killed_under_wr
                 });
             }
         });
-        // The first kills come during the snapshot, and the last comes during the feed.
-        for awaited in [r#""op":"r""#, r#""op":"r""#, r#""op":"d""#] {
+        // The first kills come as soon as the snapshot has begun, and the last comes during the feed.
+        for awaited in [r#""op":"#, r#""op":"#, r#""op":"d""#] {
             let mut changes = env.spawn(&command);
             eventually(awaited, || changes.output().contains(awaited));
             changes.stop(Signal::KILL);
             apply(&changes.output(), &mut copy);
-            if changes.output().contains(r#""op":"d""#) {
-                break;
-            }
         }
         is_writing.store(false, Ordering::Relaxed);
     });

@@ -69,6 +69,7 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "CLUSTER KEYSLOT {1}x",
     "COMMAND INFO read",
     "LOCATE id",
+    "SESSION.MERGE token token",
     "XINFO STREAM stream",
     "XRANGE stream - +",
     "CONFIG.GET",

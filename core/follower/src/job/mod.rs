@@ -186,6 +186,8 @@ pub(crate) struct FeedJob {
     pub protocol: Protocol,
     pub reply_id: ReplyId,
     pub request: FeedRequest,
+    /// The size of the entries to ask for in all. Each stream may exceed its share by one entry.
+    pub reply_bytes: usize,
     pub arrived_at: Millis,
 }
 

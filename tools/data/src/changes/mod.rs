@@ -104,10 +104,12 @@ async fn snapshot(cluster: &Cluster, shard: Shard, output: &RefCell<Output>) -> 
     if !output.borrow().checkpoint.needs_snapshot(shard) {
         return Ok(());
     }
-    let view = cluster.open_read_view(shard).await?;
-    output.borrow_mut().checkpoint.begin_snapshot(shard, FeedId::end_of(view.version));
+    let mut scan = cluster.start_scan(shard).await?;
+    output.borrow_mut().checkpoint.begin_snapshot(shard, FeedId::end_of(scan.read_view.version));
     output.borrow_mut().save()?;
-    cluster.scan_view(view, |page| output.borrow_mut().print(&Event::all_of_page(shard, page))).await?;
+    while let Some(page) = scan.next_page().await? {
+        output.borrow_mut().print(&Event::all_of_page(shard, page))?;
+    }
     output.borrow_mut().checkpoint.end_snapshot(shard);
     output.borrow_mut().save()
 }

@@ -1,0 +1,36 @@
+//! Admits a connection's reads of the change feed.
+//!
+//! A full page takes milliseconds to read and to render, and shares the leader's connection with every cache miss. So a
+//! connection may have only a few of these commands unanswered, and the more it has, the smaller their pages are. A deep
+//! pipeline then has about as many bytes in flight as one consumer has.
+
+use liana_protocol::resp::FeedRequest;
+
+use super::state::Session;
+use super::thread_state::ThreadState;
+use crate::job::{FeedJob, JobKind, PartitionJob};
+
+const MAX_UNANSWERED: usize = 64;
+/// The size of the entries that a connection's only unanswered command asks for.
+const REPLY_BYTES: usize = 512 << 10;
+
+impl Session {
+    /// Returns false if the command must wait. It also waits for the connection's own writes, which it must show.
+    pub(super) fn read_feed(&mut self, request: FeedRequest, thread: &mut ThreadState) -> bool {
+        if !self.own_writes.is_empty() || self.feed_reads.len() >= MAX_UNANSWERED {
+            return false;
+        }
+        let reply_id = self.output.reserve();
+        self.feed_reads.insert(reply_id);
+        let job = FeedJob {
+            client: self.client,
+            protocol: self.protocol,
+            reply_id,
+            request,
+            reply_bytes: REPLY_BYTES / self.feed_reads.len(),
+            arrived_at: self.arrived_at,
+        };
+        thread.jobs.push(PartitionJob(JobKind::Feed(Box::new(job))));
+        true
+    }
+}

@@ -22,7 +22,7 @@ in the cluster config would not have done, because replicas adopt a new config a
 [The figures](../docs/benchmarks.md#what-the-change-feed-costs) are from alternating runs on an idle machine. A render costs the same, within 1%.
 
 A bulk load pays. We expected about half as many bytes again, since each write is saved once more, and the write-ahead log and the flushes do grow by 40% and 60%. But on a
-graph of 900 MiB, compactions wrote 5.6 to 5.9 GiB where they had written 1.8 to 2.2. Our explanation, which we have not tested, is that the write buffers fill sooner, and that each
+graph of 900 MiB, compactions wrote 5,600 to 5,900 MiB where they had written 1,800 to 2,200. Our explanation, which we have not tested, is that the write buffers fill sooner, and that each
 compaction of level 0 rewrites the feed's rows in the next level along with the graph's. In all, the load wrote 1.9 times the bytes, took 30% more of the leader's CPU, and was about 8% slower.
 A column family of its own is the next thing to try. Until then, a first import can run with `--feed-size 0`.
 

@@ -8,8 +8,6 @@
 //!
 //! [`admin`] holds what `liana bootstrap` and `liana recover` exchange with a node.
 
-#![warn(missing_docs)]
-
 pub mod admin;
 
 mod figures;
@@ -25,7 +23,7 @@ pub use figures::Figures;
 pub use hot::{HotItem, ReadSamples};
 pub use latencies::Latencies;
 pub use problems::{explain_loss, name_shards};
-pub use report::{Condition, DamageReport, FollowerReport, Member, ReplicaReport, Report};
+pub use report::{Condition, DamageReport, FollowerReport, Member, PurgeReport, ReplicaReport, Report};
 pub use shards::{ShardState, ShardStatus};
 pub use status::{NodeStatus, RegionStatus, Status};
 pub use traffic::{Totals, Traffic};

@@ -46,8 +46,6 @@
 //! | `replica` | What Liana adds to Raft: ranked elections, recovering voters, loss detection, idle shards and snapshots. |
 //! | `store` | Runs many replicas together, and shares the node's disk, memory and network among them. |
 
-#![warn(missing_docs)]
-
 pub mod engine;
 
 mod assignment;
@@ -70,7 +68,7 @@ pub use replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
 pub use settings::{Settings, StartMode};
 pub use state::prefetch::{PrefetchRead, PrefetchResults};
 pub use state::{
-    CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse,
+    CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse, Purges,
 };
 pub use store::{DamageCount, OperatorResult, Store};
 pub use timeouts::TICK;

@@ -36,6 +36,8 @@ pub const GRAPH_COMMANDS: &[&str] = &[
     "LINK.ADD id type n TIME n DATA data write",
     "LINK.DEL id type id write",
     "LINK.RETYPE id type id type write",
+    "LINK.CLEAR id type write",
+    "OBJ.PURGE id write",
     "XREAD STREAMS stream position",
     "XREAD COUNT n BLOCK n STREAMS changes:0 changes:1 position position",
     "XRANGE stream bound bound COUNT n",

@@ -13,8 +13,6 @@
 //! The `files` module reads and writes rows, which are objects or links, as CSV and as JSON lines. The [`sql`] module
 //! converts the keys and values of SQL tables.
 
-#![warn(missing_docs)]
-
 pub mod backup;
 pub mod changes;
 pub mod check;

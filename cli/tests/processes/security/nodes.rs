@@ -7,6 +7,9 @@ use liana_security::{Credentials, Identity, KeyFolder};
 use super::{Cluster, init, serve};
 use crate::harness::{Client, DevCluster, TestEnv, eventually, wait_for};
 
+/// What a node logs when a connection to a peer is established.
+const CONNECTED: &str = "link up";
+
 #[test]
 fn only_a_nodes_own_certificate_lets_it_connect_as_a_peer() {
     let env = TestEnv::new();
@@ -38,8 +41,12 @@ fn peers_do_not_connect_if_only_one_has_keys_or_the_leader_has_a_foreign_certifi
         for (node, error) in nodes.iter().zip(errors) {
             eventually(error, || node.output().contains(error));
         }
-        assert!(nodes.iter().all(|node| !node.output().contains("link up")));
+        assert!(nodes.iter().all(|node| !node.output().contains(CONNECTED)));
     }
+
+    // The same nodes connect with matching keys, which shows that the check above looks for the right line.
+    let nodes = ["a-leader-1", "a-follower-1"].map(|node| serve(&env, node, "--keys cluster.keys"));
+    eventually("the nodes connect", || nodes.iter().all(|node| node.output().contains(CONNECTED)));
 }
 
 #[test]
@@ -60,7 +67,7 @@ fn a_node_listens_beyond_loopback_only_with_its_keys_or_when_told_to() {
 }
 
 #[test]
-fn a_standalone_server_listens_beyond_loopback_only_when_told_that_it_is_insecure() {
+fn a_standasingle_server_listens_beyond_loopback_only_when_told_that_it_is_insecure() {
     let env = TestEnv::new();
     let refusal = env.run_failing(&format!("serve --data data --port {} --bind 0.0.0.0", env.port));
     assert!(refusal.contains("give --keys, or else --insecure") && !env.path("data").exists());
@@ -76,7 +83,7 @@ fn a_standalone_server_listens_beyond_loopback_only_when_told_that_it_is_insecur
 }
 
 #[test]
-fn a_standalone_server_with_keys_needs_tls_and_a_password() {
+fn a_standasingle_server_with_keys_needs_tls_and_a_password() {
     let env = TestEnv::new();
     env.run("init --survive nothing --leader local=127.0.0.1 --follower local=127.0.0.1");
     let password = env.run("keys user app --role write");

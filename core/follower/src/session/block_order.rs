@@ -1,4 +1,4 @@
-//! Keeps a connection's blocks in order with its other writes.
+//! Keeps a connection's blocks and purges in order with its other writes.
 //!
 //! Two single writes to the same object or link go to the same shard, whose [queue](crate::writes) keeps their order. A
 //! block goes by way of its coordinator instead, so it could overtake an earlier write, or be overtaken by a later one.
@@ -6,6 +6,9 @@
 //!
 //! - a block, until every earlier write to one of its objects or links has been answered;
 //! - a single write, until every earlier block with its object or link has been answered.
+//!
+//! A purge is held back like a block that names every link of its id. So it deletes the links that the connection has
+//! added before it, and spares those that the connection adds after it, even in a pipeline.
 //!
 //! Nothing else waits, since a client library shares one connection among many users.
 //!
@@ -16,6 +19,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::command::Operation;
+use liana_model::purge::PurgeTarget;
 use liana_model::{Id, ShardId};
 use smallvec::{SmallVec, smallvec};
 
@@ -26,6 +30,8 @@ use crate::job::{ReplyId, WriteJob};
 enum Subject {
     Object(Id),
     Link(Id, Id),
+    /// All the links of an id. A write has this subject only if it is a purge, or follows an unanswered one.
+    Lists(Id),
 }
 
 /// A connection's unanswered writes, by the objects and links that they name.
@@ -35,11 +41,39 @@ pub(super) struct BlockOrder {
     /// For each subject, its writes in the order sent. Blocks are in both sets.
     queues: BTreeSet<(Subject, ReplyId)>,
     block_queues: BTreeSet<(Subject, ReplyId)>,
+    unanswered_purges: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WriteKind {
+    Single,
+    Block,
+    Purge,
+}
+
+impl WriteKind {
+    fn of(operation: &Operation) -> WriteKind {
+        match operation {
+            Operation::Block(_) => WriteKind::Block,
+            Operation::Purge(_) => WriteKind::Purge,
+            _ => WriteKind::Single,
+        }
+    }
+
+    /// Whether the write waits for all earlier writes of the subject, and makes all later ones wait. Blocks that only
+    /// follow the same purge need not wait for each other.
+    fn is_block_on(self, subject: Subject) -> bool {
+        match self {
+            WriteKind::Single => false,
+            WriteKind::Block => !matches!(subject, Subject::Lists(_)),
+            WriteKind::Purge => true,
+        }
+    }
 }
 
 struct UnansweredWrite {
     subjects: SmallVec<[Subject; 1]>,
-    is_block: bool,
+    kind: WriteKind,
     /// The write's shard and its [`WriteJob::chain`].
     path: (ShardId, ReplyId),
     /// On how many of its subjects the write must still wait.
@@ -52,13 +86,21 @@ impl BlockOrder {
     /// Returns the job if it may start now. Otherwise [`BlockOrder::finish`] returns it later.
     pub fn admit(&mut self, mut job: WriteJob) -> Option<WriteJob> {
         let reply_id = job.reply_id;
-        let subjects = subjects_of(&job.request.operation);
-        let is_block = matches!(job.request.operation, Operation::Block(_));
-        let chain = if is_block { self.chain_to_join(job.shard, &subjects) } else { None };
+        let mut subjects = subjects_of(&job.request.operation);
+        let kind = WriteKind::of(&job.request.operation);
+        if let Operation::Purge(target) = job.request.operation {
+            self.unanswered_purges += 1;
+            subjects.extend(self.unanswered_links_of(target.id));
+        } else if self.unanswered_purges > 0 {
+            subjects.extend(self.purged_ends_of(&subjects));
+        }
+        let chain =
+            if kind == WriteKind::Single { None } else { self.chain_to_join(job.shard, kind, &subjects) };
         job.chain = chain.unwrap_or(reply_id);
         let path = (job.shard, job.chain);
         let mut obstacles = 0;
         for &subject in &subjects {
+            let is_block = kind.is_block_on(subject);
             let earlier = if is_block { &self.queues } else { &self.block_queues };
             if chain.is_none() && queue_of(earlier, subject).next().is_some() {
                 obstacles += 1;
@@ -69,17 +111,28 @@ impl BlockOrder {
             }
         }
         let (ready, held) = if obstacles == 0 { (Some(job), None) } else { (None, Some(Box::new(job))) };
-        self.writes.insert(reply_id, UnansweredWrite { subjects, is_block, path, obstacles, held });
+        self.writes.insert(reply_id, UnansweredWrite { subjects, kind, path, obstacles, held });
         ready
     }
 
     /// Finds the chain that has all the earlier writes to these subjects, if it has started and has this coordinator. The
     /// last write of a subject is enough to tell, since a block starts behind others only if they are in its chain.
-    fn chain_to_join(&self, coordinator: ShardId, subjects: &[Subject]) -> Option<ReplyId> {
+    ///
+    /// Blocks and purges never share a chain, because a block's links may reach their lists long after its own entry.
+    fn chain_to_join(
+        &self,
+        coordinator: ShardId,
+        new_kind: WriteKind,
+        subjects: &[Subject],
+    ) -> Option<ReplyId> {
         let mut found = None;
         for last in subjects.iter().filter_map(|&subject| queue_of(&self.queues, subject).next_back()) {
-            let UnansweredWrite { is_block, path: (shard, chain), ref held, .. } = self.writes[&last];
-            if !is_block || held.is_some() || shard != coordinator || *found.get_or_insert(chain) != chain {
+            let UnansweredWrite { kind, path: (shard, chain), ref held, .. } = self.writes[&last];
+            if kind != new_kind
+                || held.is_some()
+                || shard != coordinator
+                || *found.get_or_insert(chain) != chain
+            {
                 return None;
             }
         }
@@ -91,15 +144,38 @@ impl BlockOrder {
         let mut released = Vec::new();
         let Some(finished) = self.writes.remove(&reply_id) else { return released };
         debug_assert_eq!(finished.obstacles, 0, "a write is not answered while it is held");
+        if finished.kind == WriteKind::Purge {
+            self.unanswered_purges -= 1;
+        }
         for subject in finished.subjects {
             let was_first = queue_of(&self.queues, subject).next() == Some(reply_id);
             self.queues.remove(&(subject, reply_id));
             self.block_queues.remove(&(subject, reply_id));
             if was_first {
-                self.advance(subject, finished.is_block, &mut released);
+                self.advance(subject, finished.kind.is_block_on(subject), &mut released);
             }
         }
         released
+    }
+
+    /// The links from or to `id` that have unanswered writes. Searching here keeps an index off every other write's path.
+    fn unanswered_links_of(&self, id: Id) -> BTreeSet<Subject> {
+        let links = self.queues.range((Subject::Link(0, 0), 0)..=(Subject::Link(id, Id::MAX), ReplyId::MAX));
+        let has_id =
+            |subject: &Subject| matches!(*subject, Subject::Link(low, high) if low == id || high == id);
+        links.map(|&(subject, _)| subject).filter(has_id).collect()
+    }
+
+    /// The ends of the links among `subjects` whose lists an unanswered purge is clearing.
+    fn purged_ends_of(&self, subjects: &[Subject]) -> BTreeSet<Subject> {
+        let mut ends = BTreeSet::new();
+        for subject in subjects {
+            if let Subject::Link(low, high) = *subject {
+                ends.extend([Subject::Lists(low), Subject::Lists(high)]);
+            }
+        }
+        ends.retain(|&end| queue_of(&self.block_queues, end).next().is_some());
+        ends
     }
 
     /// The first write of a subject has gone. That frees a block which is now first. If it was a block itself, it also
@@ -107,7 +183,8 @@ impl BlockOrder {
     fn advance(&mut self, subject: Subject, was_block: bool, released: &mut Vec<WriteJob>) {
         for (place, reply_id) in queue_of(&self.queues, subject).enumerate() {
             let write = self.writes.get_mut(&reply_id).expect("a queue has only unanswered writes");
-            let is_freed = if write.is_block { place == 0 } else { was_block };
+            let is_block = write.kind.is_block_on(subject);
+            let is_freed = if is_block { place == 0 } else { was_block };
             if !is_freed || write.held.is_none() {
                 return;
             }
@@ -115,7 +192,7 @@ impl BlockOrder {
             if write.obstacles == 0 {
                 released.extend(write.held.take().map(|job| *job));
             }
-            if write.is_block {
+            if is_block {
                 return;
             }
         }
@@ -135,6 +212,10 @@ fn subjects_of(operation: &Operation) -> SmallVec<[Subject; 1]> {
     match *operation {
         Operation::Object { id, .. } => smallvec![Subject::Object(id)],
         Operation::Link { id1, id2, .. } => smallvec![Subject::Link(id1.min(id2), id1.max(id2))],
+        Operation::Purge(PurgeTarget { id, kind: None }) => {
+            smallvec![Subject::Object(id), Subject::Lists(id)]
+        }
+        Operation::Purge(PurgeTarget { id, kind: Some(_) }) => smallvec![Subject::Lists(id)],
         Operation::Block(ref block) => {
             let subjects = block.0.iter().flat_map(|write| subjects_of(&write.to_operation()));
             subjects.collect::<BTreeSet<_>>().into_iter().collect()
@@ -146,7 +227,8 @@ fn subjects_of(operation: &Operation) -> SmallVec<[Subject; 1]> {
 #[cfg(test)]
 mod tests {
     use liana_model::block::{Block, BlockWrite};
-    use liana_model::command::ObjectEdit;
+    use liana_model::catalog::LinkType;
+    use liana_model::command::{LinkEdit, ObjectEdit};
     use liana_protocol::resp::WriteRequest;
 
     use super::*;
@@ -191,6 +273,24 @@ mod tests {
 
     fn released_by(order: &mut BlockOrder, reply_id: ReplyId) -> Vec<ReplyId> {
         order.finish(reply_id).iter().map(|job| job.reply_id).collect()
+    }
+
+    #[test]
+    fn a_purge_keeps_its_place_among_the_writes_to_its_links() {
+        let kind = LinkType { id: 1, inverse: Some(1) };
+        let link = |id1, id2| Operation::Link { id1, kind, id2, edit: LinkEdit::Delete };
+        let mut order = BlockOrder::default();
+        assert!(starts(&mut order, 1, link(3, 7)));
+        assert!(starts(&mut order, 2, link(7, 9)));
+        assert!(!starts(&mut order, 3, Operation::Purge(PurgeTarget { id: 7, kind: None })));
+        assert!(!starts(&mut order, 4, link(8, 7)));
+        assert!(!starts(&mut order, 5, single(7)));
+        assert!(starts(&mut order, 6, link(8, 9)));
+
+        assert!(released_by(&mut order, 2).is_empty());
+        assert_eq!(released_by(&mut order, 1), [3]);
+        assert_eq!(released_by(&mut order, 3), [5, 4]);
+        assert!(starts(&mut order, 7, link(7, 10)));
     }
 
     #[test]

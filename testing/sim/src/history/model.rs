@@ -14,6 +14,7 @@ use super::feed::Feed;
 use super::items::WriteId;
 use super::items::{Items, Value};
 use super::outbox::{Outbox, Pending};
+use super::purges::Purges;
 use super::registry::{Effect, WriteRegistry};
 use crate::time::Micros;
 use crate::violation::Checked;
@@ -51,6 +52,9 @@ pub struct Model {
     pub(super) feeds: Vec<Vec<Feed>>,
     /// By source shard and destination shard.
     pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
+    pub(super) purges: Purges,
+    /// The shard and version of each inverse write that has been executed.
+    pub(super) inverse_write_versions: BTreeSet<(ShardId, Version)>,
     /// When the entry that is being executed was first applied.
     pub(super) now: Micros,
     /// The names of the link types that have been defined.
@@ -71,6 +75,8 @@ impl Model {
             feeds: vec![vec![Feed::default()]; topology.shards().len()],
             topology,
             outboxes: BTreeMap::new(),
+            purges: Purges::default(),
+            inverse_write_versions: BTreeSet::new(),
             now: 0,
             types: BTreeSet::new(),
             effects: 0,
@@ -96,6 +102,9 @@ impl Model {
                 }
                 Command::OutboxWrites { from, confirmed, first, writes } => {
                     self.apply_inverse_writes((from, shard), (confirmed, first), writes)?
+                }
+                Command::PurgeSteps(steps) => {
+                    steps.into_iter().for_each(|step| self.apply_purge_step(shard, step))
                 }
                 Command::TrimOutbox { to, through } => {
                     self.outboxes.entry((shard, to)).or_default().trim(through)
@@ -165,6 +174,7 @@ impl Model {
             Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
                 unreachable!("`apply` skips the operations that change no item")
             }
+            Operation::Purge(target) => Some(self.start_purge(shard, target)),
             Operation::NewId => Some(Effect { result: self.new_id(shard), ..Effect::default() }),
             Operation::Block(_) => unreachable!("a block is executed write by write"),
             Operation::Define { name, .. } => {
@@ -198,7 +208,7 @@ impl Model {
     }
 
     /// Returns `None` if the object is not at `if_version`.
-    fn edit_object(
+    pub(super) fn edit_object(
         &mut self,
         shard: ShardId,
         id: Id,

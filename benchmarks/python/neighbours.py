@@ -143,6 +143,7 @@ def neighbours(http_port):
     hit, large_hit = b"OBJ.GET %d\r\n" % SMALL, b"OBJ.GET %d\r\n" % FIRST_LARGE
     small_writes = lambda: b"".join(b"OBJ.PUT %d t x\r\n" % cold_id() for _ in range(1000))
     large_write = lambda: command("OBJ.PUT", 5000 + random.randrange(100), "t", MEBIBYTE)
+    read_feed = b"".join(b"XRANGE changes:%d - +\r\n" % shard for shard in range(2))
     return {
         "nobody": lambda: None,
         "endless hits": flood(lambda: hit * 10_000),
@@ -160,6 +161,8 @@ def neighbours(http_port):
         "endless merges into 1 MiB": flood(lambda: command("OBJ.MERGE", DOCUMENT, '{"a":1}') * 100),
         "endless small writes on 20 connections": flood(small_writes, 20),
         "endless writes of 1 MiB on 20 connections": flood(large_write, 20),
+        "endless reads of the change feed": flood(lambda: read_feed * 1000),
+        "endless reads of the change feed on 50 connections": flood(lambda: read_feed * 1000, 50),
         "500 connections that never read": flood(lambda: large_hit * 1000, 500, reads=False),
         "200 unfinished commands of 15 MiB": unfinished_commands,
         "5,000 connections that each read 1 MiB": idle_after(large_hit, 5000),

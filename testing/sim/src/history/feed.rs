@@ -62,6 +62,10 @@ impl Feed {
     }
 
     fn next_id(&self, version: Version) -> FeedId {
+        assert!(
+            self.entries.last().is_none_or(|last| last.entry.id.version <= version),
+            "versions never fall"
+        );
         let earlier = self.entries.iter().rev().take_while(|it| it.entry.id.version == version);
         FeedId { version, sequence: earlier.count() as u64 }
     }

@@ -1,6 +1,7 @@
 //! The change feed is the same everywhere, through failovers, snapshots and trimming, and a recovery invalidates it.
 //! Every reply is compared with the model's feed, so the stories only need to count entries.
 
+use liana_model::cluster::ClusterSpec;
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::feed::FeedId;
 use liana_model::recovery::CopyState;
@@ -67,8 +68,8 @@ fn a_blocked_read_in_a_far_region_gets_a_change_at_once() -> Checked {
 
 #[test]
 fn a_stream_that_cannot_be_reached_is_left_out_and_is_unavailable_alone() -> Checked {
-    let mut setup = lone_server();
-    setup.spec = liana_model::cluster::ClusterSpec { shards: 2, ..setup.spec };
+    let mut setup = single_server();
+    setup.spec = ClusterSpec { shards: 2, ..setup.spec };
     let (mut cluster, id) = start_cluster(setup)?;
     let other = cluster.ids_on(1).next().expect("ids do not run out");
     save(&mut cluster, HOME.follower, put(id, "lost"))?;
@@ -125,7 +126,7 @@ fn an_idle_shard_drops_its_changes_when_they_expire_but_a_consumer_that_has_seen
 
 #[test]
 fn after_a_recovery_every_earlier_position_is_trimmed() -> Checked {
-    let (mut cluster, id) = start_cluster(lone_server())?;
+    let (mut cluster, id) = start_cluster(single_server())?;
     put_many(&mut cluster, id, 0..3)?;
     let last_seen = id_of_entry(&cluster, 2);
     flip_bit_in_object(&mut cluster, HOME.leader, id);

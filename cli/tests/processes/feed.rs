@@ -138,3 +138,14 @@ fn a_consumer_whose_region_is_lost_continues_in_another_and_misses_nothing() {
     let data: Vec<_> = seen.iter().map(|(_, fields)| fields.rsplit(' ').next().unwrap()).collect();
     assert_eq!(data, ["0", "1", "2", "3", "4", "5"]);
 }
+
+#[test]
+fn a_deep_pipeline_of_reads_is_answered_in_full_and_each_read_sees_the_writes_before_it() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    let stream = stream_of(&mut db, 7);
+    let reads = std::iter::repeat_n(format!("XREAD STREAMS {stream} 0"), 500);
+    let replies: Vec<Value> = db.pipeline(["OBJ.PUT 7 user alice".into()].into_iter().chain(reads));
+    assert!(replies[1..].iter().all(|reply| entries_of_stream(reply).len() == 1));
+}

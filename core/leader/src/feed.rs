@@ -2,11 +2,11 @@
 //!
 //! A leader never waits for a change on behalf of a consumer: it answers each request with what it has. A consumer that
 //! has caught up is answered from memory. Other requests join one bounded queue, from which only a few batches are read
-//! at a time, so that consumers with a backlog leave the disk to the cache misses.
+//! at a time, and at a limited rate. So consumers with a backlog leave the disk and the connections to the cache misses.
 
 use std::collections::VecDeque;
 
-use liana_model::feed::{FeedPage, FeedQuery};
+use liana_model::feed::{FeedEntry, FeedPage, FeedQuery};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Message};
 use liana_store::engine::Result;
@@ -16,6 +16,8 @@ use crate::damage::unless_damaged;
 
 /// Further requests are refused, and their followers ask again.
 const MAX_QUEUED: usize = 4096;
+/// No batch is started once the pages of this tick have this size. That is 40 MiB a second for each worker.
+const BYTES_PER_TICK: usize = 2 << 20;
 const MAX_RUNNING_BATCHES: usize = 2;
 /// A batch ends with the request that brings it to this many pages, or to this many requested bytes.
 const BATCH_PAGES: usize = 8;
@@ -36,6 +38,8 @@ pub struct PageRequest {
 pub struct FeedReads {
     queued: VecDeque<PageRequest>,
     running_batches: usize,
+    /// The size of the pages that have been sent, less the allowance of the ticks since then.
+    recent_bytes: usize,
 }
 
 /// Some pages to be read from one snapshot of the engine, on any thread.
@@ -58,6 +62,10 @@ impl FeedReads {
         }
     }
 
+    pub fn tick(&mut self) {
+        self.recent_bytes = self.recent_bytes.saturating_sub(BYTES_PER_TICK);
+    }
+
     /// Must be called straight after the store's flush, when its replicas and its engine agree.
     pub fn start_batch(
         &mut self,
@@ -65,7 +73,7 @@ impl FeedReads {
         connections: &mut Connections,
         now: Now,
     ) -> Option<FeedBatch> {
-        if self.running_batches >= MAX_RUNNING_BATCHES {
+        if self.running_batches >= MAX_RUNNING_BATCHES || self.recent_bytes >= BYTES_PER_TICK {
             return None;
         }
         let mut requests = Vec::new();
@@ -93,6 +101,8 @@ impl FeedReads {
         assert!(self.running_batches > 0, "a batch of feed pages was finished that was never started");
         self.running_batches -= 1;
         for (request, page) in results {
+            self.recent_bytes +=
+                page.iter().flat_map(|page| &page.entries).map(FeedEntry::size).sum::<usize>();
             request.answer(page, connections);
         }
     }

@@ -2,6 +2,7 @@
 
 mod clock;
 mod fault;
+mod feed;
 mod file;
 mod item;
 mod operation;
@@ -11,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 pub use clock::Clock;
 pub use fault::{Fault, FaultKind};
+pub use feed::{Consumer, ConsumerEnding, FeedEntry};
 pub use item::{BODY, Edge, Item, Link, LinkType, MERGED, Query, ReadResult, Selection};
 pub use operation::{
     Ack, Answer, Change, Exchange, Failure, FailureCode, Freshness, Operation, OperationId, Placement,
@@ -40,6 +42,8 @@ pub struct History {
     pub faults: Vec<Fault>,
     /// Every operation, sorted by id. On each connection, that is the order of sending.
     pub operations: Vec<Operation>,
+    /// What each consumer of the change feed received.
+    pub consumers: Vec<Consumer>,
     /// The purges, whose commands are not among the operations.
     pub purges: Vec<PurgeTrial>,
 }

@@ -67,7 +67,13 @@ impl Story {
             probes,
         };
         Self {
-            history: History { setup, faults: Vec::new(), purges: Vec::new(), operations: Vec::new() },
+            history: History {
+                setup,
+                faults: Vec::new(),
+                operations: Vec::new(),
+                consumers: Vec::new(),
+                purges: Vec::new(),
+            },
             now: 10 * SECOND,
         }
     }

@@ -38,8 +38,9 @@ async fn report_on_one_read(reply_bytes: &str) -> Report {
     let history = History {
         setup,
         faults: Vec::new(),
-        purges: Vec::new(),
         operations: recorder.operations().iter().cloned().collect(),
+        consumers: Vec::new(),
+        purges: Vec::new(),
     };
     check(&history, Tolerances { clock_skew: 0, catch_up: 0 })
 }

@@ -115,7 +115,7 @@ paths:
     post:
       operationId: purgeObject
       summary: Delete an object, and in the background all of its links and their inverses (OBJ.PURGE)
-      parameters: *writeOptions
+      parameters: [*session, *once, *priority]
       responses:
         "200":
           description: Whether the object existed. Its lists are cleared in both cases.
@@ -142,7 +142,7 @@ paths:
     delete:
       operationId: clearList
       summary: Delete a list's links and their inverses, in the background (LINK.CLEAR)
-      parameters: *writeOptions
+      parameters: [*session, *once, *priority]
       responses:
         "200":
           description: How many links the list had.

@@ -63,3 +63,12 @@ pub fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/locate/{id}", get(cluster::locate))
         .layer(DefaultBodyLimit::max(MAX_BODY))
 }
+
+#[cfg(test)]
+mod tests {
+    /// The document is parsed at the first request for it, where a mistake would end the process.
+    #[test]
+    fn the_openapi_document_parses() {
+        assert!(super::OPENAPI.get("paths").is_some());
+    }
+}

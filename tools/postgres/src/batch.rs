@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use crate::changes::{Change, StreamPosition};
 use crate::projection::{Field, Key, PartialValue};
 
-/// A batch takes two rounds of writes, which is under a second across the world. So this allows well over 50,000 rows a second.
+/// A batch takes a second or two across the world, so this limit also caps the rate there.
 const MAX_ITEMS: usize = 50_000;
 const MAX_BYTES: usize = 32 << 20;
 /// Each unchanged value is read from Liana, and may be as large as 1 MiB.

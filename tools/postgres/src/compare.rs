@@ -13,7 +13,7 @@ use indicatif::HumanCount;
 use crate::follow::Migration;
 use crate::projection::{Key, Projection, Value};
 use crate::source::Postgres;
-use crate::target::Target;
+use crate::target::{Freshness, Target};
 
 /// Suspects are examined whenever there are this many, which bounds the memory.
 const MAX_SUSPECTS: usize = 10_000;
@@ -89,7 +89,9 @@ impl Migration {
 impl Comparison<'_> {
     async fn check_rows(&mut self, rows: Vec<(Key, Value)>) -> Result<()> {
         let keys: Vec<Key> = rows.iter().map(|row| row.0).collect();
-        for ((key, expected), found) in rows.into_iter().zip(self.target.read(&keys).await?) {
+        for ((key, expected), found) in
+            rows.into_iter().zip(self.target.read(&keys, Freshness::Recent).await?)
+        {
             if found != Some(expected) {
                 self.add_suspect(key).await?;
             }
@@ -139,7 +141,7 @@ impl Comparison<'_> {
                 println!("`liana follow` is not running, so recent changes count as differences");
             }
         }
-        let items = self.target.read(keys).await?;
+        let items = self.target.read(keys, Freshness::Latest).await?;
         let after = self.read_rows(keys)?;
         let mut mismatches = Vec::new();
         for (&key, item) in keys.iter().zip(&items) {

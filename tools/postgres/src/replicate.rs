@@ -15,7 +15,7 @@ use crate::changes::{Decoder, Lsn};
 use crate::lag::LagMeter;
 use crate::projection::{Key, Projection};
 use crate::source::{ChangeStream, Event};
-use crate::target::{CheckpointStore, Progress, Target, Writer};
+use crate::target::{CheckpointStore, Freshness, Progress, Target, Writer};
 
 /// How often the position is confirmed, which also tells PostgreSQL that this process is alive. While no mapped table
 /// changes, the checkpoint follows the log at the same pace.
@@ -82,6 +82,7 @@ impl<'r> Replicator<'r> {
         mut progress: Progress,
     ) -> Result<Infallible> {
         let mut saved = progress.saved;
+        let mut writer = Writer::new(self.target, String::new());
         loop {
             let Some(batch) = self.batcher.borrow_mut().take() else {
                 self.await_changes().await;
@@ -102,7 +103,8 @@ impl<'r> Replicator<'r> {
             }
             if has_changes {
                 let once = format!("{:x}-{:x}-{:x}", progress.copy_id, batch.end.lsn, batch.end.changes);
-                self.write_batch(&batch, Writer::new(self.target, once)).await?;
+                writer.set_once_key(once);
+                self.write_batch(&batch, &mut writer).await?;
                 saved = batch.end;
                 self.note_saved(&batch);
             } else if !self.batcher.borrow().has_changes() {
@@ -120,13 +122,13 @@ impl<'r> Replicator<'r> {
         _ = timeout(CONFIRM_INTERVAL, self.has_changes.notified()).await;
     }
 
-    async fn write_batch(&self, batch: &Batch, mut writer: Writer<'_>) -> Result<()> {
+    async fn write_batch(&self, batch: &Batch, writer: &mut Writer<'_>) -> Result<()> {
         if !batch.truncated.is_empty() {
-            self.truncate(&batch.truncated, &mut writer).await?;
+            self.truncate(&batch.truncated, writer).await?;
         }
         let schema = self.target.schema;
         let sources: Vec<Key> = batch.sources.iter().copied().collect();
-        let values = self.target.read(&sources).await?;
+        let values = self.target.read(&sources, Freshness::Latest).await?;
         let stored: HashMap<_, _> = sources.into_iter().zip(values).collect();
         for (&key, value) in &batch.writes {
             let projection = &schema.projections[key.projection];

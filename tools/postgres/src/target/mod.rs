@@ -3,9 +3,11 @@
 mod checkpoint;
 mod writer;
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use liana_client::{Client, item};
+use liana_client::{Batch, Client, item};
 use liana_data::{Cluster, Page};
 
 pub use checkpoint::{Checkpoint, CheckpointStore, Progress};
@@ -16,6 +18,16 @@ use crate::projection::{Key, Projection, Schema, Value};
 /// Items may be as large as 1 MiB, so a read asks for few enough to keep its reply within a follower's limits.
 const ITEMS_PER_READ: usize = 16;
 const CONCURRENT_READS: usize = 64;
+const RECENT: Duration = Duration::from_secs(5);
+
+/// Which writes a read must see.
+#[derive(Clone, Copy)]
+pub enum Freshness {
+    /// Every acknowledged write, which costs a round trip to each shard's home region.
+    Latest,
+    /// Every write but those of the last few seconds, which the local region can answer.
+    Recent,
+}
 
 /// Liana, as the holder of the mapped objects and links.
 pub struct Target<'s> {
@@ -38,29 +50,42 @@ impl<'s> Target<'s> {
         Ok(())
     }
 
-    /// Returns the present value of each key, in the keys' order. An object of another type counts as absent.
-    pub async fn read(&self, keys: &[Key]) -> Result<Vec<Option<Value>>> {
+    /// Returns the value of each key, in the keys' order. An object of another type counts as absent.
+    pub async fn read(&self, keys: &[Key], freshness: Freshness) -> Result<Vec<Option<Value>>> {
         let runs =
             keys.chunk_by(|a, b| a.projection == b.projection).flat_map(|run| run.chunks(ITEMS_PER_READ));
-        stream::iter(runs).map(|keys| self.read_one_type(keys)).buffered(CONCURRENT_READS).try_concat().await
+        stream::iter(runs)
+            .map(|keys| self.read_one_type(keys, freshness))
+            .buffered(CONCURRENT_READS)
+            .try_concat()
+            .await
     }
 
-    async fn read_one_type(&self, keys: &[Key]) -> Result<Vec<Option<Value>>> {
+    async fn read_one_type(&self, keys: &[Key], freshness: Freshness) -> Result<Vec<Option<Value>>> {
         let rule = &self.schema.projections[keys[0].projection].rule;
-        let client = &self.cluster.client;
         if rule.is_link() {
             let items = keys.iter().filter_map(|key| Some(item::link(key.id1, &rule.kind, key.id2?)));
-            let links = client.read(items.collect::<Vec<_>>()).fresh().await?;
+            let links = self.read_items(items.collect::<Vec<_>>(), freshness).await?;
             let value = |link: liana_client::Link| Value { time: link.time, data: link.data };
             return Ok(links.into_iter().map(|link| link.map(value)).collect());
         }
-        let objects =
-            client.read(keys.iter().map(|key| item::object(key.id1)).collect::<Vec<_>>()).fresh().await?;
+        let objects = self
+            .read_items(keys.iter().map(|key| item::object(key.id1)).collect::<Vec<_>>(), freshness)
+            .await?;
         let value = |object: Option<liana_client::Object>| match object {
             Some(object) if object.kind == rule.kind => Some(Value { time: 0, data: object.data }),
             _ => None,
         };
         Ok(objects.into_iter().map(value).collect())
+    }
+
+    async fn read_items<B: Batch>(&self, items: B, freshness: Freshness) -> Result<B::Answer> {
+        let read = self.cluster.client.read(items);
+        let read = match freshness {
+            Freshness::Latest => read.fresh(),
+            Freshness::Recent => read.max_age(RECENT),
+        };
+        read.await.context("Liana")
     }
 
     /// Scans the whole cluster, and visits the keys of the mapped items, some of one projection at a time.

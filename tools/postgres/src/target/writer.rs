@@ -9,7 +9,7 @@ use tokio::task::JoinSet;
 use super::Target;
 use crate::projection::{Key, Value};
 
-const MAX_WRITES: usize = 100_000;
+const MAX_WRITES: usize = 50_000;
 const MAX_BYTES: usize = 32 << 20;
 
 pub struct Writer<'t> {
@@ -38,6 +38,13 @@ impl<'t> Writer<'t> {
             in_flight: JoinSet::new(),
             bytes_in_flight: 0,
         }
+    }
+
+    /// Changes the `ONCE` key for the next batch. One writer serves all batches, since a new window would start small,
+    /// and need several round trips to grow.
+    pub fn set_once_key(&mut self, once: String) {
+        assert!(self.in_flight.is_empty(), "a batch begins before the last one is saved");
+        self.once = once;
     }
 
     /// Sends a write as soon as there is room for it. A value of `None` deletes the item.

@@ -30,10 +30,16 @@ class Awaited:
 
     def _settle(self, value):
         if inspect.iscoroutine(value):
-            return asyncio.run_coroutine_threadsafe(value, self._loop).result()
+            return self._settle(asyncio.run_coroutine_threadsafe(value, self._loop).result())
         if inspect.isasyncgen(value):
             return iter(lambda: self._settle(_next(value)), None)
-        return Awaited(value, self._loop) if isinstance(value, liana.asyncio.Session) else value
+        return Awaited(value, self._loop) if type(value).__module__ == "liana.asyncio" else value
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        return self._settle(_next(self._inner))
 
 
 async def _next(values):
@@ -89,24 +95,24 @@ def followers(nodes):
 
 @pytest.fixture
 def fault(nodes):
-    """`with fault("kill", target)` strikes, and afterwards waits until the cluster is whole again."""
+    """`with fault("kill", target)` injects it, and later waits until the cluster is healthy."""
     undo = {"kill": "start", "pause": "resume"}
 
     @contextlib.contextmanager
     def fault(action, *targets):
         for target in targets:
-            strike(action, target)
+            inject_fault(action, target)
         try:
             yield
         finally:
             for target in targets:
-                strike(*([undo[action], target] if action in undo else ["heal"]))
+                inject_fault(*([undo[action], target] if action in undo else ["heal"]))
             _wait_until_ready(nodes)
 
     return fault
 
 
-def strike(*words):
+def inject_fault(*words):
     subprocess.run([os.environ["LIANA_BIN"], "fault", "--dir", os.environ["LIANA_DIR"], *words], check=True)
 
 

@@ -44,6 +44,42 @@ def test_killing_each_follower_under_load_loses_no_write_and_repeats_none(connec
     assert [int(count.data) for count in saved] == counts
 
 
+def test_blocks_batches_and_the_feed_go_on_while_each_follower_is_killed(connect, followers, fault, id):
+    graph, counts, stop = connect(retry_for=30), [0], threading.Event()
+    feed, seen = graph.changes(), []
+
+    def count_up():
+        """A block or a batch that took effect twice would conflict, or would be in the feed twice."""
+        session, version = graph.session(), 0
+        while not stop.is_set():
+            block, batch = session.block(), session.batch()
+            block.put_object(id, "count", str(counts[0]), if_version=version)
+            block.put_object(id + 1, "count", str(counts[0]))
+            version = block.commit()[0].version
+            for offset in range(2, 6):
+                batch.put_object(id + offset, "count", str(counts[0]))
+            assert all(isinstance(result, liana.Put) for result in batch.send())
+            counts[0] += 1
+
+    def follow(goal):
+        while len(seen) < goal:
+            assert stop.is_set() or not writer.done(), writer.result()
+            seen.extend(change for change in feed.poll() if id <= change.id < id + 6)
+
+    with ThreadPoolExecutor() as threads, contextlib.ExitStack() as finish:
+        finish.callback(stop.set)
+        writer = threads.submit(count_up)
+        for follower in followers:
+            follow(len(seen) + 7)
+            with fault("kill", follower.name):
+                follow(len(seen) + 12)
+
+    writer.result()
+    follow(6 * counts[0])
+    for offset in range(6):
+        assert [int(change.data) for change in seen if change.id == id + offset] == list(range(counts[0]))
+
+
 def test_a_frozen_follower_is_passed_over_from_the_start(connect, followers, fault, id):
     with fault("pause", followers[0].name):
         graph = connect([follower.address for follower in followers], socket_timeout=1)
@@ -57,7 +93,7 @@ def test_a_write_that_reached_no_follower_is_known_to_have_failed(connect, follo
         graph.session().put_object(id, "post", "never")
 
 
-def test_a_cut_off_region_reads_on_and_its_doubtful_write_can_be_settled(connect, fault, id):
+def test_a_cut_off_region_still_reads_and_its_unknown_write_can_be_retried(connect, fault, id):
     graph = connect(retry_for=0)
     session = graph.session()
     connect().session().put_object(id, "post", "before")
@@ -70,9 +106,9 @@ def test_a_cut_off_region_reads_on_and_its_doubtful_write_can_be_settled(connect
         assert not write.done(), "the read waited for the write"
         with pytest.raises(liana.Unavailable):
             session.get(query.obj(id), fresh=True)
-        doubt = write.exception()
-    assert isinstance(doubt, liana.UnknownOutcome)
+        unknown = write.exception()
+    assert isinstance(unknown, liana.UnknownOutcome)
 
     session = connect(retry_for=30).session()
-    assert session.update_object(id, "after", if_version=before.version, once=doubt.once).found
+    assert session.update_object(id, "after", if_version=before.version, once=unknown.once).found
     assert session.get(query.obj(id)).data == b"after"

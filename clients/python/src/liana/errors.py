@@ -24,13 +24,13 @@ class Conflict(LianaError):
 
 
 class Unavailable(LianaError):
-    """The nodes that the call needs cannot be reached. A write so refused never takes effect."""
+    """The nodes that the call needs cannot be reached. A refused write never takes effect."""
 
     code = "UNAVAILABLE"
 
 
 class Overloaded(LianaError):
-    """The cluster is shedding load. A write so refused never takes effect."""
+    """The cluster is shedding load. A refused write never takes effect."""
 
     code = "OVERLOADED"
 
@@ -43,6 +43,12 @@ class UnknownOutcome(LianaError):
 
     code = "UNKNOWN"
     once: str | None = None
+
+
+class Trimmed(LianaError):
+    """The change feed no longer reaches back to the cursor. Start again from an export."""
+
+    code = "TRIMMED"
 
 
 class NoAuth(LianaError):
@@ -68,4 +74,6 @@ def error_for(code: str, message: str) -> LianaError:
     # A bad token has no code of its own, but it comes from a cookie, so an app must tell it from a bug.
     if code == "ERR" and message.startswith(("the session token", "joined session tokens")):
         return InvalidToken(message)
+    if code == "EXECABORT":
+        return InvalidCommand(message)
     return _BY_CODE.get(code, LianaError)(message)

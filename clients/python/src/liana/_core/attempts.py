@@ -1,4 +1,4 @@
-"""When a call tries again, and when it gives up."""
+"""Decides when a call is retried, with exponential backoff, and when it fails."""
 
 import math
 import random
@@ -11,11 +11,16 @@ FIRST_PAUSE = 0.02
 LONGEST_PAUSE = 1.0
 
 
+def is_transient(error: LianaError) -> bool:
+    """Whether the same command may succeed later."""
+    return isinstance(error, Unavailable | Overloaded | UnknownOutcome)
+
+
 class Attempts:
     def __init__(self, seconds: float, refusals: float = math.inf) -> None:
         self.tried: set[str] = set()
         # The first follower to say that it could not reach the cluster.
-        self.stranded: str | None = None
+        self.first_cut_off: str | None = None
         self._deadline = time.monotonic() + seconds
         self._refusals_left = refusals
         self._pause = FIRST_PAUSE
@@ -23,11 +28,11 @@ class Attempts:
     def failed_at(self, address: str, error: LianaError) -> None:
         self.tried.add(address)
         if isinstance(error, Unavailable | UnknownOutcome) and not isinstance(error, NoAnswer):
-            self.stranded = self.stranded or address
+            self.first_cut_off = self.first_cut_off or address
 
     def after(self, error: LianaError) -> Pause | None:
         """How long to wait before the next attempt, or None if there is to be none."""
-        if not isinstance(error, Unavailable | Overloaded | UnknownOutcome):
+        if not is_transient(error):
             return None
         if not isinstance(error, NoAnswer):
             self._refusals_left -= 1

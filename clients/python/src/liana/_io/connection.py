@@ -8,7 +8,7 @@ from typing import Any, cast
 import hiredis
 
 from .._core.monitor import Progress
-from .._core.steps import NoAnswer, Outcome, Request, Source, Words, error_in
+from .._core.steps import NoAnswer, Origin, Outcome, Request, Words, error_in
 from ..errors import InvalidCommand, LianaError, Overloaded, error_for
 from .loop import Cancellable, Loop, Transport
 from .settings import Settings
@@ -19,6 +19,13 @@ def encode(words: Words) -> bytes:
         return cast(bytes, hiredis.pack_command(cast(Any, words)))
     except (TypeError, UnicodeError) as error:
         raise InvalidCommand(f"arguments must be bytes, text or numbers: {error}") from None
+
+
+def encode_request(request: Request) -> bytes:
+    if not request.queued:
+        return encode(request.words)
+    # A block is one piece, so no other command can come inside it, and no write can go without its MULTI.
+    return b"".join(map(encode, (*request.queued, request.words)))
 
 
 class Step:
@@ -41,30 +48,31 @@ class Call:
 
 
 class Attempt:
-    __slots__ = ("call", "deadline", "is_hedged", "open_tickets", "reply")
+    __slots__ = ("acknowledgments_owed", "call", "deadline", "is_hedged", "open_tickets", "reply")
 
     def __init__(self, call: Call, deadline: float) -> None:
         self.call, self.deadline, self.is_hedged, self.open_tickets = call, deadline, False, 0
+        self.acknowledgments_owed = len(call.request.queued)
         self.reply: Any = None
 
 
 class Connection:
-    def __init__(self, source: Source, loop: Loop, settings: Settings, progress: Progress) -> None:
+    def __init__(self, origin: Origin, loop: Loop, settings: Settings, progress: Progress) -> None:
         self.progress = progress
         self.is_closed = False
-        self.source = source
+        self.origin = origin
         self._settings = settings
         self._loop = loop
         self._parser = hiredis.Reader(replyError=_refusal)
         self._transport: Transport | None = None
-        # No command leaves until the greeting is answered, so any that fail before then were not sent.
-        self._greetings_owed = len(settings.greeting())
+        # No command leaves until the handshake is answered, so any that fail before then were not sent.
+        self._handshake_replies_left = len(settings.handshake())
         self._unsent: list[bytes] = []
         self._waiting: deque[Attempt] = deque()
-        # Each with the place of its item in the reply, or None if it stands for the whole.
+        # Each ticket has its item's position in the reply, or None if it replaces the whole reply.
         self._tickets: dict[int, tuple[Attempt, int | None]] = {}
         self._timer: Cancellable | None = None
-        host, _, port = source.address.rpartition(":")
+        host, _, port = origin.address.rpartition(":")
         loop.connect(self, host.strip("[]"), int(port))
 
     def send(self, call: Call) -> None:
@@ -78,11 +86,11 @@ class Connection:
         if len(self._waiting) == 1:
             self._flush()
         elif len(self._unsent) == 1:
-            # On a busy connection, all that is sent in one turn of the loop shares a packet.
+            # On a busy connection, all that is sent in one iteration of the loop shares a packet.
             self._loop.call_soon(self._flush)
 
     def attempts(self) -> Iterator[Attempt]:
-        """Those with no answer yet, oldest first."""
+        """The attempts that have no answer yet, oldest first."""
         yield from dict.fromkeys(attempt for attempt, _ in self._tickets.values())
         yield from self._waiting
 
@@ -96,8 +104,8 @@ class Connection:
             self._transport.abort()
         self.progress.replied += len(self._waiting)
         for attempt in self.attempts():
-            message = f"no answer from {self.source.address}: {reason}"
-            self._finish(attempt, refusal or NoAnswer(message, sent=not self._greetings_owed))
+            message = f"no answer from {self.origin.address}: {reason}"
+            self._finish(attempt, refusal or NoAnswer(message, sent=not self._handshake_replies_left))
         self._waiting.clear()
         self._tickets.clear()
 
@@ -105,7 +113,7 @@ class Connection:
         if self.is_closed:
             return transport.abort()
         self._transport = transport
-        transport.write(b"".join(map(encode, self._settings.greeting())))
+        transport.write(b"".join(map(encode, self._settings.handshake())))
 
     def connection_lost(self, error: Exception | None) -> None:
         self.close(str(error) or repr(error) if error else "it closed the connection")
@@ -122,22 +130,32 @@ class Connection:
     def data_received(self, data: bytes) -> None:
         self._parser.feed(data)
         while not self.is_closed and (reply := self._parser.gets()) is not False:
-            if self._greetings_owed:
-                self._take_greeting(reply)
+            if self._handshake_replies_left:
+                self._take_handshake(reply)
             elif type(reply) is hiredis.PushNotification:
                 self._take_push(reply[1], reply[2])
+            elif self._waiting[0].acknowledgments_owed:
+                self._take_acknowledgment(self._waiting[0], reply)
             else:
                 self.progress.replied += 1
                 self._take_reply(self._waiting.popleft(), reply)
 
-    def _take_greeting(self, reply: Any) -> None:
+    def _take_handshake(self, reply: Any) -> None:
         if isinstance(reply, LianaError):
             return self.close(reply, refusal=reply)
-        self._greetings_owed -= 1
+        self._handshake_replies_left -= 1
         self._flush()
 
+    def _take_acknowledgment(self, attempt: Attempt, reply: Any) -> None:
+        attempt.acknowledgments_owed -= 1
+        if isinstance(reply, LianaError) and attempt.reply is None:
+            attempt.reply = reply
+
     def _take_reply(self, attempt: Attempt, reply: Any) -> None:
-        if type(reply) is int:
+        if attempt.reply is not None and isinstance(reply, LianaError):
+            # The error of a block's bad command says more than the EXECABORT that follows it.
+            reply = attempt.reply
+        elif type(reply) is int:
             self._tickets[reply], attempt.open_tickets = (attempt, None), 1
         elif type(reply) is list and int in map(type, reply) and attempt.call.request.words[0] == "READ":
             for place, item in enumerate(reply):
@@ -165,14 +183,14 @@ class Connection:
         if isinstance(error, Overloaded):
             self.progress.overloaded += 1
         if not call.request.answered_by and not (error and call.attempts):
-            call.request.answered_by = self.source
+            call.request.answered_by = self.origin
             call.step.outcomes[call.place] = error or outcome
             call.step.missing -= 1
             if not call.step.missing:
                 call.step.on_answered()
 
     def _flush(self) -> None:
-        if self._transport and self._unsent and not self._greetings_owed and not self.is_closed:
+        if self._transport and self._unsent and not self._handshake_replies_left and not self.is_closed:
             self._transport.write(b"".join(self._unsent))
             self._unsent.clear()
 

@@ -148,19 +148,31 @@ fn a_position_is_confirmed_only_once_liana_has_saved_it() {
 }
 
 #[test]
-fn a_transaction_of_several_batches_resumes_in_its_middle() {
+fn a_transaction_of_several_batches_resumes_in_its_middle_without_going_back() {
     let env = TestEnv::new();
     let _server = env.serve("");
     let migration = Migration::new(&env);
+    migration.sql("INSERT INTO users (karma) SELECT 0 FROM generate_series(1, 20)");
     let mut follow = migration.follow("");
-    migration.sql(
-        "INSERT INTO users (karma) SELECT n FROM generate_series(1, 60000) n; DELETE FROM users WHERE id < 9",
-    );
-    let mut db = Client::connect(&env.address());
-    eventually("a part is saved", || db.data(USERS + 5000).is_some());
-    follow.stop(Signal::KILL);
-    let _follow = migration.follow("");
-    migration.run("--wait");
+    let address = env.address();
+    let is_done = AtomicBool::new(false);
+    thread::scope(|scope| {
+        let _done = SetOnDrop(&is_done);
+        scope.spawn(|| watch_counters(&address, &is_done));
+        migration.sql(
+            "DO $$ BEGIN FOR i IN 1..600 LOOP
+                UPDATE users SET karma = i WHERE id <= 20;
+                INSERT INTO users (karma) SELECT i FROM generate_series(1, 100);
+            END LOOP; END $$",
+        );
+        // The kill comes while a long batch is partly saved, so that some users already have its last value.
+        let mut db = Client::connect(&address);
+        let mut is_far = |id| db.data(USERS + id).is_some_and(|data| karma(&data) >= 200);
+        eventually("a long batch is being written", || (1..=COUNTERS).any(&mut is_far));
+        follow.stop(Signal::KILL);
+        follow = migration.follow("");
+        migration.run("--wait");
+    });
     migration.assert_same_data();
 }
 

@@ -1,0 +1,61 @@
+# Following PostgreSQL
+
+## The problem
+
+A team that tried Liana imported two `bigserial` tables, and the second overwrote the first. Every CSV value became a string, timestamps were refused, and a backfill replaced newer
+data. An import also needs the writes to stop. `liana follow` replaces all of that with a copy and a stream. [The guide](../docs/migration.md) says how to use it, and
+[the crate's introduction](../tools/postgres/src/lib.rs) how it works.
+
+## The library
+
+| Option | Finding |
+|---|---|
+| `pgwire-replication` 0.5 | It has only the transport, so it would need a decoder and a second library for SQL. |
+| Supabase's `etl` | It is installed from Git, with forked dependencies, which `deny.toml` does not allow. |
+| `pg_walstream` 0.10 | It needs a version of `webpki-roots` that is yanked. |
+| **`pg_walstream` 0.9** | It has the connection, SCRAM, TLS through the `rustls` that we already use, SQL and the decoder. It needs no libpq. Its queries block, so the lag monitor has its own thread. |
+
+We use its connection and its parser, but not its managed stream, since the position that is confirmed has to come from our checkpoint.
+
+## Resuming without going back
+
+The usual design applies each change, confirms a position now and then, and replays from there after a crash. Writes replace what is there, so the replay converges. But it has two faults:
+
+1. A reader sees an item go back to older values during the replay.
+2. A write of the killed process may wait in a slow follower, and then overwrite a newer value for good.
+
+| Option | Finding |
+|---|---|
+| Store the log position in each item | It changes the users' data, costs a read for each write, and does not work for links, which have no conditional write. |
+| One `MULTI` block for each transaction | A block holds 1,000 writes, and blocks are not ordered across shards. So they would have to go one at a time. |
+| **Record each batch's end before writing it** | After a crash, the same batch is repeated. It holds only each item's last value, which fixes the first fault. It has the same `ONCE` key, which fixes the second. |
+
+The price is lag. A change waits for the batch before it, then for the checkpoint, and then for the slowest write of its own batch. We accept that, since a migration's readers already
+tolerate replication lag, while a lost write would outlive the migration.
+
+The checkpoint is an object in Liana, and not the slot's position. PostgreSQL may forget a confirmation in a crash, and a checkpoint in Liana also reveals a cluster that was emptied or restored.
+
+## Smaller decisions
+
+- **Ids are `space × 10¹² + key`.** A hash could collide and cannot be reversed. A tag in the high bits is unreadable in decimal, and not exact in JavaScript. `id_space` has no
+  default, because numbering the tables by their order in the file would change ids when the file is edited.
+- **An unchanged large value is read from Liana.** A merge patch cannot express a null, and links have none. Reading from PostgreSQL would return a later value. Requiring
+  `REPLICA IDENTITY FULL` would grow the log of every table. If the key changes too, the old item is deleted in the next batch, so that a repeated batch can still read it.
+- **A changed schema stops the command.** A new column's default changes every row without a message in the stream, so carrying on would leave old rows wrong.
+- **A link with no time column gets the time 0.** With the present time, a repeated copy would reorder lists, and the two sides could not be compared.
+
+## What went wrong
+
+- **Each batch began with a new window of writes.** The window starts at 4,096 and doubles in each round trip, so a batch of 50,000 took about 5 s in five regions, and the lag was 9 s at 10,000 rows a second. One window now serves all batches.
+- **`--compare` read every page with `FRESH`**, which crosses the world. It had not finished a million rows after 8 minutes. It now reads locally, and uses `FRESH` only for suspects, which took under a minute.
+
+## Do the tests catch defects?
+
+We planted four defects by hand, since the simulator does not run this client. All the tests are in [faults.rs](../cli/tests/processes/follow/faults.rs).
+
+| Defect | Caught by |
+|---|---|
+| A position is confirmed when its batch begins | `a_position_is_confirmed_only_once_liana_has_saved_it` |
+| The checkpoint calls a batch saved before it is written | `a_transaction_of_several_batches_resumes_in_its_middle_without_going_back` |
+| The first batch after a crash may end early | The same test. The test with a dozen kills under random writes missed it, so we made this test watch for values that go back. |
+| A repeated batch has a new `ONCE` key | `the_late_writes_of_a_killed_process_change_nothing` |

@@ -18,6 +18,9 @@ pub struct Args {
     /// The TOML file that maps tables to objects and links
     #[arg(value_name = "MAPPING")]
     mapping: PathBuf,
+    /// The maximum number of unanswered writes. Lower it for a cluster that saves under 5,000 writes a second
+    #[arg(long, value_name = "N", default_value_t = 20_000, value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    in_flight: u32,
     #[command(flatten)]
     action: Action,
     #[command(flatten)]
@@ -45,12 +48,12 @@ struct Action {
 }
 
 /// Copies and follows until the process is stopped, unless a flag asks for another action.
-pub fn run(Args { connection_string, mapping: path, action, connect }: Args) -> Result<()> {
+pub fn run(Args { connection_string, mapping: path, in_flight, action, connect }: Args) -> Result<()> {
     let text = std::fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let mapping =
         Mapping::parse(&text).with_context(|| format!("{} is not a valid mapping", path.display()))?;
     connect.run(async |client| {
-        let migration = Migration { connection_string, mapping, client };
+        let migration = Migration { connection_string, mapping, client, max_in_flight: in_flight as usize };
         if action.status {
             migration.print_status().await
         } else if action.wait {

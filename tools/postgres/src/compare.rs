@@ -49,7 +49,7 @@ impl Migration {
     pub async fn compare(&self) -> Result<()> {
         let mut snapshot = Postgres::connect(&self.connection_string)?;
         let schema = snapshot.read_schema(&self.mapping)?;
-        let target = &Target::new(&self.client, &schema).await?;
+        let target = &Target::new(&self.client, &schema, self.max_in_flight).await?;
         let mut comparison = Comparison {
             migration: self,
             target,

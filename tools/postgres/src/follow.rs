@@ -26,6 +26,8 @@ pub struct Migration {
     pub connection_string: String,
     pub mapping: Mapping,
     pub client: Client,
+    /// The limit on unanswered writes.
+    pub max_in_flight: usize,
 }
 
 /// What lasts from one attempt to the next.
@@ -56,7 +58,7 @@ impl Migration {
         let schema = sql.read_schema(&self.mapping)?;
         let mut replication = Postgres::connect_for_replication(&self.connection_string)?;
         replication.lock(name)?;
-        let target = Target::new(&self.client, &schema).await?;
+        let target = Target::new(&self.client, &schema, self.max_in_flight).await?;
         let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
         let slot = replication.read_slot(name)?;
         attempts.has_connected = true;

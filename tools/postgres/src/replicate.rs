@@ -82,7 +82,6 @@ impl<'r> Replicator<'r> {
         mut progress: Progress,
     ) -> Result<Infallible> {
         let mut saved = progress.saved;
-        let mut writer = Writer::new(self.target, String::new());
         loop {
             let Some(batch) = self.batcher.borrow_mut().take() else {
                 self.await_changes().await;
@@ -103,8 +102,7 @@ impl<'r> Replicator<'r> {
             }
             if has_changes {
                 let once = format!("{:x}-{:x}-{:x}", progress.copy_id, batch.end.lsn, batch.end.changes);
-                writer.set_once_key(once);
-                self.write_batch(&batch, &mut writer).await?;
+                self.write_batch(&batch, &mut Writer::new(self.target, once)).await?;
                 saved = batch.end;
                 self.note_saved(&batch);
             } else if !self.batcher.borrow().has_changes() {

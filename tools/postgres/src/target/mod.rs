@@ -33,11 +33,13 @@ pub enum Freshness {
 pub struct Target<'s> {
     pub cluster: Cluster,
     pub schema: &'s Schema,
+    /// The limit on unanswered writes.
+    max_in_flight: usize,
 }
 
 impl<'s> Target<'s> {
-    pub async fn new(client: &Client, schema: &'s Schema) -> Result<Self> {
-        Ok(Target { cluster: Cluster::new(client.clone()).await?, schema })
+    pub async fn new(client: &Client, schema: &'s Schema, max_in_flight: usize) -> Result<Self> {
+        Ok(Target { cluster: Cluster::new(client.clone()).await?, schema, max_in_flight })
     }
 
     pub async fn define_link_types(&self) -> Result<()> {

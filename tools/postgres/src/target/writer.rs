@@ -1,23 +1,20 @@
 //! Sends many writes at once. They may take effect in any order, so each must name a different item.
 
-use std::time::Instant;
-
 use anyhow::{Context, Result, bail};
-use liana_client::{Client, Error, Sequence, Window};
+use liana_client::{Client, Error};
 use tokio::task::JoinSet;
 
 use super::Target;
 use crate::projection::{Key, Value};
 
-const MAX_WRITES: usize = 50_000;
 const MAX_BYTES: usize = 32 << 20;
 
+/// The limit on unanswered writes is fixed. The client's adaptive window expects a steady flow, and would shrink in
+/// the pause after each batch.
 pub struct Writer<'t> {
     target: &'t Target<'t>,
     /// The `ONCE` key of every write. Different commands may share a key.
     once: String,
-    /// Adapts the number of writes in flight to what the cluster can take.
-    window: Window,
     in_flight: JoinSet<Answer>,
     bytes_in_flight: usize,
 }
@@ -25,44 +22,26 @@ pub struct Writer<'t> {
 struct Answer {
     key: Key,
     bytes: usize,
-    sequence: Sequence,
     result: liana_client::Result<()>,
 }
 
 impl<'t> Writer<'t> {
     pub fn new(target: &'t Target<'t>, once: String) -> Self {
-        Writer {
-            target,
-            once,
-            window: Window::new(Instant::now()),
-            in_flight: JoinSet::new(),
-            bytes_in_flight: 0,
-        }
-    }
-
-    /// Changes the `ONCE` key for the next batch. One writer serves all batches, since a new window would start small,
-    /// and need several round trips to grow.
-    pub fn set_once_key(&mut self, once: String) {
-        assert!(self.in_flight.is_empty(), "a batch begins before the last one is saved");
-        self.once = once;
+        Writer { target, once, in_flight: JoinSet::new(), bytes_in_flight: 0 }
     }
 
     /// Sends a write as soon as there is room for it. A value of `None` deletes the item.
     pub async fn send(&mut self, key: Key, value: Option<Value>) -> Result<()> {
-        while self.window.room(Instant::now()) == 0
-            || self.in_flight.len() >= MAX_WRITES
-            || self.bytes_in_flight >= MAX_BYTES
-        {
+        while self.in_flight.len() >= self.target.max_in_flight || self.bytes_in_flight >= MAX_BYTES {
             self.await_one().await?;
         }
         let client = self.target.cluster.client.clone();
         let kind = self.target.schema.projections[key.projection].rule.kind.clone();
         let once = self.once.clone();
         let bytes = value.as_ref().map_or(0, |value| value.data.len());
-        let sequence = self.window.note_sent(Instant::now());
         self.bytes_in_flight += bytes;
         self.in_flight.spawn(async move {
-            Answer { key, bytes, sequence, result: write(&client, &kind, key, value, once).await }
+            Answer { key, bytes, result: write(&client, &kind, key, value, once).await }
         });
         Ok(())
     }
@@ -78,7 +57,6 @@ impl<'t> Writer<'t> {
     async fn await_one(&mut self) -> Result<()> {
         let answer = self.in_flight.join_next().await.expect("a write is in flight")?;
         self.bytes_in_flight -= answer.bytes;
-        self.window.note_answered(answer.sequence, answer.result.is_ok(), Instant::now());
         let item = || self.target.schema.describe(answer.key);
         match answer.result {
             Err(Error::Conflict(reason)) => bail!(

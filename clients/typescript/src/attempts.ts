@@ -29,6 +29,16 @@ export class Attempts {
       this.refusalsLeft--;
       if (!(error instanceof Overloaded)) this.stranded ??= address;
     }
+    await this.#backOff(error);
+  }
+
+  /** The same, for a refusal that is no follower's fault. */
+  async afterRefusal(error: Error): Promise<void> {
+    this.refusalsLeft--;
+    await this.#backOff(error);
+  }
+
+  async #backOff(error: unknown): Promise<void> {
     const pause = this.#pause * (0.5 + Math.random() / 2);
     this.#pause = Math.min(this.#pause * 2, LONGEST_PAUSE_MS);
     if (this.refusalsLeft <= 0 || performance.now() + pause > this.#deadline) throw error;

@@ -2,18 +2,21 @@
 
 import { randomUUID } from "node:crypto";
 import { Attempts } from "./attempts.js";
-import type { Lane } from "./connections.js";
-import { InvalidCommand, NoAnswer, UnknownOutcome } from "./errors.js";
+import type { Lane, Queued } from "./connections.js";
+import { LianaError, NoAnswer, UnknownOutcome } from "./errors.js";
 import type { Query } from "./query.js";
 import { type Options, Reads } from "./reads.js";
 import type { Region } from "./region.js";
+import { MAX_ITEMS } from "./splitting.js";
 import type { Reply, Word } from "./wire.js";
+import type { PendingWrite } from "./writes.js";
 
-const MAX_ITEMS = 1000;
 // Somebody is waiting for a read, and a region that refuses it three times is not about to relent.
 const READ_REFUSALS = 3;
 // A ONCE key lasts five minutes, and the last attempt must be well inside them.
 const MAX_RETRY_MS = 240_000;
+
+type AskOptions = { isWrite?: boolean; once?: string; queued?: Queued };
 
 export class Calls {
   readonly #reads: Reads;
@@ -28,46 +31,86 @@ export class Calls {
   }
 
   read(queries: readonly Query<unknown>[], options: Options): Promise<unknown[]> {
-    if (queries.length > MAX_ITEMS) throw new InvalidCommand(`a batch holds at most ${MAX_ITEMS} queries`);
-    return this.#reads.read(queries, options, new Attempts(this.retryForMs, READ_REFUSALS));
+    const attempts = new Attempts(this.retryForMs, READ_REFUSALS);
+    if (queries.length > MAX_ITEMS) return this.#reads.readLarge(queries, options, attempts);
+    return this.#reads.read(queries, options, attempts);
   }
 
   /** Every attempt carries the same key, so at most one of them takes effect. */
-  async write(id: bigint, words: Word[], token: string, once: string = randomUUID()): Promise<Reply> {
-    try {
-      // SESSION goes even when empty, or the shared connection would become the session.
-      return await this.ask(id, "write", [...words, "SESSION", token, "ONCE", once]);
-    } catch (error) {
-      if (error instanceof UnknownOutcome) error.once = once;
-      throw error;
-    }
+  write(id: bigint, words: Word[], token: string, once: string = randomUUID()): Promise<Reply> {
+    return this.ask(id, "write", withOptions(words, token, once), { isWrite: true, once });
   }
 
-  async ask(id: bigint, lane: Lane, words: Word[]): Promise<Reply> {
+  /** Sends the writes together, and gives a reply or an error for each. */
+  async writeBatch(writes: readonly PendingWrite[], token: string): Promise<(Reply | LianaError)[]> {
+    // Otherwise each write of a new client would look for the followers.
+    await this.cluster();
+    return Promise.all(
+      writes.map(({ id, words, once }) => this.write(id, words, token, once).catch(asOutcome)),
+    );
+  }
+
+  /** The first write carries the token and the key for the whole block. */
+  writeBlock(writes: readonly PendingWrite[], token: string, once: string = randomUUID()): Promise<Reply> {
+    const commands = writes.map(({ words }, at) =>
+      at === 0 ? withOptions(words, token, once) : [...words, "SESSION", ""],
+    );
+    return this.ask(writes[0]!.id, "write", ["EXEC"], {
+      isWrite: true,
+      once,
+      queued: [["MULTI"], ...commands],
+    });
+  }
+
+  /** Gives one short token that covers them all. The follower needs no other node for this. */
+  async mergeTokens(id: bigint, tokens: readonly string[]): Promise<string> {
+    return String(await this.ask(id, "write", ["SESSION.MERGE", ...tokens]));
+  }
+
+  async cluster(): Promise<{ id: string; shards: number }> {
+    if (!this.region.isKnown) await this.region.discover(new Attempts(this.retryForMs));
+    return this.region.cluster;
+  }
+
+  async ask(
+    id: bigint,
+    lane: Lane,
+    words: Word[],
+    { isWrite = false, once, queued }: AskOptions = {},
+  ): Promise<Reply> {
     const attempts = new Attempts(this.retryForMs);
     let inDoubt = false;
     try {
       if (!this.region.isKnown) await this.region.discover(attempts);
       for (;;) {
         const address = this.region.chooser(attempts)(id);
-        const { error, reply } = await this.region.send(address, lane, words);
+        const { error, reply } = await this.region.send(address, lane, words, undefined, queued);
         if (!error) {
           this.region.succeeded(attempts);
           return reply;
         }
-        inDoubt ||= lane === "write" && leavesDoubt(error);
+        inDoubt ||= isWrite && leavesDoubt(error);
         await attempts.after(address, error);
       }
     } catch (cause) {
       if (!inDoubt) throw cause;
       // An error speaks of its own attempt alone, and an earlier one may yet take effect.
-      throw new UnknownOutcome(`the write may or may not take effect; last: ${(cause as Error).message}`, {
-        cause,
-      });
+      const message = `the write may or may not take effect; last: ${(cause as Error).message}`;
+      throw Object.assign(new UnknownOutcome(message, { cause }), { once });
     }
   }
 }
 
 function leavesDoubt(error: unknown): boolean {
   return error instanceof NoAnswer ? error.sent : error instanceof UnknownOutcome;
+}
+
+/** SESSION goes even when empty, or the shared connection would become the session. */
+function withOptions(words: Word[], token: string, once: string): Word[] {
+  return [...words, "SESSION", token, "ONCE", once];
+}
+
+function asOutcome(error: unknown): LianaError {
+  if (error instanceof LianaError) return error;
+  throw error;
 }

@@ -1,6 +1,7 @@
 import { Calls } from "./calls.js";
-import { type SocketOptions, split } from "./connection.js";
+import { SOCKET_TIMEOUT_MS, type SocketOptions, split } from "./connection.js";
 import { Connections } from "./connections.js";
+import { Changes, type ChangesOptions } from "./feed.js";
 import { Region } from "./region.js";
 import { Session } from "./session.js";
 import { type Int, type Location, type Node, exact } from "./values.js";
@@ -17,6 +18,7 @@ export interface ClientOptions extends SocketOptions {
 export class Client {
   readonly #connections: Connections;
   readonly #calls: Calls;
+  readonly #socketTimeout: number;
 
   /** The first call finds the followers through any of `addresses`. */
   constructor(addresses: string | readonly string[] = "127.0.0.1:7379", options: ClientOptions = {}) {
@@ -24,6 +26,7 @@ export class Client {
     const seeds = [addresses].flat();
     if (seeds.length === 0) throw new TypeError("expected at least one address");
     seeds.forEach(split);
+    this.#socketTimeout = socket.socketTimeout ?? SOCKET_TIMEOUT_MS;
     this.#connections = new Connections(socket);
     this.#calls = new Calls(new Region(this.#connections, seeds, region), retryForMs);
   }
@@ -33,9 +36,16 @@ export class Client {
     return new Session(this.#calls, token ?? "");
   }
 
+  /** Follows the change feed from a saved cursor, or from `start` if there is none. */
+  changes(cursor?: string | null, options: ChangesOptions = {}): Promise<Changes> {
+    return Changes.open(this.#calls, cursor ?? undefined, options, this.#socketTimeout);
+  }
+
   /** Makes a link type usable in every region. To repeat a definition is harmless. */
   async defineLink(type: string, { inverse }: { inverse?: string } = {}): Promise<void> {
-    await this.#calls.ask(0n, "write", ["LINK.DEFINE", type, ...option("INVERSE", inverse)]);
+    await this.#calls.ask(0n, "write", ["LINK.DEFINE", type, ...option("INVERSE", inverse)], {
+      isWrite: true,
+    });
   }
 
   /** Every link type, with its inverse. */

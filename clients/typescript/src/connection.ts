@@ -10,6 +10,8 @@ import type { Reply } from "./wire.js";
 /** All sockets read into this buffer. A stream's `data` event would allocate 64 KiB for each read. */
 const READ_BUFFER = Buffer.allocUnsafeSlow(64 << 10);
 
+export const SOCKET_TIMEOUT_MS = 6000;
+
 /** The names are ioredis's. */
 export interface SocketOptions {
   username?: string;
@@ -34,13 +36,22 @@ export type ChooseSecond = (late: string) => string | undefined;
 export interface Call {
   readonly command: string | Buffer;
   readonly hasItems: boolean;
+  /** How many replies come before the one that counts: those to MULTI and to a block's writes. */
+  readonly acknowledgments: number;
   readonly chooseSecond?: ChooseSecond;
   readonly settle: (outcome: Outcome) => void;
   attempts: number;
   isSettled: boolean;
 }
 
-export type Attempt = { call: Call; sentAt: number; isHedged: boolean; openTickets: number; reply: Reply };
+export type Attempt = {
+  call: Call;
+  sentAt: number;
+  isHedged: boolean;
+  acknowledged: number;
+  openTickets: number;
+  reply: Reply;
+};
 
 export function split(address: string): { host: string; port: number } {
   const [, host, port] = /^\[?(.+?)\]?:(\d+)$/.exec(address) ?? [];
@@ -62,7 +73,7 @@ export class Connection {
 
   constructor(
     public source: Source,
-    { username, password, tls, connectTimeout = 2000, socketTimeout = 6000 }: SocketOptions,
+    { username, password, tls, connectTimeout = 2000, socketTimeout = SOCKET_TIMEOUT_MS }: SocketOptions,
     private readonly progress: Progress,
   ) {
     const { host, port } = split(source.address);
@@ -80,7 +91,14 @@ export class Connection {
   send(call: Call): void {
     call.attempts++;
     this.progress.sent++;
-    const attempt = { call, sentAt: performance.now(), isHedged: false, openTickets: 0, reply: null };
+    const attempt = {
+      call,
+      sentAt: performance.now(),
+      isHedged: false,
+      acknowledged: 0,
+      openTickets: 0,
+      reply: null,
+    };
     this.#waiting.push(attempt);
     // A tick comes after the promises that are ready have run, so all of their commands share a packet.
     if (this.#unsent.push(call.command) === 1) process.nextTick(() => this.#flush());
@@ -139,7 +157,15 @@ export class Connection {
   }
 
   #takeReply(reply: Reply): void {
-    const attempt = this.#waiting.shift()!;
+    const attempt = this.#waiting[0]!;
+    if (attempt.acknowledged < attempt.call.acknowledgments) {
+      attempt.acknowledged++;
+      if (reply instanceof Error) attempt.reply ??= reply;
+      return;
+    }
+    this.#waiting.shift();
+    // The error of a block's bad command says more than the EXECABORT that follows it.
+    if (attempt.reply && reply instanceof Error) reply = attempt.reply;
     attempt.reply = reply;
     this.progress.replied++;
     if (typeof reply === "number") {

@@ -12,6 +12,9 @@ import type { Word } from "./wire.js";
  */
 export type Lane = "read" | "write";
 
+/** The commands that go just before another, and are only acknowledged: MULTI and a block's writes. */
+export type Queued = readonly (readonly Word[])[];
+
 export class Connections {
   readonly monitor = new Monitor();
   readonly #lanes = { read: new Map<string, Connection>(), write: new Map<string, Connection>() };
@@ -20,15 +23,25 @@ export class Connections {
 
   constructor(private readonly options: SocketOptions) {}
 
-  send(address: string, lane: Lane, words: readonly Word[], chooseSecond?: ChooseSecond): Promise<Outcome> {
+  send(
+    address: string,
+    lane: Lane,
+    words: readonly Word[],
+    chooseSecond?: ChooseSecond,
+    queued?: Queued,
+  ): Promise<Outcome> {
     if (this.#closed) throw new InvalidCommand("the client is closed");
-    const command = encode(words);
+    // A block is one piece, so no other command can come inside it, and no write can go without its MULTI.
+    const command = queued
+      ? Buffer.concat([...queued, words].map((it) => Buffer.from(encode(it))))
+      : encode(words);
     const hasItems = words[0] === "READ";
     if (chooseSecond && !this.#nextTick) this.#scheduleTick();
     return new Promise((settle) => {
       this.#connection(address, lane).send({
         command,
         hasItems,
+        acknowledgments: queued?.length ?? 0,
         chooseSecond,
         settle,
         attempts: 0,

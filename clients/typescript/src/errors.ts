@@ -35,6 +35,11 @@ export class UnknownOutcome extends LianaError {
   once?: string;
 }
 
+/** The change feed no longer reaches back to the cursor. Start again from an export. */
+export class Trimmed extends LianaError {
+  override readonly code = "TRIMMED";
+}
+
 /** The cluster wants a password. */
 export class NoAuth extends LianaError {
   override readonly code = "NOAUTH";
@@ -62,6 +67,8 @@ export class NoAnswer extends Unavailable {
 
 const BY_CODE: Record<string, typeof LianaError> = {
   ERR: InvalidCommand,
+  EXECABORT: InvalidCommand,
+  TRIMMED: Trimmed,
   CONFLICT: Conflict,
   UNAVAILABLE: Unavailable,
   OVERLOADED: Overloaded,

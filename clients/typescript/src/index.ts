@@ -7,16 +7,22 @@ export {
   NoAuth,
   NoPermission,
   Overloaded,
+  Trimmed,
   Unavailable,
   UnknownOutcome,
   WrongPassword,
 } from "./errors.js";
 export * as query from "./query.js";
 export type { Query } from "./query.js";
-export type { Answers, ReadOptions, ObjectWrite, Session, Write } from "./session.js";
+export type { Batch, Block } from "./collectors.js";
+export type { Changes, ChangesOptions } from "./feed.js";
+export type { Answers, ReadOptions, Session } from "./session.js";
+export type { ObjectWrite, Placement, Write, WriteResult } from "./writes.js";
 export type {
   Added,
+  Change,
   Changed,
+  Cleared,
   Count,
   Data,
   GraphObject,

@@ -1,12 +1,13 @@
-// A batch of reads: one READ for each follower, until every answer is good.
+// A batch of reads: each follower is sent its share, until every answer is good.
 
 import type { Attempts } from "./attempts.js";
 import type { Source } from "./connection.js";
 import type { Lane } from "./connections.js";
-import { Overloaded } from "./errors.js";
+import { Overloaded, Unavailable } from "./errors.js";
 import { Budget } from "./monitor.js";
 import type { Query } from "./query.js";
 import type { Region } from "./region.js";
+import { MAX_ITEMS, split, tornPlaces } from "./splitting.js";
 import { type Known, RETRIES_BEFORE_FRESH, Versions } from "./versions.js";
 import type { Reply, Word } from "./wire.js";
 
@@ -49,6 +50,26 @@ export class Reads {
     return batch.answers;
   }
 
+  /** One list may have more queries than fit in a READ. They go again until they share a version. */
+  async readLarge(
+    queries: readonly Query<unknown>[],
+    options: Options,
+    attempts: Attempts,
+  ): Promise<unknown[]> {
+    const undecoded = queries.map((query) => ({ ...query, decode: (reply: Reply) => reply }));
+    const replies: Reply[] = new Array(queries.length);
+    for (let places = queries.map((_, place) => place); ;) {
+      const waiting = places.map((place) => undecoded[place]!);
+      const answers = await this.read(waiting, options, attempts);
+      places.forEach((place, at) => (replies[place] = answers[at]));
+      places = tornPlaces(waiting, answers).map((at) => places[at]!);
+      if (places.length === 0) return queries.map((query, place) => query.decode(replies[place]));
+      await attempts.afterRefusal(
+        new Unavailable(`an item with over ${MAX_ITEMS} queries kept changing while they were read`),
+      );
+    }
+  }
+
   #scatter(
     batch: Batch,
     places: number[],
@@ -57,13 +78,17 @@ export class Reads {
     preferred?: string,
   ): Promise<unknown> {
     const choose = this.region.chooser(attempts, preferred);
-    const parts: Part[] = [];
+    let parts: Part[] = [];
     for (const place of places) {
       const address = choose(batch.queries[place]!.id);
       const part = parts.find((part) => part.address === address);
       if (part) part.places.push(place);
       else parts.push({ address, places: [place], attempts, discards });
     }
+    if (places.length > MAX_ITEMS)
+      parts = parts.flatMap((part) =>
+        split(batch.queries, part.places).map((places) => ({ ...part, places })),
+      );
     const answered = parts.map((part) => this.#readPart(batch, part));
     return answered.length === 1 ? answered[0]! : Promise.all(answered);
   }

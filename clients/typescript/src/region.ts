@@ -2,7 +2,7 @@
 
 import { Attempts } from "./attempts.js";
 import type { ChooseSecond, Outcome } from "./connection.js";
-import type { Connections, Lane } from "./connections.js";
+import type { Connections, Lane, Queued } from "./connections.js";
 import { InvalidCommand, NoAnswer } from "./errors.js";
 import { Health } from "./health.js";
 import { Router } from "./routing.js";
@@ -11,6 +11,8 @@ import { type Reply, type Word, decodeNodes } from "./wire.js";
 const REDISCOVER_MS = 60_000;
 
 export class Region {
+  /** It is known once the followers are. */
+  cluster = { id: "", shards: 0 };
   readonly #health = new Health();
   /** A seed's address is known to work from here, through a tunnel say, so it outranks TOPOLOGY's. */
   readonly #reachedAt = new Map<string, string>();
@@ -49,9 +51,15 @@ export class Region {
     return healthy.length > 0 ? this.#router!.choose(id, healthy) : undefined;
   }
 
-  send(address: string, lane: Lane, words: readonly Word[], chooseSecond?: ChooseSecond): Promise<Outcome> {
+  send(
+    address: string,
+    lane: Lane,
+    words: readonly Word[],
+    chooseSecond?: ChooseSecond,
+    queued?: Queued,
+  ): Promise<Outcome> {
     this.#health.asking(address);
-    return this.connections.send(address, lane, words, chooseSecond).then(this.#noteOutcome);
+    return this.connections.send(address, lane, words, chooseSecond, queued).then(this.#noteOutcome);
   }
 
   readonly #noteOutcome = (outcome: Outcome): Outcome => {
@@ -88,6 +96,7 @@ export class Region {
     };
     const info = String(await ask("INFO"));
     const field = (name: string) => new RegExp(`^${name}:(.*)$`, "m").exec(info)?.[1] ?? "";
+    this.cluster = { id: field("cluster_id"), shards: Number(field("shards")) };
     this.name ??= field("region");
     if (this.seeds.includes(address)) this.#reachedAt.set(field("node"), address);
     const [topology, owners] = [await ask("TOPOLOGY"), await ask("CLUSTER", "SLOTS", this.name)];

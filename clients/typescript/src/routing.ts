@@ -63,7 +63,7 @@ export class Router {
 }
 
 /** CRC-16/XMODEM, by which Redis Cluster chooses a key's slot. */
-function crc16(digits: string): number {
+export function crc16(digits: string): number {
   let crc = 0;
   for (let at = 0; at < digits.length; at++) {
     let high = (crc >> 8) ^ digits.charCodeAt(at);

@@ -1,8 +1,13 @@
-import { randomInt } from "node:crypto";
 import type { Calls } from "./calls.js";
+import { Batch, Block } from "./collectors.js";
+import { LianaError } from "./errors.js";
 import { type Query, page } from "./query.js";
-import { type Added, type Changed, type Data, type Int, type Link, type Put, exact } from "./values.js";
-import { type Word, bytes, intOption, option } from "./wire.js";
+import type { Int, Link } from "./values.js";
+import { intOption, option } from "./wire.js";
+import { type PendingWrite, type WriteResult, Writes } from "./writes.js";
+
+/** The most writes of a batch that are in flight. More would wait at the follower until they timed out. */
+const BATCH_WINDOW = 1000;
 
 export interface ReadOptions {
   /** See every write acknowledged to anyone so far. This may cross regions. */
@@ -13,20 +18,10 @@ export interface ReadOptions {
   priority?: number;
 }
 
-export interface Write {
-  /** Each write makes up its own ONCE key. Pass one to make a retry of your own safe too. */
-  once?: string;
-}
-
-export interface ObjectWrite extends Write {
-  /** Fail with `Conflict` unless the object is at this version. An absent object is at 0. */
-  ifVersion?: Int;
-}
-
 export type Answers<Q> = { -readonly [At in keyof Q]: Q[At] extends Query<infer T> ? T : never };
 
 /** One user's view of the graph, in which they always see their own writes. */
-export class Session {
+export class Session extends Writes<"sends"> {
   #token: string;
   #lastWrite: Promise<unknown> = Promise.resolve();
 
@@ -34,6 +29,7 @@ export class Session {
     private readonly calls: Calls,
     token: string,
   ) {
+    super();
     this.#token = token;
   }
 
@@ -46,7 +42,7 @@ export class Session {
     return (await this.read([query], options))[0];
   }
 
-  /** Answers up to 1,000 queries in one round trip. Those about one list see one version of it. */
+  /** Answers any number of queries in one round trip. Those about one list see one version of it. */
   async read<const Q extends readonly Query<unknown>[]>(
     queries: Q,
     { fresh, maxAgeMs, priority }: ReadOptions = {},
@@ -77,84 +73,59 @@ export class Session {
     } while (last);
   }
 
-  /** Creates an object with a new id, homed in this region or in `home`, or on the shard of `near`. */
-  async addObject(
-    type: string,
-    data: Data,
-    { home, near, once }: Write & { home?: string; near?: Int } = {},
-  ): Promise<Added> {
-    const words = ["OBJ.ADD", type, bytes(data), ...option("HOME", home), ...intOption("NEAR", near)];
-    const [id, version] = await this.#write(exact(near ?? randomInt(2 ** 47)), words, once);
-    return { id, version };
+  /** Collects writes that take effect all together or not at all. */
+  block(): Block {
+    return new Block((writes, once) => this.#inTurn(() => this.#writeBlock(writes, once)));
   }
 
-  /** Creates or replaces the object with your id. */
-  async putObject(id: Int, type: string, data: Data, { ifVersion, once }: ObjectWrite = {}): Promise<Put> {
-    return this.#put("OBJ.PUT", id, [type, bytes(data), ...intOption("IFVERSION", ifVersion)], once);
+  /** Collects independent writes, to be sent together. */
+  batch(): Batch {
+    return new Batch((writes) => this.#inTurn(() => this.#writeBatch(writes)));
   }
 
-  /** Replaces an existing object's data. */
-  async updateObject(id: Int, data: Data, { ifVersion, once }: ObjectWrite = {}): Promise<Changed> {
-    return this.#change("OBJ.UPDATE", id, [bytes(data), ...intOption("IFVERSION", ifVersion)], once);
+  protected async submit<T extends WriteResult>(make: () => PendingWrite<T>): Promise<T> {
+    const { id, words, once, decode } = make();
+    return this.#inTurn(async () => {
+      const reply = await this.calls.write(id, words, this.#token, once);
+      this.#token = String(reply[2]);
+      return decode(BigInt(reply[0]), BigInt(reply[1]));
+    });
   }
 
-  /** Applies a JSON merge patch (RFC 7396) to an existing object's JSON. */
-  async mergeObject(id: Int, patch: Data, { ifVersion, once }: ObjectWrite = {}): Promise<Changed> {
-    return this.#change("OBJ.MERGE", id, [bytes(patch), ...intOption("IFVERSION", ifVersion)], once);
+  async #writeBlock(writes: readonly PendingWrite[], once?: string): Promise<WriteResult[]> {
+    if (writes.length === 0) return [];
+    const replies = await this.calls.writeBlock(writes, this.#token, once);
+    this.#token = String(replies.at(-1)[2]);
+    return writes.map((write, at) => write.decode(BigInt(replies[at][0]), BigInt(replies[at][1])));
   }
 
-  /** Deletes an object, and leaves its links. */
-  async deleteObject(id: Int, { ifVersion, once }: ObjectWrite = {}): Promise<Changed> {
-    return this.#change("OBJ.DEL", id, intOption("IFVERSION", ifVersion), once);
+  async #writeBatch(writes: readonly PendingWrite[]): Promise<(WriteResult | LianaError)[]> {
+    const results: (WriteResult | LianaError)[] = [];
+    for (let start = 0; start < writes.length; start += BATCH_WINDOW) {
+      const window = writes.slice(start, start + BATCH_WINDOW);
+      const tokens = new Set<string>();
+      for (const [at, outcome] of (await this.calls.writeBatch(window, this.#token)).entries()) {
+        if (outcome instanceof LianaError) {
+          results.push(outcome);
+        } else {
+          results.push(window[at]!.decode(BigInt(outcome[0]), BigInt(outcome[1])));
+          tokens.add(String(outcome[2]));
+        }
+      }
+      if (tokens.size > 0) await this.#adoptTokens(window[0]!.id, [...tokens]);
+    }
+    return results;
   }
 
-  /** Adds a link, or replaces its time and data. The time defaults to now, in Unix milliseconds. */
-  async addLink(
-    id1: Int,
-    type: string,
-    id2: Int,
-    { time, data = "", once }: Write & { time?: Int; data?: Data } = {},
-  ): Promise<Put> {
-    return this.#put(
-      "LINK.ADD",
-      id1,
-      [type, exact(id2), ...intOption("TIME", time), "DATA", bytes(data)],
-      once,
-    );
-  }
-
-  async deleteLink(id1: Int, type: string, id2: Int, { once }: Write = {}): Promise<Changed> {
-    return this.#change("LINK.DEL", id1, [type, exact(id2)], once);
-  }
-
-  /** Moves a link to another of id1's lists, in one step. */
-  async retypeLink(
-    id1: Int,
-    type: string,
-    id2: Int,
-    newType: string,
-    { once }: Write = {},
-  ): Promise<Changed> {
-    return this.#change("LINK.RETYPE", id1, [type, exact(id2), newType], once);
-  }
-
-  async #put(command: string, id: Int, rest: Word[], once?: string): Promise<Put> {
-    const [result, version] = await this.#write(exact(id), [command, exact(id), ...rest], once);
-    return { created: result === 1n, version };
-  }
-
-  async #change(command: string, id: Int, rest: Word[], once?: string): Promise<Changed> {
-    const [result, version] = await this.#write(exact(id), [command, exact(id), ...rest], once);
-    return { found: result === 1n, version };
+  /** The writes of a batch each give a token that lacks the others, so the follower merges them. */
+  async #adoptTokens(id: bigint, tokens: string[]): Promise<void> {
+    // Joined tokens cover the same writes. They stay if no follower answers, so the results are not lost.
+    const joined = tokens.join(".");
+    this.#token = tokens.length > 1 ? await this.calls.mergeTokens(id, tokens).catch(() => joined) : joined;
   }
 
   /** Runs after the session's earlier writes, so that its token covers them and stays short. */
-  #write(id: bigint, words: Word[], once?: string): Promise<[result: bigint, version: bigint]> {
-    const write = async (): Promise<[bigint, bigint]> => {
-      const [result, version, token] = await this.calls.write(id, words, this.#token, once);
-      this.#token = String(token);
-      return [BigInt(result), BigInt(version)];
-    };
+  #inTurn<T>(write: () => Promise<T>): Promise<T> {
     return (this.#lastWrite = this.#lastWrite.then(write, write));
   }
 }

@@ -46,6 +46,20 @@ export interface Changed {
   version: bigint;
 }
 
+export interface Cleared {
+  /** How many links the list had. They are deleted in the background. */
+  count: number;
+  version: bigint;
+}
+
+/** One entry of the change feed. `version` is the version that it gave to the object or the list. */
+export type Change = { id: bigint; type: string; version: bigint } & (
+  | { op: "put"; data: Buffer }
+  | { op: "del" }
+  | { op: "link"; id2: bigint; time: bigint; data: Buffer }
+  | { op: "unlink"; id2: bigint }
+);
+
 export interface Node {
   name: string;
   role: string;

@@ -1,7 +1,7 @@
 import { deepEqual, equal, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { Unavailable, UnknownOutcome, query } from "../src/index.js";
+import { LianaError, type Put, Unavailable, UnknownOutcome, query } from "../src/index.js";
 import { connect, during, followers, graph, newId, newIds, until } from "./cluster.js";
 
 const names = followers.map((follower) => follower.name);
@@ -46,6 +46,50 @@ test("killing each follower under load loses no write, and repeats none", async 
     saved.map((object) => Number(object?.data)),
     counters.map(({ count }) => count),
   );
+});
+
+test("blocks, batches and the feed go on while each follower is killed", async () => {
+  const [client, ids] = [connect({ retryForMs: 30_000 }), newIds(6)];
+  const feed = await client.changes();
+  const seen: { id: bigint; count: number }[] = [];
+  let rounds = 0;
+  let stop = false;
+
+  // A block or a batch that took effect twice would conflict, or would be in the feed twice.
+  async function countUp() {
+    const session = client.session();
+    for (let ifVersion = 0n; !stop; rounds++) {
+      const [block, batch] = [session.block(), session.batch()];
+      block.putObject(ids[0]!, "count", String(rounds), { ifVersion });
+      block.putObject(ids[1]!, "count", String(rounds));
+      ifVersion = ((await block.commit())[0] as Put).version;
+      for (const id of ids.slice(2)) batch.putObject(id, "count", String(rounds));
+      ok(!(await batch.send()).some((result) => result instanceof LianaError));
+    }
+  }
+  const follow = (goal: number) =>
+    until("the feed goes on", async () => {
+      for (const change of await feed.poll())
+        if (change.op === "put" && ids.includes(change.id))
+          seen.push({ id: change.id, count: Number(change.data) });
+      return seen.length >= goal;
+    });
+
+  const writer = countUp();
+  try {
+    for (const name of names) {
+      await follow(seen.length + 7);
+      await during("kill", [name], () => follow(seen.length + 12));
+    }
+  } finally {
+    stop = true;
+  }
+  await writer;
+  await follow(6 * rounds);
+  for (const id of ids) {
+    const counts = seen.filter((change) => change.id === id).map((change) => change.count);
+    deepEqual(counts, [...Array(rounds).keys()]);
+  }
 });
 
 test("a frozen follower is passed over, by an old client and by a new one", async () => {

@@ -53,6 +53,19 @@ test("one batch answers every kind of query, in order", async () => {
   deepEqual(await session.read([]), []);
 });
 
+test("a read of thousands of items is split by the client", async () => {
+  const [session, list, ids] = [graph.session(), newId(), newIds(3000)];
+  await session.putObject(ids[2999]!, "post", "last");
+  await session.addLink(list, "saved", 2400);
+  const links = Array.from({ length: 2500 }, (_, id2) => query.link(list, "saved", id2));
+  const answers = await session.read([...ids.map(query.obj), ...links]);
+  deepEqual(
+    answers.flatMap((answer, at) => (answer ? [at] : [])),
+    [2999, 5400],
+  );
+  equal(String(answers[2999]?.data), "last");
+});
+
 test("a link and its inverse move together", async () => {
   const [session, user, post] = [graph.session(), newId(), newId()];
   const sides = async () =>
@@ -105,7 +118,6 @@ test("bad input is refused, and the session goes on", async () => {
   await rejects(session.addLink(id, "no_such_type", 1), { code: "ERR", message: /no_such_type/ });
   // @ts-expect-error: plain JavaScript has no compiler to stop this.
   await rejects(session.putObject(id, "post", { not: "bytes" }), InvalidCommand);
-  await rejects(session.read(Array(1001).fill(query.obj(id))), InvalidCommand);
   await rejects(graph.session("a-forged-cookie").get(query.obj(id)), InvalidToken);
   await rejects(connect({ region: "atlantis" }).topology(), /atlantis/);
   throws(() => connect({}, "localhost"), /localhost:7379/);
@@ -114,8 +126,11 @@ test("bad input is refused, and the session goes on", async () => {
 });
 
 test("the README runs, and then lets the process end", async () => {
-  const [, code = ""] = /```js\n(.*?)```/s.exec(await readFile("README.md", "utf8")) ?? [];
-  const script = ["--input-type=module", "--eval", code.replace("127.0.0.1:7379", LIANA_ADDR)];
-  const { stdout } = await promisify(execFile)(process.execPath, script, { timeout: 60_000 });
-  match(stdout, /^Hello 1 true\n7n \d+n\n$/);
+  const outputs = [];
+  for (const [, code = ""] of (await readFile("README.md", "utf8")).matchAll(/```js\n(.*?)```/gs)) {
+    const script = ["--input-type=module", "--eval", code.replace("127.0.0.1:7379", LIANA_ADDR)];
+    outputs.push((await promisify(execFile)(process.execPath, script, { timeout: 60_000 })).stdout);
+  }
+  match(outputs[0]!, /^Hello 1 true\n7n \d+n\n$/);
+  match(outputs[1]!, /^0 failed\n(.*\n)*put \d+n post\n$/);
 });

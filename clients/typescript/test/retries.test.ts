@@ -3,7 +3,8 @@
 import { deepEqual, equal, notEqual, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { Calls } from "../src/calls.js";
-import { Conflict, Overloaded, UnknownOutcome, errorFor } from "../src/errors.js";
+import { Conflict, NoPermission, Overloaded, Trimmed, UnknownOutcome, errorFor } from "../src/errors.js";
+import { Changes } from "../src/feed.js";
 import { query } from "../src/index.js";
 import { Monitor } from "../src/monitor.js";
 import { Region } from "../src/region.js";
@@ -66,6 +67,39 @@ test("queries of one list go again together", async () => {
   ]);
 });
 
+test("a large read keeps the queries of one list in one command", async () => {
+  const { calls, sent } = scripted(Array(1000).fill([0, 0, []]), [[0, 0]]);
+  const others = Array.from({ length: 999 }, (_, n) => query.count(1, `type${n}`));
+  await calls.read([query.count(1, "likes"), ...others, query.link(1, "likes", 7)], PLAIN);
+  const [first, second] = sent.slice(DISCOVERY.length);
+  equal(first?.words.slice(0, 8).join(" "), "READ COUNT 1 likes LINK 1 likes 7");
+  equal(second?.words.join(" "), "READ COUNT 1 type998");
+});
+
+test("a list with more queries than one command takes is read until they agree", async () => {
+  const { calls } = scripted(Array(1000).fill([5, 1]), [[6, 2]], Array(1000).fill([6, 2]), [[6, 2]]);
+  const answers = await calls.read(Array(1001).fill(query.count(1, "likes")), PLAIN);
+  deepEqual(answers, Array(1001).fill({ version: 6n, count: 2 }));
+});
+
+test("a batch keeps its results, and joins its tokens, if they cannot be merged", async () => {
+  const { calls } = scripted([1, 5, "a"], [0, 0, "b"], new NoPermission());
+  const session = new Session(calls, "");
+  const batch = session.batch();
+  [1, 2].forEach((id) => batch.deleteObject(id));
+  deepEqual(await batch.send(), [
+    { found: true, version: 5n },
+    { found: false, version: 0n },
+  ]);
+  equal(session.token, "a.b");
+});
+
+test("a trimmed feed is an error of its own, and is not retried", async () => {
+  const { calls } = scripted(errorFor("TRIMMED changes:2 has kept only the changes after 9-0"));
+  const feed = await Changes.open(calls, undefined, { start: "beginning" }, 6000);
+  await rejects(feed.poll(), Trimmed);
+});
+
 test("a read gives up on the third refusal", async () => {
   const { calls } = scripted(...Array(3).fill(new Overloaded()));
   await rejects(calls.read([query.obj(1)], PLAIN), Overloaded);
@@ -77,7 +111,9 @@ test("a shed read with a priority is not tried again", async () => {
 });
 
 test("every code has its error", () => {
-  for (const code of "ERR CONFLICT UNAVAILABLE OVERLOADED UNKNOWN NOAUTH WRONGPASS NOPERM".split(" ")) {
+  for (const code of "ERR CONFLICT UNAVAILABLE OVERLOADED UNKNOWN TRIMMED NOAUTH WRONGPASS NOPERM".split(
+    " ",
+  )) {
     equal(errorFor(`${code} why`).code, code);
   }
 });

@@ -1,0 +1,44 @@
+// Blocks and batches, which collect writes for their session to send.
+
+import { InvalidCommand, type LianaError } from "./errors.js";
+import { type PendingWrite, type Write, type WriteResult, Writes } from "./writes.js";
+
+/** Up to 1,000 writes, on any shards, that are atomic but not isolated. Nothing is sent until `commit`. */
+export class Block extends Writes<"collects"> {
+  readonly #writes: PendingWrite[] = [];
+
+  constructor(private readonly run: (writes: PendingWrite[], once?: string) => Promise<WriteResult[]>) {
+    super();
+  }
+
+  /** Gives each write's result, in order. An error speaks of the whole block. */
+  commit({ once }: Write = {}): Promise<WriteResult[]> {
+    // The writes stay, so that the caller can commit them again after an UnknownOutcome.
+    return this.run([...this.#writes], once);
+  }
+
+  protected submit(make: () => PendingWrite): void {
+    const write = make();
+    if (write.once !== undefined)
+      throw new InvalidCommand("a block has one key for all of its writes; pass `once` to `commit`");
+    this.#writes.push(write);
+  }
+}
+
+/** Writes that succeed or fail each by itself, in any order. Nothing is sent until `send`. */
+export class Batch extends Writes<"collects"> {
+  readonly #writes: PendingWrite[] = [];
+
+  constructor(private readonly run: (writes: PendingWrite[]) => Promise<(WriteResult | LianaError)[]>) {
+    super();
+  }
+
+  /** Gives each write's result or error, in order. Look at them: a failed write rejects nothing. */
+  send(): Promise<(WriteResult | LianaError)[]> {
+    return this.run(this.#writes.splice(0));
+  }
+
+  protected submit(make: () => PendingWrite): void {
+    this.#writes.push(make());
+  }
+}

@@ -1,0 +1,176 @@
+// Reads the change feeds of all shards as one sequence.
+//
+// The reader keeps a position for each shard, and names them all in one XREAD. The follower gives every shard a
+// share of the reply, so a busy shard cannot starve a quiet one. The reader hands out a reply's changes oldest
+// first, and moves a shard's position only as it hands out that shard's change. So the cursor is exact at any
+// moment. Positions mean the same at every follower, so failing over is only a matter of asking again.
+
+import { randomInt } from "node:crypto";
+import type { Calls } from "./calls.js";
+import { type Position, decodeCursor, encodeCursor, encodePosition } from "./cursor.js";
+import { InvalidCommand } from "./errors.js";
+import { type Change, exact } from "./values.js";
+import { type Reply, type Word, intOption } from "./wire.js";
+
+/** The follower would wait four seconds at most. */
+const LONGEST_BLOCK_MS = 3000;
+/** A follower silently leaves out the shards that it cannot reach, so the reader moves on after this long. */
+const FOLLOWER_MS = 30_000;
+/** How many XINFO commands are in flight. Each reply may hold two whole entries. */
+const INFO_WINDOW = 128;
+const BEGINNING: Position = { version: 0n, sequence: 0n };
+
+export interface ChangesOptions {
+  /** Without a cursor: "now" (the default), "oldest" (whatever is still kept) or "beginning" (all, or `Trimmed`). */
+  start?: "now" | "oldest" | "beginning";
+  /** One request fetches at most this many changes of each shard: 1,000 by default. */
+  pageSize?: number;
+}
+
+type Entry = { shard: number; position: Position; change: Change };
+
+/** An endless iterator over the changes of all shards. It can go on after an error, or after a `break`. */
+export class Changes implements AsyncIterable<Change> {
+  readonly #firstRoute = randomInt(2 ** 47);
+  readonly #openedAt = performance.now();
+  readonly #streams: string[];
+  #positions: Position[] = [];
+  /** The positions as the cursor spells them. A shard has no entry if it has moved since it was spelled. */
+  readonly #spelled: (string | undefined)[] = [];
+  /** The changes that have not been handed out, with the next one last. */
+  #fetched: Entry[] = [];
+  /** Concurrent callers share one request, or they would get the same changes. */
+  #fetching?: Promise<void>;
+
+  private constructor(
+    private readonly calls: Calls,
+    private readonly cluster: { id: string; shards: number },
+    private readonly pageSize: bigint,
+    private readonly longestBlockMs: number,
+  ) {
+    this.#streams = Array.from({ length: cluster.shards }, (_, shard) => `changes:${shard}`);
+  }
+
+  /** Use `Client.changes`. */
+  static async open(
+    calls: Calls,
+    cursor: string | undefined,
+    { start = "now", pageSize = 1000 }: ChangesOptions,
+    socketTimeout: number,
+  ): Promise<Changes> {
+    if (!["now", "oldest", "beginning"].includes(start))
+      throw new InvalidCommand(`start must be 'now', 'oldest' or 'beginning', not '${start}'`);
+    if (pageSize < 1) throw new InvalidCommand("pageSize must be at least 1");
+    const cluster = await calls.cluster();
+    // A longer wait would look like a silent follower.
+    const feed = new Changes(calls, cluster, exact(pageSize), Math.min(LONGEST_BLOCK_MS, socketTimeout / 2));
+    if (cursor !== undefined) feed.#positions = decodeCursor(cursor, cluster.id, cluster.shards);
+    else if (start === "beginning") feed.#positions = Array(cluster.shards).fill(BEGINNING);
+    else feed.#positions = await feed.#findEnds(start);
+    return feed;
+  }
+
+  /** The position after the last change that was returned. Save it once that change is dealt with. */
+  get cursor(): string {
+    const spelled = this.#positions.map(
+      (position, shard) => (this.#spelled[shard] ??= encodePosition(position)),
+    );
+    return encodeCursor(spelled, this.cluster.id);
+  }
+
+  /** Gives the next changes, or an empty array if none comes within about `timeoutMs`. */
+  async poll(timeoutMs = 1000): Promise<Change[]> {
+    const deadline = performance.now() + timeoutMs;
+    while (this.#fetched.length === 0) {
+      await this.#fetch(deadline - performance.now());
+      if (performance.now() >= deadline) break;
+    }
+    return Array.from({ length: this.#fetched.length }, () => this.#take());
+  }
+
+  async *[Symbol.asyncIterator](): AsyncGenerator<Change, never> {
+    for (;;) {
+      if (this.#fetched.length > 0) yield this.#take();
+      else await this.#fetch(Infinity);
+    }
+  }
+
+  #take(): Change {
+    const { shard, position, change } = this.#fetched.pop()!;
+    this.#positions[shard] = position;
+    this.#spelled[shard] = undefined;
+    return change;
+  }
+
+  #fetch(waitMs: number): Promise<void> {
+    return (this.#fetching ??= this.#readPage(waitMs).finally(() => (this.#fetching = undefined)));
+  }
+
+  async #readPage(waitMs: number): Promise<void> {
+    const blockMs = Math.ceil(Math.min(waitMs, this.longestBlockMs));
+    const options = ["COUNT", this.pageSize, ...intOption("BLOCK", blockMs > 0 ? blockMs : undefined)];
+    const ids = this.#positions.map(({ version, sequence }) => `${version}-${sequence}`);
+    const reply = await this.#ask(["XREAD", ...options, "STREAMS", ...this.#streams, ...ids]);
+    const entries = [...mapOf(reply ?? [])].flatMap(([stream, entries]) => decodeStream(stream, entries));
+    // Versions are close to the time, and rise within a shard. So a stable sort keeps each shard's order.
+    this.#fetched = entries.sort((a, b) => Number(a.position.version - b.position.version)).reverse();
+  }
+
+  /** XREAD's own `$` would not do, since it tells nothing of the shards that stay quiet. */
+  async #findEnds(start: "now" | "oldest"): Promise<Position[]> {
+    const positions: Position[] = [];
+    for (let first = 0; first < this.#streams.length; first += INFO_WINDOW) {
+      const streams = this.#streams.slice(first, first + INFO_WINDOW);
+      for (const reply of await Promise.all(
+        streams.map((stream) => this.#ask(["XINFO", "STREAM", stream])),
+      )) {
+        const info = mapOf(reply);
+        const oldest = decodePosition(info.get("max-deleted-entry-id"));
+        const last = decodePosition(info.get("last-generated-id"));
+        positions.push(start === "now" && isBefore(oldest, last) ? last : oldest);
+      }
+    }
+    return positions;
+  }
+
+  #ask(words: Word[]): Promise<Reply> {
+    const route = this.#firstRoute + Math.floor((performance.now() - this.#openedAt) / FOLLOWER_MS);
+    return this.calls.ask(BigInt(route), "write", words);
+  }
+}
+
+/** Takes a flat array of names and values. */
+function mapOf(reply: Reply[]): Map<string, Reply> {
+  const map = new Map<string, Reply>();
+  for (let at = 0; at < reply.length; at += 2) map.set(String(reply[at]), reply[at + 1]);
+  return map;
+}
+
+function isBefore(a: Position, b: Position): boolean {
+  return a.version < b.version || (a.version === b.version && a.sequence < b.sequence);
+}
+
+function decodeStream(stream: string, entries: Reply[]): Entry[] {
+  const shard = Number(stream.split(":")[1]);
+  return entries.map(([id, fields]) => {
+    const position = decodePosition(id);
+    return { shard, position, change: decodeChange(position.version, mapOf(fields)) };
+  });
+}
+
+function decodePosition(id: Reply): Position {
+  const [version = "", sequence = ""] = String(id).split("-");
+  return { version: BigInt(version), sequence: BigInt(sequence) };
+}
+
+function decodeChange(version: bigint, fields: Map<string, Reply>): Change {
+  const change: Record<string, unknown> = {
+    op: String(fields.get("op")),
+    type: String(fields.get("type")),
+    version,
+  };
+  for (const name of ["id", "id2", "time"])
+    if (fields.has(name)) change[name] = BigInt(String(fields.get(name)));
+  if (fields.has("data")) change.data = fields.get("data");
+  return change as Change;
+}

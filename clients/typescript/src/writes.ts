@@ -1,0 +1,126 @@
+// The write commands, spelled once for sessions, blocks and batches.
+
+import { randomInt } from "node:crypto";
+import { type Added, type Changed, type Cleared, type Data, type Int, type Put, exact } from "./values.js";
+import { type Word, bytes, intOption, option } from "./wire.js";
+
+export interface Write {
+  /** Each write makes up its own ONCE key. Pass one to make a retry of your own safe too. */
+  once?: string;
+}
+
+export interface ObjectWrite extends Write {
+  /** Fail with `Conflict` unless the object is at this version. An absent object is at 0. */
+  ifVersion?: Int;
+}
+
+export interface Placement extends Write {
+  /** The region that orders the id's writes: by default, the client's own. */
+  home?: string;
+  /** Puts the new id on the same shard as this id. */
+  near?: Int;
+}
+
+export type WriteResult = Added | Put | Changed | Cleared | bigint;
+
+/** A write that has not been sent. `id` only chooses the follower. */
+export interface PendingWrite<T = WriteResult> {
+  readonly id: bigint;
+  readonly words: Word[];
+  readonly once?: string;
+  readonly decode: Decode<T>;
+}
+
+type Decode<T> = (result: bigint, version: bigint) => T;
+
+/** A session sends each write, and gives its result. A block or a batch only collects it. */
+type Returns<T> = { sends: Promise<T>; collects: void };
+
+export abstract class Writes<Mode extends "sends" | "collects"> {
+  /** `make` throws if the input is bad. */
+  protected abstract submit<T extends WriteResult>(make: () => PendingWrite<T>): Returns<T>[Mode];
+
+  /** Creates an object with a new id, homed in this region or in `home`, or on the shard of `near`. */
+  addObject(type: string, data: Data, placement: Placement = {}): Returns<Added>[Mode] {
+    return this.submit(() =>
+      placed(["OBJ.ADD", type, bytes(data)], placement, (id, version) => ({ id, version })),
+    );
+  }
+
+  /** Gives an id as `addObject` would, but with no object yet, so that a block can name it. */
+  newId(placement: Placement = {}): Returns<bigint>[Mode] {
+    return this.submit(() => placed(["OBJ.NEWID"], placement, (id) => id));
+  }
+
+  /** Creates or replaces the object with your id. */
+  putObject(id: Int, type: string, data: Data, options: ObjectWrite = {}): Returns<Put>[Mode] {
+    return this.submit(() => write("OBJ.PUT", id, [type, bytes(data)], options, put));
+  }
+
+  /** Replaces an existing object's data. */
+  updateObject(id: Int, data: Data, options: ObjectWrite = {}): Returns<Changed>[Mode] {
+    return this.submit(() => write("OBJ.UPDATE", id, [bytes(data)], options, changed));
+  }
+
+  /** Applies a JSON merge patch (RFC 7396) to an existing object's JSON. */
+  mergeObject(id: Int, patch: Data, options: ObjectWrite = {}): Returns<Changed>[Mode] {
+    return this.submit(() => write("OBJ.MERGE", id, [bytes(patch)], options, changed));
+  }
+
+  /** Deletes an object, and leaves its links. */
+  deleteObject(id: Int, options: ObjectWrite = {}): Returns<Changed>[Mode] {
+    return this.submit(() => write("OBJ.DEL", id, [], options, changed));
+  }
+
+  /** Adds a link, or replaces its time and data. The time defaults to now, in Unix milliseconds. */
+  addLink(
+    id1: Int,
+    type: string,
+    id2: Int,
+    { time, data = "", once }: Write & { time?: Int; data?: Data } = {},
+  ): Returns<Put>[Mode] {
+    return this.submit(() => {
+      const rest = [type, exact(id2), ...intOption("TIME", time), "DATA", bytes(data)];
+      return write("LINK.ADD", id1, rest, { once }, put);
+    });
+  }
+
+  deleteLink(id1: Int, type: string, id2: Int, options: Write = {}): Returns<Changed>[Mode] {
+    return this.submit(() => write("LINK.DEL", id1, [type, exact(id2)], options, changed));
+  }
+
+  /** Moves a link to another of id1's lists, in one step. */
+  retypeLink(id1: Int, type: string, id2: Int, newType: string, options: Write = {}): Returns<Changed>[Mode] {
+    return this.submit(() => write("LINK.RETYPE", id1, [type, exact(id2), newType], options, changed));
+  }
+
+  /** Deletes all of a list's links, and their inverses, in the background. Not for blocks. */
+  clearLinks(id1: Int, type: string, options: Write = {}): Returns<Cleared>[Mode] {
+    return this.submit(() => write("LINK.CLEAR", id1, [type], options, cleared));
+  }
+
+  /** Deletes an object at once, and clears all of its lists in the background. Not for blocks. */
+  purgeObject(id: Int, options: Write = {}): Returns<Changed>[Mode] {
+    return this.submit(() => write("OBJ.PURGE", id, [], options, changed));
+  }
+}
+
+const put: Decode<Put> = (result, version) => ({ created: result === 1n, version });
+const changed: Decode<Changed> = (result, version) => ({ found: result === 1n, version });
+const cleared: Decode<Cleared> = (result, version) => ({ count: Number(result), version });
+
+function write<T>(
+  command: string,
+  subject: Int,
+  rest: Word[],
+  { ifVersion, once }: ObjectWrite,
+  decode: Decode<T>,
+): PendingWrite<T> {
+  const id = exact(subject);
+  return { id, words: [command, id, ...rest, ...intOption("IFVERSION", ifVersion)], once, decode };
+}
+
+function placed<T>(start: Word[], { home, near, once }: Placement, decode: Decode<T>): PendingWrite<T> {
+  const words = [...start, ...option("HOME", home), ...intOption("NEAR", near)];
+  return { id: exact(near ?? randomInt(2 ** 47)), words, once, decode };
+}

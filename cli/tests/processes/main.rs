@@ -29,6 +29,7 @@ mod promises;
 mod reconfigure;
 mod recover;
 mod rust_client;
+mod rust_client_writes;
 mod security;
 mod standalone;
 mod tickets;

@@ -6,13 +6,14 @@ use redis::{Cmd, FromRedisValue, Value};
 
 use crate::config::Config;
 use crate::error::Result;
+use crate::feed::{Changes, Start};
 use crate::graph::{Id, LinkType};
 use crate::hedging::Counts;
 use crate::pool::{ConnectionKind, Pool};
 use crate::read::{Batch, List, Read};
 use crate::reply::parse;
-use crate::write::Write;
-use crate::write::verb::{AddLink, AddObject, EditLink, EditObject};
+use crate::write::verb::{AddLink, AddObject, ClearLinks, EditLink, EditObject, PurgeObject};
+use crate::write::{Block, Write, WriteBatch};
 
 /// A handle to the followers of one region. Clones share the same connections.
 #[derive(Clone)]
@@ -40,6 +41,11 @@ impl Client {
     /// Creates an object. The result is its new id.
     pub fn add_object(&self, kind: &str, data: impl AsRef<[u8]>) -> Write<'_, AddObject> {
         Write::new(&self.pool, rand::random(), ("OBJ.ADD", kind, data.as_ref()))
+    }
+
+    /// Hands out an id as [`Client::add_object`] would, but creates no object, so that a [`Block`] can name the id.
+    pub fn new_id(&self) -> Write<'_, AddObject> {
+        Write::new(&self.pool, rand::random(), "OBJ.NEWID")
     }
 
     /// Creates or replaces an object. The result is whether it is new.
@@ -86,6 +92,31 @@ impl Client {
     /// Moves a link to another of `id1`'s lists. The result is whether it was found.
     pub fn retype_link(&self, id1: Id, kind: &str, id2: Id, new_kind: &str) -> Write<'_, EditLink> {
         Write::new(&self.pool, id1, ("LINK.RETYPE", id1, kind, id2, new_kind))
+    }
+
+    /// Deletes all of a list's links, and their inverses, in the background. The result is how many links it had.
+    pub fn clear_links(&self, id1: Id, kind: &str) -> Write<'_, ClearLinks> {
+        Write::new(&self.pool, id1, ("LINK.CLEAR", id1, kind))
+    }
+
+    /// Deletes an object at once, and clears all of its lists in the background. The result is whether it was found.
+    pub fn purge_object(&self, id: Id) -> Write<'_, PurgeObject> {
+        Write::new(&self.pool, id, ("OBJ.PURGE", id))
+    }
+
+    /// Starts to collect writes that take effect all together or not at all.
+    pub fn block(&self) -> Block<'_> {
+        Block::new(&self.pool)
+    }
+
+    /// Starts to collect independent writes, to be sent together.
+    pub fn batch(&self) -> WriteBatch<'_> {
+        WriteBatch::new(&self.pool)
+    }
+
+    /// Follows the change feed of all shards. The starting position is fixed by the time that this returns.
+    pub async fn changes(&self, start: Start<'_>) -> Result<Changes> {
+        Changes::open(self.pool.clone(), start).await
     }
 
     /// Permanently defines a link type and its inverse. Repeating the same definition is harmless.

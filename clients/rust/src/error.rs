@@ -8,7 +8,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
-    /// `ERR`: bad input.
+    /// `ERR` or `EXECABORT`: bad input.
     #[error("{0}")]
     Invalid(String),
     /// `CONFLICT`: the object is not at the version, or of the type, that the write asked for.
@@ -29,6 +29,9 @@ pub enum Error {
         /// The write's `ONCE` key.
         once: String,
     },
+    /// `TRIMMED`: the change feed no longer reaches back to the cursor. Start again from an export.
+    #[error("{0}")]
+    Trimmed(String),
     /// `NOAUTH`: the cluster wants a password.
     #[error("{0}")]
     NoAuth(String),
@@ -47,11 +50,12 @@ impl Error {
     pub(crate) fn from_code(code: &str, message: &str) -> Error {
         let message = message.to_owned();
         match code {
-            "ERR" => Error::Invalid(message),
+            "ERR" | "EXECABORT" => Error::Invalid(message),
             "CONFLICT" => Error::Conflict(message),
             "UNAVAILABLE" => Error::Unavailable(message),
             "OVERLOADED" => Error::Overloaded(message),
             "UNKNOWN" => Error::Unknown { reason: message, once: String::new() },
+            "TRIMMED" => Error::Trimmed(message),
             "NOAUTH" => Error::NoAuth(message),
             "WRONGPASS" => Error::WrongPassword(message),
             "NOPERM" => Error::NoPermission(message),

@@ -26,6 +26,9 @@
 //! refuses all of some pages, with [`Error::Overloaded`], and serves the other pages on time. [`Read::priority`] has
 //! the details.
 //!
+//! Several writes can go in one round trip, as an atomic [`Block`] or as a [`WriteBatch`] of independent writes.
+//! [`Changes`] follows the change feed.
+//!
 //! # How a read is served
 //!
 //! 1. The items of a [`Batch`] are divided among the followers that own their ids ([`routing`]).
@@ -39,6 +42,7 @@
 mod client;
 mod config;
 mod error;
+mod feed;
 mod graph;
 pub mod hedging;
 mod pool;
@@ -52,11 +56,12 @@ mod write;
 pub use client::Client;
 pub use config::Config;
 pub use error::{Error, Result};
+pub use feed::{Change, ChangeOp, Changes, Start};
 pub use graph::{Count, Id, Link, LinkType, Object, Page, Version};
 pub use read::{Batch, Item, List, Read, item};
 pub use session::Session;
 pub use window::{Sequence, Window};
-pub use write::{Write, Written, verb};
+pub use write::{Block, Write, WriteBatch, Written, verb};
 
 /// The number of priorities. A command's priority is from 0 to 99, and the lowest are refused first.
 pub const PRIORITIES: u8 = 100;

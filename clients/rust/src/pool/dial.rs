@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use redis::aio::MultiplexedConnection;
 use redis::{
-    Arg, AsyncConnectionConfig, Cmd, ConnectionAddr, ConnectionInfo, ErrorKind, IntoConnectionInfo,
+    Arg, AsyncConnectionConfig, Cmd, ConnectionAddr, ConnectionInfo, ErrorKind, IntoConnectionInfo, Pipeline,
     ProtocolVersion, RedisError, RedisResult, TlsCertificates, Value,
 };
 
@@ -17,6 +17,20 @@ use crate::error::{Error, Result};
 /// How many commands may wait for the socket. They are sent together, and callers wait while the queue is full.
 const MAX_QUEUED_COMMANDS: usize = 4096;
 
+/// What one attempt sends.
+#[derive(Clone, Copy)]
+pub enum Command<'a> {
+    Single(&'a Cmd),
+    /// `MULTI`, the writes and `EXEC`. They are sent as one piece, so no other caller's command comes between them.
+    Block(&'a Pipeline),
+}
+
+impl<'a> From<&'a Cmd> for Command<'a> {
+    fn from(command: &'a Cmd) -> Command<'a> {
+        Command::Single(command)
+    }
+}
+
 /// A pipelined connection that many callers share.
 #[derive(Clone)]
 pub struct Connection {
@@ -27,14 +41,31 @@ pub struct Connection {
 impl Connection {
     /// Sends a command and waits for its whole answer. Calls `on_reply` when the follower first replies, even if that
     /// reply holds only tickets.
-    pub async fn call(&mut self, command: &Cmd, on_reply: impl FnOnce()) -> RedisResult<Value> {
-        let reply = self.shared.send_packed_command(command).await?;
+    pub async fn call(&mut self, command: Command<'_>, on_reply: impl FnOnce()) -> RedisResult<Value> {
+        let (reply, has_items) = match command {
+            Command::Single(command) => {
+                let has_items = matches!(command.args_iter().next(), Some(Arg::Simple(b"READ")));
+                (self.shared.send_packed_command(command).await?, has_items)
+            }
+            // Boxing keeps the future of every read small.
+            Command::Block(commands) => (Box::pin(self.send_block(commands)).await?, false),
+        };
         on_reply();
-        let has_items = matches!(command.args_iter().next(), Some(Arg::Simple(b"READ")));
         self.tickets
             .redeem(reply, has_items)
             .await
             .ok_or_else(|| io::Error::from(io::ErrorKind::BrokenPipe).into())
+    }
+
+    /// Returns the reply to `EXEC`, or else the error of a bad command, which says more than `EXECABORT` does.
+    async fn send_block(&mut self, commands: &Pipeline) -> RedisResult<Value> {
+        let mut replies = self.shared.send_packed_commands(commands, 0, commands.len()).await?;
+        let is_error = |reply: &Value| matches!(reply, Value::ServerError(_));
+        let last = replies.pop().unwrap_or(Value::Nil);
+        if !is_error(&last) {
+            return Ok(last);
+        }
+        Ok(replies.into_iter().find(is_error).unwrap_or(last))
     }
 }
 

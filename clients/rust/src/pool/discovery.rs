@@ -22,7 +22,7 @@ pub struct Region {
 pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Arc<Region>> {
     let ask = async |name| asked.send(ConnectionKind::Reads, &redis::cmd(name), ANSWER_WITHIN).await;
     let info: String = parse(ask("INFO").await?)?;
-    let (me, region) = (field(&info, "node")?, field(&info, "region")?);
+    let (me, region) = (info_field(&info, "node")?, info_field(&info, "region")?);
     let mut followers = Vec::new();
     for node in parse::<Vec<redis::Value>>(ask("TOPOLOGY").await?)? {
         let (name, _, its_region, address, _): Node = parse(node)?;
@@ -41,9 +41,8 @@ pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Arc<R
     if followers.is_empty() {
         return Err(Error::Protocol(format!("TOPOLOGY lists no follower in {region}")));
     }
-    let slots = asked
-        .send(ConnectionKind::Reads, redis::cmd("CLUSTER").arg("SLOTS").arg(region), ANSWER_WITHIN)
-        .await?;
+    let command = redis::cmd("CLUSTER").arg("SLOTS").arg(region).take();
+    let slots = asked.send(ConnectionKind::Reads, &command, ANSWER_WITHIN).await?;
     let slots =
         parse::<Vec<redis::Value>>(slots)?.into_iter().map(owned_range).collect::<Result<Vec<_>>>()?;
     let names: Vec<_> = followers.iter().map(|follower| follower.name.as_str()).collect();
@@ -57,7 +56,8 @@ fn owned_range(row: redis::Value) -> Result<(String, RangeInclusive<u16>)> {
     Ok((name, first..=last))
 }
 
-fn field<'i>(info: &'i str, name: &str) -> Result<&'i str> {
+/// Finds a field in the reply to `INFO`.
+pub fn info_field<'i>(info: &'i str, name: &str) -> Result<&'i str> {
     let value = info.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(':'));
     value.ok_or_else(|| Error::Protocol(format!("INFO has no {name}")))
 }

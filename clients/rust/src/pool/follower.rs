@@ -4,11 +4,11 @@ use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use redis::{Cmd, Value};
+use redis::Value;
 use tokio::sync::OnceCell;
 
 use super::activity::{Activity, Tracked};
-use super::dial::{Connection, Dialer};
+use super::dial::{Command, Connection, Dialer};
 use super::timeouts::ANSWER_WITHIN;
 use crate::error::{Error, Result};
 use crate::reply;
@@ -78,7 +78,7 @@ impl Follower {
     pub async fn send(
         &self,
         connection_kind: ConnectionKind,
-        command: &Cmd,
+        command: impl Into<Command<'_>>,
         timeout: Duration,
     ) -> Result<Value> {
         let mut tracked =
@@ -87,7 +87,7 @@ impl Follower {
         let lazy_connection = self.lazy_connection(connection_kind).clone();
         let dialled = lazy_connection.get_or_init(|| self.dialer.dial()).await.clone();
         let mut connection = dialled.inspect_err(|_| self.disconnect(connection_kind, &lazy_connection))?;
-        let reason = match tokio::time::timeout(timeout, connection.call(command, on_reply)).await {
+        let reason = match tokio::time::timeout(timeout, connection.call(command.into(), on_reply)).await {
             Ok(Ok(reply)) => {
                 let outcome = reply::checked(reply);
                 if connection_kind == ConnectionKind::Reads && matches!(outcome, Err(Error::Overloaded(_))) {

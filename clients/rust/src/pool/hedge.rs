@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Either, select};
-use redis::{Cmd, Value};
+use redis::Value;
 
 use super::discovery::Region;
-use super::{ConnectionKind, Pool, Target};
+use super::{Command, ConnectionKind, Pool, Target};
 use crate::error::Result;
 
 /// A successful reply, and where it came from.
@@ -24,7 +24,7 @@ pub struct Attempt<'a> {
     pub region: &'a Region,
     pub connection_kind: ConnectionKind,
     pub target: Target,
-    pub command: &'a Cmd,
+    pub command: Command<'a>,
     pub timeout: Duration,
 }
 

@@ -22,7 +22,9 @@ use redis::Cmd;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, sleep_until};
 
+pub use self::dial::Command;
 use self::dial::Dialer;
+pub use self::discovery::info_field;
 use self::discovery::{Region, discover};
 pub use self::follower::ConnectionKind;
 use self::follower::Follower;
@@ -155,7 +157,7 @@ impl Pool {
         &self,
         connection_kind: ConnectionKind,
         target: Target,
-        command: &Cmd,
+        command: Command<'_>,
     ) -> std::result::Result<Answer, Failure> {
         let deadline = Instant::now() + self.retry_for;
         let mut backoff = INITIAL_BACKOFF;
@@ -200,7 +202,7 @@ impl Pool {
         target: Target,
         command: &Cmd,
     ) -> Result<Answer> {
-        self.send(connection_kind, target, command)
+        self.send(connection_kind, target, command.into())
             .await
             .map_err(|failure| unknown_to_unavailable(failure.error))
     }

@@ -32,6 +32,11 @@ impl Query {
         hasher.finish()
     }
 
+    /// The object's id, or the list's id and type.
+    pub(super) fn subject(&self) -> (Id, Option<&str>) {
+        (self.id, self.kind.as_deref())
+    }
+
     pub(super) fn append_to(&self, command: &mut Cmd) {
         command.arg(self.keyword).arg(self.id).arg(&self.kind).arg(&self.numbers);
     }

@@ -3,6 +3,7 @@
 mod batch;
 pub mod item;
 mod request;
+mod splitting;
 
 pub use batch::Batch;
 pub use item::Item;

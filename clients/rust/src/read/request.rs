@@ -8,7 +8,8 @@ use futures_util::{Stream, TryStreamExt, stream};
 use redis::Value;
 
 use super::batch::Batch;
-use super::item::{self, Query};
+use super::item;
+use super::splitting::{MAX_ITEMS, Routed, commands, torn};
 use crate::error::{Error, Result};
 use crate::graph::{Id, Link};
 use crate::hedging::{Known, Older, RETRIES_BEFORE_FRESH};
@@ -16,8 +17,8 @@ use crate::pool::{Answer, ConnectionKind, Pool, Priority, Target};
 use crate::reply::{self, parse};
 use crate::session::Session;
 
-/// The most items that one `READ` may have.
-const MAX_ITEMS: usize = 1000;
+/// How often the queries of an item that needs several `READ`s are read, in the hope that they agree on its version.
+const TORN_READ_ATTEMPTS: usize = 3;
 /// The links in one page of a stream. Even with the largest data, such a page is within the limit on a reply's size.
 const PAGE_LINKS: u64 = 1000;
 /// A follower serves a `MAXAGE` below this in the same way as `FRESH`, so the read may cross regions.
@@ -127,13 +128,6 @@ impl<'a, B: Batch + 'a> IntoFuture for Read<'a, B> {
     }
 }
 
-/// A query, with its follower and its index in the batch.
-struct Routed<'q> {
-    follower: usize,
-    batch_index: usize,
-    query: &'q Query,
-}
-
 impl Reader<'_> {
     async fn read<B: Batch>(self, batch: B) -> Result<B::Answer> {
         let mut queries = Vec::new();
@@ -144,12 +138,36 @@ impl Reader<'_> {
             .map(|(batch_index, query)| Routed { follower: route(query.id), batch_index, query })
             .collect();
         routed.sort_by_key(|routed| (routed.follower, routed.query.id));
-        let answers = try_join_all(commands(&routed).into_iter().map(|part| self.send(part))).await?;
         let mut replies = vec![Value::Nil; routed.len()];
+        if routed.len() <= MAX_ITEMS {
+            self.read_into(&mut replies, &routed).await?;
+        } else {
+            // Boxing keeps the future of an ordinary read small.
+            Box::pin(self.read_large(&mut replies, routed)).await?;
+        }
+        batch.answer(&mut replies.into_iter())
+    }
+
+    async fn read_into(self, replies: &mut [Value], routed: &[Routed<'_>]) -> Result<()> {
+        let answers = try_join_all(commands(routed).into_iter().map(|part| self.send(part))).await?;
         for (routed, reply) in routed.iter().zip(answers.into_iter().flatten()) {
             replies[routed.batch_index] = reply;
         }
-        batch.answer(&mut replies.into_iter())
+        Ok(())
+    }
+
+    /// One list may have more queries than fit in a `READ`. They are read again until they share a version.
+    async fn read_large(self, replies: &mut [Value], mut routed: Vec<Routed<'_>>) -> Result<()> {
+        routed.sort_by_key(|routed| (routed.follower, routed.query.subject()));
+        for _ in 0..TORN_READ_ATTEMPTS {
+            self.read_into(replies, &routed).await?;
+            routed = torn(&routed, replies);
+            if routed.is_empty() {
+                return Ok(());
+            }
+        }
+        let reason = format!("an item with over {MAX_ITEMS} queries kept changing while they were read");
+        Err(Error::Unavailable(reason))
     }
 
     /// Repeats a `READ` until none of its answers is older than an answer that the client has already returned.
@@ -232,19 +250,4 @@ impl Reader<'_> {
         }
         Ok((replies, follower))
     }
-}
-
-/// Splits sorted queries into `READ` commands. The queries of one id stay in one command, and so see one version,
-/// unless there are too many of them.
-fn commands<'r, 'q>(mut rest: &'r [Routed<'q>]) -> Vec<&'r [Routed<'q>]> {
-    let mut commands = Vec::new();
-    while let Some(first) = rest.first() {
-        let mut end = rest.partition_point(|routed| routed.follower == first.follower);
-        if end > MAX_ITEMS {
-            let is_boundary = |&at: &usize| rest[at - 1].query.id != rest[at].query.id;
-            end = (1..=MAX_ITEMS).rfind(is_boundary).unwrap_or(MAX_ITEMS);
-        }
-        commands.extend(rest.split_off(..end));
-    }
-    commands
 }

@@ -1,58 +1,21 @@
 //! The builder for writes. Its type parameter ensures that a write offers only the options that its command takes.
 
+mod batch;
+mod block;
+pub mod verb;
+
 use std::marker::PhantomData;
 
 use futures_util::future::BoxFuture;
 use redis::{Cmd, ToRedisArgs};
 
+pub use self::batch::WriteBatch;
+pub use self::block::Block;
 use crate::error::{Error, Result};
 use crate::graph::{Id, Version};
 use crate::pool::{ConnectionKind, Failure, Pool};
 use crate::reply::parse;
 use crate::session::Session;
-
-/// The kinds of [`Write`].
-pub mod verb {
-    /// A write that creates an object with a new id.
-    pub struct AddObject;
-    /// A write that replaces, changes or deletes the object of a given id.
-    pub struct EditObject;
-    /// A write that adds or replaces a link.
-    pub struct AddLink;
-    /// A write that deletes or retypes a link.
-    pub struct EditLink;
-
-    /// Determines the result of a kind of write.
-    pub trait Verb: Send + 'static {
-        /// The new id for [`AddObject`], and a `bool` for the others.
-        type Result;
-
-        #[doc(hidden)]
-        fn result(number: u64) -> Self::Result;
-    }
-
-    impl Verb for AddObject {
-        type Result = crate::graph::Id;
-
-        fn result(id: u64) -> Self::Result {
-            id
-        }
-    }
-
-    macro_rules! impl_boolean_verb {
-        ($($verb:ident),+) => {$(
-            impl Verb for $verb {
-                type Result = bool;
-
-                fn result(number: u64) -> bool {
-                    number != 0
-                }
-            }
-        )+};
-    }
-
-    impl_boolean_verb!(EditObject, AddLink, EditLink);
-}
 
 /// An acknowledged write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,14 +27,11 @@ pub struct Written<T> {
 }
 
 /// A write that is sent when it is awaited. Writes that are awaited concurrently may take effect in any order.
-#[must_use = "a write does nothing until it is awaited"]
+#[must_use = "a write does nothing until it is awaited, or pushed to a block or a batch"]
 pub struct Write<'a, V> {
     pool: &'a Pool,
-    command: Cmd,
-    id: Id,
+    pending: PendingWrite,
     session: Option<&'a mut Session>,
-    once: Option<String>,
-    if_version: Option<Version>,
     verb: PhantomData<V>,
 }
 
@@ -80,7 +40,8 @@ impl<'a, V> Write<'a, V> {
     pub(crate) fn new(pool: &'a Pool, id: Id, words: impl ToRedisArgs) -> Self {
         let mut command = Cmd::new();
         command.arg(words);
-        Write { pool, command, id, session: None, once: None, if_version: None, verb: PhantomData }
+        let pending = PendingWrite { command, id, once: None, if_version: None };
+        Write { pool, pending, session: None, verb: PhantomData }
     }
 
     /// Adds the write to those that the session's reads see.
@@ -90,8 +51,9 @@ impl<'a, V> Write<'a, V> {
 
     /// Sets the idempotency key, of 1 to 64 bytes. The same write with the same key takes effect only once within
     /// five minutes. Pass the id of your own request if that request may be repeated. The default key is random.
-    pub fn once(self, key: impl Into<String>) -> Self {
-        Write { once: Some(key.into()), ..self }
+    pub fn once(mut self, key: impl Into<String>) -> Self {
+        self.pending.once = Some(key.into());
+        self
     }
 
     /// Sets the priority, as for [a read](crate::Read::priority). Unlike a read, a refused write is retried.
@@ -99,8 +61,16 @@ impl<'a, V> Write<'a, V> {
         self.option("PRIORITY", priority)
     }
 
+    /// Hands the write over to a block or a batch. Those advance one session, so the write's own would be left behind.
+    fn into_pending(self) -> Result<PendingWrite> {
+        if self.session.is_some() {
+            return Err(Error::Invalid("pass the session to `commit` or `send`, not to each write".into()));
+        }
+        Ok(self.pending)
+    }
+
     fn option(mut self, name: &str, value: impl ToRedisArgs) -> Self {
-        self.command.arg(name).arg(value);
+        self.pending.command.arg(name).arg(value);
         self
     }
 }
@@ -119,8 +89,9 @@ impl Write<'_, verb::AddObject> {
 
 impl Write<'_, verb::EditObject> {
     /// Fails with [`Error::Conflict`] unless the object is at this version. An absent object is at version 0.
-    pub fn if_version(self, version: Version) -> Self {
-        Write { if_version: Some(version), ..self }
+    pub fn if_version(mut self, version: Version) -> Self {
+        self.pending.if_version = Some(version);
+        self
     }
 }
 
@@ -141,23 +112,49 @@ impl<'a, V: verb::Verb> IntoFuture for Write<'a, V> {
     type IntoFuture = BoxFuture<'a, Self::Output>;
 
     fn into_future(self) -> Self::IntoFuture {
-        let Write { pool, mut command, id, session, once, if_version, .. } = self;
-        let once = once.unwrap_or_else(|| format!("{:032x}", rand::random::<u128>()));
-        command.arg(if_version.map(|version| ("IFVERSION", version))).arg("ONCE").arg(&once);
-        // Always send a token, even an empty one. Otherwise the shared connection would act as one session for all
-        // users.
-        command.arg("SESSION").arg(session.as_ref().map_or("", |session| session.as_str()));
+        let Write { pool, pending, session, .. } = self;
         Box::pin(async move {
-            let reply =
-                pool.send(ConnectionKind::Writes, id.into(), &command).await.map(|answer| answer.reply);
-            let (result, version, token) =
-                parse(reply.map_err(|failure| final_error(failure, once, if_version))?)?;
+            let token = session.as_ref().map_or("", |session| session.as_str());
+            let (result, version, token) = pending.send(pool, token).await?;
             if let Some(session) = session {
                 session.token = token;
             }
             Ok(Written { result: V::result(result), version })
         })
     }
+}
+
+/// A write's reply: its result, its version and its token.
+type WriteReply = (u64, Version, String);
+
+/// A write that has not been sent, whatever its kind.
+struct PendingWrite {
+    /// The command, without the options that the other fields hold.
+    command: Cmd,
+    id: Id,
+    once: Option<String>,
+    if_version: Option<Version>,
+}
+
+impl PendingWrite {
+    async fn send(self, pool: &Pool, token: &str) -> Result<WriteReply> {
+        let PendingWrite { mut command, id, once, if_version } = self;
+        let once = once.unwrap_or_else(random_key);
+        append_options(&mut command, if_version, token);
+        command.arg("ONCE").arg(&once);
+        let answer = pool.send(ConnectionKind::Writes, id.into(), (&command).into()).await;
+        parse(answer.map_err(|failure| final_error(failure, once, if_version))?.reply)
+    }
+}
+
+fn append_options(command: &mut Cmd, if_version: Option<Version>, token: &str) {
+    command.arg(if_version.map(|version| ("IFVERSION", version)));
+    // Always send a token, even an empty one. Otherwise the shared connection would act as one session for all users.
+    command.arg("SESSION").arg(token);
+}
+
+fn random_key() -> String {
+    format!("{:032x}", rand::random::<u128>())
 }
 
 /// Chooses the error to report. The last error describes only the last attempt, and an earlier attempt with an

@@ -1,0 +1,170 @@
+//! The Rust client's blocks, batches, purges and change feed, against real clusters.
+
+use std::time::Duration;
+
+use liana_client::{Change, ChangeOp, Changes, Client, Config, Error, Link, Result, Session, Start, item};
+
+use crate::harness::{DevCluster, TestEnv};
+
+async fn connect(dev: &DevCluster<'_>, follower: &str) -> Result<Client> {
+    let config = Config::new(dev.node(follower).client.as_ref().unwrap());
+    Client::connect(config.retry_for(Duration::from_secs(30))).await
+}
+
+async fn take(feed: &mut Changes, count: usize) -> Result<Vec<Change>> {
+    let mut changes = Vec::new();
+    while changes.len() < count {
+        let next = tokio::time::timeout(Duration::from_secs(60), feed.next());
+        changes.push(next.await.expect("a change is missing")?);
+    }
+    Ok(changes)
+}
+
+#[tokio::test]
+async fn a_session_reads_its_block_and_its_batch_in_a_distant_region() -> Result<()> {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b"], 300, "--followers 2 --survive nothing");
+    let near = connect(&dev, "a-follower-1").await?;
+    let far = connect(&dev, "b-follower-1").await?;
+    near.define("likes", Some("fans")).await?;
+    let mut session = Session::new();
+
+    let post = near.new_id().home("a").await?.result;
+    let mut block = near.block().once("key");
+    block.push(near.put_object(post, "post", "hello"));
+    (0..500).for_each(|fan| block.push(near.add_link(fan, "likes", post)));
+    let results = block.commit(&mut session).await?;
+    assert_eq!(results.iter().map(|written| written.result).collect::<Vec<_>>(), [1; 501]);
+    let (body, fans) = far.read((item::object(post), item::count(post, "fans"))).session(&session).await?;
+    assert_eq!((body.unwrap().data, fans.count), (b"hello".into(), 500));
+    assert_eq!(block.commit(&mut session).await?, results);
+
+    let mut batch = near.batch();
+    (0..1200).for_each(|id| batch.push(near.put_object(id, "note", "")));
+    assert!(batch.send(&mut session).await.into_iter().all(|written| written.unwrap().result == 1));
+    assert!(session.as_str().len() <= 1024 && !session.as_str().contains('.'));
+    let notes: Vec<_> = (0..1200).map(item::object).collect();
+    let likes: Vec<_> = (0..2500).map(|fan| item::link(post, "fans", fan)).collect();
+    let (notes, likes) = far.read((notes, likes)).session(&session).await?;
+    assert_eq!((notes.iter().flatten().count(), likes.iter().flatten().count()), (1200, 500));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_block_fails_whole_and_a_batch_fails_write_by_write() -> Result<()> {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let db = Client::connect(&env.address()).await?;
+    let session = &mut Session::new();
+
+    let mut stale = db.block();
+    stale.push(db.put_object(1, "post", "never"));
+    stale.push(db.put_object(2, "post", "never").if_version(5));
+    assert!(matches!(stale.commit(session).await, Err(Error::Conflict(_))));
+    let mut misspelled = db.block();
+    misspelled.push(db.put_object(1, "post", "never"));
+    misspelled.push(db.add_link(1, "no_such_type", 2));
+    assert!(
+        matches!(misspelled.commit(session).await, Err(Error::Invalid(why)) if why.contains("no_such_type"))
+    );
+    let mut too_large = db.block();
+    (0..1001).for_each(|id| too_large.push(db.put_object(id, "post", "never")));
+    assert!(matches!(too_large.commit(session).await, Err(Error::Invalid(_))));
+    assert_eq!(db.read(item::object(1)).fresh().await?, None);
+    assert_eq!(db.block().commit(session).await?, []);
+
+    let mut batch = db.batch();
+    batch.push(db.put_object(1, "post", "never").if_version(5));
+    batch.push(db.put_object(2, "post", "saved"));
+    batch.push(db.put_object(3, "post", "never").session(&mut Session::new()));
+    assert!(matches!(
+        batch.send(session).await[..],
+        [Err(Error::Conflict(_)), Ok(_), Err(Error::Invalid(_))]
+    ));
+    assert!(db.read(item::object(2)).session(session).await?.is_some());
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_feed_tells_of_every_kind_of_change_and_of_purges() -> Result<()> {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let db = Client::connect(&env.address()).await?;
+    db.define("saved", None).await?;
+    db.put_object(1, "user", "early").await?;
+    let mut feed = db.changes(Start::Now).await?;
+    assert_eq!(feed.poll(Duration::from_millis(20)).await?, []);
+
+    let version = db.put_object(1, "user", [0xff]).await?.version;
+    let put = Change { id: 1, kind: "user".into(), version, op: ChangeOp::Put(vec![0xff]) };
+    assert_eq!(feed.next().await?, put);
+    let ops = |changes: Vec<Change>| changes.into_iter().map(|change| change.op).collect::<Vec<_>>();
+    let link = ChangeOp::Link(Link { id2: 7, time: 5, data: b"x".into() });
+    db.add_link(1, "saved", 7).time(5).data("x").await?;
+    assert_eq!(db.clear_links(1, "saved").await?.result, 1);
+    assert_eq!(ops(take(&mut feed, 2).await?), [link.clone(), ChangeOp::Unlink(7)]);
+    db.add_link(1, "saved", 7).time(5).data("x").await?;
+    assert!(db.purge_object(1).await?.result);
+    assert_eq!(ops(take(&mut feed, 3).await?), [link, ChangeOp::Delete, ChangeOp::Unlink(7)]);
+
+    for start in [Start::Oldest, Start::Beginning] {
+        assert_eq!(db.changes(start).await?.next().await?.op, ChangeOp::Put(b"early".into()));
+    }
+    assert!(matches!(db.changes(Start::Cursor("garbled")).await, Err(Error::Invalid(_))));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_cursor_whose_changes_are_no_longer_kept_is_trimmed() -> Result<()> {
+    let env = TestEnv::new();
+    let _server = env.serve("--feed-age 0");
+    let db = Client::connect(&env.address()).await?;
+    let cursor = db.changes(Start::Now).await?.cursor();
+    db.put_object(1, "user", "not kept").await?;
+    let mut feed = db.changes(Start::Cursor(&cursor)).await?;
+    assert!(matches!(feed.poll(Duration::from_secs(5)).await, Err(Error::Trimmed(_))));
+    assert_eq!(db.changes(Start::Now).await?.poll(Duration::ZERO).await?, []);
+    Ok(())
+}
+
+/// Writes each round's number to six objects. A block that took effect twice would meet its own version, and conflict.
+async fn count_up(db: Client, rounds: u8) -> Result<()> {
+    let mut session = Session::new();
+    let mut version = 0;
+    for round in 0..rounds {
+        let mut block = db.block();
+        block.push(db.put_object(0, "count", [round]).if_version(version));
+        block.push(db.put_object(1, "count", [round]));
+        version = block.commit(&mut session).await?[0].version;
+        let mut batch = db.batch();
+        (2..6).for_each(|id| batch.push(db.put_object(id, "count", [round])));
+        batch.send(&mut session).await.into_iter().collect::<Result<Vec<_>>>()?;
+    }
+    Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn followers_die_and_a_consumer_moves_abroad_and_no_change_is_lost_or_repeated() -> Result<()> {
+    const ROUNDS: u8 = 30;
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 40, "--followers 2");
+    let db = connect(&dev, "a-follower-1").await?;
+    let mut feed = db.changes(Start::Now).await?;
+    let writer = tokio::spawn(count_up(db, ROUNDS));
+    let mut seen = take(&mut feed, 15).await?;
+    for follower in ["a-follower-1", "a-follower-2"] {
+        dev.fault(&format!("kill {follower}"));
+        seen.extend(take(&mut feed, 40).await?);
+        dev.fault(&format!("start {follower}"));
+        dev.await_ready(follower);
+    }
+    writer.await.unwrap()?;
+
+    let mut feed = connect(&dev, "b-follower-1").await?.changes(Start::Cursor(&feed.cursor())).await?;
+    seen.extend(take(&mut feed, 6 * usize::from(ROUNDS) - seen.len()).await?);
+    for id in 0..6 {
+        let ops = seen.iter().filter(|change| change.id == id).map(|change| change.op.clone());
+        assert!(ops.eq((0..ROUNDS).map(|round| ChangeOp::Put(vec![round]))), "object {id}: {seen:?}");
+    }
+    Ok(())
+}

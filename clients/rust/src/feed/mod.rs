@@ -1,0 +1,180 @@
+//! Reads the change feeds of all shards as one sequence.
+//!
+//! The reader keeps a position for each shard, and names them all in one `XREAD`. The follower gives every shard a
+//! share of the reply, so a busy shard cannot starve a quiet one. The reader hands out a reply's changes oldest first,
+//! and moves a shard's position only as it hands out that shard's change. So the cursor is exact at any moment.
+//! Positions mean the same at every follower, so failing over is only a matter of asking again.
+
+mod change;
+mod cursor;
+
+use std::collections::{HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use redis::{Cmd, FromRedisValue, Value};
+use tokio::time::Instant;
+
+pub use self::change::{Change, ChangeOp};
+use self::change::{Entry, decode_streams, take_field};
+use self::cursor::Position;
+use crate::error::{Error, Result};
+use crate::graph::Id;
+use crate::pool::{ConnectionKind, Pool, info_field};
+use crate::reply::parse;
+
+const DEFAULT_PAGE_SIZE: usize = 1000;
+/// The follower would wait four seconds at most.
+const LONGEST_BLOCK: Duration = Duration::from_secs(3);
+/// A follower silently leaves out the shards that it cannot reach, so the reader moves on after this long.
+const FOLLOWER_PERIOD: Duration = Duration::from_secs(30);
+/// How many `XINFO` commands are in flight. Each reply may hold two whole entries.
+const INFO_WINDOW: usize = 128;
+
+/// Where [`Client::changes`](crate::Client::changes) starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Start<'a> {
+    /// With the next change to be made.
+    Now,
+    /// With the oldest change that each shard still keeps.
+    Oldest,
+    /// With the first change ever made. Reading fails with [`Error::Trimmed`] if any change is no longer kept.
+    Beginning,
+    /// After a saved [`cursor`](Changes::cursor), which may come from any region, and from any of Liana's clients.
+    Cursor(&'a str),
+}
+
+/// The endless sequence of all shards' committed changes.
+///
+/// No change is missing or repeated, and the changes of one object or list come in their order. The reader fails over
+/// to other followers by itself. It can go on after a [transient](Error::is_transient) error, and cancelling a call
+/// loses no change.
+///
+/// ```no_run
+/// # async fn follow(client: liana_client::Client, saved: &mut String) -> liana_client::Result<()> {
+/// let mut feed = client.changes(liana_client::Start::Cursor(saved)).await?;
+/// loop {
+///     let change = feed.next().await?;
+///     println!("{} {} changed: {:?}", change.kind, change.id, change.op);
+///     *saved = feed.cursor();
+/// }
+/// # }
+/// ```
+pub struct Changes {
+    pool: Arc<Pool>,
+    cluster_id: String,
+    /// The id of each shard's last change that has been handed out.
+    positions: Vec<Position>,
+    fetched: VecDeque<Entry>,
+    page_size: usize,
+    first_route: Id,
+    opened_at: Instant,
+}
+
+impl Changes {
+    pub(crate) async fn open(pool: Arc<Pool>, start: Start<'_>) -> Result<Changes> {
+        let mut feed = Changes {
+            pool,
+            cluster_id: String::new(),
+            positions: Vec::new(),
+            fetched: VecDeque::new(),
+            page_size: DEFAULT_PAGE_SIZE,
+            first_route: rand::random::<u32>().into(),
+            opened_at: Instant::now(),
+        };
+        let info: String = feed.ask(&redis::cmd("INFO")).await?;
+        feed.cluster_id = info_field(&info, "cluster_id")?.into();
+        let shards = info_field(&info, "shards")?.parse();
+        let shards = shards.map_err(|_| Error::Protocol("INFO has no number of shards".into()))?;
+        feed.positions = match start {
+            Start::Cursor(text) => cursor::decode(text, &feed.cluster_id, shards)?,
+            Start::Beginning => vec![Position::default(); shards],
+            Start::Now | Start::Oldest => {
+                let ends = stream::iter(0..shards).map(|shard| feed.find_end(shard, start == Start::Now));
+                ends.buffered(INFO_WINDOW).try_collect().await?
+            }
+        };
+        Ok(feed)
+    }
+
+    /// Fetches at most this many changes of each shard in one request. The default is 1,000.
+    pub fn page_size(self, changes: usize) -> Changes {
+        Changes { page_size: changes.max(1), ..self }
+    }
+
+    /// The position after the last change that was returned. Save it once that change is dealt with. It has about 11
+    /// characters for each shard, all from `a-z 0-9 _ - .`.
+    pub fn cursor(&self) -> String {
+        cursor::encode(&self.positions, &self.cluster_id)
+    }
+
+    /// Waits for the next change, however long that takes.
+    pub async fn next(&mut self) -> Result<Change> {
+        loop {
+            match self.take() {
+                Some(change) => return Ok(change),
+                None => self.fetch(LONGEST_BLOCK).await?,
+            }
+        }
+    }
+
+    /// Returns the next changes, or none if none comes within about `timeout`.
+    pub async fn poll(&mut self, timeout: Duration) -> Result<Vec<Change>> {
+        let began = Instant::now();
+        while self.fetched.is_empty() {
+            self.fetch(timeout.saturating_sub(began.elapsed())).await?;
+            if began.elapsed() >= timeout {
+                break;
+            }
+        }
+        Ok(std::iter::from_fn(|| self.take()).collect())
+    }
+
+    fn take(&mut self) -> Option<Change> {
+        let Entry { shard, position, change } = self.fetched.pop_front()?;
+        self.positions[shard] = position;
+        Some(change)
+    }
+
+    async fn fetch(&mut self, wait: Duration) -> Result<()> {
+        let mut command = redis::cmd("XREAD");
+        command.arg("COUNT").arg(self.page_size);
+        if !wait.is_zero() {
+            command.arg("BLOCK").arg(wait.min(LONGEST_BLOCK).as_micros().div_ceil(1000) as u64);
+        }
+        command.arg("STREAMS");
+        for shard in 0..self.positions.len() {
+            command.arg(stream_name(shard));
+        }
+        for position in &self.positions {
+            command.arg(position.to_string());
+        }
+        let mut entries = decode_streams(self.ask(&command).await?, self.positions.len())?;
+        // Versions are close to the time, and rise within a shard. So sorting keeps each shard's order.
+        entries.sort_by_key(|entry| entry.position);
+        self.fetched = entries.into();
+        Ok(())
+    }
+
+    /// Finds the newest or the oldest position of a shard. The `$` of `XREAD` would not do for the newest, since the
+    /// reply tells nothing of the shards that stay quiet.
+    async fn find_end(&self, shard: usize, wants_newest: bool) -> Result<Position> {
+        let mut info: HashMap<String, Value> =
+            self.ask(redis::cmd("XINFO").arg("STREAM").arg(stream_name(shard))).await?;
+        let oldest: Position = take_field::<String>(&mut info, "max-deleted-entry-id")?.parse()?;
+        let last: Position = take_field::<String>(&mut info, "last-generated-id")?.parse()?;
+        Ok(if wants_newest { last.max(oldest) } else { oldest })
+    }
+
+    async fn ask<T: FromRedisValue>(&self, command: &Cmd) -> Result<T> {
+        let route = self.first_route + self.opened_at.elapsed().as_secs() / FOLLOWER_PERIOD.as_secs();
+        parse(self.pool.send_idempotent(ConnectionKind::Writes, route.into(), command).await?.reply)
+    }
+}
+
+const STREAM_PREFIX: &str = "changes:";
+
+fn stream_name(shard: usize) -> String {
+    format!("{STREAM_PREFIX}{shard}")
+}

@@ -1,0 +1,86 @@
+//! Batches of independent writes, which share one round trip and one session.
+
+use std::collections::BTreeSet;
+
+use futures_util::future::join_all;
+
+use super::{PendingWrite, Write, Written};
+use crate::error::Result;
+use crate::graph::Id;
+use crate::pool::{ConnectionKind, Pool};
+use crate::reply::parse;
+use crate::session::Session;
+
+/// The most writes of a batch that are in flight. More would wait at the follower until they timed out.
+const WINDOW: usize = 1000;
+
+/// Any number of writes that succeed or fail each by itself, in any order.
+///
+/// ```no_run
+/// # async fn like(client: liana_client::Client, mut session: liana_client::Session) -> liana_client::Result<()> {
+/// let mut batch = client.batch();
+/// for post in 100..120 {
+///     batch.push(client.add_link(7, "likes", post));
+/// }
+/// for result in batch.send(&mut session).await {
+///     result?;
+/// }
+/// # Ok(()) }
+/// ```
+#[must_use = "a batch does nothing until it is sent"]
+pub struct WriteBatch<'a> {
+    pool: &'a Pool,
+    writes: Vec<Result<PendingWrite>>,
+}
+
+impl<'a> WriteBatch<'a> {
+    pub(crate) fn new(pool: &'a Pool) -> Self {
+        WriteBatch { pool, writes: Vec::new() }
+    }
+
+    /// Appends a write. If the write has a session of its own, it fails with [`Error::Invalid`](crate::Error::Invalid).
+    pub fn push<V>(&mut self, write: Write<'_, V>) {
+        self.writes.push(write.into_pending());
+    }
+
+    /// Sends the writes together, and adds those that succeed to the writes that the session's reads see. Returns
+    /// each write's error or result, in order. A result is a number: an id, a count, or 1 for true and 0 for false.
+    #[must_use = "any of the writes may have failed"]
+    pub async fn send(self, session: &mut Session) -> Vec<Result<Written<u64>>> {
+        let pool = self.pool;
+        let mut results = Vec::with_capacity(self.writes.len());
+        let mut writes = self.writes.into_iter();
+        while writes.len() > 0 {
+            let token = session.as_str();
+            let sent =
+                writes.by_ref().take(WINDOW).map(|write| async move { write?.send(pool, token).await });
+            let mut tokens = BTreeSet::new();
+            for reply in join_all(sent).await {
+                results.push(reply.map(|(result, version, token)| {
+                    tokens.insert(token);
+                    Written { result, version }
+                }));
+            }
+            adopt_tokens(pool, session, Vec::from_iter(tokens)).await;
+        }
+        results
+    }
+}
+
+/// The writes of a batch each return a token that lacks the others. A follower merges them, and needs no other node.
+async fn adopt_tokens(pool: &Pool, session: &mut Session, tokens: Vec<String>) {
+    if tokens.is_empty() {
+        return;
+    }
+    // Joined tokens cover the same writes. They stay if no follower answers, so that the results are not lost.
+    session.token = tokens.join(".");
+    if tokens.len() > 1 {
+        let mut command = redis::cmd("SESSION.MERGE");
+        command.arg(tokens);
+        let answer =
+            pool.send_idempotent(ConnectionKind::Writes, rand::random::<Id>().into(), &command).await;
+        if let Ok(merged) = answer.and_then(|answer| parse(answer.reply)) {
+            session.token = merged;
+        }
+    }
+}

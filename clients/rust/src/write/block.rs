@@ -1,0 +1,87 @@
+//! Atomic blocks of writes, which are sent between `MULTI` and `EXEC`.
+
+use redis::{Pipeline, Value};
+
+use super::{PendingWrite, Write, WriteReply, Written, append_options, final_error, random_key};
+use crate::error::{Error, Result};
+use crate::pool::{Command, ConnectionKind, Pool};
+use crate::reply::parse;
+use crate::session::Session;
+
+/// Up to 1,000 writes and 4 MiB, on any shards, that take effect all together or not at all.
+///
+/// A block is atomic, but not isolated: only a read with its session is sure to see all of it. Its conditions
+/// ([`if_version`](Write::if_version) and merges) must all name ids of one shard. It cannot clear or purge.
+///
+/// ```no_run
+/// # async fn post(client: liana_client::Client, mut session: liana_client::Session) -> liana_client::Result<()> {
+/// let post = client.new_id().await?.result;
+/// let mut block = client.block();
+/// block.push(client.put_object(post, "post", "hello"));
+/// block.push(client.add_link(7, "posted", post));
+/// block.commit(&mut session).await?;
+/// # Ok(()) }
+/// ```
+#[must_use = "a block does nothing until it is committed"]
+pub struct Block<'a> {
+    pool: &'a Pool,
+    writes: Vec<Result<PendingWrite>>,
+    once: Option<String>,
+}
+
+impl<'a> Block<'a> {
+    pub(crate) fn new(pool: &'a Pool) -> Self {
+        Block { pool, writes: Vec::new(), once: None }
+    }
+
+    /// Appends a write. If the write has a session or a key of its own, the block fails with [`Error::Invalid`].
+    pub fn push<V>(&mut self, write: Write<'_, V>) {
+        if write.pending.once.is_some() {
+            self.writes.push(Err(Error::Invalid("give the key to the block, not to its writes".into())));
+        } else {
+            self.writes.push(write.into_pending());
+        }
+    }
+
+    /// Sets the idempotency key of the whole block, as [`Write::once`] does for one write. After [`Error::Unknown`],
+    /// set the error's key and commit again.
+    pub fn once(self, key: impl Into<String>) -> Self {
+        Block { once: Some(key.into()), ..self }
+    }
+
+    /// Sends the block, and adds it to the writes that the session's reads see. Returns each write's result as a
+    /// number, in order: an id, or 1 for true and 0 for false. An error speaks of the whole block.
+    pub async fn commit(&self, session: &mut Session) -> Result<Vec<Written<u64>>> {
+        let writes = self.writes.iter().map(|write| write.as_ref().map_err(Error::clone));
+        let writes = writes.collect::<Result<Vec<_>>>()?;
+        let Some(first) = writes.first() else { return Ok(Vec::new()) };
+        let once = self.once.clone().unwrap_or_else(random_key);
+        let commands = commands(&writes, session.as_str(), &once);
+        let answer = self.pool.send(ConnectionKind::Writes, first.id.into(), Command::Block(&commands)).await;
+        let reply = answer.map_err(|failure| final_error(failure, once, None))?.reply;
+        let mut results = Vec::with_capacity(writes.len());
+        for reply in parse::<Vec<Value>>(reply)? {
+            let (result, version, token): WriteReply = parse(reply)?;
+            session.token = token;
+            results.push(Written { result, version });
+        }
+        Ok(results)
+    }
+}
+
+/// The first write carries the token and the key for the whole block.
+fn commands(writes: &[&PendingWrite], token: &str, once: &str) -> Pipeline {
+    let mut commands = Pipeline::with_capacity(writes.len() + 2);
+    commands.cmd("MULTI");
+    for (index, write) in writes.iter().enumerate() {
+        let mut command = write.command.clone();
+        if index == 0 {
+            append_options(command.arg("ONCE").arg(once), write.if_version, token);
+        } else {
+            append_options(&mut command, write.if_version, "");
+        }
+        commands.add_command(command);
+    }
+    commands.cmd("EXEC");
+    commands
+}

@@ -29,7 +29,7 @@ pub enum Error {
         /// The write's `ONCE` key.
         once: String,
     },
-    /// `TRIMMED`: the change feed no longer reaches back to the cursor. Start again from an export.
+    /// `TRIMMED`: the change feed no longer reaches back to the position.
     #[error("{0}")]
     Trimmed(String),
     /// `NOAUTH`: the cluster wants a password.

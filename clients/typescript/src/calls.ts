@@ -2,7 +2,7 @@
 
 import { randomUUID } from "node:crypto";
 import { Attempts } from "./attempts.js";
-import type { Lane, Queued } from "./connections.js";
+import type { ConnectionKind, Queued } from "./connections.js";
 import { LianaError, NoAnswer, UnknownOutcome } from "./errors.js";
 import type { Query } from "./query.js";
 import { type Options, Reads } from "./reads.js";
@@ -11,9 +11,9 @@ import { MAX_ITEMS } from "./splitting.js";
 import type { Reply, Word } from "./wire.js";
 import type { PendingWrite } from "./writes.js";
 
-// Somebody is waiting for a read, and a region that refuses it three times is not about to relent.
+// A user is waiting for a read, and a region that has refused it three times will probably refuse it again.
 const READ_REFUSALS = 3;
-// A ONCE key lasts five minutes, and the last attempt must be well inside them.
+// A ONCE key lasts five minutes, so the last attempt must start long before that time is up.
 const MAX_RETRY_MS = 240_000;
 
 type AskOptions = { isWrite?: boolean; once?: string; queued?: Queued };
@@ -74,38 +74,38 @@ export class Calls {
 
   async ask(
     id: bigint,
-    lane: Lane,
+    kind: ConnectionKind,
     words: Word[],
     { isWrite = false, once, queued }: AskOptions = {},
   ): Promise<Reply> {
     const attempts = new Attempts(this.retryForMs);
-    let inDoubt = false;
+    let isOutcomeUnknown = false;
     try {
       if (!this.region.isKnown) await this.region.discover(attempts);
       for (;;) {
         const address = this.region.chooser(attempts)(id);
-        const { error, reply } = await this.region.send(address, lane, words, undefined, queued);
+        const { error, reply } = await this.region.send(address, kind, words, undefined, queued);
         if (!error) {
           this.region.succeeded(attempts);
           return reply;
         }
-        inDoubt ||= isWrite && leavesDoubt(error);
+        isOutcomeUnknown ||= isWrite && mayHaveApplied(error);
         await attempts.after(address, error);
       }
     } catch (cause) {
-      if (!inDoubt) throw cause;
-      // An error speaks of its own attempt alone, and an earlier one may yet take effect.
+      if (!isOutcomeUnknown) throw cause;
+      // An error describes only its own attempt. An earlier attempt may still take effect.
       const message = `the write may or may not take effect; last: ${(cause as Error).message}`;
       throw Object.assign(new UnknownOutcome(message, { cause }), { once });
     }
   }
 }
 
-function leavesDoubt(error: unknown): boolean {
+function mayHaveApplied(error: unknown): boolean {
   return error instanceof NoAnswer ? error.sent : error instanceof UnknownOutcome;
 }
 
-/** SESSION goes even when empty, or the shared connection would become the session. */
+/** SESSION is sent even when it is empty, or the shared connection would become the session. */
 function withOptions(words: Word[], token: string, once: string): Word[] {
   return [...words, "SESSION", token, "ONCE", once];
 }

@@ -2,7 +2,7 @@
 
 import { Attempts } from "./attempts.js";
 import type { ChooseSecond, Outcome } from "./connection.js";
-import type { Connections, Lane, Queued } from "./connections.js";
+import type { Connections, ConnectionKind, Queued } from "./connections.js";
 import { InvalidCommand, NoAnswer } from "./errors.js";
 import { Health } from "./health.js";
 import { Router } from "./routing.js";
@@ -14,7 +14,7 @@ export class Region {
   /** It is known once the followers are. */
   cluster = { id: "", shards: 0 };
   readonly #health = new Health();
-  /** A seed's address is known to work from here, through a tunnel say, so it outranks TOPOLOGY's. */
+  /** A seed address is known to work from here, perhaps through a tunnel, so it overrides TOPOLOGY's. */
   readonly #reachedAt = new Map<string, string>();
   #router?: Router;
   #rediscoverAt = 0;
@@ -53,23 +53,23 @@ export class Region {
 
   send(
     address: string,
-    lane: Lane,
+    kind: ConnectionKind,
     words: readonly Word[],
     chooseSecond?: ChooseSecond,
     queued?: Queued,
   ): Promise<Outcome> {
     this.#health.asking(address);
-    return this.connections.send(address, lane, words, chooseSecond, queued).then(this.#noteOutcome);
+    return this.connections.send(address, kind, words, chooseSecond, queued).then(this.#noteOutcome);
   }
 
   readonly #noteOutcome = (outcome: Outcome): Outcome => {
-    if (outcome.error instanceof NoAnswer) this.#health.failed(outcome.source.address);
-    else this.#health.answered(outcome.source.address);
+    if (outcome.error instanceof NoAnswer) this.#health.failed(outcome.origin.address);
+    else this.#health.answered(outcome.origin.address);
     return outcome;
   };
 
   succeeded(attempts: Attempts): void {
-    if (attempts.stranded) this.#health.suspect(attempts.stranded);
+    if (attempts.firstCutOff) this.#health.suspect(attempts.firstCutOff);
   }
 
   async #rediscover(known: Router): Promise<void> {

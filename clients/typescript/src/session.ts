@@ -33,7 +33,7 @@ export class Session extends Writes<"sends"> {
     this.#token = token;
   }
 
-  /** Stands for the session's writes so far. It needs no escaping in a cookie. */
+  /** The token that covers the session's writes so far. It needs no escaping in a cookie. */
   get token(): string {
     return this.#token;
   }
@@ -50,16 +50,16 @@ export class Session extends Writes<"sends"> {
     const words = option("SESSION", this.#token || undefined);
     words.push(...intOption("MAXAGE", maxAgeMs), ...intOption("PRIORITY", priority));
     // A short MAXAGE is met in the same way as FRESH.
-    const lane = maxAgeMs !== undefined && maxAgeMs < 1000 ? "write" : "read";
+    const kind = maxAgeMs !== undefined && maxAgeMs < 1000 ? "write" : "read";
     return (await this.calls.read(queries, {
-      lane,
+      kind,
       words,
       fresh,
-      yields: priority !== undefined,
+      failsIfShed: priority !== undefined,
     })) as Answers<Q>;
   }
 
-  /** Walks a whole list, newest first. Each link that is left alone meanwhile comes exactly once. */
+  /** Walks a whole list, newest first. Each link that does not change meanwhile comes exactly once. */
   async *links(
     id1: Int,
     type: string,
@@ -75,17 +75,17 @@ export class Session extends Writes<"sends"> {
 
   /** Collects writes that take effect all together or not at all. */
   block(): Block {
-    return new Block((writes, once) => this.#inTurn(() => this.#writeBlock(writes, once)));
+    return new Block((writes, once) => this.#inOrder(() => this.#writeBlock(writes, once)));
   }
 
   /** Collects independent writes, to be sent together. */
   batch(): Batch {
-    return new Batch((writes) => this.#inTurn(() => this.#writeBatch(writes)));
+    return new Batch((writes) => this.#inOrder(() => this.#writeBatch(writes)));
   }
 
   protected async submit<T extends WriteResult>(make: () => PendingWrite<T>): Promise<T> {
     const { id, words, once, decode } = make();
-    return this.#inTurn(async () => {
+    return this.#inOrder(async () => {
       const reply = await this.calls.write(id, words, this.#token, once);
       this.#token = String(reply[2]);
       return decode(BigInt(reply[0]), BigInt(reply[1]));
@@ -125,7 +125,7 @@ export class Session extends Writes<"sends"> {
   }
 
   /** Runs after the session's earlier writes, so that its token covers them and stays short. */
-  #inTurn<T>(write: () => Promise<T>): Promise<T> {
+  #inOrder<T>(write: () => Promise<T>): Promise<T> {
     return (this.#lastWrite = this.#lastWrite.then(write, write));
   }
 }

@@ -7,9 +7,9 @@ from typing import Any, Self, Unpack, overload
 
 from ._core.calls import Calls
 from ._core.feed import FeedReader, Start
-from ._core.hints import A, B, C, D, ReadOptions
 from ._core.sessions import BaseBatch, BaseBlock, BaseSession, WriteResult
 from ._core.steps import Plan
+from ._core.type_hints import A, B, C, D, ReadOptions
 from ._io.asyncio_runner import Runner
 from ._io.settings import Settings, seeds_of
 from .errors import LianaError
@@ -72,7 +72,7 @@ class Session(BaseSession[Later[Added], Later[int], Later[Put], Later[Changed], 
     def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
         super().__init__(calls, token)
         self._runner = runner
-        self._turn = asyncio.Lock()
+        self._write_lock = asyncio.Lock()
 
     async def get(self, query: Query[A], **options: Unpack[ReadOptions]) -> A:
         return (await self.read(query, **options))[0]
@@ -109,8 +109,8 @@ class Session(BaseSession[Later[Added], Later[int], Later[Put], Later[Changed], 
     def batch(self) -> "Batch":
         return Batch(self)
 
-    async def _in_turn(self, plan: Plan[Any]) -> Any:
-        async with self._turn:
+    async def _in_order(self, plan: Plan[Any]) -> Any:
+        async with self._write_lock:
             return await self._runner.run(plan)
 
 

@@ -74,7 +74,7 @@ impl PendingWrite {
         match self.write.request.operation {
             Operation::Object { id, .. } => OrderingKey::Object(client, id),
             Operation::Link { id1, id2, .. } => OrderingKey::Link(client, id1.min(id2), id1.max(id2)),
-            Operation::Block(_) => OrderingKey::Chain(client, self.write.chain),
+            Operation::Block(_) | Operation::Purge(_) => OrderingKey::Chain(client, self.write.chain),
             Operation::Add { .. }
             | Operation::NewId
             | Operation::Define { .. }
@@ -194,6 +194,7 @@ pub fn items_of(operation: &Operation, result: u64) -> SmallVec<[Key; 4]> {
     match operation {
         Operation::Add { .. } => smallvec![Key::object(result)],
         Operation::Object { id, .. } => smallvec![Key::object(*id)],
+        Operation::Purge(target) => smallvec![target.key()],
         Operation::Link { id1, kind, id2, edit } => {
             let new_kind = if let LinkEdit::Retype(new_kind) = edit { Some(new_kind) } else { None };
             let mut lists = SmallVec::new();

@@ -107,7 +107,7 @@ impl<'w> Request<'w> {
     #[inline]
     pub fn access(&self) -> Access {
         use Control::*;
-        use Operation::{Add, Link, NewId, Object};
+        use Operation::{Add, Link, NewId, Object, Purge};
         match self {
             Request::Read
             | Request::Feed(_)
@@ -117,7 +117,7 @@ impl<'w> Request<'w> {
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
             Request::Control(Multi | Exec | Discard | MergeTokens(_)) => Access::Read,
             Request::Write(write)
-                if matches!(write.operation, Add { .. } | NewId | Object { .. } | Link { .. }) =>
+                if matches!(write.operation, Add { .. } | NewId | Object { .. } | Link { .. } | Purge(_)) =>
             {
                 Access::Write
             }

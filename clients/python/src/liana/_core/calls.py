@@ -12,12 +12,12 @@ from .commands import Command, send_with_retries
 from .reads import FRESH, Reads
 from .region import Region, decode_nodes
 from .splitting import MAX_ITEMS
-from .steps import Lane, Outcome, Plan, Words
+from .steps import ConnectionKind, Outcome, Plan, Words
 from .writes import Write, present
 
-# Somebody is waiting for a read, and a region that refuses it three times is not about to relent.
+# A user is waiting for a read, and a region that has refused it three times will probably refuse it again.
 READ_REFUSALS = 3
-# A ONCE key lasts five minutes, and the last attempt must be well inside them.
+# A ONCE key lasts five minutes, so the last attempt must start long before that time is up.
 MAX_RETRY_SECONDS = 240
 
 
@@ -47,11 +47,11 @@ class Calls:
             options += (FRESH,)
         # A short MAXAGE is met in the same way as FRESH.
         may_cross_regions = fresh or (isinstance(max_age_ms, int) and max_age_ms < 1000)
-        lane: Lane = "write" if may_cross_regions else "read"
+        kind: ConnectionKind = "write" if may_cross_regions else "read"
         attempts = Attempts(self._retry_for, READ_REFUSALS)
         if len(queries) > MAX_ITEMS:
-            return self._reads.read_large(queries, lane, options, priority is not None, attempts)
-        return self._reads.read(queries, lane, options, priority is not None, attempts)
+            return self._reads.read_large(queries, kind, options, priority is not None, attempts)
+        return self._reads.read(queries, kind, options, priority is not None, attempts)
 
     def write(self, id: int, words: Words, token: str, once: str | None) -> Plan[Any]:
         """Every attempt carries the same key, so at most one of them takes effect."""
@@ -107,5 +107,5 @@ class Calls:
 
 def _write_command(id: int, words: Words, token: str, once: str | None) -> Command:
     once = secrets.token_urlsafe(16) if once is None else once
-    # SESSION goes even when empty, or the shared connection would become the session.
+    # SESSION is sent even when it is empty, or the shared connection would become the session.
     return Command(id, "write", (*words, "SESSION", token, "ONCE", once), is_write=True, once=once)

@@ -4,7 +4,7 @@ import pytest
 from test_retries import DISCOVERY, play
 
 import liana
-from liana import Change
+from liana import Change, query
 from liana._core.calls import Calls
 from liana._core.cursor import decode_cursor, encode_cursor, encode_position
 from liana._core.feed import FeedReader
@@ -30,6 +30,20 @@ def test_the_feed_tells_of_every_kind_of_change_from_now_on(graph, id):
         Change("unlink", id, "saved", unlinked.version, id2=7),
         Change("del", id, "post", deleted.version),
     ]
+
+
+def test_clearing_a_list_and_purging_an_object_delete_links_and_their_inverses(graph, id):
+    session, fans = graph.session(), [id + 1, id + 2]
+    session.put_object(id, "post", "doomed")
+    session.add_link(id + 1, "likes", id)
+    session.add_link(id + 2, "loves", id)
+    feed = graph.changes()
+
+    assert session.clear_links(id, "liked_by").count == 1
+    assert [(change.op, change.type) for change in take(feed, 1, fans)] == [("unlink", "likes")]
+    assert session.purge_object(id).found
+    assert session.get(query.obj(id)) is None
+    assert [(change.op, change.type) for change in take(feed, 1, fans)] == [("unlink", "loves")]
 
 
 def test_a_cursor_from_the_middle_of_a_page_resumes_exactly_in_another_region(connect, graph, id):

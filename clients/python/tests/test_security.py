@@ -43,6 +43,10 @@ def test_passwords_roles_and_certificates_are_all_checked(connect, closed, id):
 
     with pytest.raises(liana.NoPermission):
         reader.delete_object(id)
+    block = reader.block()
+    block.delete_object(id)
+    with pytest.raises(liana.NoPermission):
+        block.commit()
     with pytest.raises(liana.NoAuth):
         session().get(query.obj(id))
     with pytest.raises(liana.WrongPassword):

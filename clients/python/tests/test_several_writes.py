@@ -43,8 +43,8 @@ def test_a_refused_block_changes_nothing_and_the_session_goes_on(graph, id, spoi
     session = graph.session()
     block = session.block()
     block.put_object(id, "post", "never")
-    spoil(block, id)
     with pytest.raises(error, match=text):
+        spoil(block, id)
         block.commit()
     assert session.get(query.obj(id), fresh=True) is None
     assert session.block().commit() == []

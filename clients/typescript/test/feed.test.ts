@@ -1,7 +1,7 @@
 import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
 import { test } from "node:test";
 import { decodeCursor, encodeCursor, encodePosition } from "../src/cursor.js";
-import { type Change, type Changes, InvalidCommand } from "../src/index.js";
+import { type Change, type Changes, InvalidCommand, query } from "../src/index.js";
 import { connect, graph, newId, newIds } from "./cluster.js";
 
 async function take(feed: Changes, count: number, ids: bigint[]): Promise<Change[]> {
@@ -25,6 +25,21 @@ test("the feed tells of every kind of change from now on", async () => {
     { op: "unlink", id, type: "saved", version: unlinked.version, id2: 7n },
     { op: "del", id, type: "post", version: deleted.version },
   ]);
+});
+
+test("clearing a list and purging an object delete links and their inverses", async () => {
+  const [session, post, fan] = [graph.session(), newId(), newId()];
+  await session.putObject(post, "post", "doomed");
+  await session.addLink(fan, "likes", post);
+  await session.addLink(fan, "loves", post);
+  const feed = await graph.changes();
+  const nextOfFan = async () => (await take(feed, 1, [fan])).map(({ op, type }) => `${op} ${type}`);
+
+  equal((await session.clearLinks(post, "liked_by")).count, 1);
+  deepEqual(await nextOfFan(), ["unlink likes"]);
+  ok((await session.purgeObject(post)).found);
+  equal(await session.get(query.obj(post)), null);
+  deepEqual(await nextOfFan(), ["unlink loves"]);
 });
 
 test("a cursor from the middle of a page resumes exactly in another region", async () => {

@@ -35,6 +35,9 @@ test("passwords, roles and certificates are all checked", async () => {
   equal(String((await reader.get(query.obj(1), { fresh: true }))?.data), "secret");
 
   await rejects(reader.deleteObject(1), NoPermission);
+  const block = reader.block();
+  block.deleteObject(1);
+  await rejects(block.commit(), NoPermission);
   await rejects(session({}).get(query.obj(1)), NoAuth);
   await rejects(session({ username: "write", password: "guess" }).deleteObject(1), WrongPassword);
   const distrustful = session({ tls: {}, password: passwordOf("read"), retryForMs: 0 });

@@ -85,6 +85,10 @@ class _Collector(Writes[None, None, None, None, None]):
     def _submit(self, write: Write) -> None:
         if not isinstance(write.id, int):
             raise InvalidCommand(f"an id must be an int, not {write.id!r}")
+        # Once part of a batch has been sent, it is too late to refuse the batch.
+        for word in write.words:
+            if not isinstance(word, bytes | str | int | memoryview):
+                raise InvalidCommand(f"arguments must be bytes, text or numbers, not {type(word).__name__}")
         self._writes.append(write)
 
 

@@ -151,6 +151,7 @@ impl Leader {
         self.blocks.tick(&mut self.router, now);
         self.purges.tick();
         self.scans.tick(now);
+        self.feed_reads.tick();
         self.enter_shutdown_phase(self.shutdown.next(&self.router, now));
         self.fills.list_filters.tick();
         // A replica can become ready to answer without any event, as when its snapshot has been synced.

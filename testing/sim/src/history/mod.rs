@@ -12,6 +12,7 @@
 
 mod blocks;
 mod data_loss;
+mod feed;
 mod items;
 mod links;
 mod model;
@@ -22,6 +23,7 @@ mod registry;
 mod replica_checker;
 
 pub use data_loss::DataLoss;
+pub use feed::{Feed, TrueEntry};
 pub use items::WriteId;
 pub use items::{Items, Link, State, Value};
 pub use model::Model;

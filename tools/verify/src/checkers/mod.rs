@@ -8,6 +8,7 @@ mod answers;
 mod blocks;
 mod convergence;
 mod count_and_range;
+mod feed;
 mod freshness;
 mod if_version;
 mod inverses;
@@ -19,6 +20,7 @@ mod one_order;
 mod outlive_the_wan;
 mod own_writes;
 mod pipelines;
+mod purges;
 mod saved;
 mod verdict;
 
@@ -66,9 +68,11 @@ pub fn check(history: &History, tolerances: Tolerances) -> Report {
         new_ids::check(analysis),
         pipelines::check(analysis),
         blocks::check(analysis),
+        purges::check(history),
         answers::on_time(history),
         answers::well_formed(history),
     ];
+    verdicts.extend(feed::check(analysis));
     if history.setup.uses_tickets {
         verdicts.push(answers::tickets(history));
     }

@@ -3,9 +3,11 @@
 
 mod blocks;
 mod faults;
+mod feed;
 mod files;
 mod model;
 mod order;
+mod purges;
 mod sessions;
 mod story;
 mod writes;

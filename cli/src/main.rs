@@ -41,6 +41,8 @@ enum Command {
     Follow(liana_postgres::Args),
     /// Write the objects or links of one type to CSV or JSON lines
     Export(liana_data::export::Args),
+    /// Print the change feed as JSON lines, from a checkpoint or after a snapshot
+    Changes(liana_data::changes::Args),
     /// Back up a live cluster to a folder, including every write acknowledged so far
     Backup(liana_data::backup::create::Args),
     /// Restore a backup into an empty cluster of any size
@@ -69,6 +71,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Import(args) => liana_data::import::run(args),
         Command::Follow(args) => liana_postgres::run(args),
         Command::Export(args) => liana_data::export::run(args),
+        Command::Changes(args) => liana_data::changes::run(args),
         Command::Backup(args) => liana_data::backup::create::run(args),
         Command::Restore(args) => liana_data::backup::restore::run(args),
         Command::Check(args) => liana_data::check::run(args),

@@ -18,12 +18,11 @@ use crate::context::PartitionContext;
 use crate::job::FeedJob;
 use crate::timeouts::{FEED_STRAGGLER_WAIT, READ_TIMEOUT};
 
-/// The size of the entries that a command asks for in all. Each stream may exceed its share by one entry.
-const REPLY_BYTES: usize = 512 << 10;
-
 pub(super) struct PendingCommand {
     number: u64,
     pub job: FeedJob,
+    /// When the first requests were due. A command may have waited in its session before then.
+    started_at: Millis,
     streams: Vec<Stream>,
     /// How many streams have a request that is due or unanswered.
     unanswered: usize,
@@ -46,14 +45,15 @@ impl PendingCommand {
         }
         PendingCommand {
             number,
-            job,
             unanswered: streams.len(),
             has_reached_any: false,
             held_bytes: 0,
-            page_bytes: REPLY_BYTES / streams.len(),
+            page_bytes: job.reply_bytes / streams.len(),
+            started_at: context.now.steady,
             is_in_second_round: false,
             trimmed: None,
             streams,
+            job,
         }
     }
 
@@ -131,7 +131,7 @@ impl PendingCommand {
 
     /// Returns whether any stream must be asked again.
     fn begin_second_round(&mut self) -> bool {
-        if self.is_in_second_round || self.streams.len() == 1 || self.held_bytes > REPLY_BYTES / 2 {
+        if self.is_in_second_round || self.streams.len() == 1 || self.held_bytes > self.job.reply_bytes / 2 {
             return false;
         }
         for stream in self.streams.iter_mut().filter(|stream| stream.has_more(&self.job.request)) {
@@ -142,16 +142,16 @@ impl PendingCommand {
             return false;
         }
         self.is_in_second_round = true;
-        self.page_bytes = (REPLY_BYTES - self.held_bytes) / self.unanswered;
+        self.page_bytes = (self.job.reply_bytes - self.held_bytes) / self.unanswered;
         true
     }
 
     pub fn is_ready(&self, now: Now) -> bool {
-        let age = now.since(self.job.arrived_at);
-        if self.trimmed.is_some() || age >= READ_TIMEOUT {
+        if self.trimmed.is_some() || now.since(self.job.arrived_at) >= READ_TIMEOUT {
             return true;
         }
-        let has_heard_enough = self.unanswered == 0 || (self.has_reached_any && age >= FEED_STRAGGLER_WAIT);
+        let may_leave_out = self.has_reached_any && now.since(self.started_at) >= FEED_STRAGGLER_WAIT;
+        let has_heard_enough = self.unanswered == 0 || may_leave_out;
         has_heard_enough && !self.is_waiting_for_entries(now)
     }
 

@@ -1,13 +1,11 @@
 //! Runs a session's commands in order, and takes their answers as they arrive.
 
-use liana_protocol::resp::{
-    Access, Code, Control, FeedRequest, ParseError, ReadRequest, Request, ScanRequest,
-};
+use liana_protocol::resp::{Access, Code, Control, ParseError, ReadRequest, Request, ScanRequest};
 
 use super::reads::{not_reading, too_busy};
 use super::state::{CatalogCheck, FEW_COMMANDS, Session};
 use super::thread_state::ThreadState;
-use crate::job::{Answer, AnswerContent, FeedJob, JobKind, PartitionJob, ScanJob, error_reply};
+use crate::job::{Answer, AnswerContent, JobKind, PartitionJob, ScanJob, error_reply};
 use crate::shared::NodeView;
 use crate::timeouts::READ_TIMEOUT;
 
@@ -17,6 +15,9 @@ impl Session {
     pub fn deliver(&mut self, answer: Answer, thread: &mut ThreadState) {
         if matches!(answer.content, AnswerContent::Read(..) | AnswerContent::Write(..)) {
             self.note_reply_size(answer.read_bytes());
+        }
+        if let AnswerContent::Read(reply_id, _) = &answer.content {
+            self.feed_reads.remove(reply_id);
         }
         match answer.content {
             AnswerContent::Read(reply_id, bytes)
@@ -122,9 +123,7 @@ impl Session {
                 let is_own = request.session.is_none();
                 self.submit_write(request, is_own, view, thread)
             }
-            // The feed must show the connection's own earlier writes, so the command waits for their replies.
-            Ok(Request::Feed(_)) if !self.own_writes.is_empty() => return false,
-            Ok(Request::Feed(request)) => self.read_feed(*request, thread),
+            Ok(Request::Feed(request)) => return self.read_feed(*request, thread),
             Ok(Request::Scan(request)) => self.scan(*request, thread),
             Ok(Request::Control(Control::LinkTypes)) if view.catalog().names().len() == 0 => {
                 return self.no_link_types(view, thread);
@@ -148,18 +147,6 @@ impl Session {
         } else {
             batch.keep(view);
         }
-    }
-
-    fn read_feed(&mut self, request: FeedRequest, thread: &mut ThreadState) {
-        let reply_id = self.output.reserve();
-        let job = FeedJob {
-            client: self.client,
-            protocol: self.protocol,
-            reply_id,
-            request,
-            arrived_at: self.arrived_at,
-        };
-        thread.jobs.push(PartitionJob(JobKind::Feed(Box::new(job))));
     }
 
     fn scan(&mut self, request: ScanRequest, thread: &mut ThreadState) {

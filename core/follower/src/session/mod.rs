@@ -29,6 +29,7 @@ mod cluster;
 mod commands;
 mod config;
 mod control;
+mod feed;
 mod input;
 mod login;
 mod multi;

@@ -92,6 +92,8 @@ pub struct Session {
     /// these are answered.
     pub(super) own_writes: BTreeSet<ReplyId>,
     pub(super) blocked_reads: VecDeque<ReadJob>,
+    /// The unanswered reads of the change feed.
+    pub(super) feed_reads: BTreeSet<ReplyId>,
     pub(super) seen_versions: SeenVersions,
     /// The unanswered `LINK.DEFINE`s. Any other command may depend on them, so it waits.
     pub(super) defines: BTreeSet<ReplyId>,
@@ -139,6 +141,7 @@ impl Session {
             output: ReplyBuffer::default(),
             own_writes: BTreeSet::new(),
             blocked_reads: VecDeque::new(),
+            feed_reads: BTreeSet::new(),
             seen_versions: SeenVersions::new(seen_versions::CONNECTION_ITEMS),
             defines: BTreeSet::new(),
             catalog_check: CatalogCheck::None,

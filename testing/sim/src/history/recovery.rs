@@ -173,6 +173,7 @@ impl Model {
             incoming.done_before_jump = cursor.received_before_jump;
         }
         self.continue_purges_from(replica, reader);
+        self.restart_feed(shard, watermark.version);
         self.data_loss.begin_history(shard);
     }
 }

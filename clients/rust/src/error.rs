@@ -8,7 +8,7 @@ pub type Result<T> = std::result::Result<T, Error>;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum Error {
-    /// `ERR`: bad input.
+    /// `ERR` or `EXECABORT`: bad input.
     #[error("{0}")]
     Invalid(String),
     /// `CONFLICT`: the object is not at the version, or of the type, that the write asked for.
@@ -50,7 +50,7 @@ impl Error {
     pub(crate) fn from_code(code: &str, message: &str) -> Error {
         let message = message.to_owned();
         match code {
-            "ERR" => Error::Invalid(message),
+            "ERR" | "EXECABORT" => Error::Invalid(message),
             "CONFLICT" => Error::Conflict(message),
             "UNAVAILABLE" => Error::Unavailable(message),
             "OVERLOADED" => Error::Overloaded(message),

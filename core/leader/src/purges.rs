@@ -1,13 +1,13 @@
 //! Drives the [purges](liana_model::purge) of the shards whose primaries are on this worker.
 //!
 //! On each tick the worker starts at most one read, which finds the next links of as many purges as its budget allows.
-//! When the read is done, the links are proposed to their shards' logs. So a worker deletes at most ten budgets a
-//! second, however many purges it has, and no event-loop iteration applies more than one budget for a shard.
+//! So a worker deletes at most ten budgets a second, however many purges it has. The links are then proposed a few in
+//! each event-loop iteration. That makes several small log entries, between which every replica can serve cache misses.
 //!
 //! The shards take turns, and so do the purges of each shard, so a small purge never waits for a large one to finish.
 //! All progress is in the shard's log. This module keeps only whose turn it is, which a new primary does not need.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
 
 use liana_model::command::Command;
@@ -19,6 +19,8 @@ use liana_store::{OutboxBacklog, Reader, Replica, Store};
 use crate::damage::unless_damaged;
 use crate::timeouts::{PURGE_RESEND, PURGE_STEP_TIMEOUT};
 
+/// A log entry has about one part in this many of a read's budget.
+const ENTRIES_PER_READ: usize = 8;
 /// A purge counts against a read's budget as this many links, besides those that it has.
 const LINKS_PER_PURGE: usize = 4;
 /// A shard's purges pause while its outbox has this many rows, so they cannot fill it while a destination is away.
@@ -42,8 +44,12 @@ pub struct PurgeDriver {
 struct ShardTurn {
     /// The shard's next read starts with the first purge after this one.
     last_purge: Version,
-    /// Set while proposed steps have not been applied: the replica's count of such commands then, and the time.
-    proposed: Option<(u64, Millis)>,
+    /// The steps that have been read and not yet proposed, the term in which they were read, and when.
+    queued: VecDeque<PurgeStep>,
+    term: u64,
+    read_at: Millis,
+    /// What the replica's count of applied commands will be, once it has applied all that have been proposed.
+    commands_proposed: u64,
     /// For each purge that is only checking, when this primary first saw it do so.
     checking_since: BTreeMap<Version, Millis>,
 }
@@ -123,27 +129,56 @@ impl PurgeDriver {
         Some(PurgeRead { reader: store.reader(), budget: self.budget, started_at: now.steady, shards })
     }
 
-    /// Proposes the steps that have been read. Steps that are refused, or lost, are simply read again.
-    pub fn finish(&mut self, result: PurgeResult, store: &mut Store) {
+    /// Queues the steps that have been read.
+    pub fn finish(&mut self, result: PurgeResult, store: &Store) {
         self.is_reading = false;
         for ShardSteps { shard, term, last_purge, steps } in result.shards {
             self.next_shard = shard.wrapping_add(1);
             let (Some(turn), Some(replica)) = (self.shards.get_mut(&shard), store.replica(shard)) else {
                 continue;
             };
-            turn.last_purge = last_purge;
             for step in steps.iter().filter(|step| !step.links.is_empty()) {
                 turn.checking_since.remove(&step.purge);
             }
-            let applied = replica.purges().commands_applied;
-            let links: usize = steps.iter().map(PurgeStep::link_count).sum();
-            if !steps.is_empty() && store.propose(shard, Some(term), None, Command::PurgeSteps(steps)).is_ok()
+            turn.last_purge = last_purge;
+            turn.queued = steps.into();
+            turn.term = term;
+            turn.read_at = result.started_at;
+            turn.commands_proposed = replica.purges().commands_applied;
+        }
+    }
+
+    /// Proposes one entry's worth of each shard's queued steps. Steps that are refused, or lost, are simply read again.
+    pub fn propose(&mut self, store: &mut Store) {
+        for (&shard, turn) in &mut self.shards {
+            let mut steps = Vec::new();
+            let mut links = 0;
+            while links < links_per_entry(self.budget)
+                && let Some(step) = turn.queued.pop_front()
             {
-                turn.proposed = Some((applied, result.started_at));
+                links += step.link_count();
+                steps.push(step);
+            }
+            if steps.is_empty() {
+                continue;
+            }
+            if store.propose(shard, Some(turn.term), None, Command::PurgeSteps(steps)).is_ok() {
+                turn.commands_proposed += 1;
                 self.links_proposed += links as u64;
+            } else {
+                turn.queued.clear();
             }
         }
     }
+
+    /// Whether some steps were left for a later iteration, which should come within milliseconds.
+    pub fn has_queued_steps(&self) -> bool {
+        self.shards.values().any(|turn| !turn.queued.is_empty())
+    }
+}
+
+fn links_per_entry(budget: usize) -> usize {
+    budget.div_ceil(ENTRIES_PER_READ)
 }
 
 fn has_purges_to_drive(replica: &Replica) -> bool {
@@ -153,11 +188,10 @@ fn has_purges_to_drive(replica: &Replica) -> bool {
 impl ShardTurn {
     /// A read that began before the last steps were applied would find the same links again.
     fn is_ready(&self, replica: &Replica, now: Now) -> bool {
-        let awaits_steps = self.proposed.is_some_and(|(applied, at)| {
-            replica.purges().commands_applied == applied && now.since(at) < PURGE_STEP_TIMEOUT
-        });
+        let awaits_steps = replica.purges().commands_applied < self.commands_proposed
+            && now.since(self.read_at) < PURGE_STEP_TIMEOUT;
         let outbox_rows: u64 = replica.outbox_backlogs().values().map(OutboxBacklog::count).sum();
-        !awaits_steps && outbox_rows < MAX_OUTBOX_ROWS
+        self.queued.is_empty() && !awaits_steps && outbox_rows < MAX_OUTBOX_ROWS
     }
 
     /// At most `limit` purges, in the order of their turns.
@@ -182,23 +216,49 @@ impl PurgeRead {
     pub fn run(self) -> Result<PurgeResult> {
         let mut budget = self.budget;
         let mut shards = Vec::new();
-        for ShardRead { shard, term, prefix, purges } in self.shards {
-            if budget == 0 {
-                break;
-            }
-            let mut read = ShardSteps { shard, term, last_purge: 0, steps: Vec::new() };
-            for (version, purge, should_wait) in purges {
+        for shard in &self.shards {
+            let mut read =
+                ShardSteps { shard: shard.shard, term: shard.term, last_purge: 0, steps: Vec::new() };
+            for &turn @ (version, ..) in &shard.purges {
                 if budget == 0 {
                     break;
                 }
                 read.last_purge = version;
                 // The store quarantines a damaged copy on its next tick, and the next primary goes on with the purge.
-                let step = unless_damaged(self.reader.purge_step(prefix, (version, &purge), &mut budget))?;
-                read.steps.extend(step.filter(|step| !should_wait || step.links.is_empty()));
+                read.steps.extend(
+                    unless_damaged(self.read_steps(shard.prefix, turn, &mut budget))?.unwrap_or_default(),
+                );
                 budget = budget.saturating_sub(LINKS_PER_PURGE);
             }
             shards.push(read);
+            if budget == 0 {
+                break;
+            }
         }
         Ok(PurgeResult { started_at: self.started_at, shards })
+    }
+
+    /// Reads consecutive steps of one purge, until its pass or the budget ends.
+    fn read_steps(
+        &self,
+        prefix: CopyPrefix,
+        (version, mut purge, should_wait): (Version, Purge, bool),
+        budget: &mut usize,
+    ) -> Result<Vec<PurgeStep>> {
+        let mut steps = Vec::new();
+        while *budget > 0 {
+            let allowed = links_per_entry(self.budget).min(*budget);
+            let mut unused = allowed;
+            let step = self.reader.purge_step(prefix, (version, &purge), &mut unused)?;
+            *budget -= allowed - unused;
+            if should_wait && !step.links.is_empty() {
+                break;
+            }
+            let next = step.next;
+            steps.push(step);
+            let Some(cursor) = next else { break };
+            purge.cursor = cursor;
+        }
+        Ok(steps)
     }
 }

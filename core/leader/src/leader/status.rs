@@ -22,9 +22,11 @@ impl Leader {
         &self.topology
     }
 
-    /// Whether updates or reads were left for a later iteration, which should then come within milliseconds.
+    /// Whether updates, reads or steps of purges were left for a later iteration, which should then come within milliseconds.
     pub fn has_deferred_work(&self) -> bool {
-        self.streams.has_deferred_updates() || self.fills.reads.has_deferred_jobs()
+        self.streams.has_deferred_updates()
+            || self.fills.reads.has_deferred_jobs()
+            || self.purges.has_queued_steps()
     }
 
     /// Whether the node can now stop without causing an election or leaving a write unanswered.

@@ -75,6 +75,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, compared with replicating each write's effects.
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs of shards, and a missed target.
 - [Several writes at once](blocks.md): atomic blocks without two-phase commit, and what they cost in five regions.
+- [Deleting a person with a million links](purges.md): why each link has a version, what a purge costs renders, and how deleted bytes leave the disks.
 - [The change feed](change-feed.md): where its rows go, why servers keep nothing for a consumer, and what it costs a bulk load.
 - [The latency of a single write, compared with PostgreSQL](single-write-latency.md): fewer wake-ups, a padded log, and why PostgreSQL is still ahead.
 

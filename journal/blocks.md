@@ -42,6 +42,9 @@ These are the medians of 30 writes in one run, with the slowest in brackets, in 
 A block takes 0.9 to 1.3 times as long as the single link, and 1.6 to 2.3 times with 500 inverses. It always waits for the farthest region, which a single link does only sometimes.
 A link between two ids of the client's own region is much faster than any of these.
 
+The feed benchmark sends no blocks, but each of its writes is now noted in its session. In three alternating runs of `make bench` on the same machine, without link-time optimization, it gave
+31,246, 34,708 and 33,138 renders/s/core before the change, and 35,917, 33,125 and 34,968 after it. Any cost is smaller than that noise.
+
 ## What we got wrong
 
 A block travels by another path than a single write, so a connection's writes to one item could overtake each other. Our first rule was that a block waits for every earlier write to its items,
@@ -55,3 +58,4 @@ to wait for.
 
 The simulator's model puts a block's parts in its own outbox, and a run ends only when that outbox is empty and every replica agrees with the model. Six planted defects show that this can fail, among them `half-a-block`.
 `liana verify` records each write of a block as an operation, so its other checks apply unchanged. It adds three writes to each block that nothing overwrites, and demands all three if any read has shown any of the block.
+In five regions under 28 faults, it checked 4,747 blocks and found no violation. 95 blocks ended with an unknown outcome, and 68 of those took effect.

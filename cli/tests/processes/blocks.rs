@@ -65,9 +65,16 @@ fn a_refused_or_invalid_block_changes_nothing_and_leaves_the_connection_usable()
 
     assert_eq!(error_of(db, [put, "OBJ.DEL 1 IFVERSION 7"]), "CONFLICT");
     assert_eq!(error_of(db, [put, "OBJ.MERGE 1 {}"]), "ERR");
-    for bad in
-        ["OBJ.GET 1", "OBJ.PUT 1", "NONSENSE", "LINK.ADD 1 undefined 2", "LINK.DEFINE likes", "WATCH 1"]
-    {
+    for bad in [
+        "OBJ.GET 1",
+        "OBJ.PUT 1",
+        "NONSENSE",
+        "LINK.ADD 1 undefined 2",
+        "LINK.DEFINE likes",
+        "LINK.CLEAR 1 inbox",
+        "OBJ.PURGE 1",
+        "WATCH 1",
+    ] {
         assert_eq!(error_of(db, [put, bad]), "EXECABORT", "{bad}");
     }
     assert_eq!(error_of(db, [&format!("{put} IFVERSION 0"), "OBJ.MERGE 1 {}"]), "EXECABORT");

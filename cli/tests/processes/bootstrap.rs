@@ -133,7 +133,7 @@ fn a_bootstrap_that_reached_one_voter_of_three_is_finished_by_running_it_again()
 }
 
 #[test]
-fn a_standasingle_server_bootstraps_itself_in_an_empty_folder_and_never_again() {
+fn a_standalone_server_bootstraps_itself_in_an_empty_folder_and_never_again() {
     let env = TestEnv::new();
     let mut server = env.serve("");
     assert!(server.output().contains("bootstraps a new, empty graph"));

@@ -1,6 +1,7 @@
 //! `liana check` reports every real inconsistency, and no false one.
 
 use liana_model::list::{Link, Links, List};
+use liana_model::object::Object;
 use rustix::process::Signal;
 
 use crate::harness::{DevCluster, TestEnv, with_link_writes};
@@ -21,18 +22,22 @@ fn tamper(env: &TestEnv, region: &str, edit: impl Fn(&[u8]) -> Option<Vec<u8>>) 
     }
 }
 
-/// Decodes a list and its link, if its only link is to `id2`.
-fn list_of(state: &[u8], id2: u64) -> Option<(List<'_>, Link<'_>)> {
+/// Rewrites the head of a list whose only link is to `id2`. `edit` gives the list's new state.
+fn edit_head(row: &[u8], id2: u64, edit: impl Fn(List, Link) -> Vec<u8>) -> Option<Vec<u8>> {
+    // The row ends with the version of each link, and the list's inverse type.
+    let (row, inverse) = row.split_last_chunk::<2>()?;
+    let (state, link_version) = row.split_last_chunk::<8>()?;
     let list = List::decode(state);
     let link = list.links.last().filter(|link| list.count == 1 && link.position.id2 == id2)?;
-    Some((list, link))
+    let state = edit(list, link);
+    let versions = link_version.repeat(List::decode(&state).held as usize);
+    Some([&state[..], &versions, inverse].concat())
 }
 
-fn with_other_data(state: &[u8], id2: u64) -> Option<Vec<u8>> {
-    let (list, link) = list_of(state, id2)?;
+fn with_other_data(list: List, link: Link) -> Vec<u8> {
     let mut bytes = Vec::new();
     Link { data: b"planted", ..link }.encode(&mut bytes);
-    Some(List { links: Links(&bytes), ..list }.encode())
+    List { links: Links(&bytes), ..list }.encode()
 }
 
 #[test]
@@ -50,13 +55,17 @@ fn check_finds_a_planted_difference_of_each_kind_among_live_writes() {
     assert!(env.run(&check).contains("No differences"));
     dev.process.stop(Signal::TERM);
 
-    tamper(&env, "b", |state| Some([state.strip_suffix(b"original")?, b"tampered"].concat()));
+    tamper(&env, "b", |state| {
+        let object =
+            Object::decode(state).filter(|object| object.kind == b"user" && object.data == b"original")?;
+        Some(Object { data: b"tampered", ..object }.encode())
+    });
     for region in REGIONS {
-        tamper(&env, region, |state| Some(List { count: 2, ..list_of(state, 902)?.0 }.encode()));
-        tamper(&env, region, |state| {
-            Some(List { version: list_of(state, 903)?.0.version, ..List::default() }.encode())
+        tamper(&env, region, |row| edit_head(row, 902, |list, _| List { count: 2, ..list }.encode()));
+        tamper(&env, region, |row| {
+            edit_head(row, 903, |list, _| List { version: list.version, ..List::default() }.encode())
         });
-        tamper(&env, region, |state| with_other_data(state, 906));
+        tamper(&env, region, |row| edit_head(row, 906, with_other_data));
     }
     let dev = DevCluster::start(&env, &REGIONS, 40, "--followers 1");
     let output = with_link_writes(vec![dev.client("b"), dev.client("c")], || env.run_failing(&check));

@@ -106,7 +106,7 @@ fn the_slots_of_a_dead_or_paused_follower_move_to_the_others_until_it_is_back() 
 }
 
 #[test]
-fn a_standasingle_server_has_a_cluster_port_that_serves_every_id() {
+fn a_standalone_server_has_a_cluster_port_that_serves_every_id() {
     let env = TestEnv::new();
     let _server = env.serve("");
     let address = masters(&mut Client::connect(&env.address())).pop_first().unwrap();

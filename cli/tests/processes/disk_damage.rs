@@ -26,7 +26,7 @@ fn corrupt(data: &Path, extension: &str) {
 
 /// Damages a standalone server's files of one kind, and starts it again. The server must report the damage,
 /// quarantine the files, and fail `liana status`. Returns how many of its 300 objects it refuses. It must serve the others.
-fn objects_refused_by_a_standasingle_server_after_damage(extension: &str, restarts: usize) -> usize {
+fn objects_refused_by_a_standalone_server_after_damage(extension: &str, restarts: usize) -> usize {
     let env = TestEnv::new();
     let mut writes = RecordedWrites::default();
     let mut server = env.serve("");
@@ -53,18 +53,18 @@ fn objects_refused_by_a_standasingle_server_after_damage(extension: &str, restar
 }
 
 #[test]
-fn a_standasingle_server_with_damage_in_its_write_ahead_log_refuses_every_shard() {
-    assert_eq!(objects_refused_by_a_standasingle_server_after_damage("log", 0), 300);
+fn a_standalone_server_with_damage_in_its_write_ahead_log_refuses_every_shard() {
+    assert_eq!(objects_refused_by_a_standalone_server_after_damage("log", 0), 300);
 }
 
 #[test]
-fn a_standasingle_server_with_damage_in_a_table_refuses_the_shards_that_it_touches_and_serves_the_others() {
-    let refused = objects_refused_by_a_standasingle_server_after_damage("sst", 1);
+fn a_standalone_server_with_damage_in_a_table_refuses_the_shards_that_it_touches_and_serves_the_others() {
+    let refused = objects_refused_by_a_standalone_server_after_damage("sst", 1);
     assert!((1..200).contains(&refused), "{refused} objects are not one or two shards of the four");
 }
 
 #[test]
-fn a_standasingle_server_loses_no_data_when_its_auxiliary_files_are_garbled_or_deleted() {
+fn a_standalone_server_loses_no_data_when_its_auxiliary_files_are_garbled_or_deleted() {
     let env = TestEnv::new();
     let mut writes = RecordedWrites::default();
     let groups = [
@@ -108,6 +108,16 @@ fn the_scrub_finds_damage_that_nobody_reads_and_only_the_shards_that_it_touches_
     writes.verify(&mut dev.client("a")).unwrap();
 }
 
+fn read_whole_feed(db: &mut Client) -> redis::RedisResult<()> {
+    let mut start = "-".to_owned();
+    loop {
+        let entries: Vec<redis::Value> = db.try_call(&format!("XRANGE changes:0 {start} +"))?;
+        let Some(last) = entries.into_iter().next_back() else { return Ok(()) };
+        let (id, _fields): (String, redis::Value) = redis::from_redis_value(last)?;
+        start = format!("({id}");
+    }
+}
+
 /// Damages the disk of one voter of three, after the log has been truncated. In the end that voter alone
 /// must be able to answer for every write, and its log file must contain `expected`.
 fn a_voter_is_rebuilt_by_snapshot(expected: &str, damage: impl Fn(&DevCluster, &Path)) {
@@ -126,15 +136,17 @@ fn a_voter_is_rebuilt_by_snapshot(expected: &str, damage: impl Fn(&DevCluster, &
     damage(&dev, &dev.data_folder(victim));
     dev.fault(&format!("start {victim}"));
     writes.write_objects(&mut db, 50);
-    // Damage in a table is found when it is read, and a follower that starts afresh reads everything.
+    // Damage in a table is found when it is read, so the test reads every object, through a follower that starts
+    // afresh, and the change feed too.
     let read_from_victim = || {
         dev.await_ready(victim);
         for action in ["pause a-leader-2", "pause a-leader-3", "kill a-follower-1", "start a-follower-1"] {
             dev.fault(action);
         }
-        let verified = writes.verify(&mut dev.client("a"));
+        let mut db = dev.client("a");
+        let has_everything = writes.verify(&mut db).is_ok() && read_whole_feed(&mut db).is_ok();
         dev.fault("resume a");
-        verified.is_ok()
+        has_everything
     };
     eventually("the rebuilt voter has every write", read_from_victim);
     assert!(dev.log(victim).contains("installed a snapshot") && dev.log(victim).contains(expected));

@@ -22,7 +22,7 @@ fn await_refusals(writes: &mut RecordedWrites, db: &mut Client) {
     }
 }
 
-fn a_standasingle_server_refuses_writes_until_the_disk_is_repaired(fault: &str) {
+fn a_standalone_server_refuses_writes_until_the_disk_is_repaired(fault: &str) {
     let env = TestEnv::with_fault_injection();
     let mut writes = RecordedWrites::default();
     fs::create_dir(env.path("data")).unwrap();
@@ -44,18 +44,18 @@ fn a_standasingle_server_refuses_writes_until_the_disk_is_repaired(fault: &str) 
 
 #[test]
 fn a_full_disk_ends_in_clear_refusals() {
-    a_standasingle_server_refuses_writes_until_the_disk_is_repaired("full");
+    a_standalone_server_refuses_writes_until_the_disk_is_repaired("full");
 }
 
 #[test]
 fn a_failed_sync_ends_in_clear_refusals() {
-    a_standasingle_server_refuses_writes_until_the_disk_is_repaired("nosync");
+    a_standalone_server_refuses_writes_until_the_disk_is_repaired("nosync");
 }
 
 /// Each round writes more than the Raft log's buffer holds. The large writes at its end leave a flush or a compaction
 /// running when the power is cut.
 #[test]
-fn a_standasingle_server_keeps_every_acknowledged_write_through_power_cuts() {
+fn a_standalone_server_keeps_every_acknowledged_write_through_power_cuts() {
     let env = TestEnv::with_fault_injection();
     let mut writes = RecordedWrites::default();
     let data = env.path("data");

@@ -302,7 +302,7 @@ fn damage_a_table(data: &Path) {
 }
 
 #[test]
-fn a_damaged_standasingle_server_keeps_running_and_salvages_what_can_be_read() {
+fn a_damaged_standalone_server_keeps_running_and_salvages_what_can_be_read() {
     let env = TestEnv::new();
     let mut server = env.serve("");
     let data = |id: u64| incompressible((0..64).map(|n| id * 64 + n));

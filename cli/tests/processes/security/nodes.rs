@@ -67,7 +67,7 @@ fn a_node_listens_beyond_loopback_only_with_its_keys_or_when_told_to() {
 }
 
 #[test]
-fn a_standasingle_server_listens_beyond_loopback_only_when_told_that_it_is_insecure() {
+fn a_standalone_server_listens_beyond_loopback_only_when_told_that_it_is_insecure() {
     let env = TestEnv::new();
     let refusal = env.run_failing(&format!("serve --data data --port {} --bind 0.0.0.0", env.port));
     assert!(refusal.contains("give --keys, or else --insecure") && !env.path("data").exists());
@@ -83,7 +83,7 @@ fn a_standasingle_server_listens_beyond_loopback_only_when_told_that_it_is_insec
 }
 
 #[test]
-fn a_standasingle_server_with_keys_needs_tls_and_a_password() {
+fn a_standalone_server_with_keys_needs_tls_and_a_password() {
     let env = TestEnv::new();
     env.run("init --survive nothing --leader local=127.0.0.1 --follower local=127.0.0.1");
     let password = env.run("keys user app --role write");

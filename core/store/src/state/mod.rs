@@ -22,7 +22,7 @@ mod applier;
 mod blocks;
 mod conditions;
 mod entry;
-mod feed;
+pub(crate) mod feed;
 mod ids;
 mod links;
 pub(crate) mod list_rows;

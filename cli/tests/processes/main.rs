@@ -31,6 +31,7 @@ mod purges;
 mod reconfigure;
 mod recover;
 mod rust_client;
+mod rust_client_writes;
 mod security;
 mod standalone;
 mod tickets;

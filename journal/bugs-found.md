@@ -507,3 +507,11 @@ These were the only failures in the 40,000 damage seeds from 610000. In each, th
 | 616526 | Every node lost the last of three cluster configs. The simulator still waited for that config to take effect. | After a recovery of the catalog, if every node is running, the simulator goes by the newest config that survives. |
 | 619968 | The chosen copy had lost an outbox cursor, so it skipped an inverse write at the end of its log. `liana recover` had reported that damage, and the operator had accepted it. The check allowed the write to have a different effect, but not to have none. | With that kind of damage reported, a list whose next write was an inverse write may also be exactly as the copy had applied it. We considered guessing the cursor from the log. A wrong guess would drop an earlier inverse write that is still on its way, so we did not. |
 | 623971 | The simulator itself panicked, when it wrote a report of damage to a full disk. | It writes that report whether or not the disk is full. |
+
+## A twice-recovered shard's inverse writes were taken for duplicates
+
+- **Symptom.** In damage seed 703180, a write was acknowledged although its inverse link was never saved.
+- **Cause.** A new history numbers its outbox from its first version. A clock that had been 248 s ahead had pushed the shard's versions ahead, so the first recovery chose numbers from the future. The shard was then lost again with no survivor, and the second recovery numbered from the true time. Another shard's cursor still held the higher numbers, so that shard took every later inverse write for a duplicate.
+- **Fix.** Each replica now records the highest of its cursors, and `liana recover` starts the outbox above the highest in the cluster. One number for the whole cluster is enough, because a sequence number that is too high does no harm.
+- **Not chosen.** Each delivery could carry its history id, and a higher id could reset the cursor. That needs no report from other nodes. But history ids follow the clock too, so the same fault could then have blocked deliveries for good.
+- **Left.** If no reachable replica holds the high cursor at the time of the recovery, the fault can still happen.

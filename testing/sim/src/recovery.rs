@@ -6,6 +6,7 @@ use liana_health::ShardState;
 use liana_model::history::ShardPosition;
 use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery, Unreadable};
 use liana_model::{Key, NodeId, ShardId};
+use liana_store::Replica;
 use liana_store::Store;
 
 use crate::cluster::Cluster;
@@ -78,12 +79,15 @@ impl Cluster {
         let seen = reachable.iter().filter_map(|&node| self.world.seen(node, shard));
         let positions: Vec<_> = copies.iter().map(|copy| copy.position).chain(seen).collect();
         let terms = copies.iter().map(|copy| copy.term).chain(positions.iter().map(|it| it.entry.term));
+        let stores = reachable.iter().filter_map(|&node| self.world.store(node));
+        let cursors = stores.flat_map(|stores| stores.replicas().map(Replica::highest_outbox_cursor).max());
         Ok(Recovery {
             shard,
             copy,
             above_history: positions.iter().map(|it| it.history).max().unwrap_or_default(),
             above_term: terms.max().unwrap_or(0),
             above_version: positions.iter().map(|it| it.version).max().unwrap_or(0),
+            above_cursor: cursors.max().unwrap_or(0),
             accepted_damage: 0,
         })
     }

@@ -213,6 +213,7 @@ mod tests {
                 unapplied: 0,
                 last_entry: Default::default(),
                 term,
+                highest_cursor: 0,
                 failovers: Default::default(),
                 unreadable: Vec::new(),
             });

@@ -53,6 +53,8 @@ pub struct CopyReport {
     pub last_entry: LogPosition,
     /// The highest term that it has heard of.
     pub term: u64,
+    /// The highest sequence number that any other shard's outbox has delivered to it.
+    pub highest_cursor: u64,
     /// The copy's failover log, which shows whether it has diverged from other copies.
     pub failovers: FailoverLog,
     /// The parts of the copy that are damaged.
@@ -109,6 +111,8 @@ pub struct Recovery {
     pub above_term: u64,
     /// The highest version that any node has reported.
     pub above_version: Version,
+    /// The highest outbox cursor that any node has reported, of any shard.
+    pub above_cursor: u64,
     /// The [`Unreadable::digest`] of the parts that the operator was shown, and so has agreed to lose.
     pub accepted_damage: u64,
 }

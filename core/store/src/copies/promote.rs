@@ -36,7 +36,8 @@ pub fn promote(
     let term =
         order.above_term.max(log::read_term(rows, prefix)?).max(state.applied().term).max(arrived_in) + 1;
     let history = order.above_history.max(inventory.history).successor(now.wall_us);
-    state.begin_history(NewHistory { history, term, version, voter: me }, topology, batch)?;
+    let new = NewHistory { history, term, version, highest_cursor: order.above_cursor, voter: me };
+    state.begin_history(new, topology, batch)?;
     batch.clear(Space::Log, prefix.all());
     log::create(prefix, state.applied(), batch);
 

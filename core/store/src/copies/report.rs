@@ -45,6 +45,7 @@ fn describe(
         unapplied: tail.len() as u64,
         last_entry: last_entry.unwrap_or(state.position().entry),
         term: log::read_term(rows, prefix)?,
+        highest_cursor: state.highest_cursor(),
         failovers: state.failover_log().clone(),
         unreadable: unreadable_parts(rows, prefix),
     })

@@ -39,6 +39,11 @@ impl Replica {
         self.state.last_sequence()
     }
 
+    /// The highest number that any other shard's outbox writes have reached on this replica.
+    pub fn highest_outbox_cursor(&self) -> u64 {
+        self.state.highest_cursor()
+    }
+
     /// How far this shard has applied the inverse writes of the shard `from`.
     pub fn outbox_cursor(&self, reader: &Reader, from: ShardId) -> Result<OutboxCursor> {
         match reader.view.get(Space::Graph, &self.prefix().outbox_cursor(from))? {

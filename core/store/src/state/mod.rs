@@ -73,6 +73,8 @@ struct AppliedState {
     outbox_start: u64,
     /// The highest sequence number that an inverse write has had.
     last_sequence: u64,
+    /// The highest number that any of this shard's outbox cursors has reached.
+    highest_cursor: u64,
 }
 
 /// The state of one copy of a shard. Its fields cache the few rows that every entry needs.

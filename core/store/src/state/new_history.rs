@@ -3,6 +3,10 @@
 //! The lost part of the old history handed out versions, ids and sequence numbers, and clients and other shards
 //! still hold them. No survivor knows how far those counters had come. Versions follow the clock in
 //! microseconds, which outruns the other two, so all three continue from the new history's first version.
+//!
+//! A clock that was once ahead can have taken a lost history's sequence numbers past the present time. Other shards' outbox
+//! cursors then still hold such numbers, and would take all lower ones for duplicates. So the sequence numbers also start above
+//! every cursor in the cluster.
 
 use liana_model::cluster::Topology;
 use liana_model::command::InverseWrite;
@@ -16,6 +20,9 @@ use crate::engine::{Result, Space, WriteBatch};
 /// more. They are counted from the new version because two recoveries from one copy must not hand out the same ids.
 const IDS_SKIPPED: Id = 1 << 40;
 
+/// A replica that could not be reached may have a slightly higher outbox cursor than any that was reported.
+const CURSOR_MARGIN: u64 = 1 << 20;
+
 /// What an operator's recovery has chosen for the new history.
 pub struct NewHistory {
     pub history: HistoryId,
@@ -23,6 +30,8 @@ pub struct NewHistory {
     pub term: u64,
     /// It is above every version of the old history.
     pub version: Version,
+    /// The highest outbox cursor that any shard is known to have.
+    pub highest_cursor: u64,
     /// The only voter, until the others have rejoined.
     pub voter: NodeId,
 }
@@ -49,7 +58,7 @@ impl StateMachine {
         let ids_ahead =
             if applied.last_id > old_version { applied.last_id - old_version + IDS_SKIPPED } else { 0 };
         applied.last_id = applied.watermark.version + ids_ahead;
-        applied.outbox_start = outbox_start(applied.watermark.version);
+        applied.outbox_start = outbox_start(applied.watermark.version, new.highest_cursor);
         self.renumber_outboxes(batch)?;
         if self.prefix.shard == topology.catalog_shard() {
             self.keep_latest_config(topology, batch)?;
@@ -101,7 +110,7 @@ impl StateMachine {
 }
 
 /// The number after which a new history's inverse writes are numbered.
-fn outbox_start(first_version: Version) -> u64 {
+fn outbox_start(first_version: Version, highest_cursor: u64) -> u64 {
     fail::fail_point!("history-reuses-outbox-numbers", |_| 1);
-    first_version
+    first_version.max(highest_cursor + CURSOR_MARGIN)
 }

@@ -98,6 +98,11 @@ impl StateMachine {
         self.backlogs.get(&to).copied().unwrap_or(OutboxBacklog::empty_at(self.applied.last_sequence))
     }
 
+    /// The highest number that any source's writes have reached on this shard.
+    pub fn highest_cursor(&self) -> u64 {
+        self.applied.highest_cursor
+    }
+
     pub fn last_sequence(&self) -> u64 {
         self.applied.last_sequence
     }
@@ -161,6 +166,7 @@ impl Applier<'_> {
                 }
             }
             self.rows.save(self.prefix.outbox_cursor(from), &cursor);
+            self.applied.highest_cursor = self.applied.highest_cursor.max(cursor.received);
         }
         Ok(Outcome::InversesApplied {
             through: cursor.received,

@@ -108,7 +108,7 @@ impl Store {
         if replica.prefix().copy != order.copy && !has_quarantined(replica, order.copy) {
             return Err(Declined::NoSuchCopy);
         }
-        if order.above_term.max(order.above_version) >= MAX_COUNTER - 1 {
+        if order.above_term.max(order.above_version).max(order.above_cursor) >= MAX_COUNTER - 1 {
             return Err(Declined::OutOfRange);
         }
         match replica.health(now) {
@@ -169,6 +169,7 @@ mod tests {
             above_history: HistoryId::NONE,
             above_term: 0,
             above_version: 0,
+            above_cursor: 0,
             accepted_damage: Unreadable::digest(&listed.unreadable),
         };
         let early = order_for(&store.copies().unwrap()[0]);

@@ -32,7 +32,7 @@ fn seeds_that_once_failed_pass() -> Checked {
 fn damage_seeds_that_once_failed_pass() -> Checked {
     [
         170_133, 178_300, 306_706, 402_359, 415_411, 415_933, 416_739, 600_917, 611_162, 616_526, 619_968,
-        623_971,
+        623_971, 703_180,
     ]
     .into_iter()
     .try_for_each(|seed| simulate_damage(seed, false).map(drop))

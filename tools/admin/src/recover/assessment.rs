@@ -90,7 +90,7 @@ impl LostShard {
         let loss = status.loss?;
         let all = copies(survey, |copy| copy.shard == shard);
         let witnesses = witnesses(shard, &all, survey);
-        let template = recovery_template(shard, &all, &witnesses);
+        let template = recovery_template(shard, &all, &witnesses, survey);
         let (mut empty_voters, mut copies): (Vec<_>, Vec<_>) = all.into_iter().partition(ShardCopy::is_empty);
         empty_voters.retain(|copy| copy.is_voter && !is_quarantined(copy.report.state));
         find_missing_writes(&mut copies, &witnesses, loss);
@@ -137,7 +137,13 @@ fn witnesses(shard: ShardId, copies: &[ShardCopy], survey: &Survey) -> Vec<Witne
     of_followers.chain(of_copies).collect()
 }
 
-fn recovery_template(shard: ShardId, copies: &[ShardCopy], witnesses: &[Witness]) -> Recovery {
+fn recovery_template(
+    shard: ShardId,
+    copies: &[ShardCopy],
+    witnesses: &[Witness],
+    survey: &Survey,
+) -> Recovery {
+    let copies_of_all_shards = survey.answered.iter().flat_map(|node| &node.inventory.copies);
     let positions = || witnesses.iter().map(|witness| witness.position);
     let terms = copies.iter().map(|copy| copy.report.term).chain(positions().map(|it| it.entry.term));
     Recovery {
@@ -147,5 +153,6 @@ fn recovery_template(shard: ShardId, copies: &[ShardCopy], witnesses: &[Witness]
         above_history: positions().map(|it| it.history).max().unwrap_or(HistoryId::NONE),
         above_term: terms.max().unwrap_or(0),
         above_version: positions().map(|it| it.version).max().unwrap_or(0),
+        above_cursor: copies_of_all_shards.map(|copy| copy.highest_cursor).max().unwrap_or(0),
     }
 }

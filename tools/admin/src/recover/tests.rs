@@ -27,6 +27,7 @@ fn copy(position: ShardPosition) -> CopyReport {
         unapplied: 0,
         last_entry: position.entry,
         term: position.entry.term,
+        highest_cursor: 0,
         failovers: FailoverLog::default(),
         unreadable: Vec::new(),
     }

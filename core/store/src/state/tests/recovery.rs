@@ -9,7 +9,11 @@ use crate::state::NewHistory;
 
 impl Shard {
     fn begin_history(&mut self) {
-        let new = NewHistory { history: HistoryId(9), term: 9, version: 1 << 40, voter: 0 };
+        self.begin_history_at(1 << 40, 0);
+    }
+
+    fn begin_history_at(&mut self, version: u64, highest_cursor: u64) {
+        let new = NewHistory { history: HistoryId(9), term: 9, version, highest_cursor, voter: 0 };
         self.state.begin_history(new, &self.topology, &mut self.batch).unwrap();
     }
 }
@@ -47,6 +51,22 @@ fn a_recovered_shard_delivers_the_inverse_writes_that_had_not_arrived() {
 
     source.begin_history();
     source.deliver_all(&mut destination);
+    assert_eq!(destination.link_times(Key::list(bob, FOLLOWED_BY)), [2]);
+}
+
+#[test]
+fn inverse_writes_arrive_after_a_lost_history_whose_clock_was_ahead() {
+    let (mut lost, mut destination) = source_and_destination();
+    let alice = lost.some_id();
+    let bob = destination.some_id();
+    lost.begin_history_at(1 << 50, 0);
+    lost.add_link(alice, FOLLOWS, bob, 1);
+    lost.deliver_all(&mut destination);
+
+    let (mut empty, _) = source_and_destination();
+    empty.begin_history_at(1 << 40, destination.state.highest_cursor());
+    empty.add_link(alice, FOLLOWS, bob, 2);
+    empty.deliver_all(&mut destination);
     assert_eq!(destination.link_times(Key::list(bob, FOLLOWED_BY)), [2]);
 }
 

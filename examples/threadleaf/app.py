@@ -9,9 +9,11 @@ import time
 from flask import Flask, Response, abort, g, jsonify, request
 from werkzeug.serving import make_server
 
+import accounts
 import feed
 import liana
 import sample
+from notifications import Notifier
 
 MAX_TEXT = 280
 # Long enough for a write in a region that is cut off to land when you reconnect it.
@@ -24,12 +26,13 @@ def create_app(graphs: dict[str, liana.Client], people: list[int], fault: list[s
     app.config.update(TRUSTED_HOSTS=["localhost", "127.0.0.1"], MAX_CONTENT_LENGTH=4096)
     home = next(iter(graphs))
     region_of = {node.name: node.region for node in graphs[home].topology()}
-    panes = [{"region": region, "person": str(id)} for region, id in zip(graphs, people, strict=True)]
+    viewers = dict(zip(graphs, people, strict=True))
+    notifiers = {region: Notifier(graph) for region, graph in graphs.items()}
     network = {"canCut": fault is not None, "cut": False}
 
     def session(region: str, me: int) -> liana.Session:
         graph = graphs.get(region) or abort(404)
-        g.cookie = f"liana-{region}-{me}"
+        g.cookie = _cookie_name(region, me)
         g.session = graph.session(request.cookies.get(g.cookie))
         return g.session  # type: ignore[no-any-return]
 
@@ -54,6 +57,7 @@ def create_app(graphs: dict[str, liana.Client], people: list[int], fault: list[s
 
     @app.get("/api/setup")
     def setup() -> feed.Json:
+        panes = [{"region": region, "person": str(id)} for region, id in viewers.items()]
         return {"panes": panes, **network}
 
     @app.get("/api/<region>/<int:me>/feed")
@@ -61,6 +65,9 @@ def create_app(graphs: dict[str, liana.Client], people: list[int], fault: list[s
         started = time.perf_counter()
         page = feed.render(session(region, me), me)
         page["ms"] = (time.perf_counter() - started) * 1000
+        page["notifications"] = notifiers[region].render(g.session, me)
+        if page["deleted"]:
+            page["linksLeft"] = accounts.links_left(g.session, me)
         # Only for show: an app need not know where its posts live.
         for post in page["posts"]:
             place = graphs[region].locate(int(post["id"]))
@@ -81,6 +88,19 @@ def create_app(graphs: dict[str, liana.Client], people: list[int], fault: list[s
         feed.like(session(region, me), me, post, liked=request.method == "PUT")
         return {}
 
+    @app.delete("/api/<region>/<int:me>/account")
+    def delete_account(region: str, me: int) -> feed.Json:
+        accounts.delete(session(region, me), me)
+        return {}
+
+    @app.post("/api/<region>/<int:me>/sign-up")
+    def sign_up(region: str, me: int) -> feed.Json:
+        """Gives this side of the page a new person, who is invited by the person on the other side."""
+        inviter = next(id for other, id in viewers.items() if other != region)
+        viewers[region] = accounts.sign_up(session(region, me), _text(), inviter)
+        g.cookie = _cookie_name(region, viewers[region])
+        return {"id": str(viewers[region])}
+
     @app.route("/api/cut", methods=["PUT", "DELETE"])
     def cut() -> feed.Json:
         action = ["isolate", home] if request.method == "PUT" else ["heal"]
@@ -89,6 +109,10 @@ def create_app(graphs: dict[str, liana.Client], people: list[int], fault: list[s
         return network
 
     return app
+
+
+def _cookie_name(region: str, person: int) -> str:
+    return f"liana-{region}-{person}"
 
 
 def _text() -> str:

@@ -2,8 +2,9 @@
 
 person --follows--> person --posted--> post --comments--> comment
 person --likes--> post
+person --commented--> comment
 
-Objects hold JSON: a person has a `name`, and a post or a comment a `text`.
+Objects hold JSON: a person has a `name`, a post has an `author` and a `text`, and a comment has a `text`.
 """
 
 import json
@@ -22,7 +23,9 @@ def define_links(graph: Client) -> None:
     graph.define_link("follows", inverse="followed_by")
     graph.define_link("likes", inverse="liked_by")
     graph.define_link("posted")
-    graph.define_link("comments")
+    graph.define_link("commented")
+    # With this inverse, purging a comment also takes it out of its post's list.
+    graph.define_link("comments", inverse="comment_on")
 
 
 def render(session: Session, me: int) -> Json:
@@ -38,7 +41,7 @@ def render(session: Session, me: int) -> Json:
     }
     newest = sorted(posts, key=lambda post: (posts[post], post), reverse=True)[:POSTS]
 
-    details = _read_rows(
+    details = read_rows(
         session,
         [
             [
@@ -55,34 +58,45 @@ def render(session: Session, me: int) -> Json:
 
     # A comment's link carries its author, so that both come in the same round.
     links = [link for *_, comments in details for link in comments.links]
-    comment_rows = _read_rows(session, [[query.obj(link.id2), query.obj(int(link.data))] for link in links])
-    shown = {link.id2: _summary(link.id2, *row) for link, row in zip(links, comment_rows, strict=True)}
+    comment_rows = read_rows(session, [[query.obj(link.id2), query.obj(int(link.data))] for link in links])
+    shown = {link.id2: summary(link.id2, *row) for link, row in zip(links, comment_rows, strict=True) if row[0]}
 
+    # A link can arrive a moment before its object, or outlive a purged one. The page leaves such links out.
     return {
-        "name": _field(viewer, "name") or f"Person {me}",
+        "deleted": viewer is None,
+        "name": field(viewer, "name") or f"Person {me}",
         "posts": [
-            _summary(post, body, author)
+            summary(post, body, author)
             | {
                 "time": posts[post][0],
                 "likes": likes.count,
                 "liked": mine is not None,
                 "commentCount": comments.count,
-                "comments": [shown[link.id2] for link in reversed(comments.links)],
+                "comments": [shown[link.id2] for link in reversed(comments.links) if link.id2 in shown],
             }
             for post, (body, author, likes, mine, comments) in zip(newest, details, strict=True)
+            if body
         ],
     }
 
 
 def publish(session: Session, me: int, text: str, time: int | None = None) -> int:
-    post = session.add_object("post", json.dumps({"text": text})).id
-    session.add_link(me, "posted", post, time=time)
+    """Saves the post and its link in one block, so that no failure can leave one without the other."""
+    post = session.new_id()
+    block = session.block()
+    block.put_object(post, "post", json.dumps({"author": str(me), "text": text}))
+    block.add_link(me, "posted", post, time=time)
+    block.commit()
     return post
 
 
 def comment(session: Session, me: int, post: int, text: str) -> None:
-    added = session.add_object("comment", json.dumps({"text": text}), near=post)
-    session.add_link(post, "comments", added.id, data=str(me))
+    comment = session.new_id(near=post)
+    block = session.block()
+    block.put_object(comment, "comment", json.dumps({"text": text}))
+    block.add_link(post, "comments", comment, data=str(me))
+    block.add_link(me, "commented", comment)
+    block.commit()
 
 
 def like(session: Session, me: int, post: int, liked: bool = True) -> None:
@@ -92,19 +106,19 @@ def like(session: Session, me: int, post: int, liked: bool = True) -> None:
         session.delete_link(me, "likes", post)
 
 
-def _read_rows(session: Session, rows: list[list[query.Query[Any]]]) -> list[list[Any]]:
+def read_rows(session: Session, rows: list[list[query.Query[Any]]]) -> list[list[Any]]:
     """Reads all the rows as one batch, and returns the answers in the same rows."""
     answers = iter(session.read(*(item for row in rows for item in row)))
     return [[next(answers) for _ in row] for row in rows]
 
 
-def _summary(id: int, body: Object | None, author: Object | None) -> Json:
+def summary(id: int, body: Object | None, author: Object | None) -> Json:
     # As a JSON number, a 63-bit id would be rounded by the browser.
-    return {"id": str(id), "author": _field(author, "name") or "Someone", "text": _field(body, "text") or "…"}
+    return {"id": str(id), "author": field(author, "name") or "Someone", "text": field(body, "text") or "…"}
 
 
-def _field(found: Object | None, name: str) -> Any:
-    """A link can reach a region a moment before the object at its end, so None is no error."""
+def field(found: Object | None, name: str) -> Any:
+    """Returns None if the object is missing, or if imported data lacks the field."""
     try:
         return json.loads(found.data)[name] if found else None
     except (ValueError, KeyError, TypeError):

@@ -48,10 +48,11 @@ def load(graph: Client) -> list[int]:
 
 
 def _add_person(graph: Client, id: int) -> None:
-    session = graph.session()
+    block = graph.session().block()
+    block.put_object(id, "person", json.dumps({"name": PEOPLE[id]}))
     for other in PEOPLE.keys() - {id}:
-        session.add_link(id, "follows", other)
-    session.put_object(id, "person", json.dumps({"name": PEOPLE[id]}))
+        block.add_link(id, "follows", other)
+    block.commit()
 
 
 def _add_post(

@@ -14,6 +14,9 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
+import liana
+from sample import BO
+
 LIANA, DIR, ADDRESS = (os.environ[f"LIANA_{name}"] for name in ("BIN", "DIR", "ADDR"))
 expect.set_options(timeout=30_000)
 
@@ -106,8 +109,55 @@ def test_a_post_a_like_and_a_comment_each_arrive_in_the_other_region(page):
     expect(here.locator("li")).to_contain_text("Bo Lindqvist Cover the basil!")
 
 
+def test_a_like_and_a_comment_notify_the_author_in_the_other_region(page):
+    home, away = panes(page)
+    say(home.get_by_label("New post"), "The garlic is up.")
+    post(away, "garlic").get_by_label("Like").click()
+    expect(home.locator(".toasts")).to_contain_text("Bo Lindqvist liked your postThe garlic is up.")
+
+    # Ada's own like is no news to her. It comes before Bo's comment in the feed of the post's shard.
+    post(home, "garlic").get_by_label("Like").click()
+    expect(post(away, "garlic").get_by_label("Like")).to_have_text("2")
+    say(post(away, "garlic").get_by_label("Comment"), "Already?")
+    expect(home.locator(".toasts")).to_contain_text("Bo Lindqvist commented on your postAlready?")
+
+    home.get_by_label("Notifications").click()
+    expect(home.locator(".bell li").first).to_contain_text("Already?")
+    expect(home.locator(".bell li", has_text="Ada Moreno")).to_have_count(0)
+    expect(home.locator(".unread")).to_be_empty()
+
+
 def test_a_cookie_from_another_cluster_is_dropped(page, url):
     page.context.add_cookies([{"name": "liana-virginia-1", "value": "stale", "url": url}])
     page.reload()
     expect(panes(page)[0].locator(".speed")).to_have_text(re.compile("Feed read"))
     assert page.context.cookies() == []
+
+
+# This test comes last, because it deletes one of the sample's people.
+def test_a_deleted_account_leaves_nothing_behind_and_a_new_person_signs_up(page):
+    home, away = panes(page)
+    say(away.get_by_label("New post"), "Moving to a flat with no garden.")
+    say(post(home, "no garden").get_by_label("Comment"), "We will miss you.")
+    expect(post(away, "no garden")).to_contain_text("We will miss you.")
+    ridge = post(home, "the ridge")
+    expect(ridge).to_contain_text("Take me next time!")
+    expect(ridge.get_by_label("Like")).to_have_text("2")
+    with liana.Client(ADDRESS) as graph:
+        written = [link.id2 for type in ("posted", "commented") for link in graph.session().links(BO, type)]
+        written += [link.id2 for link in graph.session().links(written[0], "comments", fresh=True)]
+
+        away.get_by_label("Account").click()
+        away.get_by_role("button", name="Delete account").click()
+        expect(away).to_contain_text("Its posts, comments, likes and follows have been deleted.")
+        expect(ridge.get_by_label("Like")).to_have_text("1")
+        expect(ridge.locator(".replies")).to_have_text("0")
+        expect(home).not_to_contain_text("Bo Lindqvist")
+        expect(home).not_to_contain_text("no garden")
+        assert not any(graph.session().read(*map(liana.query.obj, [BO, *written]), fresh=True))
+
+    say(away.get_by_label("Your name"), "Gus Tanaka")
+    expect(home.locator(".toasts")).to_contain_text("Gus Tanaka followed you")
+    page.reload()
+    expect(away.get_by_label("Account")).to_have_text("Gus Tanaka")
+    expect(post(away, "lemon")).to_be_visible()

@@ -1,12 +1,14 @@
 // One person's feed, from one region. It shows only what that region has answered, never a guess.
 
 import { api } from "./api.js";
+import { Bell } from "./bell.js";
 import { create, showAvatar, showPost, title } from "./view.js";
 
 const POLL_MS = 250;
 
 export class Pane {
   element = create("pane");
+  #bell = new Bell(this.#find(".bell"), this.#find(".toasts"));
   #cards = new Map();
   #lastWrite = Promise.resolve();
 
@@ -16,6 +18,11 @@ export class Pane {
     this.element.dataset.region = region;
     this.#find("h2").textContent = title(region);
     this.#onSubmit(this.#find(".compose"), "Post", "posts");
+    this.#onSubmit(this.#find(".sign-up"), "Account", "sign-up", ({ id }) => (this.path = `${region}/${id}`));
+    this.#find(".account button").onclick = () => {
+      this.#find(".account").open = false;
+      this.#write("Deletion", "DELETE", "account");
+    };
   }
 
   async watch() {
@@ -29,7 +36,20 @@ export class Pane {
     }
   }
 
-  #show({ name, posts }) {
+  #show(feed) {
+    this.element.classList.toggle("deleted", feed.deleted);
+    this.#bell.show(feed.notifications);
+    if (feed.deleted) {
+      this.#find(".progress").textContent = feed.linksLeft
+        ? `Its links are being deleted in the background: ${feed.linksLeft} to go.`
+        : "Its posts, comments, likes and follows have been deleted.";
+    } else {
+      this.#showFeed(feed);
+    }
+  }
+
+  #showFeed({ name, posts }) {
+    this.#find(".account summary").textContent = name;
     showAvatar(this.#find(".compose .avatar"), name);
     this.#find(".compose input").placeholder = `What's growing, ${name.split(" ")[0]}?`;
     const list = this.#find(".posts");
@@ -56,27 +76,27 @@ export class Pane {
     return card;
   }
 
-  #onSubmit(form, what, path) {
+  #onSubmit(form, what, path, onSaved) {
     form.onsubmit = (event) => {
       event.preventDefault();
-      this.#write(what, "POST", path, { text: form.elements.text.value });
+      this.#write(what, "POST", path, { text: form.elements.text.value }, onSaved);
       form.reset();
     };
   }
 
   /** Sends writes one at a time, so that each carries the cookie that the last one set. */
-  #write(what, method, path, body) {
+  #write(what, method, path, body, onSaved) {
     return (this.#lastWrite = this.#lastWrite.then(async () => {
       const started = performance.now();
       this.#showStatus("waiting", `${what} is waiting for a majority…`);
-      await api(method, `${this.path}/${path}`, body).then(
-        () =>
-          this.#showStatus(
-            "saved",
-            `${what} saved in ${Math.round(performance.now() - started).toLocaleString("en")} ms`,
-          ),
-        (error) => this.#showStatus("failed", error.message),
-      );
+      try {
+        const answer = await api(method, `${this.path}/${path}`, body);
+        const elapsed = Math.round(performance.now() - started).toLocaleString("en");
+        this.#showStatus("saved", `${what} saved in ${elapsed} ms`);
+        onSaved?.(answer);
+      } catch (error) {
+        this.#showStatus("failed", error.message);
+      }
     }));
   }
 

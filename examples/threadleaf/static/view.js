@@ -41,6 +41,12 @@ export function showPost(card, post) {
   home.classList.toggle("moved", Boolean(moved));
 }
 
+export function createNotification(notification) {
+  const element = showAuthorAndText(create("notification"), notification);
+  element.querySelector(".action").textContent = notification.action;
+  return element;
+}
+
 function showAuthorAndText(element, { author, text }) {
   showAvatar(element.querySelector(".avatar"), author);
   element.querySelector(".author").textContent = author;

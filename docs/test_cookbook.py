@@ -1,0 +1,31 @@
+"""Runs each recipe of the cookbook, and compares what it prints with the recipe's `text` block.
+
+A recipe is a section's `python` blocks, after those of the introduction. `scripts/test/clients.sh examples` starts
+the server that the recipes share with the other documents' examples, so their link types must agree.
+"""
+
+import os
+import re
+import sys
+from pathlib import Path
+
+import pytest
+from test_examples import ROOT, examples, output_of
+
+INTRODUCTION, *SECTIONS = re.split(r"^## ", (ROOT / "docs/cookbook.md").read_text(), flags=re.M)
+RECIPES = {section.splitlines()[0]: section for section in SECTIONS}
+FIXTURE_RECIPE = RECIPES.pop("A throw-away server for your tests")
+
+
+@pytest.mark.parametrize("title", RECIPES)
+def test_a_recipe_prints_what_the_cookbook_shows(title, tmp_path):
+    code = "\n".join(examples(INTRODUCTION + RECIPES[title], "python"))
+    [expected] = examples(RECIPES[title], "text")
+    assert output_of(sys.executable, "-c", code, folder=tmp_path) == expected
+
+
+def test_the_fixture_gives_each_test_a_server_of_its_own(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(Path(os.environ["LIANA_BIN"]).parent), prepend=os.pathsep)
+    (tmp_path / "test_app.py").write_text("\n".join(examples(FIXTURE_RECIPE, "python")))
+    report = output_of(sys.executable, "-m", "pytest", "--basetemp", tmp_path / "servers", folder=tmp_path)
+    assert "2 passed" in report

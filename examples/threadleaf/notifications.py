@@ -1,0 +1,87 @@
+"""Turns the change feed into notifications, so that the code that writes need not know about them.
+
+Notifications are kept in memory, and begin when the app starts. To miss none across a restart, save them
+together with the feed's cursor, as the search index of docs/cookbook.md does.
+"""
+
+import logging
+import threading
+import time
+from collections import deque
+from typing import NamedTuple
+
+from feed import Json, field, read_rows, summary
+from liana import Change, Client, LianaError, Session, Trimmed, query
+
+KEPT = 1000
+SHOWN = 8
+RETRY_SECONDS = 1
+
+
+class Notification(NamedTuple):
+    """It holds ids and no names or texts, so a deleted account leaves nothing of itself to show."""
+
+    recipient: int
+    actor: int
+    action: str
+    # The post or comment to quote, or the follower.
+    subject: int
+
+
+class Notifier:
+    """Follows the changes of all shards from one region, on a thread of its own."""
+
+    def __init__(self, graph: Client) -> None:
+        self._graph = graph
+        self._changes = graph.changes()
+        self._recent: deque[Notification] = deque(maxlen=KEPT)
+        threading.Thread(target=self._follow, daemon=True).start()
+
+    def render(self, session: Session, me: int) -> list[Json]:
+        """Reads a person's newest notifications in one round trip. Repeating a like does not repeat one."""
+        mine = [notification for notification in self._recent.copy() if notification.recipient == me]
+        newest = list(dict.fromkeys(mine))[::-1][:SHOWN]
+        rows = read_rows(session, [[query.obj(each.subject), query.obj(each.actor)] for each in newest])
+        return [
+            summary(each.subject, subject, actor)
+            | {"id": f"{each.actor}-{each.subject}", "action": each.action, "text": field(subject, "text")}
+            for each, (subject, actor) in zip(newest, rows, strict=True)
+            if subject and actor
+        ]
+
+    def _follow(self) -> None:
+        while True:
+            try:
+                self._follow_until_trimmed()
+                self._changes = self._graph.changes()
+            except LianaError as error:
+                logging.warning("Notifications are delayed: %s", error)
+                time.sleep(RETRY_SECONDS)
+
+    def _follow_until_trimmed(self) -> None:
+        try:
+            for change in self._changes:
+                notification = _notification_of(self._graph.session(), change)
+                if notification and notification.actor != notification.recipient:
+                    self._recent.append(notification)
+        except Trimmed as error:
+            logging.warning("Some notifications were skipped: %s", error)
+
+
+def _notification_of(session: Session, change: Change) -> Notification | None:
+    # Both sides of a link are in the feed. Only one side of each pair is matched here.
+    match change:
+        case Change(op="link", type="followed_by", id=person, id2=int(follower)):
+            return Notification(person, follower, "followed you", follower)
+        case Change(op="link", type="liked_by", id=post, id2=int(fan)):
+            return _notify_author(session, post, fan, "liked your post", post)
+        case Change(op="link", type="comments", id=post, id2=int(comment), data=bytes(commenter)):
+            return _notify_author(session, post, int(commenter), "commented on your post", comment)
+    return None
+
+
+def _notify_author(session: Session, post: int, actor: int, action: str, subject: int) -> Notification | None:
+    author = field(session.get(query.obj(post)), "author")
+    if author is None:
+        return None
+    return Notification(int(author), actor, action, subject)

@@ -17,10 +17,15 @@ ROOT = Path(__file__).resolve().parent.parent
 PORT = int(os.environ.get("PORT", "14000"))
 
 
+def examples(markdown, language):
+    blocks = re.findall(rf"```{language}\n(.*?)```", markdown, re.S)
+    return [block.replace(":7379", f":{PORT}").replace(":7380", f":{PORT + 1}") for block in blocks]
+
+
 def first_example(document, language):
-    block = re.search(rf"```{language}\n(.*?)```", (ROOT / document).read_text(), re.S)
-    assert block, f"{document} has no {language} example"
-    return block[1].replace(":7379", f":{PORT}").replace(":7380", f":{PORT + 1}")
+    blocks = examples((ROOT / document).read_text(), language)
+    assert blocks, f"{document} has no {language} example"
+    return blocks[0]
 
 
 def output_of(*command, folder=ROOT):

@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# How long the cookbook's home feed takes for 1,000 follows, from one blocking Python client. One region has a leader
+# and two followers, with one thread each, and no other load.
+#
+#   RENDERS   of each kind    100
+set -euo pipefail
+cd "$(dirname "$0")/../.."
+. scripts/lib/server.sh
+. scripts/lib/venv.sh
+
+port=${PORT:-8000}
+use_venv clients scripts/test/requirements.txt
+start_server dev --dir "$scratch/dev" --port "$port" --regions virginia --survive nothing --threads 1 >/dev/null
+"$venv/bin/python" benchmarks/python/home_feed.py "127.0.0.1:$port" "${RENDERS:-100}"

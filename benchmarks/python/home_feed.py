@@ -1,0 +1,65 @@
+"""Times the home feed of docs/cookbook.md, and checks every page. Usage: home_feed.py ADDRESS RENDERS
+
+Each reader follows 1,000 authors of their own, so the first render of each reader misses the followers' caches.
+"""
+
+import random
+import re
+import statistics
+import sys
+import time
+from pathlib import Path
+
+import liana
+
+FOLLOWS = 1000
+POSTS_EACH = 5
+PAGE_SIZE = 20
+
+
+def load_recipe(address):
+    """Runs the cookbook's introduction and its first recipe's definitions, so that the published code is timed."""
+    cookbook = (Path(__file__).parents[2] / "docs/cookbook.md").read_text()
+    introduction, recipe, *_ = re.findall(r"```python\n(.*?)```", cookbook, re.S)
+    names = {}
+    exec(introduction.replace("127.0.0.1:7379", address) + recipe, names)
+    return names["graph"], names["home_feed"]
+
+
+def new_id():
+    return random.getrandbits(48)
+
+
+def add_reader(graph):
+    """Returns a new reader, and the ids of the posts that belong on their first page."""
+    reader, posts = new_id(), []
+    batch = graph.session().batch()
+    for _ in range(FOLLOWS):
+        author = new_id()
+        batch.add_link(reader, "follows", author)
+        for _ in range(POSTS_EACH):
+            posted_at, post = random.getrandbits(40), new_id()
+            batch.put_object(post, "post", "x" * 200)
+            batch.add_link(author, "posted", post, time=posted_at)
+            posts.append((posted_at, post))
+    assert not any(isinstance(result, liana.LianaError) for result in batch.send())
+    return reader, [post for _, post in sorted(posts, reverse=True)[:PAGE_SIZE]]
+
+
+def time_render(graph, home_feed, reader, expected):
+    began = time.perf_counter()
+    page = home_feed(graph.session(), reader, PAGE_SIZE)
+    took = 1000 * (time.perf_counter() - began)
+    assert [post.id for _, post in page] == expected
+    return took
+
+
+def main():
+    graph, home_feed = load_recipe(sys.argv[1])
+    readers = [add_reader(graph) for _ in range(int(sys.argv[2]))]
+    for kind in ("cold caches", "warm caches"):
+        times = [time_render(graph, home_feed, *reader) for reader in readers]
+        print(f"{kind}: median {statistics.median(times):.1f} ms, slowest of {len(times)} {max(times):.1f} ms")
+
+
+main()

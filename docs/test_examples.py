@@ -63,8 +63,9 @@ def test_the_examples_run_one_after_another_on_one_server():
     assert person[1:] == ["person", '{"name":"Ada"}']
     assert [id2 for id2, _time, _data in followers[2]] == [7]
 
-    last_response = run_shell("docs/http.md").splitlines()[-1]
-    assert '"data":"Hello"' in last_response and '"count":1' in last_response
+    *_, read_response, block_response = run_shell("docs/http.md").splitlines()
+    assert '"data":"Hello"' in read_response and '"count":1' in read_response
+    assert block_response.count('"result":"1"') == 2
 
     assert re.fullmatch(r"7 \d+\n", run_python("clients/python/README.md"))
     assert re.fullmatch(r"Hello 1 true\n7n \d+n\n", run_javascript("clients/typescript/README.md"))

@@ -72,4 +72,9 @@ def test_the_examples_run_one_after_another_on_one_server():
 
     # The examples agree with the tutorial, which defines these types.
     types = dict(server.execute_command("LINK.TYPES"))
-    assert types == {"follows": "followed_by", "followed_by": "follows", "likes": "liked_by", "liked_by": "likes"}
+    assert types == {
+        "follows": "followed_by",
+        "followed_by": "follows",
+        "likes": "liked_by",
+        "liked_by": "likes",
+    }

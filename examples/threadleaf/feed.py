@@ -59,7 +59,9 @@ def render(session: Session, me: int) -> Json:
     # A comment's link carries its author, so that both come in the same round.
     links = [link for *_, comments in details for link in comments.links]
     comment_rows = read_rows(session, [[query.obj(link.id2), query.obj(int(link.data))] for link in links])
-    shown = {link.id2: summary(link.id2, *row) for link, row in zip(links, comment_rows, strict=True) if row[0]}
+    shown = {
+        link.id2: summary(link.id2, *row) for link, row in zip(links, comment_rows, strict=True) if row[0]
+    }
 
     # A link can arrive a moment before its object, or outlive a purged one. The page leaves such links out.
     return {

@@ -94,19 +94,27 @@ impl Model {
             *number > done && logged.first_number.is_none_or(|first| first > before_jump)
         };
         for (number, logged) in (first..).zip(sent).filter(is_new) {
+            let version_before = self.shards[usize::from(to)].version;
             if number > base {
                 self.apply_pending((from, to), self.outboxes[&(from, to)].issued[&number].clone());
-                continue;
+            } else {
+                self.apply_logged_row((from, to), logged.payload)?;
             }
-            match logged.payload {
-                OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(to, delete),
-                OutboxPayload::Inverse(inverse) => {
-                    self.purges.note_delivery(from, to, inverse.source_version);
-                    let version = self.next_version(to);
-                    self.apply_logged(inverse, version)?;
-                }
-                OutboxPayload::BlockPart(part) => self.apply_logged_part(to, part),
+            let versions = version_before + 1..=self.shards[usize::from(to)].version;
+            self.inverse_write_versions.extend(versions.map(|version| (to, version)));
+        }
+        Ok(())
+    }
+
+    fn apply_logged_row(&mut self, (from, to): (ShardId, ShardId), payload: OutboxPayload) -> Checked {
+        match payload {
+            OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(to, delete),
+            OutboxPayload::Inverse(inverse) => {
+                self.purges.note_delivery(from, to, inverse.source_version);
+                let version = self.next_version(to);
+                self.apply_logged(inverse, version)?;
             }
+            OutboxPayload::BlockPart(part) => self.apply_logged_part(to, part),
         }
         Ok(())
     }

@@ -28,11 +28,11 @@ class BaseSession(Writes[AddedT, IdT, PutT, ChangedT, ClearedT]):
 
     @property
     def token(self) -> str:
-        """Stands for the session's writes so far. It needs no escaping in a cookie."""
+        """The token that covers the session's writes so far. It needs no escaping in a cookie."""
         return self._token
 
     def _submit(self, write: Write) -> Any:
-        return self._in_turn(self._write(write))
+        return self._in_order(self._write(write))
 
     def _write(self, write: Write) -> Plan[Any]:
         result, version, token = yield from self._calls.write(write.id, write.words, self._token, write.once)
@@ -70,7 +70,7 @@ class BaseSession(Writes[AddedT, IdT, PutT, ChangedT, ClearedT]):
                 self._token = yield from self._calls.merge_tokens(id, tokens)
 
     @abstractmethod
-    def _in_turn(self, plan: Plan[Any]) -> Any:
+    def _in_order(self, plan: Plan[Any]) -> Any:
         """Runs the plan after the session's earlier writes, so that its token covers them and stays short."""
 
 
@@ -96,10 +96,10 @@ class BaseBlock(_Collector):
 
     def _commit(self, once: str | None) -> Any:
         # The writes stay, so that the caller can commit them again after an UnknownOutcome.
-        return self._session._in_turn(self._session._write_block(tuple(self._writes), once))
+        return self._session._in_order(self._session._write_block(tuple(self._writes), once))
 
 
 class BaseBatch(_Collector):
     def _send(self) -> Any:
         writes, self._writes = self._writes, []
-        return self._session._in_turn(self._session._write_batch(writes))
+        return self._session._in_order(self._session._write_batch(writes))

@@ -71,10 +71,21 @@ def steps():
     return STEP.findall(text)
 
 
-def minas_feed():
+def call_app(method, path):
     direct = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with direct.open(f"http://127.0.0.1:{PAGE_PORT}/api/virginia/11/feed", timeout=30) as page:
-        return [(post["author"], post["text"], post["likes"]) for post in json.load(page)["posts"]]
+    request = urllib.request.Request(f"http://127.0.0.1:{PAGE_PORT}/api/{path}", method=method)
+    with direct.open(request, timeout=30) as response:
+        return json.load(response)
+
+
+def wait_until_mina_sees(part, fields, expected):
+    deadline = time.monotonic() + 30
+    while True:
+        shown = [tuple(item[field] for field in fields) for item in call_app("GET", "virginia/11/feed")[part]]
+        if shown == expected:
+            return
+        assert time.monotonic() < deadline, f"Mina's {part} are {shown}"
+        time.sleep(0.1)
 
 
 def test_the_tutorial_goes_from_nothing_to_a_feed(terminal):
@@ -87,9 +98,9 @@ def test_the_tutorial_goes_from_nothing_to_a_feed(terminal):
         ("Tomás Vega", "Bread, attempt nine: edible.", 1),
         ("Mina Park", "Repotted the fern. It has not forgiven me.", 0),
     ]
-    deadline = time.monotonic() + 30
-    while (feed := minas_feed()) != expected and time.monotonic() < deadline:
-        time.sleep(0.1)
-    assert feed == expected
+    wait_until_mina_sees("posts", ["author", "text", "likes"], expected)
+
+    call_app("PUT", "frankfurt/12/posts/101/like")
+    wait_until_mina_sees("notifications", ["author", "action"], [("Tomás Vega", "liked your post")])
 
     terminal.type(*stop)

@@ -1,8 +1,9 @@
-"""Times the home feed of docs/cookbook.md, and checks every page. Usage: home_feed.py ADDRESS RENDERS
+"""Times the home feed of docs/cookbook.md, and checks every page. Usage: home_feed.py ADDRESS READERS
 
-Each reader follows 1,000 authors of their own, so the first render of each reader misses the followers' caches.
+Each reader follows 1,000 authors of their own, so a reader's first render with the recipe misses the followers' caches.
 """
 
+import heapq
 import random
 import re
 import statistics
@@ -11,9 +12,10 @@ import time
 from pathlib import Path
 
 import liana
+from liana import query
 
 FOLLOWS = 1000
-POSTS_EACH = 5
+POSTS_EACH = 20
 PAGE_SIZE = 20
 
 
@@ -24,6 +26,14 @@ def load_recipe(address):
     names = {}
     exec(introduction.replace("127.0.0.1:7379", address) + recipe, names)
     return names["graph"], names["home_feed"]
+
+
+def naive_feed(session, me, size):
+    """Reads a whole page of every author, for comparison."""
+    authors = [follow.id2 for follow in session.links(me, "follows", page_size=10_000)]
+    lists = session.read(*(query.newest(author, "posted", size) for author in authors))
+    links = heapq.nlargest(size, (link for found in lists for link in found.links), key=lambda link: link.time)
+    return list(zip(links, session.read(*(query.obj(link.id2) for link in links))))
 
 
 def new_id():
@@ -57,9 +67,10 @@ def time_render(graph, home_feed, reader, expected):
 def main():
     graph, home_feed = load_recipe(sys.argv[1])
     readers = [add_reader(graph) for _ in range(int(sys.argv[2]))]
-    for kind in ("cold caches", "warm caches"):
-        times = [time_render(graph, home_feed, *reader) for reader in readers]
-        print(f"{kind}: median {statistics.median(times):.1f} ms, slowest of {len(times)} {max(times):.1f} ms")
+    for name, feed in (("the recipe", home_feed), ("a page of every author", naive_feed)):
+        for kind in ("first render", "second render"):
+            times = [time_render(graph, feed, *reader) for reader in readers]
+            print(f"{name:22} {kind:13} median {statistics.median(times):4.0f} ms, slowest {max(times):4.0f} ms")
 
 
 main()

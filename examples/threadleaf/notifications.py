@@ -55,7 +55,7 @@ class Notifier:
                 self._follow_until_trimmed()
                 self._changes = self._graph.changes()
             except LianaError as error:
-                logging.warning("Notifications are delayed: %s", error)
+                logging.warning("Notifications were interrupted: %s", error)
                 time.sleep(RETRY_SECONDS)
 
     def _follow_until_trimmed(self) -> None:
@@ -81,6 +81,7 @@ def _notification_of(session: Session, change: Change) -> Notification | None:
 
 
 def _notify_author(session: Session, post: int, actor: int, action: str, subject: int) -> Notification | None:
+    # A post that is deleted, or that has not reached this region yet, causes no notification.
     author = field(session.get(query.obj(post)), "author")
     if author is None:
         return None

@@ -63,6 +63,10 @@ def say(box, text):
     box.press("Enter")
 
 
+def linked_ids(session, id1, type):
+    return [link.id2 for link in session.links(id1, type, fresh=True)]
+
+
 def test_with_the_home_region_cut_off_both_feeds_stay_up_and_writes_resume(page):
     home, away = panes(page)
     at_home, abroad = (post(pane, "lemon").get_by_label("Like") for pane in (home, away))
@@ -144,8 +148,9 @@ def test_a_deleted_account_leaves_nothing_behind_and_a_new_person_signs_up(page)
     expect(ridge).to_contain_text("Take me next time!")
     expect(ridge.get_by_label("Like")).to_have_text("2")
     with liana.Client(ADDRESS) as graph:
-        written = [link.id2 for type in ("posted", "commented") for link in graph.session().links(BO, type)]
-        written += [link.id2 for link in graph.session().links(written[0], "comments", fresh=True)]
+        session = graph.session()
+        posts = linked_ids(session, BO, "posted")
+        comments = linked_ids(session, BO, "commented") + linked_ids(session, posts[0], "comments")
 
         away.get_by_label("Account").click()
         away.get_by_role("button", name="Delete account").click()
@@ -154,7 +159,7 @@ def test_a_deleted_account_leaves_nothing_behind_and_a_new_person_signs_up(page)
         expect(ridge.locator(".replies")).to_have_text("0")
         expect(home).not_to_contain_text("Bo Lindqvist")
         expect(home).not_to_contain_text("no garden")
-        assert not any(graph.session().read(*map(liana.query.obj, [BO, *written]), fresh=True))
+        assert not any(session.read(*map(liana.query.obj, [BO, *posts, *comments]), fresh=True))
 
     say(away.get_by_label("Your name"), "Gus Tanaka")
     expect(home.locator(".toasts")).to_contain_text("Gus Tanaka followed you")

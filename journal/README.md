@@ -125,6 +125,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [The Python and TypeScript clients](app-clients.md): connections, retries, partitioned followers, and the cost of one call.
 - [The Rust client](rust-client.md): two connections to each follower, and how it reports an unknown outcome.
 - [The HTTP interface is a client of the follower](http-as-a-client.md): a second interface with no rules of its own.
+- [The cookbook, and the example's use of blocks, the feed and purges](cookbook.md): a home feed without a merge command, and two mistakes that running the recipes found.
 - [Importing with ordinary writes](import.md): why there is no bulk path, and how no row is dropped silently.
 - [Four defects in ordinary use: `MULTI`, clashing ids, the file limit and Ctrl-C](four-small-defects.md): each fix, and why the tests had missed the defect.
 - [Backing up and checking a cluster while writes go on](backup-and-check.md): reading every replica at the same position in the log.

@@ -11,6 +11,7 @@ mod damage_fixtures;
 mod disks;
 mod elections;
 mod fallback;
+mod feed;
 mod fixtures;
 mod hedging;
 mod idle;

@@ -31,13 +31,16 @@ pub struct ReadView {
     pub shard: Shard,
     /// The log index at which every replica took the snapshot.
     pub index: u64,
+    /// The view has every change up to this version.
+    pub version: Version,
 }
 
 /// A scan of one read view. Its pages come from the nearest healthy replica. A replica that has restarted or is new
 /// lacks the view, and the scan then continues on any other replica.
 pub struct Scan<'c> {
     cluster: &'c Cluster,
-    read_view: ReadView,
+    /// The view whose pages are read.
+    pub read_view: ReadView,
     /// The cursor of the next page, or `None` at the end of the shard.
     cursor: Option<String>,
     fallback_replica: Option<String>,
@@ -98,7 +101,9 @@ impl Cluster {
 
     /// Makes every replica of the shard take a snapshot at the same log index.
     pub async fn open_read_view(&self, shard: Shard) -> Result<ReadView> {
-        Ok(ReadView { shard, index: self.admin_command(cmd("SHARD.READVIEW").arg(shard)).await? })
+        let (index, version, _token): (_, _, Value) =
+            self.client.call(cmd("SHARD.READVIEW").arg(shard)).await?;
+        Ok(ReadView { shard, index, version })
     }
 
     /// Returns once shard `to` has committed every inverse write that the outbox of `from` holds for it.

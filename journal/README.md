@@ -75,6 +75,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [Applying writes without waiting for the disk](applying-writes.md): prefetching rows, compared with replicating each write's effects.
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs of shards, and a missed target.
 - [Several writes at once](blocks.md): atomic blocks without two-phase commit, and what they cost in five regions.
+- [The change feed](change-feed.md): where its rows go, why servers keep nothing for a consumer, and what it costs a bulk load.
 - [The latency of a single write, compared with PostgreSQL](single-write-latency.md): fewer wake-ups, a padded log, and why PostgreSQL is still ahead.
 
 ### Threads and batching
@@ -125,7 +126,9 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [The Python and TypeScript clients](app-clients.md): connections, retries, partitioned followers, and the cost of one call.
 - [The Rust client](rust-client.md): two connections to each follower, and how it reports an unknown outcome.
 - [The HTTP interface is a client of the follower](http-as-a-client.md): a second interface with no rules of its own.
+- [The cookbook, and the example's use of blocks, the feed and purges](cookbook.md): a home feed without a merge command, and two mistakes that running the recipes found.
 - [Importing with ordinary writes](import.md): why there is no bulk path, and how no row is dropped silently.
+- [Following PostgreSQL](following-postgresql.md): resuming after a crash without going back, and ids that do not collide.
 - [Four defects in ordinary use: `MULTI`, clashing ids, the file limit and Ctrl-C](four-small-defects.md): each fix, and why the tests had missed the defect.
 - [Backing up and checking a cluster while writes go on](backup-and-check.md): reading every replica at the same position in the log.
 - [Collecting metrics without slowing a hit](sampled-metrics.md): latencies and hot items, from samples.

@@ -12,6 +12,9 @@ import type { Word } from "./wire.js";
  */
 export type ConnectionKind = "read" | "write";
 
+/** The commands that go just before another, and are only acknowledged: MULTI and a block's writes. */
+export type Queued = readonly (readonly Word[])[];
+
 export class Connections {
   readonly monitor = new Monitor();
   readonly #byKind = { read: new Map<string, Connection>(), write: new Map<string, Connection>() };
@@ -25,15 +28,20 @@ export class Connections {
     kind: ConnectionKind,
     words: readonly Word[],
     chooseSecond?: ChooseSecond,
+    queued?: Queued,
   ): Promise<Outcome> {
     if (this.#closed) throw new InvalidCommand("the client is closed");
-    const command = encode(words);
+    // A block is one piece, so no other command can come inside it, and no write can go without its MULTI.
+    const command = queued
+      ? Buffer.concat([...queued, words].map((it) => Buffer.from(encode(it))))
+      : encode(words);
     const hasItems = words[0] === "READ";
     if (chooseSecond && !this.#nextTick) this.#scheduleTick();
     return new Promise((settle) => {
       this.#connection(address, kind).send({
         command,
         hasItems,
+        acknowledgments: queued?.length ?? 0,
         chooseSecond,
         settle,
         attempts: 0,

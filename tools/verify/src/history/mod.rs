@@ -2,19 +2,23 @@
 
 mod clock;
 mod fault;
+mod feed;
 mod file;
 mod item;
 mod operation;
+mod purge;
 
 use serde::{Deserialize, Serialize};
 
 pub use clock::Clock;
 pub use fault::{Fault, FaultKind};
+pub use feed::{Consumer, ConsumerEnding, FeedEntry};
 pub use item::{BODY, Edge, Item, Link, LinkType, MERGED, Query, ReadResult, Selection};
 pub use operation::{
     Ack, Answer, Change, Exchange, Failure, FailureCode, Freshness, Operation, OperationId, Placement,
     Purpose, Read, Write,
 };
+pub use purge::{PurgeTrial, Remains};
 
 /// A duration in microseconds, or a time in microseconds since the recording began.
 pub type Micros = u64;
@@ -38,6 +42,10 @@ pub struct History {
     pub faults: Vec<Fault>,
     /// Every operation, sorted by id. On each connection, that is the order of sending.
     pub operations: Vec<Operation>,
+    /// What each consumer of the change feed received.
+    pub consumers: Vec<Consumer>,
+    /// The purges, whose commands are not among the operations.
+    pub purges: Vec<PurgeTrial>,
 }
 
 /// The facts about a run that are fixed before the load starts.

@@ -66,7 +66,16 @@ impl Story {
             nodes,
             probes,
         };
-        Self { history: History { setup, faults: Vec::new(), operations: Vec::new() }, now: 10 * SECOND }
+        Self {
+            history: History {
+                setup,
+                faults: Vec::new(),
+                operations: Vec::new(),
+                consumers: Vec::new(),
+                purges: Vec::new(),
+            },
+            now: 10 * SECOND,
+        }
     }
 
     pub fn write(

@@ -58,7 +58,9 @@ impl StateMachine {
         let ids_ahead =
             if applied.last_id > old_version { applied.last_id - old_version + IDS_SKIPPED } else { 0 };
         applied.last_id = applied.watermark.version + ids_ahead;
-        applied.outbox_start = outbox_start(applied.watermark.version, new.highest_cursor);
+        // The waiting inverse writes are renumbered in place, so their new numbers must also be above their old ones.
+        let highest_number = new.highest_cursor.max(applied.last_sequence);
+        applied.outbox_start = outbox_start(applied.watermark.version, highest_number);
         self.renumber_outboxes(batch)?;
         if self.prefix.shard == topology.catalog_shard() {
             self.keep_latest_config(topology, batch)?;

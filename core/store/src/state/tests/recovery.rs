@@ -71,6 +71,21 @@ fn inverse_writes_arrive_after_a_lost_history_whose_clock_was_ahead() {
 }
 
 #[test]
+fn a_second_recovery_does_not_renumber_waiting_inverse_writes_onto_each_other() {
+    let (mut source, mut destination) = source_and_destination();
+    let alice = source.some_id();
+    let bob = destination.some_id();
+    source.begin_history_at(1 << 40, 1 << 50);
+    for time in [1, 2, 3] {
+        source.add_link(alice, FOLLOWS, bob, time);
+    }
+
+    source.begin_history_at(1 << 40, (1 << 50) + 1);
+    source.deliver_all(&mut destination);
+    assert_eq!(destination.link_times(Key::list(bob, FOLLOWED_BY)), [3]);
+}
+
+#[test]
 fn a_long_list_in_an_unverified_copy_is_counted_again() {
     let mut shard = Shard::new(0);
     let list = Key::list(shard.some_id(), LIKES.id);

@@ -370,3 +370,51 @@ So a new story in `damage.rs` sets up that race in 30 variants. It passes with t
 | The stories' `recover_all` (d908ab7) | Stricter, by two assertions. Only one story ends with unrecovered forks: two shards with no items, and the catalog, which that story does not use. |
 | The planted defect *barrier-older-than-read* (d908ab7) | Stricter. It now plants one fault and not two, and a story still catches it. |
 | The story of a voter on an old disk (0eb548f) | New, and the older story is kept. It passes on the real code, and is the only story of its file that fails with *arrival-not-recorded*. |
+
+## The audit after the rewrite
+
+An auditor who had written none of the code reviewed the changed checks, and then tested the promises at 5106d91. Four more runs were at a9a9c74, which only renames and moves code. Later commits were not run on real processes.
+
+### The changed checks
+
+| Check | Verdict |
+|---|---|
+| Damage seeds 611162, 616526 and 623971 | Sound. All voters had old disks in the first, and the shards refused before any client saw the fork. In the second, no node had kept the newest config. The third was the simulator's own panic. |
+| Damage seed 619968 | **Too lenient, and tightened.** The recovery did drop an inverse write that was in its log, after a warning to the operator. But the new check excused any skipped write to a list. It now excuses only inverse writes. |
+| The read-back of a removed follower | As strict. `TOPOLOGY` must still omit the follower at the end. |
+| The deep merge, now a ratio in a unit test | Sound. It fails when the merge reads the object again at each level. |
+| The simulator's use of the product's RESP codec | As strict, except that a lone carriage return in a status or error line now passes. |
+| The story of a fork's snapshot | Sound. It fails without the fix of b83e8b3. |
+| The share on time after a flood | **More lenient** than the figure for each second, which the task still prints. The published table gives only the new figure, and now says so. |
+| Tests that a message is absent | Each message is still one that the product prints. The test of mismatched keys now also shows that its line appears with matching keys. |
+
+### The promises
+
+`liana verify --require-all` ran 11 times on three regions, beside 1,500 renders a second: 5.1 million operations and 291 faults. Eight runs covered each combination of `--tickets --hedging`, one or two copies,
+and `--survive node` or `region`. Six runs also had stalls, a starved follower and a greedy neighbour, and four of those had a leader with a disk of 50 ms. The checker was not told of these extra faults.
+
+The auditor's own recorder ran five times, with 88 faults, pipelines of up to 3,000 commands, and replies of several megabytes. It recorded 15.6 million reads and 129,000 writes, of which 4.7 million were answered by ticket.
+Its checker replays the writes and compares every answer's bytes. It caught each of eight kinds of falsified record in every run. It does not delete objects or use inverses.
+
+| Promise | Verdict |
+|---|---|
+| 1, 2, 3, 5, 8 | Kept, by both checkers in every run. |
+| 6, `FRESH`, `MAXAGE`, `ONCE`, inverses, the order of a connection's writes | Kept, by `liana verify`. |
+| 4 | Kept in the seven runs without a slow disk. **Violated in three of the four runs with one.** |
+| 7 | Kept in ten runs. **Violated in one**, in which a partitioned region's only leader had the slow disk, and 208 of 1,321 cases failed; those shown were `OVERLOADED`. |
+| 9 | Tested only by the simulator and the outside scripts. |
+| An answer within 5 s | The auditor's slowest took 4.77 s. **Two of `liana verify`'s took 5.06 s and 5.24 s**, which it tolerates. Both were refusals by a follower that was being stalled. |
+
+The slow disk missed promise 4 in three ways.
+
+- **A leader took 13 s to 35 s to open its store.** After every node had been killed, reads in all regions waited for that one leader, and failed for 15 s and 31 s.
+- **In one such wait, followers served data that was up to 22 s old**, until 13 s after the leader's process had started. No shard had a majority, so they took the wait for a partition, and did not answer `OVERLOADED`.
+- **With one copy, the slow leader's region shed reads** for up to 24 s after a heal, and lagged by up to 2.1 s.
+
+The outside scripts for disk damage (ten) and for greedy neighbours (three) all held. The two for failover held in five runs of five.
+
+### Bugs and flaws
+
+- Damage seed 703180, one of 10,000 new ones, showed [an acknowledged write without its inverse](bugs-found.md#a-twice-recovered-shards-inverse-writes-were-taken-for-duplicates). It is fixed.
+- That fix let a second recovery renumber waiting inverse writes onto each other, which lost some of them. The auditor fixed this, with a test.
+- The sampling of hedges counts a waiting miss as overdue again in each search of a backlog, and one slow period now condemns a leader that was slow before. Either can only cause a needless move to the second copy. Neither is changed.

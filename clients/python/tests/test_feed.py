@@ -52,7 +52,8 @@ def test_a_cursor_from_the_middle_of_a_page_resumes_exactly_in_another_region(co
         block.put_object(each, "note", "")
     block.commit()
     first = take(feed, 25, ids)
-    rest = take(connect(region="frankfurt").changes(feed.cursor), 35, ids)
+    # A cursor that was saved as an object's data comes back as bytes.
+    rest = take(connect(region="frankfurt").changes(feed.cursor.encode()), 35, ids)
     assert sorted(change.id for change in first + rest) == list(ids)
 
 

@@ -16,8 +16,8 @@ import { type Reply, type Word, intOption } from "./wire.js";
 const LONGEST_BLOCK_MS = 3000;
 /** A follower silently leaves out the shards that it cannot reach, so the reader moves on after this long. */
 const FOLLOWER_MS = 30_000;
-/** How many XINFO commands are in flight. Each reply may hold two whole entries. */
-const INFO_WINDOW = 128;
+/** How many XINFO commands are in flight. At 64, a follower would hold up the whole connection. */
+const INFO_WINDOW = 32;
 const BEGINNING: Position = { version: 0n, sequence: 0n };
 
 export interface ChangesOptions {

@@ -1,7 +1,6 @@
 """The client for asyncio. Its methods are those of the blocking client, awaited."""
 
 import asyncio
-import math
 from collections.abc import AsyncIterator, Coroutine, Sequence
 from typing import Any, Self, Unpack, overload
 
@@ -38,7 +37,7 @@ class Client:
         return Session(self._calls, self._runner, token)
 
     async def changes(
-        self, cursor: str | None = None, *, start: Start = "now", page_size: int = 1000
+        self, cursor: str | bytes | None = None, *, start: Start = "now", page_size: int = 1000
     ) -> "Changes":
         reader = FeedReader(self._calls, page_size, self._settings.socket_timeout)
         await self._runner.run(reader.open(cursor, start))
@@ -141,7 +140,7 @@ class Changes:
         """The position after the last change that was returned. Save it once that change is dealt with."""
         return self._reader.cursor()
 
-    async def poll(self, timeout: float = 1) -> list[Change]:
+    async def poll(self, timeout: float | None = 1) -> list[Change]:
         await self._runner.run(self._reader.fetch(timeout))
         return self._reader.take_all()
 
@@ -150,5 +149,5 @@ class Changes:
 
     async def __anext__(self) -> Change:
         if not self._reader.has_changes():
-            await self._runner.run(self._reader.fetch(math.inf))
+            await self._runner.run(self._reader.fetch(None))
         return self._reader.take()

@@ -1,6 +1,5 @@
 """The blocking client."""
 
-import math
 import threading
 from collections.abc import Iterator, Sequence
 from typing import Any, Self, Unpack, overload
@@ -41,7 +40,9 @@ class Client:
         """A new session, or the one that `token` came from. It costs no round trip."""
         return Session(self._calls, self._runner, token)
 
-    def changes(self, cursor: str | None = None, *, start: Start = "now", page_size: int = 1000) -> "Changes":
+    def changes(
+        self, cursor: str | bytes | None = None, *, start: Start = "now", page_size: int = 1000
+    ) -> "Changes":
         """Follows the change feed from a saved `cursor`, or from `start` if there is none.
 
         `start` is "now", "oldest" (whatever is still kept) or "beginning" (everything, or else `Trimmed`).
@@ -155,7 +156,7 @@ class Changes:
         """The position after the last change that was returned. Save it once that change is dealt with."""
         return self._reader.cursor()
 
-    def poll(self, timeout: float = 1) -> list[Change]:
+    def poll(self, timeout: float | None = 1) -> list[Change]:
         """Gives the next changes, or an empty list if none comes within about `timeout` seconds."""
         self._runner.run(self._reader.fetch(timeout))
         return self._reader.take_all()
@@ -165,5 +166,5 @@ class Changes:
 
     def __next__(self) -> Change:
         if not self._reader.has_changes():
-            self._runner.run(self._reader.fetch(math.inf))
+            self._runner.run(self._reader.fetch(None))
         return self._reader.take()

@@ -29,8 +29,8 @@ const DEFAULT_PAGE_SIZE: usize = 1000;
 const LONGEST_BLOCK: Duration = Duration::from_secs(3);
 /// A follower silently leaves out the shards that it cannot reach, so the reader moves on after this long.
 const FOLLOWER_PERIOD: Duration = Duration::from_secs(30);
-/// How many `XINFO` commands are in flight. Each reply may hold two whole entries.
-const INFO_WINDOW: usize = 128;
+/// How many `XINFO` commands are in flight. At 64, a follower would hold up the whole connection.
+const INFO_WINDOW: usize = 32;
 
 /// Where [`Client::changes`](crate::Client::changes) starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

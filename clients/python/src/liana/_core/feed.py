@@ -6,6 +6,7 @@ first, and moves a shard's position only as it hands out that shard's change. So
 moment. Positions mean the same at every follower, so failing over is only a matter of asking again.
 """
 
+import math
 import random
 import time
 from collections import deque
@@ -24,8 +25,8 @@ Start = Literal["now", "oldest", "beginning"]
 LONGEST_BLOCK_SECONDS = 3
 # A follower silently leaves out the shards that it cannot reach, so the reader moves on after this long.
 FOLLOWER_SECONDS = 30
-# How many XINFO commands are in flight. Each reply may hold two whole entries.
-INFO_WINDOW = 128
+# How many XINFO commands are in flight. At 64, a follower would hold up the whole connection.
+INFO_WINDOW = 32
 
 
 class FeedReader:
@@ -45,11 +46,13 @@ class FeedReader:
         self._moved: set[int] = set()
         self._fetched: deque[tuple[Position, int, Change]] = deque()
 
-    def open(self, cursor: str | None, start: Start) -> Plan[None]:
+    def open(self, cursor: str | bytes | None, start: Start) -> Plan[None]:
         if start not in ("now", "oldest", "beginning"):
             raise InvalidCommand(f"start must be 'now', 'oldest' or 'beginning', not {start!r}")
         self._cluster_id, shards = yield from self._calls.cluster()
         self._streams = [f"changes:{shard}" for shard in range(shards)]
+        if isinstance(cursor, bytes):
+            cursor = cursor.decode(errors="replace")
         if cursor is not None:
             self._positions = decode_cursor(cursor, self._cluster_id, shards)
         elif start == "beginning":
@@ -76,9 +79,9 @@ class FeedReader:
     def take_all(self) -> list[Change]:
         return [self.take() for _ in range(len(self._fetched))]
 
-    def fetch(self, timeout: float) -> Plan[None]:
+    def fetch(self, timeout: float | None) -> Plan[None]:
         """Ends when there is a change to take, or the time is over."""
-        deadline = time.monotonic() + timeout
+        deadline = math.inf if timeout is None else time.monotonic() + timeout
         while not self._fetched:
             block_ms = int(1000 * min(deadline - time.monotonic(), self._longest_block))
             words: list[str | int] = ["XREAD", "COUNT", self._page_size]

@@ -76,6 +76,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [Inverse links with thousands of shards](outbox.md): an outbox with no state for idle pairs of shards, and a missed target.
 - [Several writes at once](blocks.md): atomic blocks without two-phase commit, and what they cost in five regions.
 - [The change feed](change-feed.md): where its rows go, why servers keep nothing for a consumer, and what it costs a bulk load.
+- [Batches and the change feed in the clients](client-batches-and-feed.md): one token for many concurrent writes, and why a cursor grows with the shards.
 - [The latency of a single write, compared with PostgreSQL](single-write-latency.md): fewer wake-ups, a padded log, and why PostgreSQL is still ahead.
 
 ### Threads and batching

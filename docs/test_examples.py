@@ -17,10 +17,15 @@ ROOT = Path(__file__).resolve().parent.parent
 PORT = int(os.environ.get("PORT", "14000"))
 
 
+def examples(markdown, language):
+    blocks = re.findall(rf"```{language}\n(.*?)```", markdown, re.S)
+    return [block.replace(":7379", f":{PORT}").replace(":7380", f":{PORT + 1}") for block in blocks]
+
+
 def first_example(document, language):
-    block = re.search(rf"```{language}\n(.*?)```", (ROOT / document).read_text(), re.S)
-    assert block, f"{document} has no {language} example"
-    return block[1].replace(":7379", f":{PORT}").replace(":7380", f":{PORT + 1}")
+    blocks = examples((ROOT / document).read_text(), language)
+    assert blocks, f"{document} has no {language} example"
+    return blocks[0]
 
 
 def output_of(*command, folder=ROOT):
@@ -58,12 +63,18 @@ def test_the_examples_run_one_after_another_on_one_server():
     assert person[1:] == ["person", '{"name":"Ada"}']
     assert [id2 for id2, _time, _data in followers[2]] == [7]
 
-    last_response = run_shell("docs/http.md").splitlines()[-1]
-    assert '"data":"Hello"' in last_response and '"count":1' in last_response
+    *_, read_response, block_response = run_shell("docs/http.md").splitlines()
+    assert '"data":"Hello"' in read_response and '"count":1' in read_response
+    assert block_response.count('"result":"1"') == 2
 
     assert re.fullmatch(r"7 \d+\n", run_python("clients/python/README.md"))
     assert re.fullmatch(r"Hello 1 true\n7n \d+n\n", run_javascript("clients/typescript/README.md"))
 
     # The examples agree with the tutorial, which defines these types.
     types = dict(server.execute_command("LINK.TYPES"))
-    assert types == {"follows": "followed_by", "followed_by": "follows", "likes": "liked_by", "liked_by": "likes"}
+    assert types == {
+        "follows": "followed_by",
+        "followed_by": "follows",
+        "likes": "liked_by",
+        "liked_by": "likes",
+    }

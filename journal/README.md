@@ -77,6 +77,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [Several writes at once](blocks.md): atomic blocks without two-phase commit, and what they cost in five regions.
 - [Deleting a person with a million links](purges.md): why each link has a version, what a purge costs renders, and how deleted bytes leave the disks.
 - [The change feed](change-feed.md): where its rows go, why servers keep nothing for a consumer, and what it costs a bulk load.
+- [Batches and the change feed in the clients](client-batches-and-feed.md): one token for many concurrent writes, and why a cursor grows with the shards.
 - [The latency of a single write, compared with PostgreSQL](single-write-latency.md): fewer wake-ups, a padded log, and why PostgreSQL is still ahead.
 
 ### Threads and batching
@@ -127,6 +128,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [The Python and TypeScript clients](app-clients.md): connections, retries, partitioned followers, and the cost of one call.
 - [The Rust client](rust-client.md): two connections to each follower, and how it reports an unknown outcome.
 - [The HTTP interface is a client of the follower](http-as-a-client.md): a second interface with no rules of its own.
+- [The cookbook, and the example's use of blocks, the feed and purges](cookbook.md): a home feed without a merge command, and two mistakes that running the recipes found.
 - [Importing with ordinary writes](import.md): why there is no bulk path, and how no row is dropped silently.
 - [Following PostgreSQL](following-postgresql.md): resuming after a crash without going back, and ids that do not collide.
 - [Four defects in ordinary use: `MULTI`, clashing ids, the file limit and Ctrl-C](four-small-defects.md): each fix, and why the tests had missed the defect.

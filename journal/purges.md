@@ -34,7 +34,21 @@ finishes even if a recovery has lost one side of a link.
 
 ## The cost to renders
 
-FIGURES
+`RATE=136000 make measure-purge` runs five regions and the load generator on one machine of 8 cores, with 68,000 renders a second, which is half of its highest
+rate. It purges a person with a million followers.
+
+| Version | Renders before the purge | Renders during it | The purge took |
+|---|---|---|---|
+| One log entry for 1,000 links, first run (the renders covered half of the purge) | 100.000% on time, p99 6 ms | 99.963%, p99 22 ms | 203 s |
+| The same, second run | 100.000%, p99 19 ms | 99.964%, p99 40 ms | 212 s |
+| Eight entries of 125 links, in successive iterations | 100.000%, p99 11 ms | no render late, p99 15 ms | 207 s |
+
+An entry is applied in one iteration, on the thread that also answers cache misses. The late renders came in the seconds when all five leaders were also
+compacting, and so waited for a core. We had guessed that limiting the rate would be enough, but the size of each burst mattered more.
+
+One more baseline, with no purge running, had only 99.1% on time. It followed the first purge and the import of a second million links, and the leaders'
+reads of the store had become slow. The benchmark gives each leader 28 MB for a store that has by then grown past 700 MB, so we suspect the block cache. We
+have not confirmed that, nor ruled out the first purge's tombstones.
 
 ## Taking the bytes off the disk
 

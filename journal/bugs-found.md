@@ -496,6 +496,7 @@ Seeds 402359 and 416739 gave the same message, but in them the check was wrong. 
 - **Symptom.** In damage seed 600917, one of 10,000, a recovered shard never elected a primary again. No data was lost, and no answer was wrong.
 - **Cause.** The operator recovered the shard on a node that the recovered catalog no longer named for it. That node was protected while it was the only voter, but not in the next step, the joint configuration with the proper voters. A new cluster config arrived during that step, and the node deleted its replica. The others could not leave the joint configuration without it.
 - **Fix.** A replica is kept while it is a voter and its log is later than the shard's last move. This replaced an exception for voters that only one of the two paths to a deletion had.
+- **A side effect.** The new rule also protects most of the replicas that the planted defect `replica-deleted-by-old-config` deletes, so that defect was no longer caught. It now turns off both rules.
 
 ## Four damage seeds in which the simulator was wrong
 

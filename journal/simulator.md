@@ -106,6 +106,7 @@ The next batches ran while many parts of the server were changing, so each is on
 | 10000000..10050000 | d667eb4 | none |
 | 11000000..11100000 | 4657adf | none |
 | 12000000..12100000 | ed2add3 | none |
+| 14000000..14100000 | 5106d91 | none |
 
 ## What the simulator does not test
 

@@ -141,6 +141,7 @@ impl Replica {
     /// A recovery can make a voter of a node that the cluster config does not name. The group needs that node's vote
     /// until it has left the joint configuration in which the proper voters take over.
     fn is_voter_since_last_move(&self) -> bool {
+        fail::fail_point!("replica-deleted-by-old-config", |_| false);
         self.members().is_voter(self.node.id) && self.includes_last_move(self.applied())
     }
 

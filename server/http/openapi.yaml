@@ -18,8 +18,8 @@ paths:
       operationId: addObject
       summary: Create an object with a new id (OBJ.ADD)
       parameters:
-        - {name: home, in: query, description: "The object's home region. The default is the follower's region.", schema: &name {$ref: "#/components/schemas/Name"}}
-        - {name: near, in: query, description: "Instead of `home`: put the object on this id's shard.", schema: &decimal {$ref: "#/components/schemas/Decimal"}}
+        - &home {name: home, in: query, description: "The object's home region. The default is the follower's region.", schema: &name {$ref: "#/components/schemas/Name"}}
+        - &near {name: near, in: query, description: "Instead of `home`: put the object on this id's shard.", schema: &decimal {$ref: "#/components/schemas/Decimal"}}
         - &session {$ref: "#/components/parameters/session"}
         - &once {$ref: "#/components/parameters/once"}
         - &priority {$ref: "#/components/parameters/priority"}
@@ -40,6 +40,17 @@ paths:
         <<: &errors
           4XX: {$ref: "#/components/responses/Refused"}
           5XX: {$ref: "#/components/responses/Failed"}
+
+  /v1/ids:
+    post:
+      operationId: newId
+      summary: Get a new id that has no object yet, to use in a block (OBJ.NEWID)
+      parameters: [*home, *near, *session, *once, *priority]
+      responses:
+        "200":
+          description: The id.
+          content: {application/json: {schema: {allOf: [*writtenSchema, {required: [id], properties: {id: *decimal}}]}}}
+        <<: *errors
 
   /v1/objects/{id}:
     parameters: [&id {name: id, in: path, required: true, schema: *decimal, example: "1"}]
@@ -99,6 +110,18 @@ paths:
               oneOf: &oneForm [{required: [data]}, {required: [data_base64]}]
       responses: *foundOrNot
 
+  /v1/objects/{id}/purge:
+    parameters: [*id]
+    post:
+      operationId: purgeObject
+      summary: Delete an object, and in the background all of its links and their inverses (OBJ.PURGE)
+      parameters: [*session, *once, *priority]
+      responses:
+        "200":
+          description: Whether the object existed. Its lists are cleared in both cases.
+          content: {application/json: {schema: {allOf: [*writtenSchema, {required: [existed], properties: {existed: {type: boolean}}}]}}}
+        <<: *errors
+
   /v1/lists/{id1}/{type}:
     parameters: &list
       - &id1 {name: id1, in: path, required: true, schema: *decimal, example: "1"}
@@ -115,6 +138,15 @@ paths:
         - *priority
       responses: &links
         "200": {description: The links., content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}}
+        <<: *errors
+    delete:
+      operationId: clearList
+      summary: Delete a list's links and their inverses, in the background (LINK.CLEAR)
+      parameters: [*session, *once, *priority]
+      responses:
+        "200":
+          description: How many links the list had.
+          content: {application/json: {schema: {allOf: [*writtenSchema, {required: [count], properties: {count: {type: integer}}}]}}}
         <<: *errors
 
   /v1/lists/{id1}/{type}/count:
@@ -242,6 +274,111 @@ paths:
                         - {type: object, required: [error], properties: {error: &error {$ref: "#/components/schemas/Error"}}}
         <<: *errors
 
+  /v1/write:
+    post:
+      operationId: write
+      summary: Make several writes, so that all of them take effect or none does (MULTI and EXEC)
+      description: |
+        The writes may be on any shards, and have up to 4 MiB of data. Those with `if_version`, and merges, must all
+        name ids of one shard. A write that finds nothing does not stop the block. The block is atomic but not isolated:
+        only a read with its token, or a fresh read, is sure to see all of it.
+      parameters: *writeOptions
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {writes: [{write: put, id: "2", type: post, data: Hello}, {write: link, id1: "1", type: friend, id2: "2"}]}
+            schema:
+              type: object
+              additionalProperties: false
+              required: [writes]
+              properties: {writes: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Write"}}}
+      responses:
+        "200":
+          description: Every write is saved.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [writes, token]
+                properties:
+                  token: {type: string, description: It covers the whole block.}
+                  writes:
+                    type: array
+                    items:
+                      type: object
+                      description: "`result` is the new id for `add`, 1 if new for `put` and `link`, and 1 if found for the rest."
+                      required: [result, version]
+                      properties: {result: *decimal, version: *decimal}
+        <<: *errors
+
+  /v1/changes:
+    get:
+      operationId: countShards
+      summary: Learn how many shards, and so how many change feeds, there are (INFO)
+      responses:
+        "200":
+          description: The shards are numbered from 0.
+          content: {application/json: {schema: {type: object, required: [shards], properties: {shards: {type: integer}}}}}
+        <<: *errors
+
+  /v1/changes/read:
+    post:
+      operationId: readChanges
+      summary: Read the changes after some positions (XREAD)
+      description: Save the `position` of each shard's last change, and send it as `after` next time. A shard that cannot be reached is left out.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            example: {after: {"0": "0", "1": "0"}, count: 100}
+            schema:
+              type: object
+              additionalProperties: false
+              required: [after]
+              properties:
+                after:
+                  type: object
+                  description: For each shard, a change's `position`, or `0` for the start of its history, or `$` for now.
+                  propertyNames: *decimal
+                  additionalProperties: {type: string}
+                count: {type: integer, minimum: 0, default: 0, description: "The most changes from each shard, or 0 for as many as fit."}
+                wait_ms: {type: integer, minimum: 0, default: 0, description: "How long to wait for a change, of which 4,000 count at most."}
+      responses: &changes
+        "200":
+          description: Each shard's changes are in order. There may be fewer than were asked for.
+          content:
+            application/json:
+              schema: {type: object, required: [changes], properties: {changes: {type: array, items: {$ref: "#/components/schemas/Change"}}}}
+        <<: *errors
+
+  /v1/changes/{shard}:
+    parameters: [&shard {name: shard, in: path, required: true, schema: *decimal, example: "0"}]
+    get:
+      operationId: rangeOfChanges
+      summary: Read the changes that a shard still keeps between two positions (XRANGE)
+      parameters:
+        - {name: start, in: query, description: "Inclusive, or exclusive after a `(`.", schema: {type: string, default: "-"}}
+        - {name: end, in: query, description: "Inclusive, or exclusive after a `(`.", schema: {type: string, default: "+"}}
+        - {name: count, in: query, schema: *decimal}
+      responses: *changes
+
+  /v1/changes/{shard}/info:
+    parameters: [*shard]
+    get:
+      operationId: feedInfo
+      summary: Learn how far a shard's change feed reaches (XINFO STREAM)
+      responses:
+        "200":
+          description: The number of changes kept, and the oldest and the latest position that a read may start after.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [length, oldest_position, latest_position]
+                properties: {length: {type: integer}, oldest_position: &position {type: string, pattern: "^[0-9]+-[0-9]+$"}, latest_position: *position}
+        <<: *errors
+
   /v1/link-types:
     get:
       operationId: linkTypes
@@ -358,7 +495,9 @@ components:
         - 401, 403 `NOAUTH`, `WRONGPASS`, `NOPERM`.
         - 404 `NOTFOUND`.
         - 409 `CONFLICT`: `if_version` did not match.
+        - 410 `TRIMMED`: the change feed no longer reaches back that far.
         - 422 `ERR`: the request is well formed but invalid, as with an undefined link type or a corrupt token.
+        - 422 `EXECABORT`: the block is too large, or has conditions on two shards.
         - 429 `OVERLOADED`: try again later.
       content: {application/json: {schema: *error}}
     Failed:
@@ -410,6 +549,19 @@ components:
       properties:
         version: *decimal
         token: {type: string, description: "Pass it as `session`, at any follower, to see this write."}
+    Change:
+      type: object
+      description: A `put` and a `link` have data, a `link` and an `unlink` have `id2`, and a `link` has `time`.
+      required: [shard, position, op, id, type]
+      properties:
+        shard: {type: integer}
+        position: *position
+        op: {enum: [put, del, link, unlink]}
+        id: *decimal
+        type: *name
+        id2: *decimal
+        time: *decimal
+        <<: *data
     LinkType:
       type: object
       required: [type, inverse]
@@ -434,9 +586,39 @@ components:
         - <<: *closed
           required: [read, id1, type, id2]
           properties: {read: {const: link}, <<: *ofList, id2: *decimal}
+    Write:
+      oneOf:
+        - <<: *closed
+          required: [write, type]
+          properties: {write: {const: add}, type: *name, home: *name, near: *decimal, <<: *data}
+          oneOf: *oneForm
+        - <<: *closed
+          required: [write, id, type]
+          properties: {write: {const: put}, type: *name, <<: [&ofObject {id: *decimal, if_version: *decimal}, *data]}
+          oneOf: *oneForm
+        - <<: *closed
+          required: [write, id]
+          properties: {write: {const: update}, <<: [*ofObject, *data]}
+          oneOf: *oneForm
+        - <<: *closed
+          required: [write, id, patch]
+          properties: {write: {const: merge}, patch: {}, <<: *ofObject}
+        - <<: *closed
+          required: [write, id]
+          properties: {write: {const: delete}, <<: *ofObject}
+        - <<: *closed
+          required: [write, id1, type, id2]
+          properties: {write: {const: link}, id2: *decimal, time: *decimal, <<: [*ofList, *data]}
+          not: {required: [data, data_base64]}
+        - <<: *closed
+          required: [write, id1, type, id2]
+          properties: {write: {const: unlink}, id2: *decimal, <<: *ofList}
+        - <<: *closed
+          required: [write, id1, type, id2, new_type]
+          properties: {write: {const: retype}, id2: *decimal, new_type: *name, <<: *ofList}
     Error:
       type: object
       required: [code, message]
       properties:
-        code: {enum: [ERR, NOTFOUND, CONFLICT, UNAVAILABLE, OVERLOADED, UNKNOWN, NOAUTH, WRONGPASS, NOPERM]}
+        code: {enum: [ERR, EXECABORT, NOTFOUND, CONFLICT, UNAVAILABLE, OVERLOADED, UNKNOWN, NOAUTH, WRONGPASS, NOPERM, TRIMMED]}
         message: {type: string}

@@ -20,9 +20,10 @@ pub struct ApiError {
 impl ApiError {
     pub fn new(code: &str, message: impl Into<String>) -> ApiError {
         let status = match code {
-            "ERR" => StatusCode::UNPROCESSABLE_ENTITY,
+            "ERR" | "EXECABORT" => StatusCode::UNPROCESSABLE_ENTITY,
             "NOTFOUND" => StatusCode::NOT_FOUND,
             "CONFLICT" => StatusCode::CONFLICT,
+            "TRIMMED" => StatusCode::GONE,
             "OVERLOADED" => StatusCode::TOO_MANY_REQUESTS,
             "UNAVAILABLE" => StatusCode::SERVICE_UNAVAILABLE,
             "UNKNOWN" => StatusCode::GATEWAY_TIMEOUT,

@@ -3,6 +3,7 @@
 import base64
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -38,6 +39,38 @@ def test_the_largest_id_and_the_largest_binary_data_come_back_unchanged(server):
     assert (read["id"], read["data_base64"]) == (LARGEST, data)
     assert server("PUT", path, {"type": "photo", "data": "\0" * 2**20}).status_code == 200
     assert server("PUT", path, {"type": "photo", "data": "x" * (2**20 + 1)}).status_code == 422
+
+
+def test_a_list_is_cleared_and_an_object_is_purged(server):
+    server("PUT", "/v1/objects/900", {"type": "user", "data": "{}"})
+    for id1, id2 in [(900, 1), (901, 1), (901, 2)]:
+        server("PUT", f"/v1/links/{id1}/likes/{id2}", {})
+    assert server("DELETE", "/v1/lists/901/likes").json()["count"] == 2
+    assert [server("POST", "/v1/objects/900/purge").json()["existed"] for _ in range(2)] == [True, False]
+    deadline = time.monotonic() + 30
+    while any(ids(server("GET", f"/v1/lists/{id1}/likes")) for id1 in (900, 901)):
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+
+
+def test_a_block_is_saved_whole_or_not_at_all(server):
+    post = server("POST", "/v1/ids").json()["id"]
+    writes = [
+        {"write": "put", "id": post, "type": "post", "data": "{}", "if_version": "0"},
+        {"write": "merge", "id": post, "patch": {"views": 2**70}},
+        {"write": "link", "id1": "70", "type": "likes", "id2": post},
+        {"write": "unlink", "id1": "71", "type": "likes", "id2": post},
+    ]
+    saved = server("POST", "/v1/write", {"writes": writes}, once="first").json()
+    assert [write["result"] for write in saved["writes"]] == ["1", "1", "1", "0"]
+    assert server("GET", f"/v1/objects/{post}", session=saved["token"]).json()["data"] == '{"views":%d}' % 2**70
+    assert server("POST", "/v1/write", {"writes": writes}, once="first").json()["writes"] == saved["writes"]
+
+    unlink = {"write": "unlink", "id1": "70", "type": "likes", "id2": post}
+    assert server("POST", "/v1/write", {"writes": [unlink, writes[0]]}).status_code == 409
+    undefined = server("POST", "/v1/write", {"writes": [unlink, {**unlink, "type": "undefined"}]})
+    assert undefined.status_code == 422 and "not defined" in undefined.json()["message"]
+    assert ids(server("GET", f"/v1/lists/{post}/liked-by", fresh="true")) == ["70"]
 
 
 def test_a_list_is_read_in_every_way(server):
@@ -95,3 +128,16 @@ def test_the_server_keeps_to_its_openapi_document(server, tmp_path):
     program, settings = Path(sys.executable).with_name("schemathesis"), Path(__file__).with_name("schemathesis.toml")
     command = [program, "--config-file", settings, "run", server.url + "/openapi.json", "--checks", "all"]
     assert subprocess.run([*command, "--max-examples", "40"], cwd=tmp_path).returncode == 0
+
+
+def test_the_change_feed_is_read_from_saved_positions(server):
+    shards = range(server("GET", "/v1/changes").json()["shards"])
+    after = {str(n): server("GET", f"/v1/changes/{n}/info").json()["latest_position"] for n in shards}
+    written = server("PUT", "/v1/objects/4242", {"type": "photo", "data_base64": "/w=="}).json()
+    shard = server("GET", "/v1/locate/4242").json()["shard"]
+    position = written["version"] + "-0"
+    change = {"shard": shard, "position": position, "op": "put", "id": "4242", "type": "photo", "data_base64": "/w=="}
+    assert server("POST", "/v1/changes/read", {"after": after, "wait_ms": 1000}).json() == {"changes": [change]}
+    assert server("GET", f"/v1/changes/{shard}", start=position).json() == {"changes": [change]}
+    assert server("POST", "/v1/changes/read", {"after": {str(shard): position}}).json() == {"changes": []}
+    assert server("POST", "/v1/changes/read", {"after": {"5000": "0"}}).status_code == 422

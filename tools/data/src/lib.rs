@@ -1,4 +1,5 @@
-//! The commands that move or inspect a whole graph: `liana import`, `export`, `backup`, `restore` and `check`.
+//! The commands that move or inspect a whole graph: `liana import`, `export`, `changes`, `backup`, `restore` and
+//! `check`.
 //!
 //! They are ordinary clients of a follower, and know nothing about how a node stores its data. They work on a live
 //! cluster, through two mechanisms in the `cluster` module:
@@ -9,14 +10,19 @@
 //! - **Loading.** A loader keeps many ordinary writes in flight, and keeps the writes to the same object or link in
 //!   order. Every write replaces what was there, so an interrupted command can simply be run again.
 //!
-//! The `files` module reads and writes rows, which are objects or links, as CSV and as JSON lines.
+//! The `files` module reads and writes rows, which are objects or links, as CSV and as JSON lines. The [`sql`] module
+//! converts the keys and values of SQL tables.
 
 pub mod backup;
+pub mod changes;
 pub mod check;
 pub mod export;
 pub mod import;
+pub mod sql;
 
 mod cluster;
 mod files;
 mod progress;
 mod row;
+
+pub use cluster::{Cluster, Page, ReadView, Scan, ScannedList, Shard};

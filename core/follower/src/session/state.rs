@@ -6,6 +6,7 @@ use std::sync::Arc;
 use liana_model::Millis;
 use liana_protocol::resp::{Access, Error, Protocol, Reply};
 
+use super::block_order::BlockOrder;
 use super::config::{SessionConfig, SizeLimits};
 use super::multi::MultiBlock;
 use super::read_ahead::ReadAheadBuffer;
@@ -91,11 +92,14 @@ pub struct Session {
     /// these are answered.
     pub(super) own_writes: BTreeSet<ReplyId>,
     pub(super) blocked_reads: VecDeque<ReadJob>,
+    /// The unanswered reads of the change feed.
+    pub(super) feed_reads: BTreeSet<ReplyId>,
     pub(super) seen_versions: SeenVersions,
     /// The unanswered `LINK.DEFINE`s. Any other command may depend on them, so it waits.
     pub(super) defines: BTreeSet<ReplyId>,
     pub(super) catalog_check: CatalogCheck,
     pub(super) multi: MultiBlock,
+    pub(super) block_order: BlockOrder,
     /// When a read may next be answered with `MOVED`. On the client port, that time never comes.
     pub(super) may_redirect_at: Millis,
 }
@@ -137,10 +141,12 @@ impl Session {
             output: ReplyBuffer::default(),
             own_writes: BTreeSet::new(),
             blocked_reads: VecDeque::new(),
+            feed_reads: BTreeSet::new(),
             seen_versions: SeenVersions::new(seen_versions::CONNECTION_ITEMS),
             defines: BTreeSet::new(),
             catalog_check: CatalogCheck::None,
             multi: MultiBlock::default(),
+            block_order: BlockOrder::default(),
         }
     }
 
@@ -204,6 +210,7 @@ impl Session {
         self.input.len()
             + self.read_ahead_buffer.bytes()
             + self.seen_versions.bytes()
+            + self.multi.bytes()
             + self.output.kept_bytes()
             + self.output.pending_replies() * size_of::<ReadJob>()
     }

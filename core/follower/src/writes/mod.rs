@@ -13,6 +13,7 @@
 //! still read them when the region is cut off a moment later. If the stream is remote, the connection's [seen
 //! versions](crate::source::seen_versions) keep it from reading anything older.
 
+mod blocks;
 mod order;
 mod pending;
 mod queue;
@@ -24,9 +25,9 @@ use liana_model::command::{Outcome, Receipt};
 use liana_model::{Millis, Now, ShardId, Version};
 use liana_protocol::resp::Code;
 
-use self::queue::WriteQueue;
+use self::queue::{Committed, WriteQueue};
 use crate::context::PartitionContext;
-use crate::job::{PendingWrite, WriteJob};
+use crate::job::{CommittedBlock, PendingWrite, WriteJob};
 use crate::shared::{Gauge, PartitionView};
 use crate::source::Route;
 
@@ -43,6 +44,7 @@ pub struct Writes {
     due: BTreeSet<ShardId>,
     /// The committed writes that wait for this partition's watermarks.
     committed: Vec<(PendingWrite, Receipt)>,
+    committed_blocks: Vec<CommittedBlock>,
     /// How many writes were in flight at the last flush.
     in_flight: usize,
     /// How many writes are unanswered. Each tick recounts this and `bytes`, and between ticks they only grow.
@@ -58,6 +60,7 @@ impl Writes {
             busy: BTreeSet::new(),
             due: BTreeSet::new(),
             committed: Vec::new(),
+            committed_blocks: Vec::new(),
             in_flight: 0,
             count: 0,
             bytes: 0,
@@ -78,7 +81,6 @@ impl Writes {
         let limit = context.shared.settings.write_bytes;
         let limit = if write.is_light { limit } else { limit - limit / RESERVED_ONE_IN };
         let shard = write.shard;
-        let inverse_shard = write.inverse_shard;
         let write = PendingWrite::new(write);
         if self.bytes + context.usage.others(Gauge::WriteBytes) >= limit {
             return write.fail(
@@ -88,7 +90,7 @@ impl Writes {
         }
         self.count += 1;
         self.bytes += write.footprint();
-        for shard in std::iter::once(shard).chain(inverse_shard) {
+        for shard in std::iter::once(shard).chain(write.other_shards()) {
             context.need_stream(shard);
         }
         self.queues[usize::from(shard)].push(write);
@@ -104,15 +106,18 @@ impl Writes {
         outcome: Outcome,
         context: &mut PartitionContext,
     ) {
-        if let Some((write, receipt)) = self.queues[usize::from(shard)].on_outcome(request, outcome, context)
-        {
-            // Tell the inverse's partition now, so that the waits for the two watermarks overlap.
-            if let Some((inverse_shard, version)) =
-                write.watermarks(&receipt).find(|&(shard, _)| !context.owns(shard))
-            {
-                context.await_watermark(inverse_shard, version);
+        match self.queues[usize::from(shard)].on_outcome(request, outcome, context) {
+            Some(Committed::Write(write, receipt)) => {
+                // Tell the inverse's partition now, so that the waits for the two watermarks overlap.
+                if let Some((inverse_shard, version)) =
+                    write.watermarks(&receipt).find(|&(shard, _)| !context.owns(shard))
+                {
+                    context.await_watermark(inverse_shard, version);
+                }
+                self.committed.push((write, receipt));
             }
-            self.committed.push((write, receipt));
+            Some(Committed::Block(block)) => self.committed_blocks.push(block),
+            None => {}
         }
         self.due.insert(shard);
     }
@@ -120,6 +125,11 @@ impl Writes {
     /// Accepts a write that another partition has committed, and whose inverse belongs to this partition.
     pub fn take_over(&mut self, committed: (PendingWrite, Receipt)) {
         self.committed.push(committed);
+    }
+
+    /// Accepts a block that is visible in some other partitions, and that also has shards in this one.
+    pub fn take_over_block(&mut self, block: CommittedBlock) {
+        self.committed_blocks.push(block);
     }
 
     /// Lets the held writes of every shard try again, because some shard has a new route.
@@ -141,6 +151,8 @@ impl Writes {
     pub fn tick(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
         self.count = self.committed.len();
         self.bytes = self.committed.iter().map(|(write, _)| write.footprint()).sum();
+        self.count += self.committed_blocks.len();
+        self.bytes += self.committed_blocks.iter().map(|block| block.write.footprint()).sum::<usize>();
         self.in_flight = 0;
         self.busy.retain(|&shard| !self.queues[usize::from(shard)].is_empty());
         for &shard in &self.busy {
@@ -159,6 +171,10 @@ impl Writes {
             note_wait(now.since(write.sent_at), self.count, context);
             write.fail_as_unknown(context);
         }
+        for block in self.committed_blocks.extract_if(.., |block| block.write.deadline() <= now.steady) {
+            note_wait(now.since(block.write.sent_at), self.count, context);
+            block.write.fail_as_unknown(context);
+        }
     }
 
     /// Sends the writes that may go, and acknowledges the committed writes that have become visible.
@@ -166,6 +182,7 @@ impl Writes {
         if !self.due.is_empty() {
             self.send(view, context, now);
         }
+        self.flush_blocks(view, context, now);
         let shared = &context.shared;
         let partition = context.partition;
         let is_awaited = |&(shard, version): &(ShardId, Version)| {
@@ -188,6 +205,23 @@ impl Writes {
         {
             if context.owns(shard) && view.watermark(shard).version < version {
                 context.await_watermark(shard, version);
+            }
+        }
+    }
+
+    fn flush_blocks(&mut self, view: &PartitionView, context: &mut PartitionContext, now: Now) {
+        for block in std::mem::take(&mut self.committed_blocks) {
+            let missing = block.missing_watermarks(view, context);
+            if missing.is_empty() {
+                if block.ends_here(context) {
+                    note_wait(now.since(block.write.sent_at), self.count, context);
+                }
+                block.note_visible(&view.topology, context);
+            } else {
+                for (shard, version) in missing {
+                    context.await_watermark(shard, version);
+                }
+                self.committed_blocks.push(block);
             }
         }
     }

@@ -1,10 +1,14 @@
 //! What goes into a shard's log, and how nodes and clients refer to points in that log.
 
+pub mod block;
 pub mod command;
+pub mod feed;
 pub mod history;
+pub mod purge;
 pub mod recovery;
 pub mod scan;
 pub mod subscriptions;
 pub mod token;
 
+mod outbox;
 mod write_routing;

@@ -72,6 +72,16 @@ pub async fn add(
     Ok((StatusCode::CREATED, location, Json(body)).into_response())
 }
 
+pub async fn new_id(
+    follower: Follower,
+    Query(placement, options): Query<Placement, WriteOptions>,
+) -> Result<Response> {
+    let command = Command::new("OBJ.NEWID").option("HOME", placement.home).option("NEAR", placement.near);
+    let written = WriteResult::from_reply(follower.send(options.add_to(command)).await?)?;
+    Ok(Json(Merged { first: json!({ "id": Decimal::from(written.result) }), second: written })
+        .into_response())
+}
+
 pub async fn put(
     follower: Follower,
     Path(id): Path<Decimal>,
@@ -108,6 +118,17 @@ pub async fn delete(follower: Follower, Path(id): Path<Decimal>, query: Conditio
     Ok(write(follower, Command::new("OBJ.DEL").word(id), query).await?.found_or_not("object"))
 }
 
+/// An absent object is no error, since its lists are cleared all the same.
+pub async fn purge(
+    follower: Follower,
+    Path(id): Path<Decimal>,
+    Query(_, options): Query<NoParameters, WriteOptions>,
+) -> Result<Response> {
+    let written =
+        WriteResult::from_reply(follower.send(options.add_to(Command::new("OBJ.PURGE").word(id))).await?)?;
+    Ok(Json(Merged { first: json!({ "existed": written.result == 1 }), second: written }).into_response())
+}
+
 async fn write(follower: Follower, command: Command, query: Conditional) -> Result<WriteResult> {
     let Query(condition, options) = query;
     WriteResult::from_reply(
@@ -115,6 +136,6 @@ async fn write(follower: Follower, command: Command, query: Conditional) -> Resu
     )
 }
 
-fn required(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>> {
+pub fn required(text: Option<String>, base64: Option<String>) -> Result<Vec<u8>> {
     values::bytes(text, base64)?.ok_or_else(|| ApiError::malformed("give data or data_base64"))
 }

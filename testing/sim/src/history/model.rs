@@ -10,9 +10,11 @@ use liana_model::{Id, Key, Millis, ShardId, Version};
 use liana_store::EntryPayload;
 
 use super::data_loss::DataLoss;
+use super::feed::Feed;
 use super::items::WriteId;
 use super::items::{Items, Value};
-use super::outbox::Outbox;
+use super::outbox::{Outbox, Pending};
+use super::purges::Purges;
 use super::registry::{Effect, WriteRegistry};
 use crate::time::Micros;
 use crate::violation::Checked;
@@ -46,8 +48,11 @@ pub struct Model {
     pub former: BTreeMap<(ShardId, HistoryId), Items>,
     pub(super) topology: Arc<Topology>,
     pub(super) shards: Vec<ShardCounters>,
+    /// For each shard, the feed of each of its histories, oldest first.
+    pub(super) feeds: Vec<Vec<Feed>>,
     /// By source shard and destination shard.
     pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
+    pub(super) purges: Purges,
     /// The shard and version of each inverse write that has been executed.
     pub(super) inverse_write_versions: BTreeSet<(ShardId, Version)>,
     /// When the entry that is being executed was first applied.
@@ -67,8 +72,10 @@ impl Model {
             data_loss: DataLoss::default(),
             former: BTreeMap::new(),
             shards: vec![ShardCounters::default(); topology.shards().len()],
+            feeds: vec![vec![Feed::default()]; topology.shards().len()],
             topology,
             outboxes: BTreeMap::new(),
+            purges: Purges::default(),
             inverse_write_versions: BTreeSet::new(),
             now: 0,
             types: BTreeSet::new(),
@@ -93,8 +100,11 @@ impl Model {
                 Command::Write(Write { operation, expires, .. }) if age <= expires => {
                     self.write(shard, operation)?
                 }
-                Command::InverseWrites { from, confirmed, first, writes } => {
+                Command::OutboxWrites { from, confirmed, first, writes } => {
                     self.apply_inverse_writes((from, shard), (confirmed, first), writes)?
+                }
+                Command::PurgeSteps(steps) => {
+                    steps.into_iter().for_each(|step| self.apply_purge_step(shard, step))
                 }
                 Command::TrimOutbox { to, through } => {
                     self.outboxes.entry((shard, to)).or_default().trim(through)
@@ -102,6 +112,7 @@ impl Model {
                 _ => {}
             }
         }
+        self.extend_feed(shard, entry.feed_retention);
         Ok(())
     }
 
@@ -134,13 +145,26 @@ impl Model {
     /// key, so a store that forgets one too soon disagrees with the model.
     fn write(&mut self, shard: ShardId, operation: Operation) -> Checked {
         let id = self.registry.logged(&operation)?;
-        let far = self.topology.shards_for(&operation).and_then(|(_, far)| far);
-        if self.registry.writes[id].effect.is_some() {
-            if let Some(far) = far {
-                self.enqueue_inverse(shard, far, None);
-            }
-            return Ok(());
+        if let Operation::Block(block) = &operation {
+            self.decide_block(id, shard, block);
+        } else if self.registry.writes[id].effect.is_some() {
+            self.repeat(shard, &operation);
+        } else {
+            self.execute(id, shard, operation);
         }
+        Ok(())
+    }
+
+    /// The retry of a write with an inverse waits for an empty inverse write.
+    pub(super) fn repeat(&mut self, shard: ShardId, operation: &Operation) {
+        if let Some((_, Some(far))) = self.topology.shards_for(operation) {
+            self.enqueue(shard, far, Pending::Retry);
+        }
+    }
+
+    /// Executes a write that has not taken effect before, and records its effect.
+    pub(super) fn execute(&mut self, id: WriteId, shard: ShardId, operation: Operation) {
+        let far = self.topology.shards_for(&operation).and_then(|(_, far)| far);
         let effect = match operation {
             Operation::Add { kind, data } => Some(self.add_object(shard, Value::Object { kind, data })),
             Operation::Object { id, if_version, edit } => self.edit_object(shard, id, if_version, edit),
@@ -150,6 +174,9 @@ impl Model {
             Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
                 unreachable!("`apply` skips the operations that change no item")
             }
+            Operation::Purge(target) => Some(self.start_purge(shard, target)),
+            Operation::NewId => Some(Effect { result: self.new_id(shard), ..Effect::default() }),
+            Operation::Block(_) => unreachable!("a block is executed write by write"),
             Operation::Define { name, .. } => {
                 if self.types.insert(name) {
                     self.next_version(shard);
@@ -158,11 +185,10 @@ impl Model {
             }
         };
         self.record(id, effect);
-        Ok(())
     }
 
     /// An effect of `None` means a conflict.
-    fn record(&mut self, id: WriteId, effect: Option<Effect>) {
+    pub(super) fn record(&mut self, id: WriteId, effect: Option<Effect>) {
         self.effects += 1;
         let write = &mut self.registry.writes[id];
         write.conflicted |= effect.is_none();
@@ -170,15 +196,19 @@ impl Model {
     }
 
     fn add_object(&mut self, shard: ShardId, value: Value) -> Effect {
-        let last_id = &mut self.shards[usize::from(shard)].last_id;
-        let mut ids = FIRST_ID.max(*last_id) + 1..;
-        *last_id = ids.find(|&id| self.topology.shard_of(id) == shard).expect("ids do not run out");
-        let id = *last_id;
+        let id = self.new_id(shard);
         self.set_object(shard, id, id, value)
     }
 
+    fn new_id(&mut self, shard: ShardId) -> Id {
+        let last_id = &mut self.shards[usize::from(shard)].last_id;
+        let mut ids = FIRST_ID.max(*last_id) + 1..;
+        *last_id = ids.find(|&id| self.topology.shard_of(id) == shard).expect("ids do not run out");
+        *last_id
+    }
+
     /// Returns `None` if the object is not at `if_version`.
-    fn edit_object(
+    pub(super) fn edit_object(
         &mut self,
         shard: ShardId,
         id: Id,

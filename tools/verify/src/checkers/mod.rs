@@ -5,8 +5,10 @@
 //! Promises 1 to 8 are checked here. Promise 9 is checked by `liana-disk-trials`.
 
 mod answers;
+mod blocks;
 mod convergence;
 mod count_and_range;
+mod feed;
 mod freshness;
 mod if_version;
 mod inverses;
@@ -18,6 +20,7 @@ mod one_order;
 mod outlive_the_wan;
 mod own_writes;
 mod pipelines;
+mod purges;
 mod saved;
 mod verdict;
 
@@ -64,9 +67,12 @@ pub fn check(history: &History, tolerances: Tolerances) -> Report {
         if_version::check(analysis),
         new_ids::check(analysis),
         pipelines::check(analysis),
+        blocks::check(analysis),
+        purges::check(history),
         answers::on_time(history),
         answers::well_formed(history),
     ];
+    verdicts.extend(feed::check(analysis));
     if history.setup.uses_tickets {
         verdicts.push(answers::tickets(history));
     }

@@ -20,6 +20,7 @@ use self::stream::Fill;
 use crate::admission::LargeHits;
 use crate::auditor::Auditor;
 use crate::context::PartitionContext;
+use crate::feed::FeedReads;
 use crate::job::{Answer, HitCounts, JobKind, PartitionJob, ReadJob};
 use crate::monitoring::{Activity, Status};
 use crate::overload::MissWait;
@@ -47,6 +48,7 @@ pub struct PartitionState {
     fills: Vec<Fill>,
     writes: Writes,
     scans: Scans,
+    feed_reads: FeedReads,
     unsubscriber: Unsubscriber,
     /// This partition owns the catalog's shard, and must fetch the catalog: it has no copy yet, or may have
     /// missed a change.
@@ -78,6 +80,7 @@ impl PartitionState {
             fills: Vec::new(),
             writes,
             scans: Scans::default(),
+            feed_reads: FeedReads::default(),
             unsubscriber: Unsubscriber::new(view.unsubscribe_policy, &view.topology, view.me),
             needs_catalog,
         }
@@ -123,12 +126,14 @@ impl PartitionState {
                 self.context.need_stream(scan.request.scan.shard);
                 self.scans.submit(*scan, &mut self.context)
             }
+            JobKind::Feed(feed) => self.feed_reads.submit(*feed, &mut self.context),
             JobKind::Activate(shard) => self.context.need_stream(shard),
             JobKind::AwaitWatermark(shard, version) if view.watermark(shard).version < version => {
                 self.context.await_watermark(shard, version)
             }
             JobKind::AwaitWatermark(..) => {}
             JobKind::Acknowledge(_, committed) => self.writes.take_over(*committed),
+            JobKind::AcknowledgeBlock(_, block) => self.writes.take_over_block(*block),
             JobKind::Retry { .. } => self.writes.retry_held(),
         }
     }
@@ -173,6 +178,7 @@ impl PartitionState {
         self.misses.tick(view, &mut self.context, now);
         self.writes.tick(view, &mut self.context, now);
         self.scans.tick(&mut self.context, now);
+        self.feed_reads.tick(&mut self.context);
     }
 
     /// Whether some work has been deferred to the next iteration.

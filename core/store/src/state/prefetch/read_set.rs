@@ -1,8 +1,14 @@
 //! Predicts which rows an entry's commands will read. A wrong prediction costs time, and nothing else.
 
+use std::collections::BTreeSet;
+
+use liana_model::block::digest_of_write;
 use liana_model::catalog::LinkType;
 use liana_model::cluster::Topology;
-use liana_model::command::{Command, Digest, InverseWrite, LinkEdit, Operation, VersionRequest, Write};
+use liana_model::command::{
+    Command, Digest, InverseWrite, LinkEdit, Operation, OutboxPayload, OutboxWrite, VersionRequest, Write,
+};
+use liana_model::purge::PurgeStep;
 use liana_model::{Id, Key, Millis};
 
 use crate::engine::{CopyPrefix, RawKey};
@@ -35,10 +41,11 @@ impl StateMachine {
         for command in commands {
             match command {
                 Command::Write(write) => set.add_write(write),
-                Command::InverseWrites { from, writes, .. } => {
+                Command::OutboxWrites { from, writes, .. } => {
                     set.lookups.push(Lookup::Row(prefix.outbox_cursor(*from)));
-                    writes.iter().for_each(|write| set.add_inverse_write(write));
+                    writes.iter().for_each(|write| set.add_outbox_write(write));
                 }
+                Command::PurgeSteps(steps) => steps.iter().for_each(|step| set.add_purge_step(step)),
                 Command::Barrier | Command::TrimOutbox { .. } => {}
             }
         }
@@ -55,11 +62,39 @@ impl ReadSet<'_> {
         if let Some(digest) = &write.once {
             self.add_once(digest);
         }
-        match write.operation {
+        let Operation::Block(block) = &write.operation else { return self.add_operation(&write.operation) };
+        for block_write in &block.0 {
+            if block_write.shards(self.topology).0 == self.prefix.shard {
+                self.add_operation(&block_write.to_operation());
+            }
+        }
+    }
+
+    fn add_outbox_write(&mut self, write: &OutboxWrite) {
+        match &write.payload {
+            OutboxPayload::Inverse(inverse) => self.add_inverse_write(inverse),
+            OutboxPayload::PurgeDelete(delete) => {
+                self.add_local_directions((delete.id1, delete.kind, delete.id2))
+            }
+            OutboxPayload::BlockPart(part) => {
+                for (index, write) in &part.writes {
+                    match part.once {
+                        Some(digest) if part.is_retry => self.add_once(&digest_of_write(digest, *index)),
+                        _ => self.add_operation(&write.to_operation()),
+                    }
+                }
+            }
+        }
+    }
+
+    fn add_operation(&mut self, operation: &Operation) {
+        match *operation {
             // No id lies on the catalog's shard.
-            Operation::Add { .. } if self.prefix.shard == self.topology.catalog_shard() => {}
-            Operation::Add { .. } => self.new_objects += 1,
+            Operation::Add { .. } | Operation::NewId
+                if self.prefix.shard == self.topology.catalog_shard() => {}
+            Operation::Add { .. } | Operation::NewId => self.new_objects += 1,
             Operation::Object { id, .. } => self.add_item(Key::object(id)),
+            Operation::Purge(target) => self.add_item(target.key()),
             Operation::Define { .. } => self.add_item(Key::CATALOG),
             Operation::Link { id1, kind, id2, ref edit } => {
                 self.add_local_directions((id1, kind, id2));
@@ -67,8 +102,21 @@ impl ReadSet<'_> {
                     self.add_local_directions((id1, new, id2));
                 }
             }
-            Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {}
+            Operation::AdminCommand { .. } | Operation::Reconfigure { .. } | Operation::Block(_) => {}
         }
+    }
+
+    fn add_purge_step(&mut self, step: &PurgeStep) {
+        let mut ordering_shards = BTreeSet::new();
+        for &(kind, ref ids) in &step.links {
+            for &id2 in ids {
+                self.add_local_directions((step.id, kind, id2));
+                ordering_shards.insert(self.topology.shards_for_link(step.id, kind, id2).0);
+            }
+        }
+        ordering_shards.remove(&self.prefix.shard);
+        let cursors = ordering_shards.into_iter().map(|shard| Lookup::Row(self.prefix.outbox_cursor(shard)));
+        self.lookups.extend(cursors);
     }
 
     fn add_inverse_write(&mut self, write: &InverseWrite) {

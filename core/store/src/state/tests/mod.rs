@@ -1,6 +1,8 @@
 //! Tests of the state machine alone. They give it entries directly, with no Raft.
 
+mod blocks;
 mod outbox;
+mod purges;
 mod recovery;
 mod writes;
 
@@ -10,9 +12,9 @@ use bytes::Bytes;
 use liana_model::catalog::LinkType;
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive, Topology};
 use liana_model::command::{Command, LinkEdit, Operation, Outcome, Write};
-use liana_model::list::List;
 use liana_model::{Id, Key, Millis, ShardId};
 
+use super::list_rows::Head;
 use super::{CommandResult, EntryPayload, OutboxBacklog, StateMachine};
 use crate::engine::{CopyPrefix, MemoryEngine, WriteBatch};
 
@@ -71,12 +73,13 @@ impl Shard {
     /// Delivers one inverse write, and returns the number through which the destination has now applied them.
     fn deliver_one(&self, sequence: u64, destination: &mut Shard) -> u64 {
         let to = destination.number();
-        let write = self.batch.load(self.state.prefix.inverse_write(to, sequence)).unwrap().unwrap();
+        let write = self.batch.load(self.state.prefix.outbox_write(to, sequence)).unwrap().unwrap();
         let confirmed = self.state.outbox_backlog(to).settled;
         let delivery =
-            Command::InverseWrites { from: self.number(), confirmed, first: sequence, writes: vec![write] };
+            Command::OutboxWrites { from: self.number(), confirmed, first: sequence, writes: vec![write] };
         match destination.apply(delivery) {
-            CommandResult::Final(Outcome::InversesApplied { through, .. }) => through,
+            CommandResult::Final(Outcome::OutboxApplied { through, .. })
+            | CommandResult::AppliedParts(Outcome::OutboxApplied { through, .. }, _) => through,
             other => panic!("a delivery was answered with {other:?}"),
         }
     }
@@ -95,7 +98,7 @@ impl Shard {
 
     /// The time of each link in the list's head, newest first.
     fn link_times(&self, list: Key) -> Vec<u64> {
-        List::decode(&self.head(list)).links.map(|link| link.position.time).collect()
+        Head::decode(&self.head(list)).list.links.map(|link| link.position.time).collect()
     }
 
     /// An id that lies on this shard.

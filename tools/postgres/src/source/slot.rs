@@ -117,11 +117,13 @@ impl Postgres {
             "DROP PUBLICATION IF EXISTS \"{name}\"; CREATE PUBLICATION \"{name}\" FOR TABLE {}",
             Vec::from_iter(tables).join(", ")
         );
-        self.execute(&sql).map(drop).with_context(|| format!("ask the tables' owner to run: {sql}"))
+        self.execute(&sql).map(drop).with_context(|| format!("ask the tables' owner to run `{sql}`"))
     }
 
     pub fn drop_publication(&mut self, name: &str) -> Result<()> {
-        self.execute(&format!("DROP PUBLICATION IF EXISTS \"{name}\"")).map(drop)
+        let sql = format!("DROP PUBLICATION IF EXISTS \"{name}\"");
+        let hint = || format!("only the publication is left; ask its owner to run `{sql}`");
+        self.execute(&sql).map(drop).with_context(hint)
     }
 
     /// The end of the log on disk.

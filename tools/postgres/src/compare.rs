@@ -6,6 +6,7 @@
 //! neither reading of a row that did not change.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, RandomState};
 
 use anyhow::{Result, ensure};
 use indicatif::HumanCount;
@@ -15,8 +16,9 @@ use crate::projection::{Key, Projection, Value};
 use crate::source::Postgres;
 use crate::target::{Freshness, Target};
 
-/// Suspects are examined whenever there are this many, which bounds the memory.
-const MAX_SUSPECTS: usize = 10_000;
+/// Suspects are examined whenever there are this many, which bounds the memory. Each examination waits out the lag
+/// once, so they should be rare.
+const MAX_SUSPECTS: usize = 100_000;
 /// How many suspects have their values in memory at once.
 const SUSPECTS_PER_READ: usize = 1000;
 /// A row may change and change back between two readings, so a suspect must fail this many examinations.
@@ -33,15 +35,14 @@ struct Comparison<'c> {
     /// Becomes false once a wait has shown that nothing applies the stream.
     is_following: bool,
     differences: u64,
-    /// The suspects whose rows changed during every examination.
+    /// The suspects whose rows changed during an examination, and whose items had a value in between.
     undecided: u64,
 }
 
 /// A suspect that failed an examination.
 struct Mismatch {
     key: Key,
-    /// `None` if the row changed meanwhile.
-    description: Option<String>,
+    description: String,
 }
 
 impl Migration {
@@ -69,7 +70,6 @@ impl Migration {
             }
         }
         snapshot.end_snapshot()?;
-        comparison.examine_suspects().await?;
         target.scan_keys(async |projection, keys| comparison.check_items(projection, keys).await).await?;
         comparison.examine_suspects().await?;
 
@@ -118,22 +118,49 @@ impl Comparison<'_> {
     async fn examine_suspects(&mut self) -> Result<()> {
         let mut suspects: Vec<Key> = self.suspects.drain().collect();
         suspects.sort_by_key(|key| (key.projection, key.id1, key.id2));
-        for suspects in suspects.chunks(SUSPECTS_PER_READ) {
-            let mut mismatches = self.examine(suspects).await?;
-            for _ in 1..EXAMINATIONS {
-                let keys: Vec<Key> = mismatches.iter().map(|mismatch| mismatch.key).collect();
-                mismatches = self.examine(&keys).await?;
-            }
-            mismatches.into_iter().for_each(|mismatch| self.report(mismatch));
+        let mut mismatches = Vec::new();
+        for _ in 0..EXAMINATIONS {
+            mismatches = self.examine(&suspects).await?;
+            suspects = mismatches.iter().map(|mismatch| mismatch.key).collect();
         }
+        mismatches.into_iter().for_each(|mismatch| self.report(mismatch));
         Ok(())
     }
 
-    async fn examine(&mut self, keys: &[Key]) -> Result<Vec<Mismatch>> {
-        if keys.is_empty() {
+    async fn examine(&mut self, suspects: &[Key]) -> Result<Vec<Mismatch>> {
+        if suspects.is_empty() {
             return Ok(Vec::new());
         }
-        let before = self.read_rows(keys)?;
+        let hasher = RandomState::new();
+        let mut hashes_before = HashMap::new();
+        for keys in suspects.chunks(SUSPECTS_PER_READ) {
+            let rows = self.read_rows(keys)?;
+            hashes_before.extend(keys.iter().map(|key| (key, hasher.hash_one(rows.get(key)))));
+        }
+        self.await_catch_up().await?;
+        let mut mismatches = Vec::new();
+        for keys in suspects.chunks(SUSPECTS_PER_READ) {
+            let items = self.target.read(keys, Freshness::Latest).await?;
+            let rows = self.read_rows(keys)?;
+            for (&key, item) in keys.iter().zip(&items) {
+                let item = item.as_ref();
+                let row = rows.get(&key);
+                if item == row || hasher.hash_one(item) == hashes_before[&key] {
+                    continue;
+                }
+                if hasher.hash_one(row) != hashes_before[&key] {
+                    self.undecided += 1;
+                    continue;
+                }
+                let description =
+                    format!("PostgreSQL has {}, and Liana has {}", show(key, row), show(key, item));
+                mismatches.push(Mismatch { key, description });
+            }
+        }
+        Ok(mismatches)
+    }
+
+    async fn await_catch_up(&mut self) -> Result<()> {
         if self.is_following {
             let mark = self.postgres.mark_log()?;
             self.is_following = self.migration.await_saved(&mut self.postgres, mark).await?;
@@ -141,25 +168,7 @@ impl Comparison<'_> {
                 println!("`liana follow` is not running, so recent changes count as differences");
             }
         }
-        let items = self.target.read(keys, Freshness::Latest).await?;
-        let after = self.read_rows(keys)?;
-        let mut mismatches = Vec::new();
-        for (&key, item) in keys.iter().zip(&items) {
-            let row = after.get(&key);
-            if item.as_ref() == row || item.as_ref() == before.get(&key) {
-                continue;
-            }
-            let mut description = None;
-            if row == before.get(&key) {
-                description = Some(format!(
-                    "PostgreSQL has {}, and Liana has {}",
-                    show(key, row),
-                    show(key, item.as_ref())
-                ));
-            }
-            mismatches.push(Mismatch { key, description });
-        }
-        Ok(mismatches)
+        Ok(())
     }
 
     fn read_rows(&mut self, keys: &[Key]) -> Result<HashMap<Key, Value>> {
@@ -171,13 +180,9 @@ impl Comparison<'_> {
     }
 
     fn report(&mut self, mismatch: Mismatch) {
-        let Some(description) = mismatch.description else {
-            self.undecided += 1;
-            return;
-        };
         self.differences += 1;
         if self.differences <= MAX_PRINTED {
-            println!("For {}, {description}", self.target.schema.describe(mismatch.key));
+            println!("For {}, {}", self.target.schema.describe(mismatch.key), mismatch.description);
         }
     }
 }

@@ -63,7 +63,7 @@ pub struct Key {
 }
 
 /// What Liana stores under a key. An object's time is 0.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Value {
     pub time: u64,
     pub data: Vec<u8>,

@@ -48,7 +48,8 @@ The checkpoint is an object in Liana, and not the slot's position. PostgreSQL ma
 
 - **We first limited the writes in flight with the client's adaptive window**, as `liana import` does. In five regions, a batch of 50,000 then took about 5 s, and the lag was 9 s and growing at 10,000 rows a
   second. We guessed that a new window for each batch was the cause, but keeping one window (commit b2c7c36) did not help. Timing each batch showed why: the window shrinks in the pause
-  between batches, to as few as 1,600 writes, and grows slowly when a write takes a second. The limit is now fixed.
+  between batches, to as few as 1,600 writes, and grows slowly when a write takes a second. The limit is now fixed, and the lag is about 3 s when the machine has room. The machine's other load varied
+  between all of these runs, so [the figures](../docs/benchmarks.md#following-postgresql) do not isolate the gain.
 - **`--compare` read every page with `FRESH`**, which crosses the world. It had not finished a million rows after 8 minutes. It now reads locally, and uses `FRESH` only for suspects, which took about a minute at most.
 - **`--compare` waited out the lag three times for every 1,000 suspects.** On two busy cores the lag was 15 s, and the fault test's comparison missed its minute. It now waits once for all
   suspects, and again only for those that still look wrong. The test is unchanged.

@@ -22,9 +22,9 @@
 //! the commands of all its callers onto two connections to each follower. When a follower fails or is
 //! [slow](hedging), the client uses another. Every write carries a `ONCE` key, so a retry never applies it twice.
 //!
-//! Pass the user's [`Session`] to every read of a page, even if the session is empty. An overloaded cluster then
-//! refuses all of some pages, with [`Error::Overloaded`], and serves the other pages on time. [`Read::priority`] has
-//! the details.
+//! Pass the user's [`Session`] to every read that renders one web page, even if the session is empty. An overloaded
+//! cluster then refuses all the reads of some pages, with [`Error::Overloaded`], and serves the other pages on time.
+//! [`Read::priority`] has the details.
 //!
 //! Several writes can go in one round trip, as an atomic [`Block`] or as a [`WriteBatch`] of independent writes.
 //! [`Changes`] follows the change feed.

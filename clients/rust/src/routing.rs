@@ -22,7 +22,7 @@ const COUNTERS_PER_FOLLOWER: usize = 256;
 /// An id gets one more follower for each multiple of this count. The counter of an id that makes up half of one
 /// follower's share of the reads stays between 32 and 64.
 const HOT_COUNT: u16 = 48;
-/// A client with this many batches in flight gathers its reads.
+/// A client with this many batches in flight *gathers* its reads: it delays them briefly, so that they share packets.
 const BUSY_BATCHES: usize = 64;
 const GATHER_PER_FOLLOWER: Duration = Duration::from_micros(100);
 /// Tokio's timers fire only on whole milliseconds.

@@ -18,7 +18,7 @@ const PRIORITY_STEP: u64 = 37;
 /// cookie: after a write it is at most 1,024 characters from `A-Z a-z 0-9 _ - .`.
 ///
 /// A session also draws a random [priority](crate::Read::priority) when it is created or parsed, and its reads share
-/// that priority. So an overloaded cluster refuses all of some users' pages, and serves the other pages on time.
+/// that priority. So an overloaded cluster refuses all the reads of some users, and serves the other users on time.
 #[derive(Clone, Debug)]
 pub struct Session {
     pub(crate) token: String,

@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// How long writes should queue. A write times out after five seconds, and crossing the world takes up to one second.
+/// How long writes should queue. A follower times a write out after 4.2 seconds, and a commit across distant regions
+/// takes up to one second.
 const TARGET_DELAY: Duration = Duration::from_secs(2);
 /// The smallest window. It is enough to notice that a stalled cluster has recovered.
 const MIN_WINDOW: usize = 64;
@@ -12,8 +13,8 @@ const INITIAL_WINDOW: f64 = 4096.0;
 /// Allows as many unanswered writes as the cluster has saved in about the last two seconds.
 ///
 /// When the cluster is saturated, the window therefore holds two seconds of its work, however fast or slow it is.
-/// Before that, answers come sooner and count for more, so the window doubles in each round trip. A failed write does
-/// not enlarge the window, so retries cannot keep a queue long.
+/// Below saturation, answers come sooner and count for more, so the window doubles in each round trip. A failed write
+/// does not enlarge the window, so retries cannot keep a queue long.
 ///
 /// As in TCP, the window slides only when its oldest write is answered. With tickets, answers come in any order. If
 /// every answer freed a place at once, the whole window would pile up on the slowest shard, and time out there.

@@ -22,7 +22,8 @@ const ANSWER_BYTES_PER_ITERATION: usize = 16 << 20;
 /// How many inactive shards are polled on each tick. At this pace, each of 4,096 shards is polled about once
 /// in 100 seconds.
 const INACTIVE_PER_TICK: usize = 2;
-/// The budget for answers is divided among the partitions, but into no more shares than this.
+/// The limit on one iteration's bytes of replies is divided among the partitions, but into no more shares
+/// than this.
 const MAX_BUDGET_SHARES: usize = 4;
 /// Once this many bytes have been answered in one iteration, small reads wait too.
 const SMALL_ANSWER_BUDGET: usize = 4 * ANSWER_BYTES_PER_ITERATION;
@@ -238,8 +239,8 @@ impl PartitionContext {
         self.answers.push(Answer { client, content });
     }
 
-    /// Has the client's session record the version, unless it is stable. Call this before queueing the reply
-    /// that shows the version.
+    /// Tells the client's session to add the version to its seen versions, unless the version is stable. Call
+    /// this before queueing the reply that shows the version.
     #[inline]
     pub fn note_shown(&mut self, client: ClientId, key: Key, seen: SeenVersion) {
         fail::fail_point!("miss-not-recorded", |_| ());

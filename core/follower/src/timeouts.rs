@@ -7,7 +7,7 @@
 
 use liana_model::Millis;
 
-/// How often the owner of a [`Partition`](crate::Partition) must call its `tick` method.
+/// How often the thread that owns a [`Partition`](crate::Partition) must call its `tick` method.
 pub const TICK: Millis = 50;
 
 // The deadlines of commands. Every command is answered within five seconds of its arrival.
@@ -33,8 +33,9 @@ pub const SILENT_AFTER: Millis = 1500;
 /// moves to a remote one.
 pub const MOVE_REMOTE_AFTER: Millis = 2000;
 
-/// A follower that could have been current for this long, and is not, makes its reads wait. Promise 4 allows
-/// five seconds. The rest is slack for a connection attempt that began just before the network healed.
+/// A follower that could have been current for this long, and is not, makes its reads wait. Promise 4
+/// (convergence) allows five seconds. The rest is slack for a connection attempt that began just before the
+/// network healed.
 pub const HOLD_READS_AFTER: Millis = 3000;
 
 /// With no current replica for this long, the follower falls back on an older replica. The wait must outlast
@@ -59,8 +60,8 @@ pub const TIME_TO_COMMIT: Millis = 1400;
 /// once.
 pub const LONG_OUTAGE: Millis = 4000;
 
-/// A shard refuses a write that was sent this long ago, by the shard's own age. That bounds how late a write
-/// with an unknown outcome can take effect.
+/// A shard refuses a write that was sent this long ago, by the shard's own clock (its *age*). That bounds how
+/// late a write with an unknown outcome can take effect.
 pub const WRITE_EXPIRY: Millis = 60_000;
 
 // Reads.

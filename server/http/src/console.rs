@@ -21,7 +21,7 @@ use crate::error::Result;
 use crate::gateway::{Command, Gateway};
 use crate::survey::{self, NodeClient};
 
-/// The nodes are surveyed at most this often, however many consoles are open.
+/// The nodes' health reports are collected (a *survey*) at most this often, however many consoles are open.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(800);
 /// How many of a region's followers to try for its version of an object.
 const FOLLOWERS_TO_TRY: usize = 2;

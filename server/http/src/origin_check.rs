@@ -1,4 +1,4 @@
-//! Defends against cross-endpoint requests and DNS rebinding.
+//! Defends against cross-site requests and DNS rebinding.
 //!
 //! A browser sends whatever any web page tells it to, from inside the visitor's network, where a node may be listening
 //! without a password. Therefore no web page may write, and no page except the console may read.

@@ -43,9 +43,10 @@ pub struct Options {
     pub bind: Option<IpAddr>,
     /// Whether the leader's replicas vote at once, without first catching up.
     pub trust_disk: bool,
-    /// The node's keys. With them, every connection has TLS and every client needs a password.
+    /// The node's TLS keys and its list of users. With them, every connection has TLS and every client needs a
+    /// password.
     pub identity: Option<Arc<Identity>>,
-    /// Whether the node may listen beyond loopback without keys.
+    /// Whether the node may listen beyond loopback without TLS and passwords.
     pub insecure: bool,
     /// The limits on a follower's clients.
     pub limits: ClientLimits,

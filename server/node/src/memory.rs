@@ -85,7 +85,7 @@ pub struct StoreBudget {
 impl LeaderBudget {
     /// Divides `setting`. Every part has a minimum size, so the parts add up to more than a setting below 256 MiB.
     pub fn new(setting: usize, available: usize) -> LeaderBudget {
-        // A miss needs a second read of the disk if the indexes do not fit, so a small node serves them first.
+        // A miss needs a second read of the disk if the indexes do not fit, so a small node gives them memory first.
         let blocks = (setting / 2).clamp(16 * MIB, 64 * MIB).max(setting / 8);
         let write_buffer = (setting / 12).clamp(16 * MIB, 128 * MIB);
         let replay = (setting / 16).max(8 * MIB);

@@ -3,7 +3,8 @@
 
 use std::time::{Duration, Instant};
 
-/// The limit for a step that reads wait for. It is half of the 100 ms in which a page should be served.
+/// The limit for a step that reads wait for. It is half of the 100 ms in which all the reads of a web page should be
+/// served.
 const LIMIT_FOR_READS: Duration = Duration::from_millis(50);
 /// The limit for a step that only writes wait for, such as a sync. After a longer stall, followers may take the
 /// leader for failed.

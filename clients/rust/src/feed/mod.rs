@@ -25,11 +25,12 @@ use crate::pool::{ConnectionKind, Pool, info_field};
 use crate::reply::parse;
 
 const DEFAULT_PAGE_SIZE: usize = 1000;
-/// The follower would wait four seconds at most.
+/// The longest `BLOCK` time of one `XREAD`. A follower allows four seconds at most.
 const LONGEST_BLOCK: Duration = Duration::from_secs(3);
-/// A follower silently leaves out the shards that it cannot reach, so the reader moves on after this long.
+/// A follower silently leaves out the shards that it cannot reach, so the reader switches to another follower after
+/// this long.
 const FOLLOWER_PERIOD: Duration = Duration::from_secs(30);
-/// How many `XINFO` commands are in flight. At 64, a follower would hold up the whole connection.
+/// How many `XINFO` commands are in flight. With 64 unanswered, a follower would stop reading from the connection.
 const INFO_WINDOW: usize = 32;
 
 /// Where [`Client::changes`](crate::Client::changes) starts.

@@ -1,7 +1,8 @@
 //! Hedged reads: when a follower is slow, the client also asks another follower.
 //!
-//! Each id has one owning follower, and a page reads ids from several followers. So one stalled machine makes a large
-//! share of its region's pages late. But any follower can answer for any id, and machines rarely stall together.
+//! Each id has one owning follower, and rendering a web page reads ids from several followers. So one stalled machine
+//! makes a large share of its region's pages late. But any follower can answer for any id, and machines rarely stall
+//! together.
 //!
 //! - The [`Monitor`] detects a follower whose reply has been outstanding for 20 ms. The reads that wait for it are
 //!   then also sent to a second follower, and the first answer wins. New commands avoid the slow follower until it

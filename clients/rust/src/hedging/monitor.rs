@@ -10,10 +10,11 @@ pub const TICK: Duration = Duration::from_millis(5);
 /// A follower is late once a reply has been outstanding for this many whole ticks, so no read waits more than 25 ms
 /// to be hedged.
 const LATE_AFTER: usize = 4;
-/// A follower that has caught up is still avoided for a penalty, in ticks, which doubles with each ejection.
+/// A follower that has caught up is still avoided for a penalty, in ticks, which doubles each time that it is late
+/// again.
 const SHORTEST_PENALTY: u32 = 10;
 const LONGEST_PENALTY: u32 = 2000;
-/// A penalty reaches this after five ejections in a row. Such a follower is chronically slow.
+/// A penalty reaches this when a follower has been late five times in a row. Such a follower is chronically slow.
 const CHRONIC_PENALTY: u32 = 160;
 /// The next penalty halves after this many ticks of prompt service.
 const PENALTY_HALF_LIFE: u32 = 200;
@@ -170,7 +171,8 @@ impl Health {
         } else if !owes_old_reply {
             self.late_until.take_if(|until| now.replied >= *until);
         }
-        // If only tickets are open, a stalled follower looks the same as a slow leader. A ping tells them apart.
+        // If every unanswered command has been given a ticket, a stalled follower looks the same as a slow leader. A
+        // ping tells them apart.
         let awaits_only_tickets = oldest.is_awaited && now.is_awaited && now.sent == oldest.replied;
         self.advice.ping = becomes_late || awaits_only_tickets;
     }

@@ -4,8 +4,8 @@
 //! size, and evicts its lowest versions first.
 //!
 //! Versions never go back on one connection. So if the follower that gave the newest answer gives an older answer,
-//! that answer belongs to a read that was sent earlier. It only has to be as new as what other followers gave before.
-//! Discarding such answers made overloads worse.
+//! that answer belongs to a read that was sent earlier. Such an answer only has to be as new as what other followers
+//! gave before. Discarding it would cause a needless retry, which makes an overload worse.
 //!
 //! An absent object has no version. If the client has returned the object before, then "absent" may mean a later
 //! delete, or a follower that has not yet seen the object's creation. So only the follower that returned the object
@@ -21,8 +21,8 @@ pub const RETRIES_BEFORE_FRESH: u8 = 2;
 /// A set-associative table of 16,384 items' versions, which takes 384 KiB.
 pub struct Versions {
     buckets: Box<[Bucket; BUCKETS]>,
-    /// Each entry's state before its current follower took over. Few answers need it, so it is kept out of the
-    /// buckets.
+    /// For each entry, the newest state that other followers had given before the follower that it now names. Few
+    /// answers need it, so it is kept out of the buckets.
     inherited: Vec<[u64; WAYS]>,
 }
 
@@ -41,7 +41,7 @@ struct Entry {
 /// The error for an answer that may be older than an answer already returned.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Older {
-    /// The follower that gave the newer answer.
+    /// The number of the follower that gave the newer answer.
     pub follower: u16,
 }
 

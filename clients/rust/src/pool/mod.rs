@@ -39,8 +39,8 @@ use crate::error::{Error, Result};
 use crate::graph::Id;
 use crate::hedging::{Budget, Counts, Versions};
 
-/// How a command is routed: to the follower `first` if that is given and healthy, and otherwise by the weights of
-/// `id`.
+/// How a command is routed: to the follower `first` if that is given and healthy, and otherwise by the followers'
+/// rendezvous-hashing weights for `id`.
 #[derive(Clone, Copy)]
 pub struct Target {
     pub id: Id,
@@ -62,7 +62,8 @@ pub struct Pool {
     seeds: Vec<Dialer>,
     retry_for: Duration,
     spreads_hot_ids: bool,
-    /// If reads are gathered, the time from which the gathering periods are counted.
+    /// *Gathering* delays reads to the end of a short period, so that they share packets. The periods are counted from
+    /// this time. `None` turns gathering off.
     gathering_origin: Option<Instant>,
     /// Each batch in flight holds a clone, so the reference count is the number of batches plus one.
     batches: Arc<()>,
@@ -241,7 +242,8 @@ impl Region {
             .any(|(at, follower)| at != except && follower.activity.is_shedding())
     }
 
-    /// Picks a follower. In order of importance, it should not be suspect, not have been tried, and not be avoided.
+    /// Picks a follower. In order of importance, it should not be suspected of having failed, not have been tried, and
+    /// not be avoided for being slow.
     fn choose(&self, target: Target, tried: &[usize]) -> usize {
         let fitness = |at: usize| {
             let follower = &self.followers[at];

@@ -4,7 +4,7 @@
 pub enum Priority {
     /// The caller prefers a late answer to a refusal.
     None,
-    /// The caller gave a session, so a user is probably waiting for a page.
+    /// The caller gave a session, so a user is probably waiting for a web page.
     OfSession(u8),
     /// The caller has said that it prefers a refusal to a late answer.
     Chosen(u8),

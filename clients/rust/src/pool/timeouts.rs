@@ -17,7 +17,7 @@ pub const INITIAL_BACKOFF: Duration = Duration::from_millis(5);
 /// The longest delay between two attempts.
 pub const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
-/// How often a suspect follower is pinged.
+/// How often a follower that is suspected of having failed is pinged.
 pub const PROBE_EVERY: Duration = Duration::from_millis(500);
 
 /// How often the region's followers and their slots are fetched again.

@@ -72,7 +72,7 @@ impl<'a, B> Read<'a, B> {
     }
 
     /// Sets the priority, which must be below [`PRIORITIES`](crate::PRIORITIES). Under overload, reads with the
-    /// lowest priorities are refused first, and are not retried. Give all of a page's reads the same priority, so
+    /// lowest priorities are refused first, and are not retried. Give all of a web page's reads the same priority, so
     /// that a page is either served completely or refused.
     ///
     /// By default a read has its session's priority. If such a read is refused, it is retried at another follower,

@@ -1,4 +1,4 @@
-//! Splits a batch into `READ` commands, keeping the queries of one object or list together.
+//! Splits a batch into `READ` commands, keeping together the queries of each *subject*, which is one object or list.
 
 use redis::Value;
 

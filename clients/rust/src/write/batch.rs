@@ -72,7 +72,8 @@ async fn adopt_tokens(pool: &Pool, session: &mut Session, tokens: Vec<String>) {
     if tokens.is_empty() {
         return;
     }
-    // Joined tokens cover the same writes. They stay if no follower answers, so that the results are not lost.
+    // The concatenated tokens are longer than the merged token, but cover the same writes. The session keeps them if no
+    // follower answers.
     session.token = tokens.join(".");
     if tokens.len() > 1 {
         let mut command = redis::cmd("SESSION.MERGE");

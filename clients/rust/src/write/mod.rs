@@ -61,7 +61,8 @@ impl<'a, V> Write<'a, V> {
         self.option("PRIORITY", priority)
     }
 
-    /// Hands the write over to a block or a batch. Those advance one session, so the write's own would be left behind.
+    /// Hands the write over to a block or a batch. A block or batch updates only the session that it is sent with, so a
+    /// write that has its own session is refused.
     fn into_pending(self) -> Result<PendingWrite> {
         if self.session.is_some() {
             return Err(Error::Invalid("pass the session to `commit` or `send`, not to each write".into()));

@@ -6,7 +6,7 @@ use liana_model::Millis;
 
 use crate::job::ReadJob;
 
-/// The smallest read takes a leader about as long as this many bytes of a large read.
+/// Costs are counted in bytes of answer. Even the smallest read takes a leader as long as sending this many.
 pub(super) const MIN_COST: usize = 4 << 10;
 
 /// What a new flow's reads are assumed to cost.
@@ -21,8 +21,8 @@ const MIN_SHARE: usize = 8 * MIN_COST;
 /// Each answer moves the estimate of a flow's cost by this fraction of the difference.
 const COST_WEIGHT: usize = 16;
 
-/// While a flow is calibrating, each answer divides the estimate by at least this, and leaves it at most this
-/// many times the answer's own cost.
+/// A new flow is *calibrating* until its estimate has fallen to what its reads really cost. Meanwhile each
+/// answer divides the estimate by at least this, and leaves it at most this many times the answer's own cost.
 const CALIBRATION_FACTOR: usize = 4;
 
 /// A flow with a shorter queue than this is served before the others, and may have this many small reads at

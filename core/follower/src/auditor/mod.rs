@@ -1,9 +1,9 @@
 //! Continually compares a sample of the cache's entries with the leaders' data.
 //!
-//! The auditor requests an ordinary fill of an item that is already cached. The fill and the cache are both
-//! true at the point of the stream where the fill arrives, so they must agree however fast the item is
-//! changing. No race can explain a difference: each one is a bug or bad memory. The fill then replaces the
-//! entry, as any fill does, which repairs it.
+//! The auditor requests an ordinary fill of an item that is already cached. The fill and the cache both give
+//! the item's state at the point of the stream where the fill arrives, so they must agree however fast the
+//! item is changing. No race can explain a difference: each one is a bug or bad memory. The fill then
+//! replaces the entry, as any fill does, which repairs it.
 
 use liana_model::list::List;
 use liana_model::{Key, Millis, Now, ShardId};

@@ -43,7 +43,8 @@ fn write_streams(
     Ok(())
 }
 
-/// Some clients take the fields by their position, so those that mean nothing here are still present, as 0.
+/// Some clients read the fields by their index, so the Redis fields that Liana does not have are still
+/// present, as 0.
 fn write_info(reply: &mut Reply, stream: &Stream, catalog: &Catalog) -> Result<(), Error> {
     let info = stream.info.expect("the stream has been reached");
     let first = stream.entries.first();

@@ -73,7 +73,8 @@ pub(crate) struct ReadJob {
     pub protocol: Protocol,
     pub shard: ShardId,
     pub key: Key,
-    /// Each query, with the pending reply that it fills. A check of the catalog has no parts.
+    /// A *part* is one query, with the pending reply that it fills. A read that only refreshes the catalog
+    /// has no parts.
     pub parts: SmallVec<[(ReplyId, Query); 1]>,
     pub required: RequiredFreshness,
     /// The newest version of the item that the connection had seen. The answer must not be older.
@@ -166,7 +167,7 @@ pub(crate) struct PendingWrite {
 pub(crate) struct CommittedBlock {
     pub write: PendingWrite,
     pub receipt: BlockReceipt,
-    /// The watermarks that belong to the partitions which the block has not left yet.
+    /// For each shard in which the block is not yet known to be visible, the watermark at which it will be.
     pub awaited: Vec<(ShardId, Version)>,
 }
 
@@ -253,8 +254,8 @@ pub(crate) enum AnswerContent {
     /// One of the connection's reads has waited this long for admission, behind the connection's own earlier
     /// reads.
     Queued(Millis),
-    /// A check of the catalog has ended. On success, the catalog has every type that was defined before the
-    /// check began.
+    /// A check of the catalog, which is a `FRESH` read of it, has ended. On success, the catalog has every
+    /// type that was defined before the check began.
     Catalog(Result<(), Error>),
 }
 

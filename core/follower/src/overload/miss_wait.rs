@@ -8,7 +8,7 @@ use liana_model::{Millis, Now};
 /// Each answer moves the mean by this fraction of the difference.
 const SMOOTHING: f32 = 32.0;
 
-/// An exponentially weighted mean, which lapses when answers stop.
+/// An exponentially weighted mean, which expires when answers stop.
 #[derive(Clone, Copy, Default)]
 pub struct MissWait {
     mean: f32,
@@ -27,8 +27,8 @@ impl MissWait {
     pub fn note(&mut self, wait: Millis, is_local: bool, still_waiting: usize, now: Now) {
         let few = if is_local { MissWait::FEW } else { MissWait::FEW_REMOTE };
         let wait = if still_waiting < few { 0.0 } else { wait as f32 };
-        // Shedding stops the misses that would bring an old mean down, so a mean that has lapsed must not
-        // come back.
+        // Shedding stops the misses that would bring an old mean down, so a mean that has expired must not be
+        // used again.
         let mean = self.current(now);
         *self = MissWait { mean: mean + (wait - mean) / SMOOTHING, noted_at: now.steady };
     }

@@ -1,15 +1,15 @@
 //! Decides when to shed load, and which commands to refuse.
 //!
-//! # When
+//! # When to shed
 //!
 //! A long queue alone is no reason to shed: a client that pipelines a million commands makes one, and wants
 //! every answer. But a queue that *stays* long means that more is arriving than can ever be served. From then
-//! on only a short queue is allowed, because a late answer is of no more use to a page than no answer. This
-//! is the idea of CoDel.
+//! on only a short queue is allowed, because a late answer is of no more use than no answer to an application
+//! that is rendering a web page. This is the idea of CoDel.
 //!
-//! # What
+//! # Which commands to refuse
 //!
-//! A page needs all of its reads, so refusing a random half of the reads would spoil nearly every page.
+//! A web page needs all of its reads, so refusing a random half of the reads would spoil nearly every page.
 //! Instead, a [`PriorityThreshold`] rises until the queue is short, and the commands with a priority below it
 //! are refused. A client gives all the reads of one page the same priority. A command that names no priority
 //! gets its connection's, which is drawn at random, so a page that stays on one connection is also served or
@@ -18,7 +18,7 @@
 //! Below a threshold, a read is refused if it needs a leader. A read that the cache could answer is refused
 //! only while the thread itself is saturated. A write is refused only while reads are being refused.
 //!
-//! # Whose
+//! # Whose commands to refuse
 //!
 //! A wait is charged to whoever causes it. Connections are served round-robin, both by the thread and at the
 //! [leaders](crate::admission), so a command's wait has two parts:
@@ -51,7 +51,7 @@ use crate::job::ClientId;
 /// The thread is saturated if commands wait this long for it.
 const SATURATED_WAIT: Millis = 5;
 /// Backlogged connections fill every iteration and every admission window, which can add this much to the
-/// common wait. Only those connections are shed for it.
+/// common wait. That part of the wait sheds only the backlogged connections' commands.
 const BACKLOG_COST: Millis = 80;
 /// How often the thresholds are adjusted.
 const STEP_EVERY: Millis = 10;
@@ -67,7 +67,7 @@ const WITHOUT_PRIORITY: SheddingPolicy =
     SheddingPolicy { start_wait: 150, start_after: 2000, max_dip: 700, target_wait: 18 };
 /// The two policies above must tolerate the common wait at the highest sustainable load, or shedding would
 /// never end at that load. A connection's own threshold falls whenever its backlog is gone, so its target can
-/// be lower, which leaves a page time for its other rounds.
+/// be lower, which leaves time for a web page's other rounds of reads.
 const OWN_BACKLOG: SheddingPolicy = SheddingPolicy { target_wait: 10, ..WITH_PRIORITY };
 /// One adjustment covers at most this much time, so that a stall cannot move a threshold in a single jump.
 const MAX_STEP: Millis = 5 * STEP_EVERY;

@@ -19,7 +19,8 @@ use crate::shared::{Gauge, Shared, Usage};
 const FLOOR_ONE_IN: usize = 8;
 /// A limit that is within this fraction of an equal share of its target is left alone.
 const TOLERANCE_ONE_IN: usize = 64;
-/// The most bytes that are evicted in one tick, which bounds how long the view is withdrawn.
+/// The most bytes that are evicted in one tick, which bounds how long sessions cannot read this partition's
+/// cache.
 const MAX_STEP: usize = 2 << 20;
 
 /// Tracks one partition's demand for memory.

@@ -23,9 +23,9 @@
 //! - **Jobs and answers.** A job goes to the partition of its shard, and an answer to the thread of its
 //!   session. The caller's queues must keep the order of each sender. Every promise about order concerns one
 //!   shard, so no more is needed.
-//! - **Connections to leaders.** One [`Dispatcher`] holds the node's real connections, and gossips. It passes
-//!   [`Input`] to each partition, and collects each partition's [`Output`]. So a follower has one connection
-//!   to a leader, however many threads it has.
+//! - **Connections to leaders.** One [`Dispatcher`] holds the node's real connections, and handles the gossip
+//!   on them. It passes [`Input`] to each partition, and collects each partition's [`Output`]. So a follower
+//!   has one connection to a leader, however many threads it has.
 //! - **A write with an inverse** concerns two shards. The partition of the ordering shard sends it, after
 //!   checking the [`RouteStatus`](crate::shared::RouteStatus) that the other shard's owner publishes. Once
 //!   the write is visible in the first shard, it passes as a job to the other partition, which acknowledges

@@ -6,8 +6,9 @@
 //! one. One barrier serves all the reads that arrived before it was sent.
 //!
 //! A barrier covers every acknowledged write that the shard has, so it meets any requirement. That matters
-//! for the token of a write that a recovery has lost: if a clock was wrong, its version may lie minutes ahead
-//! of the new history. So a read whose version is overdue asks for a barrier too.
+//! for the token of a write that a recovery has lost: if a clock was wrong, the token's version may lie
+//! minutes ahead of the new history's versions. So a read that has waited long for its token's version asks
+//! for a barrier too.
 
 use liana_model::command::Command;
 use liana_model::{Millis, Now, ShardId, Version, Watermark};

@@ -57,7 +57,7 @@ impl Misses {
         if let Some(source) = hedge.source {
             self.hedges.leaders.note_lost_race(source);
         }
-        let state = ItemState { bytes, true_at: hedge.version_of(bytes, &answer).max(hedge.from) };
+        let state = ItemState { bytes, as_of: hedge.version_of(bytes, &answer).max(hedge.from) };
         read.answer_from_second_copy(state, &answer.states, context);
     }
 

@@ -11,14 +11,15 @@
 //! The second copy's answer does not come on the stream, so it is never cached, and it is used only if the
 //! stream could have given it.
 //!
-//! 1. The hedge names the follower's position, and the second copy answers only if it has passed through that
-//!    position.
+//! 1. The hedge names the follower's position in the shard's log, and the second copy answers only if it has
+//!    passed through that position.
 //! 2. So the answer is true from the item's own version until some version at or above that position.
 //! 3. If the item's version is not above the follower's watermark, the answer was therefore true at a
 //!    watermark that the follower had while the read waited.
 //!
 //! An absent object has no version and may have just been deleted, so it counts as the second copy's
-//! watermark. Any newer answer is dropped, because a later read from the stream could go back from it.
+//! watermark. Any newer answer is dropped, because a later read from the stream could return an older
+//! version.
 
 use std::collections::BTreeMap;
 
@@ -65,7 +66,7 @@ pub(super) enum WaitingAt {
 }
 
 impl SentHedge {
-    /// An absent object counts as the second copy's watermark.
+    /// The item's version. An absent object has none, so the second copy's watermark is used in its place.
     pub(super) fn version_of(&self, state: &[u8], answer: &HedgeAnswer) -> Version {
         SeenVersion::in_state(self.shard, self.key, state, answer.watermark).version
     }

@@ -9,8 +9,8 @@ const MISSES_PER_HEDGE: u32 = 20;
 /// has left it.
 const BURST: u32 = 4096;
 
-/// A leader is slow in a period if more than a tenth of its misses were overdue, and the second copy won most
-/// of the races.
+/// A leader is slow in a period if more than a tenth of its misses were overdue, and the second copy answered
+/// most of the hedged ones first.
 const PERIOD: Millis = 250;
 /// A leader *stays slow* after this many slow periods in a row. A single stall of one period cannot cause
 /// that.

@@ -1,8 +1,8 @@
 //! Gets from the leaders what the cache lacks.
 //!
 //! All the reads of one item share one *fetch*, so a hot item that is missing costs its leader one read.
-//! Sharing is safe for any read whose freshness has been checked, because a fill is true at the point of the
-//! stream where it arrives, however long ago it was requested.
+//! Sharing is safe for any read whose freshness has been checked, because a fill gives the item's state at
+//! the point of the stream where it arrives, however long ago it was requested.
 //!
 //! Links that lie too deep in a list to be cached are requested by [uncached
 //! queries](super::uncached_queries).
@@ -53,8 +53,8 @@ pub struct Misses {
     pub(super) fetches: Map<Key, Fetch>,
     /// Keyed by request number.
     pub(super) uncached_queries: BTreeMap<u64, UncachedQuery>,
-    /// The reads that wait for the next tick, because the iteration's budget for answers was spent or their
-    /// stream is not current.
+    /// The reads that wait for the next tick, because the iteration had reached its limit on bytes of
+    /// replies, or their stream is not current.
     deferred: Vec<ReadJob>,
     /// How many readers all the fetches have.
     waiting: usize,
@@ -91,7 +91,7 @@ impl Misses {
         match view.cache.get(read.shard, read.key) {
             Some(bytes) => self.answer_or_fetch_more(
                 read,
-                ItemState { bytes, true_at: shard.watermark.version },
+                ItemState { bytes, as_of: shard.watermark.version },
                 None,
                 context,
             ),
@@ -175,8 +175,8 @@ impl Misses {
         }
     }
 
-    /// The source is behind what the connection has seen of the item, so only an entry from before the
-    /// fallback can answer.
+    /// The source is behind what the connection has seen of the item, so only an entry that was cached before
+    /// the fallback can answer.
     #[cold]
     fn answer_newer_or_refuse(
         &mut self,
@@ -279,7 +279,8 @@ impl Misses {
     }
 }
 
-/// The depth of a fill that would answer every part of the read, or `None` if no fill would.
+/// The depth of a fill (its number of links) that would answer every query of the read, or `None` if no fill
+/// would.
 fn depth(read: &ReadJob, known: Option<&List>) -> Option<u64> {
     let mut unanswered =
         read.parts.iter().filter(|(_, query)| known.is_none_or(|list| query.select(list).is_none()));
@@ -294,6 +295,6 @@ fn entry_from_before_fallback<'a>(
     view: &'a PartitionView,
 ) -> Option<ItemState<'a>> {
     let state = view.state_before_fallback(read.shard, read.key)?;
-    fail::fail_point!("old-entry-after-fallback", |_| Some(ItemState { true_at: least, ..state }));
-    if state.true_at >= least { Some(state) } else { None }
+    fail::fail_point!("old-entry-after-fallback", |_| Some(ItemState { as_of: least, ..state }));
+    if state.as_of >= least { Some(state) } else { None }
 }

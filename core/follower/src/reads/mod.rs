@@ -22,6 +22,9 @@
 //!    is silent, new misses are *diverted*: they go to the second copy first.
 //! 6. [`replies`] checks that the answer is no older than what the connection has seen, and encodes it.
 //!
+//! One command may make several queries of the same item, such as a list's count and its links. Those queries
+//! are the *parts* of one read.
+//!
 //! A miss survives a change of source: it is sent again on the new stream, or starts again at step 1 after a
 //! fallback. Every queue is bounded, and every read fails at its deadline.
 

@@ -19,7 +19,7 @@ use crate::job::{ReadJob, ReplyBytes};
 
 /// A remote leader's pages grow by one local page for each multiple of this many milliseconds in the round
 /// trip.
-const ROOM_TIME: u64 = 4;
+const ROUND_TRIP_PER_PAGE: u64 = 4;
 /// Pages double in size each time that the leader has spent this long on them, so that a slow leader still
 /// finishes in time.
 const DOUBLING_TIME: Millis = 400;
@@ -36,7 +36,7 @@ pub struct Pages {
     version: Version,
     /// The size of the links so far.
     bytes: usize,
-    /// The finished replies to the first parts of the read.
+    /// The finished replies to the first parts (queries) of the read.
     replies: Vec<ReplyBytes>,
     /// The next part, if its answer was truncated.
     unfinished: Option<Unfinished>,
@@ -63,8 +63,8 @@ impl Pages {
     }
 
     /// The most bytes that the next page may have.
-    pub fn room(&self, page_bytes: usize, round_trip: u64) -> usize {
-        let first = page_bytes * (1 + round_trip / ROOM_TIME) as usize;
+    pub fn next_page_limit(&self, page_bytes: usize, round_trip: u64) -> usize {
+        let first = page_bytes * (1 + round_trip / ROUND_TRIP_PER_PAGE) as usize;
         // The first page is small, because many queries may be sent at once before any is known to be large.
         let first = if self.bytes == 0 && self.restarts == 0 { first / 4 } else { first };
         let doublings = 2 * self.restarts + (self.taken / DOUBLING_TIME) as u32;

@@ -26,8 +26,8 @@ pub enum Origin {
 }
 
 impl ReadJob {
-    /// Answers every part from `state`. Returns false, and answers none, if the state holds too few of the
-    /// list's links.
+    /// Answers every part (query) of the read from `state`. Returns false, and answers none, if the state
+    /// holds too few of the list's links.
     pub fn answer_from(&self, state: ItemState, origin: Origin, context: &mut PartitionContext) -> bool {
         if self.parts.len() > 1 && state.bytes.len() > LARGE_ANSWER {
             return self.answer_sharing_replies(state, origin, context);
@@ -122,8 +122,8 @@ impl ReadJob {
         }
     }
 
-    /// Answers each part with `reply_to`, or refuses the read if `state` would take its connection back.
-    /// Returns false, and answers nothing, if `reply_to` has no reply for some part.
+    /// Answers each part with `reply_to`, or refuses the read if `state` is older than what its connection
+    /// has seen. Returns false, and answers nothing, if `reply_to` has no reply for some part.
     fn answer_with(
         &self,
         state: ItemState,
@@ -134,8 +134,8 @@ impl ReadJob {
     ) -> bool {
         let mark = context.answers.len();
         let mut size = 0;
-        let seen = SeenVersion::in_state(self.shard, self.key, state.bytes, state.true_at);
-        if self.seen.version > state.true_at && !(seen.is_absent && self.seen.is_absent) {
+        let seen = SeenVersion::in_state(self.shard, self.key, state.bytes, state.as_of);
+        if self.seen.version > state.as_of && !(seen.is_absent && self.seen.is_absent) {
             self.refuse_older(context);
             return true;
         }

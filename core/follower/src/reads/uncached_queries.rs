@@ -26,7 +26,7 @@ impl Misses {
         request: u64,
         states: &[Bytes],
         is_truncated: bool,
-        true_at: Version,
+        as_of: Version,
         context: &mut PartitionContext,
     ) -> Option<Millis> {
         let UncachedQuery { read, asked_at, mut pages, .. } = self.uncached_queries.remove(&request)?;
@@ -34,7 +34,7 @@ impl Misses {
         let was_unfinished = pages.bytes() > 0;
         match pages.add(&read, states, is_truncated, context.now.since(asked_at)) {
             Paging::Done(replies) => {
-                read.answer_each(replies, ItemState { bytes: &states[0], true_at }, context)
+                read.answer_each(replies, ItemState { bytes: &states[0], as_of }, context)
             }
             Paging::More => {
                 context.admission.note_cost(&read, pages.bytes());
@@ -78,7 +78,7 @@ impl Misses {
     fn has_room_for_page(&self, pages: &Pages, context: &PartitionContext) -> bool {
         let others = || self.uncached_queries.values().filter(|query| query.pages.bytes() > 0);
         let bytes = |query: &UncachedQuery| match query.status {
-            RequestStatus::Sent => query.pages.bytes() + page_room(&query.read, &query.pages, context),
+            RequestStatus::Sent => query.pages.bytes() + page_limit(&query.read, &query.pages, context),
             _ => query.pages.bytes(),
         };
         pages.bytes() == 0
@@ -109,12 +109,12 @@ impl Misses {
     }
 }
 
-fn page_room(read: &ReadJob, pages: &Pages, context: &PartitionContext) -> usize {
-    pages.room(context.shared.settings.page_bytes, context.source(read.shard).round_trip())
+fn page_limit(read: &ReadJob, pages: &Pages, context: &PartitionContext) -> usize {
+    pages.next_page_limit(context.shared.settings.page_bytes, context.source(read.shard).round_trip())
 }
 
 fn send_query(request: u64, read: &ReadJob, pages: &Pages, context: &mut PartitionContext) -> RequestStatus {
-    let room = page_room(read, pages, context) as u32;
+    let room = page_limit(read, pages, context) as u32;
     send(
         read.shard,
         &Message::Query { request, key: read.key, queries: pages.queries(read), max_bytes: room },

@@ -76,7 +76,7 @@ struct UnansweredWrite {
     kind: WriteKind,
     /// The write's shard and its [`WriteJob::chain`].
     path: (ShardId, ReplyId),
-    /// On how many of its subjects the write must still wait.
+    /// How many of the write's subjects have an earlier write that it must still wait for.
     obstacles: usize,
     /// The job, for as long as there are obstacles.
     held: Option<Box<WriteJob>>,

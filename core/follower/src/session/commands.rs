@@ -120,8 +120,8 @@ impl Session {
                 _ = self.reply().error(&too_busy())
             }
             Ok(Request::Write(request)) => {
-                let is_own = request.session.is_none();
-                self.submit_write(request, is_own, view, thread)
+                let blocks_later_reads = request.session.is_none();
+                self.submit_write(request, blocks_later_reads, view, thread)
             }
             Ok(Request::Feed(request)) => return self.read_feed(*request, thread),
             Ok(Request::Scan(request)) => self.scan(*request, thread),

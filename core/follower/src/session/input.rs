@@ -43,11 +43,11 @@ impl Session {
             self.arrived_at = self.arrived_at.max(piece.arrived_at);
             // A finished check of the catalog is reused where it can be. With a new check for each piece, a
             // long pipeline would fall ever further behind.
-            let check_stands = match self.catalog_check {
+            let check_is_reusable = match self.catalog_check {
                 CatalogCheck::Done(Err(_)) => thread.now.since(self.arrived_at) >= READ_TIMEOUT,
                 _ => piece.is_checked,
             };
-            if !check_stands {
+            if !check_is_reusable {
                 self.catalog_check.outdate();
             }
             self.take_input(&piece.bytes, view, thread);

@@ -18,8 +18,9 @@ use super::thread_state::ThreadState;
 use super::writes::place;
 use crate::shared::NodeView;
 
-/// A push must not land inside an array. So on a connection with tickets, a block of reads is answered without a pause,
-/// and may be only as large as one `READ`.
+/// The RESP3 push that answers a ticket must not be sent in the middle of the array that `EXEC` returns. So
+/// on a connection with tickets, a block of reads is answered without a pause, and may be only as large as
+/// one `READ`.
 const MAX_ITEMS_WITH_TICKETS: usize = 1000;
 
 /// A connection's open block, if it has one.
@@ -183,11 +184,11 @@ impl Session {
     }
 
     fn submit_block(&mut self, writes: BlockBuilder, view: &NodeView, thread: &mut ThreadState) {
-        let is_own = writes.has_write_without_session();
+        let blocks_later_reads = writes.has_write_without_session();
         match writes.finish(view.topology(), |placement, once| place(placement, once, view, thread)) {
             Err(reason) => self.abort_block(reason),
             Ok(request) if self.sheds_write(&request, thread) => _ = self.reply().error(&too_busy()),
-            Ok(request) => self.submit_write(Box::new(request), is_own, view, thread),
+            Ok(request) => self.submit_write(Box::new(request), blocks_later_reads, view, thread),
         }
     }
 

@@ -16,7 +16,8 @@ const MAX_PIECES: usize = 256;
 /// Input that arrived at about the same time.
 pub struct Piece {
     pub arrived_at: Millis,
-    /// All of the piece had arrived when the last check of the catalog began, so that check covers it.
+    /// All of the piece had arrived when the last check of the catalog began, so the piece's commands need no
+    /// new check.
     pub is_checked: bool,
     pub bytes: Vec<u8>,
 }

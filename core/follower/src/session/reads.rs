@@ -3,13 +3,13 @@
 //! 1. Reads are parsed into a [batch](super::batch), so that their cache lookups overlap in memory.
 //! 2. For each item, the session checks the shard's watermark against the read's token and other options.
 //! 3. It encodes the cached entry straight into the reply buffer.
-//! 4. If the entry's version is not yet stable, it records the version, so that a fallback cannot take the
-//!    connection back.
+//! 4. If the entry's version is not yet stable, it records the version, so that the connection is not shown
+//!    an older version after a fallback.
 //!
 //! An item that fails any check is *deferred*: it gets a pending reply, and becomes a job for its partition.
-//! That happens if it is not cached, if the watermark is too old, if its partition's view is withdrawn, or if
-//! the connection has an unanswered write. The partition may well answer it from the cache a moment later.
-//! See [`crate::reads`].
+//! That happens if it is not cached, if the watermark is too old, if its partition's view is *withdrawn*
+//! (locked for a change), or if the connection has an unanswered write. The partition may well answer it from
+//! the cache a moment later. See [`crate::reads`].
 
 use liana_model::token::Token;
 use liana_model::{Key, Now, ShardId, Version};

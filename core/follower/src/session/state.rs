@@ -21,7 +21,7 @@ const READ_AHEAD: usize = 8 << 20;
 /// replies.
 pub(super) const FEW_COMMANDS: usize = 64 << 10;
 /// How many bytes of replies are prepared for a client that has finished sending, before its session pauses.
-const KEPT_READY: usize = 1 << 20;
+const MAX_UNSENT_AFTER_INPUT: usize = 1 << 20;
 
 /// The state of the `FRESH` read that confirms that a link type is undefined.
 pub(super) enum CatalogCheck {
@@ -170,7 +170,7 @@ impl Session {
     pub(super) fn has_too_much_unsent(&self) -> bool {
         let unsent = self.output.bytes();
         unsent > self.size_limits.replies / 3
-            || (unsent > KEPT_READY && !self.still_sending && self.output.pending_replies() == 0)
+            || (unsent > MAX_UNSENT_AFTER_INPUT && !self.still_sending && self.output.pending_replies() == 0)
     }
 
     /// Whether a command is waiting. A paused session needs [`Session::resume`] after each send, each answer

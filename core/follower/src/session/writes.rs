@@ -24,18 +24,18 @@ impl Session {
         is_shed
     }
 
-    /// `is_own` says whether the connection's later reads without `SESSION` must see the write.
+    /// `blocks_later_reads` says whether the connection's later reads without `SESSION` must see the write.
     pub(super) fn submit_write(
         &mut self,
         request: Box<WriteRequest>,
-        is_own: bool,
+        blocks_later_reads: bool,
         view: &NodeView,
         thread: &mut ThreadState,
     ) {
         let reply_id = self.output.reserve_for_write(request.operation.size());
         if matches!(request.operation, Operation::Define { .. }) {
             self.defines.insert(reply_id);
-        } else if is_own {
+        } else if blocks_later_reads {
             self.own_writes.insert(reply_id);
         }
         let (shard, inverse_shard) = match view.topology().shards_for(&request.operation) {

@@ -5,7 +5,7 @@
 //! connection that falls silent is closed. So each leader tells its followers which followers are connected
 //! to it, whenever that changes. A follower counts as working while any of this follower's leaders reports
 //! it, so the loss of one leader or one connection moves no slot. A follower that has lost all of its leaders
-//! keeps its last opinion.
+//! keeps the last set that it knew.
 //!
 //! Followers may disagree for a while. That costs only a few misses, since any follower can answer for any
 //! id.

@@ -26,8 +26,8 @@ impl PartitionLayout {
         let partitions = partitions.min(useful).max(1);
         // Each round starts one partition further on, because the shards of one region or leader are often
         // every nth shard.
-        let deal = |shard: usize| ((shard + shard / partitions) % partitions) as u16;
-        PartitionLayout { partitions, partition_of: (0..topology.shards().len()).map(deal).collect() }
+        let assign = |shard: usize| ((shard + shard / partitions) % partitions) as u16;
+        PartitionLayout { partitions, partition_of: (0..topology.shards().len()).map(assign).collect() }
     }
 
     /// Creates a layout from the partition of each shard, in the order of the shards.

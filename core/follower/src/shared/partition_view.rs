@@ -35,12 +35,12 @@ pub struct PartitionView {
     before_fallback: Vec<StreamedVersions>,
 }
 
-/// An item's state, and a version of its shard at which that state is true.
+/// An item's state, and a version of its shard at which the item had that state.
 #[derive(Clone, Copy)]
 pub struct ItemState<'a> {
     pub bytes: &'a [u8],
     /// An absent object has no version of its own, so its connection records this one.
-    pub true_at: Version,
+    pub as_of: Version,
 }
 
 /// The versions above `after`, up to and including `through`.
@@ -186,7 +186,7 @@ impl PartitionView {
         let version = SeenVersion::in_state(shard, key, bytes, 0).version;
         let StreamedVersions { after, through } = self.before_fallback[usize::from(shard)];
         let is_newer = version > after.max(self.watermark(shard).version) && version <= through;
-        if is_newer { Some(ItemState { bytes, true_at: version }) } else { None }
+        if is_newer { Some(ItemState { bytes, as_of: version }) } else { None }
     }
 
     pub(crate) fn subscriptions(&self, shard: ShardId) -> &Subscriptions {

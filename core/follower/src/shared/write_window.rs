@@ -82,8 +82,9 @@ impl WriteWindow {
         if now < self.has_few_bytes_until.load(Relaxed) { QUEUE_BYTES_AFTER_SLOW_MISS } else { QUEUE_BYTES }
     }
 
-    /// How many writes one shard may have in flight: an equal share of the window, or all that the `others`
-    /// leave if that is more. Traffic is uneven, and one hot list can put half of it on one shard.
+    /// How many writes one shard may have in flight: an equal share of the window, or the window minus the
+    /// `others` (other shards' writes in flight) if that is more. Traffic is uneven, and one hot list can put
+    /// half of it on one shard.
     pub fn room(&self, queues: usize, others: usize) -> usize {
         let size = self.size.load(Relaxed) / QUARTERS;
         size.div_ceil(queues.max(1)).max(size.saturating_sub(others))

@@ -12,8 +12,9 @@ impl Source {
     /// The period in which reads must wait for a better stream, unless a later heartbeat changes it. It is
     /// usually empty.
     ///
-    /// The period begins shortly before promise 4 would forbid serving the stale cache. It ends when the
-    /// follower would conclude that its region is cut off, because promise 7 then requires an answer.
+    /// The period begins shortly before promise 4 (convergence within five seconds) would forbid serving the
+    /// stale cache. It ends when the follower would conclude that its region is cut off, because such a
+    /// region must keep answering reads (promise 7).
     pub fn reads_held(&self) -> Range<Millis> {
         self.behind_since + HOLD_READS_AFTER..self.newer_seen_at.map_or(0, |at| at + FALL_BACK_AFTER)
     }

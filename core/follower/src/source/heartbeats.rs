@@ -144,7 +144,8 @@ impl Source {
         self.contact_at = self.contact_at.max(heartbeat.dated);
     }
 
-    /// Reminds a local replica that may not answer yet of the position that it last reported.
+    /// Reminds a restarted local replica, which is not yet allowed to answer reads, of the position that it
+    /// last reported.
     ///
     /// A replica syncs its log but not its commit index, so it restarts slightly behind its followers. If the
     /// region is cut off, only those followers can tell it what was committed, and so show that its disk is

@@ -2,7 +2,8 @@
 //!
 //! `docs/failover.md` describes the same mechanism for operators. A replica is *local* if it is in the
 //! follower's region, and *remote* otherwise. It is *current* if it has lately confirmed, with a majority,
-//! that it lacks no committed write.
+//! that it lacks no committed write. It *may answer* unless its data is in doubt, as after a restart with a
+//! disk that may be old.
 //!
 //! # Choosing a source
 //!
@@ -24,12 +25,12 @@
 //!
 //! 1. The local replica lags at version 100, so the follower moves to a remote replica and advances to 200.
 //! 2. The region is cut off. The local replica is the only one within reach, and it cannot catch up.
-//! 3. Promise 7 says that the region still answers reads. So after [`FALL_BACK_AFTER`] the follower *falls
-//!    back*: it invalidates the shard's entries, and opens the local stream at 100.
+//! 3. Promise 7 (`docs/promises.md`) says that the region still answers reads. So after [`FALL_BACK_AFTER`]
+//!    the follower *falls back*: it invalidates the shard's entries, and opens the local stream at 100.
 //!
-//! A connection that read an item at version 150 must not now be shown that item at 90 (promise 8). Each
-//! connection's [seen versions](seen_versions) prevent that, item by item. All other reads are answered from
-//! the local replica.
+//! A connection that read an item at version 150 must not now be shown that item at 90 (promise 8, monotonic
+//! reads). Each connection's [seen versions](seen_versions) prevent that, item by item. All other reads are
+//! answered from the local replica.
 
 mod health;
 mod heartbeats;
@@ -85,7 +86,8 @@ pub struct Source {
     /// In a small cluster, connections to remote leaders are kept open, so that a failover need not wait for
     /// one.
     keeps_remote_connections: bool,
-    /// A local replica that has stayed slow, and the time until which it ranks last among the local replicas.
+    /// A local replica that has stayed slow, and the time until which it is the least preferred local
+    /// replica.
     avoided: Option<(NodeId, Millis)>,
 
     stream: Stream,

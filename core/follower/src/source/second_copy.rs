@@ -1,4 +1,4 @@
-//! Ranks a shard's replicas, and names those that may be sent a hedge when the source is slow.
+//! Orders a shard's replicas by preference, and names those that may be sent a hedge when the source is slow.
 
 use liana_model::{NodeId, Now};
 
@@ -34,9 +34,9 @@ impl Source {
         }
     }
 
-    /// A lower rank is better. Of two regions that are equally far, the shard's home wins, because it saves
-    /// each write a hop.
-    pub(super) fn rank(&self, replica: &Replica, now: Now) -> impl Ord + use<> {
+    /// A replica with a lower key is a better source. Of two regions that are equally far, the shard's home
+    /// wins, because it saves each write a hop.
+    pub(super) fn preference_key(&self, replica: &Replica, now: Now) -> impl Ord + use<> {
         let is_avoided = self.avoided.is_some_and(|(node, until)| node == replica.node && now.steady < until);
         (replica.round_trip, replica.is_leaving, !replica.is_at_home, is_avoided, !replica.is_paired)
     }

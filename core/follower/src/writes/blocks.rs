@@ -15,7 +15,8 @@ use crate::job::{CommittedBlock, JobKind, PartitionJob, PendingWrite};
 use crate::shared::PartitionView;
 
 impl CommittedBlock {
-    /// Returns `None`, and answers `UNKNOWN`, if the receipt does not fit the block.
+    /// Returns `None`, and answers `UNKNOWN`, if the receipt (the block's results and versions) does not
+    /// match the block's writes.
     pub fn new(
         write: PendingWrite,
         receipt: BlockReceipt,

@@ -3,9 +3,9 @@
 //! 1. The write joins the [`WriteQueue`] of its shard.
 //! 2. It is proposed through the shard's [`Route`], as soon as the write window has room and the [order] of
 //!    its connection's writes allows.
-//! 3. The outcome comes back. After a temporary refusal, the write is held and sent again. If the route
-//!    breaks or the deadline passes first, the client is told `UNKNOWN`, and the follower never resends the
-//!    write.
+//! 3. The outcome comes back. For a committed write it is a *receipt*, with the write's result and versions.
+//!    After a temporary refusal, the write is held and sent again. If the route breaks or the deadline passes
+//!    first, the client is told `UNKNOWN`, and the follower never resends the write.
 //! 4. A committed write waits until this follower's own watermarks cover it, in its own shard and in the
 //!    shard of its inverse. Only then is it acknowledged.
 //!

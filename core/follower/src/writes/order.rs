@@ -28,8 +28,8 @@ use super::pending::OrderingKey;
 use crate::job::{ClientId, PendingWrite, ReplyId};
 use crate::source::Route;
 
-/// A merge can cost a thousand times its size, so one object has no more merges in flight than fit in one log
-/// entry.
+/// An `OBJ.MERGE` can cost a thousand times its size, so one object has no more merges in flight than fit in
+/// one log entry.
 const MAX_MERGES: usize = 1024;
 
 /// The held writes of one shard, and the routes of its writes in flight.

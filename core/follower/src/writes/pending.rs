@@ -24,7 +24,8 @@ pub enum OrderingKey {
     /// The link's two ids, lowest first. Type and direction are ignored, since an inverse or a change of type
     /// reaches other lists.
     Link(ClientId, Id, Id),
-    /// Blocks that the session has let go together, although they share an object or a link.
+    /// Blocks that share an object or a link, and that the session has submitted without waiting for each
+    /// other's replies.
     Chain(ClientId, ReplyId),
     /// A write that need not be ordered with any other.
     Unordered(ClientId, ReplyId),

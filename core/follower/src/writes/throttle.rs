@@ -1,9 +1,10 @@
 //! Slows down a connection whose writes cost far more than their size.
 //!
-//! A merge of a few bytes can rewrite a megabyte, and only the shard can tell. The shard refuses such writes
-//! once a log entry has used up its budget. If the follower resent them all at once, the leader would do
-//! little else. So after such a refusal, the connection may send only a few writes to that shard in each
-//! tick. That rate grows by half in each tick in which it is reached, and each refusal halves it.
+//! An `OBJ.MERGE` with a patch of a few bytes can rewrite an object of a megabyte, and only the shard knows
+//! the object's size. The shard refuses such writes once a log entry has reached its limit on such work. If
+//! the follower resent them all at once, the leader would do little else. So after such a refusal, the
+//! connection may send only a few writes to that shard in each tick. That rate grows by half in each tick in
+//! which it is reached, and each refusal halves it.
 
 use liana_model::Map;
 

@@ -107,8 +107,8 @@ impl WriteResult {
         (if self.result == 1 { StatusCode::CREATED } else { StatusCode::OK }, Json(self)).into_response()
     }
 
-    /// Responds to a write whose result says whether it found `what`. A 404 includes the token, which covers the
-    /// absence.
+    /// Responds to a write whose result says whether it found `what`. A 404 includes the token, so that later reads
+    /// with it also find the item absent.
     pub fn found_or_not(self, what: &str) -> Response {
         if self.result == 1 {
             return Json(self).into_response();

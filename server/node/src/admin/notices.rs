@@ -22,7 +22,7 @@ enum Need {
 }
 
 /// Logs each change in what the node needs. A standalone server passes its client address, so that the message can
-/// give the exact command, and can leave out voters.
+/// give the exact command, and need not mention voters.
 pub async fn log_needed_actions(metrics: Arc<Metrics>, standalone_address: Option<String>) {
     let (mut announced, mut previous) = (Need::Nothing, Need::Nothing);
     loop {
@@ -39,8 +39,8 @@ pub async fn log_needed_actions(metrics: Arc<Metrics>, standalone_address: Optio
 }
 
 fn need_of(role: Role, report: &Report, is_standalone: bool) -> Need {
-    // A leader keeps its histories in its replicas. A leader that is being removed gives them all away, and must not
-    // then advise the operator to bootstrap.
+    // Only its replicas tell a leader that the cluster has been bootstrapped. A leader that is being removed ends up
+    // with no replica, and must not then advise the operator to bootstrap.
     let needs_history = role == Role::Follower || !report.replicas.is_empty();
     if needs_history && !report.has_history {
         return Need::History;

@@ -142,7 +142,7 @@ impl DataFolder {
         for name in identity::FILES {
             if Identity::read_file(&self.path.join(name)).as_ref() != Some(identity) {
                 let written = self.write_durably(name, toml::to_string(identity)?.as_bytes());
-                // While one file is intact, a full disk must not keep the node from serving reads.
+                // While one of the two identity files is intact, a full disk must not keep the node from serving reads.
                 if Identity::read(&self.path).is_none() {
                     written?;
                 }

@@ -1,4 +1,4 @@
-//! Chooses how many threads read the store.
+//! Chooses the number of *readers*, which are the threads that read the store.
 
 use super::DataFolder;
 

@@ -1,4 +1,5 @@
-//! The work queue of the threads that read the store. It keeps as few of them awake as can carry the load.
+//! The work queue of the *readers*, the threads that read the store. It keeps as few of them awake as can carry the
+//! load.
 //!
 //! A disk needs many readers, since each waits for its batch. But while the store is in the page cache, one reader
 //! can do all the work. A plain channel would rotate the batches among all readers, and each batch would then pay for

@@ -1,7 +1,7 @@
 //! Moves a client's bytes from its socket to its session.
 //!
-//! Load shedding depends on how long commands have waited, and nobody can tell that for bytes that are still in a
-//! socket. So when a client sends more than one iteration can process, the rest is read at once and queued here with
+//! Load shedding depends on how long commands have waited, and that wait cannot be measured for bytes that are still in
+//! a socket. So when a client sends more than one iteration can process, the rest is read at once and queued here with
 //! a timestamp.
 
 use std::collections::VecDeque;

@@ -9,7 +9,7 @@ use liana_follower::{Answer, Output};
 use mio::net::TcpStream;
 use mio::{Registry, Token, Waker};
 
-/// The poll token of a mailbox's waker. It is above every client's token, and below the mesh's tokens.
+/// The poll token of a mailbox's waker. It is above every client's token, and below the tokens of the peer connections.
 pub const MAILBOX_TOKEN: Token = Token(1 << 29);
 /// A buffer that a burst has grown is shrunk to this many items.
 const KEPT_CAPACITY: usize = 4096;

@@ -75,7 +75,7 @@ impl<'a> MemoryBudget<'a> {
     }
 
     /// Frees memory while the limit is exceeded. First all clients give up their spare capacity. Then the largest
-    /// client collapses its seen versions, and is disconnected if that is not enough.
+    /// client replaces its seen versions with one floor for each shard, and is disconnected if that is not enough.
     #[inline]
     pub fn enforce(&mut self, clients: &mut Slab<Client>) {
         while self.is_exceeded() {

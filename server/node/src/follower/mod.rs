@@ -8,7 +8,7 @@
 //!       clients                          clients
 //!         ▲ │                              ▲ │
 //!   ┌─────┴─▼──────┐  jobs (misses   ┌─────┴─▼──────┐
-//!   │ sessions     │──┐ and writes)  │ sessions     │ ◄── new clients, dealt out in rotation
+//!   │ sessions     │──┐ and writes)  │ sessions     │ ◄── new clients, assigned round-robin
 //!   ├──────────────┤  │  ┌───────────├──────────────┤
 //!   │ partition 0  │◄─┼──┘           │ partition 1  │ ──► answers, to the mailbox of the client's worker
 //!   ├──────────────┤  └─────────────►│              │

@@ -119,7 +119,7 @@ impl<'a> NetworkWorker<'a> {
         self.node.partitions.iter().any(SharedPartition::is_full)
     }
 
-    /// Accepts all waiting clients, and deals them out to the workers in rotation.
+    /// Accepts all waiting clients, and assigns them to the workers round-robin.
     fn accept(&mut self) {
         let accept = |(listener, origin): &(TcpListener, Origin)| Some((listener.accept().ok()?.0, *origin));
         while let Some((mut stream, origin)) = self.listeners.iter().find_map(accept) {

@@ -14,11 +14,11 @@ use liana_follower::{Micros, Session, ThreadState};
 
 use crate::clock;
 
-/// The quota of one iteration, in bytes of input. It is about two milliseconds of hits.
+/// The quota of one iteration, in bytes of input. Serving that much input from the cache takes about two milliseconds.
 const ITERATION_BYTES: usize = 256 << 10;
 /// A byte of input takes about as long as this many bytes of replies.
 const REPLY_BYTES: usize = 32;
-/// A miss or a write takes the thread about as long as this many bytes of input that hits.
+/// A miss or a write takes the thread about as long as this many bytes of commands that are cache hits.
 const JOB_BYTES: usize = 64;
 /// A microsecond is charged as this many bytes of input, so that four milliseconds spend the quota.
 const MICROSECOND_BYTES: usize = 64;

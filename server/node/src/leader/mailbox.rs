@@ -15,10 +15,10 @@ use mio::Waker;
 const MAX_INPUT_BYTES: usize = 4 << 20;
 /// Handling this much input takes about as long as waking a thread does.
 pub const SMALL_INPUT_BYTES: usize = 4 << 10;
-/// While this many read results wait for a worker, a reader that has another result blocks.
+/// While this many read results wait for a worker, a disk-read thread that has another result blocks.
 const MAX_READ_RESULTS: usize = 16;
 
-/// How to wake the worker's owner.
+/// How to wake the thread that normally runs the worker.
 pub enum Wake {
     /// The worker runs on the network thread.
     Poll(Arc<Waker>),

@@ -81,7 +81,7 @@ impl<'a> Network<'a> {
                 with_inputs.push(worker);
             }
         }
-        // If the node has only one worker, this thread is its owner, which saves two wake-ups for each batch.
+        // If the node has only one worker, this thread runs it, which saves two wake-ups for each batch.
         if self.node.mailboxes.len() == 1 {
             return workers.run_as_owner(0);
         }

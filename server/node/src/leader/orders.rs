@@ -10,7 +10,7 @@ use crate::admin::Request;
 use crate::clock;
 use crate::disk::DataFolder;
 
-/// Handles admin requests during one opening of the store. If the store fails, the current order gets no answer.
+/// Handles admin requests until the store is closed. If the store fails, the current order gets no answer.
 pub struct OrderHandler<'a> {
     node: &'a LeaderNode<'a>,
     folder: &'a DataFolder,

@@ -1,10 +1,11 @@
 //! Joins the [workers](super::worker_set) to the [network](super::network), so that any thread can run an iteration and
 //! then send its output.
 //!
-//! If every step woke the next thread, a single write would wake the network thread, the worker's owner, the sync thread,
-//! the owner again and the network thread again. Instead, the thread that has run an iteration also sends the output,
-//! unless the network thread is awake. A single write then wakes only the network thread and the sync thread. A single
-//! cache miss wakes only the network thread and a reader.
+//! A worker's *owner* is the thread that normally runs it. If every step woke the next thread, a single write would
+//! wake the network thread, the worker's owner, the sync thread, the owner again and the network thread again. Instead,
+//! the thread that has run an iteration also sends the output, unless the network thread is awake. A single write then
+//! wakes only the network thread and the sync thread. A single cache miss wakes only the network thread and one of the
+//! threads that read the disk.
 //!
 //! Outputs are sent under the network's lock, in the order in which they were queued. Only the network thread ever waits
 //! for that lock. Any other thread that finds the lock taken wakes the network thread instead.

@@ -34,7 +34,8 @@ impl From<io::Error> for Failure {
     }
 }
 
-/// What a leader's threads share during one opening of its store. Each vector has one element for each worker.
+/// What a leader's threads share from when its store is opened until it is closed. Each vector has one element for each
+/// worker.
 pub struct LeaderNode<'a> {
     pub context: &'a NodeContext,
     pub rocks: Arc<RocksEngine>,

@@ -18,8 +18,8 @@ use crate::disk::{DataFolder, RocksEngine, Scrub, reader_count};
 use crate::memory::{self, LeaderBudget};
 use crate::net::Mesh;
 
-/// Runs the leader for one opening of its store. Returns `Ok` when the node is stopping, or when a disk that had
-/// failed works again.
+/// Opens the store, and runs the leader until the store is closed. Returns `Ok` when the node is stopping, or when a
+/// disk that had failed works again.
 pub fn run(
     context: &NodeContext,
     folder: &DataFolder,

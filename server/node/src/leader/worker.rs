@@ -1,5 +1,5 @@
-//! One iteration of a worker: it hands the logic everything that has arrived since the last iteration, and then
-//! flushes.
+//! One iteration of a worker: it hands the worker's *logic*, a [`Leader`], everything that has arrived since the last
+//! iteration, and then flushes.
 //!
 //! A *flush* makes the logic write its Raft entries and apply its committed entries. It returns the reads that the
 //! logic needs. Flushing once for many inputs is what batches the writes, the syncs and the packets.

@@ -1,4 +1,4 @@
-//! Accepts HTTP connections, within the node's limits, and over TLS if the node has keys.
+//! Accepts HTTP connections, within the node's limits, and over TLS if the node has a certificate.
 
 use std::convert::Infallible;
 use std::io;

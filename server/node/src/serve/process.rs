@@ -37,7 +37,7 @@ pub struct StandaloneAddresses {
     pub http: String,
 }
 
-/// Refuses a listener beyond loopback, unless the node has keys or the operator has accepted the risk.
+/// Refuses a listener beyond loopback, unless the node has TLS keys or the operator has accepted the risk.
 pub fn check_exposure(listener: &TcpListener, options: &Options) -> Result<()> {
     let address = listener.local_addr()?;
     ensure!(

@@ -240,8 +240,8 @@ impl PartitionState {
     }
 }
 
-/// Whether the input may be handled while earlier fills have yet to be answered. Any other input might take
-/// the fills' readers away, or lower the watermark at which the fills are true.
+/// Whether the input may be handled while earlier fills have yet to be answered. Any other input might fail
+/// or move the reads that wait for those fills, or lower the watermark below the fills' versions.
 #[inline]
 fn may_precede_waiting_fills(input: &Input) -> bool {
     let Input::Connection(_, ConnectionEvent::Message(message)) = input else { return false };

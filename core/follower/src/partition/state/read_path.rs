@@ -49,7 +49,8 @@ impl PartitionState {
     /// Admits a read that is fresh enough, and then answers it from the cache or from a leader.
     pub(super) fn read(&mut self, read: ReadJob, view: &PartitionView) {
         let Some(read) = self.admit(read, view) else { return };
-        // A hit that came here only because its view was withdrawn is not shed on account of the misses.
+        // A hit that came here only because its partition's cache was being changed is not shed on account of
+        // the misses.
         if self.misses_waiting() < MAX_MISSES || is_plain_hit(&read, view, self.context.now) {
             self.misses.read(read, view, &mut self.context)
         } else {

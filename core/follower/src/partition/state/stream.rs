@@ -17,7 +17,7 @@ pub(super) struct Fill {
     state: Bytes,
     /// The shard's watermark when the fill arrived. The stream may have advanced by the time that the readers
     /// are answered.
-    true_at: Version,
+    as_of: Version,
 }
 
 impl PartitionState {
@@ -71,7 +71,7 @@ impl PartitionState {
                 }
                 view.fill(shard, key, &state);
                 self.needs_catalog &= key != Key::CATALOG;
-                self.fills.push(Fill { from, key, depth, state, true_at: have.version });
+                self.fills.push(Fill { from, key, depth, state, as_of: have.version });
             }
             StreamEvent::Answer { request, states, is_truncated } => {
                 let asked_at =
@@ -90,9 +90,9 @@ impl PartitionState {
     /// waiting when its fill arrived.
     pub fn answer_fills(&mut self, view: &PartitionView) {
         let mut fills = std::mem::take(&mut self.fills);
-        for Fill { from, key, depth, state, true_at } in fills.drain(..) {
+        for Fill { from, key, depth, state, as_of } in fills.drain(..) {
             let asked_at =
-                self.misses.filled(key, depth, ItemState { bytes: &state, true_at }, &mut self.context);
+                self.misses.filled(key, depth, ItemState { bytes: &state, as_of }, &mut self.context);
             self.note_miss_wait(from, asked_at, view, self.context.now);
         }
         self.fills = fills;

@@ -1,7 +1,8 @@
 //! The rule by which a follower chooses a shard's source. It is a pure function of what the heartbeats have
 //! said.
 //!
-//! Only replicas of the latest history that may answer are considered. Among those:
+//! A replica is considered only if it belongs to the latest history, and its heartbeat says that it may
+//! answer reads. Among those:
 //!
 //! 1. Take the nearest current replica. Within the region, take the paired replica unless it has stayed slow.
 //! 2. If no replica is current, take one that has reached the follower's watermark, a local one first. But
@@ -21,7 +22,7 @@ use crate::timeouts::MOVE_REMOTE_AFTER;
 
 /// A remote replica displaces a local one only after this many consecutive heartbeats in which it is current.
 /// After an election the replicas become current in any order, and packet loss makes them come and go.
-const STEADY_HEARTBEATS: u32 = 4;
+const CONSECUTIVE_HEARTBEATS: u32 = 4;
 
 /// The replica to subscribe to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,7 +62,7 @@ fn choose_among_current(source: &Source, now: Now) -> Option<Choice> {
     let best = usable()
         .filter(|replica| replica.is_current(now))
         .filter(|replica| present.is_none_or(|present| is_worth_a_move(source, present, replica, now)))
-        .min_by_key(|replica| (source.rank(replica, now), requires_move(source, replica)))?;
+        .min_by_key(|replica| (source.preference_key(replica, now), requires_move(source, replica)))?;
     Some(continue_from(best, source))
 }
 
@@ -78,12 +79,12 @@ fn choose_without_current(source: &Source, now: Now) -> Option<Choice> {
     // it.
     let falls_back =
         may_fall_back(has_waited) && !usable().any(|replica| is_caught_up(replica) && replica.is_prompt(now));
-    // Connections record only the versions above `stable`, so a fallback below it could take them back
-    // unnoticed.
+    // Connections record only the versions above `stable`, so a fallback below it could show a connection an
+    // older version than it has seen, without that being detected.
     let is_fallback =
         |replica: &Replica| falls_back && replica.is_local() && replica.reported.version >= source.stable;
-    // Promise 4 counts from the moment that the network heals, however long the election takes, and a remote
-    // replica may have writes that the local one lacks.
+    // The five seconds for convergence (promise 4) count from the moment that the network heals, however long
+    // the election takes, and a remote replica may have writes that the local one lacks.
     let wants_furthest = now.since(source.behind_since) >= MOVE_REMOTE_AFTER
         && source.replicas.iter().all(|replica| replica.is_prompt(now));
     // Lower is better, and the earlier fields matter more.
@@ -95,7 +96,7 @@ fn choose_without_current(source: &Source, now: Now) -> Option<Choice> {
             !replica.is_local(),
             progress,
             requires_move(source, replica),
-            source.rank(replica, now),
+            source.preference_key(replica, now),
         )
     };
     let best =
@@ -132,10 +133,10 @@ fn may_fall_back(has_waited: bool) -> bool {
 fn is_worth_a_move(source: &Source, present: &Replica, other: &Replica, now: Now) -> bool {
     let Some(heartbeat) = other.heartbeat else { return false };
     if present.is_current(now) {
-        return source.rank(other, now) < source.rank(present, now) && heartbeat.keeps_up;
+        return source.preference_key(other, now) < source.preference_key(present, now) && heartbeat.keeps_up;
     }
-    let local_has_timed_out =
-        heartbeat.current_streak >= STEADY_HEARTBEATS && now.since(source.behind_since) >= MOVE_REMOTE_AFTER;
+    let local_has_timed_out = heartbeat.current_streak >= CONSECUTIVE_HEARTBEATS
+        && now.since(source.behind_since) >= MOVE_REMOTE_AFTER;
     !reaches(&source.position, &other.reported)
         && (other.is_local() || !present.is_local() || local_has_timed_out)
 }

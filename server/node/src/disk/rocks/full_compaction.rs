@@ -11,8 +11,8 @@
 //!
 //! Every row that was deleted before that time is then gone, unless an open snapshot of the engine still needed it.
 //!
-//! RocksDB's own periodic compaction would not do. It moves a table down only one level in each period, and it does not
-//! tell how far it has come.
+//! RocksDB's own periodic compaction is not enough. It moves a table down only one level in each period, and it does
+//! not tell how far it has come.
 
 use std::fs;
 use std::path::PathBuf;

@@ -115,8 +115,8 @@ impl RocksEngine {
             unreadable.add(table.space, table.keys);
         }
         if unreadable == view.unreadable {
-            // The table is unknown, or a scan has met it from outside its key range. Only refusing everything ends
-            // the retries.
+            // The table is unknown, or a scan has met it from outside its key range. The read would meet the same
+            // damage on every retry, unless all keys are marked unreadable.
             SPACES.into_iter().for_each(|space| unreadable.add(space, all_store_keys()));
         }
         damage_rows::make_reports_readable(&mut unreadable, &self.reports_at_start);

@@ -1,4 +1,5 @@
-//! One TCP connection between two nodes. It is *established* once the other end's greeting has been accepted.
+//! One TCP connection between two nodes. It is *established* once the other end's *greeting*, the first message, which
+//! names the node and its cluster, has been accepted.
 
 use std::io;
 

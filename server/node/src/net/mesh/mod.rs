@@ -1,4 +1,4 @@
-//! A node's TCP connections to other nodes.
+//! The *mesh*: a node's TCP connections to other nodes.
 //!
 //! The node's logic does no I/O. It queues bytes for each peer in [`Connections`], and the mesh carries them. In each
 //! iteration, the event loop passes its events to [`Mesh::handle_event`], calls [`Mesh::receive`], gives [`Mesh::events`] to

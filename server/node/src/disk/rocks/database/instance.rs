@@ -96,7 +96,7 @@ impl Instance {
         &self.folder.1
     }
 
-    /// Returns the column family that holds a space.
+    /// Returns the column family that holds a key space: the graph or the Raft logs.
     pub fn family(&self, space: Space) -> &ColumnFamily {
         self.db.cf_handle(family_name(space)).expect("it was opened")
     }

@@ -99,8 +99,8 @@ pub fn database() -> Result<Options, rocksdb::Error> {
     Ok(options)
 }
 
-/// Returns the options for one space. Its tables start as [`IndexLayout::Partitioned`], which suits a graph of any
-/// size.
+/// Returns the options for one space (column family). Its tables start as [`IndexLayout::Partitioned`], which suits a
+/// graph of any size.
 pub fn family(space: Space, memory: &StoreMemory) -> Options {
     let mut options = with_insert_hints(space);
     let mut table = BlockBasedOptions::default();
@@ -149,8 +149,8 @@ pub fn family(space: Space, memory: &StoreMemory) -> Options {
 }
 
 /// Returns options under which the memtable remembers the last insertion for each key prefix. That skips the search
-/// for half of all keys, which go right there: the next entry of a Raft log, the next row of an outbox, or a shard's
-/// progress.
+/// for half of all keys, which directly follow the last insertion: the next entry of a Raft log, the next row of an
+/// outbox, or the row that records how far a shard has applied its log.
 fn with_insert_hints(space: Space) -> Options {
     let hints =
         format!("memtable_insert_with_hint_prefix_extractor=rocksdb.CappedPrefix.{}", space.table_prefix());

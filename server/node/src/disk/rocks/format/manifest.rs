@@ -57,7 +57,7 @@ pub struct Manifest {
     pub last_sequence: u64,
     /// The sequence numbers that [ingested](crate::disk::rocks::ingest) tables have taken. No write-ahead log has them.
     pub ingested: BTreeSet<u64>,
-    /// For each space, the first write-ahead log whose writes are not yet in tables.
+    /// For each space (column family), the first write-ahead log whose writes are not yet in tables.
     log_numbers: [Option<u64>; 2],
     min_log_number: u64,
     has_next_file_number: bool,

@@ -64,8 +64,8 @@ impl WalChain {
         self.files.last().is_none_or(|(number, _)| *number < newest).then_some(newest)
     }
 
-    /// Returns whether replaying the chain leaves both spaces at the same batch. The spaces are flushed separately,
-    /// so one of them may have tables that are newer than the end of a broken chain.
+    /// Returns whether replaying the chain leaves both spaces (column families) at the same batch. The spaces are
+    /// flushed separately, so one of them may have tables that are newer than the end of a broken chain.
     pub fn brings_spaces_to_same_batch(&self, manifest: &Manifest) -> bool {
         let needed = manifest.partly_flushed_logs();
         let starts_in_time = self.files.first().is_some_and(|(number, _)| needed.contains(number));

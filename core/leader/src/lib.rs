@@ -26,6 +26,8 @@
 //! | `reads` | Batches and limits the reads of the store, which run on other threads. |
 //! | `forwarding` | Carries a proposal to its shard's primary, and the outcome back. |
 //! | `outbox` | Delivers inverse writes to other shards, and holds the client's reply until they are committed. |
+//! | `blocks` | Collects the receipts of a block's writes from other shards, and then replies. |
+//! | `feed` | Reads pages of the change feed. |
 //! | `scans` | Reads whole shards for export, backup and check. |
 //! | `shutdown` | Stops a node without an election or an unanswered write. |
 //! | `leader` | [`Leader`], which owns all of the above and passes each input to the right one. |
@@ -40,11 +42,14 @@
 //! 2. Call [`Leader::flush`] once, and run the [`ReadBatch`]es that it returns on any thread.
 //! 3. Give [`Leader::take_output`] to the [`Dispatcher`], which holds the node's connections.
 
+mod blocks;
 mod damage;
+mod feed;
 mod fills;
 mod forwarding;
 mod leader;
 mod outbox;
+mod purges;
 mod reads;
 mod report;
 mod scans;

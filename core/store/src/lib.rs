@@ -61,12 +61,14 @@ mod timeouts;
 
 pub use assignment::{ShardSet, WorkerAssignment};
 pub use event::{Event, ReplyAddress};
-pub use read::{Reader, ShardView, StoredItem};
+pub use read::{FeedView, Reader, ShardView, StoredItem};
 pub use replica::Replica;
 pub use replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};
 pub use replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};
 pub use settings::{Settings, StartMode};
 pub use state::prefetch::{PrefetchRead, PrefetchResults};
-pub use state::{CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingInverse};
+pub use state::{
+    CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse, Purges,
+};
 pub use store::{DamageCount, OperatorResult, Store};
 pub use timeouts::TICK;

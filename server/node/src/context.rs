@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
+use liana_model::feed::FeedRetention;
 use liana_security::Identity;
 
 use crate::admin::AdminChannel;
@@ -28,12 +29,16 @@ pub struct Options {
     pub workers: usize,
     /// The maximum bytes a second that a leader reads to check its tables for damage.
     pub scrub_rate: u64,
+    /// The longest time between two full compactions, which take deleted data off the disk.
+    pub compaction_interval: Duration,
     /// How long a leader keeps Raft log entries for a replica that lacks them.
     pub log_age: Duration,
     /// How many bytes of such entries a leader keeps. `None` derives the limit from the size of the disk.
     pub log_bytes: Option<usize>,
     /// The maximum bytes a second that a leader sends in snapshots.
     pub snapshot_rate: usize,
+    /// How much of its change feed each shard keeps while this leader has its primary.
+    pub feed: FeedRetention,
     /// The address to listen on, in place of the hosts that the cluster file names.
     pub bind: Option<IpAddr>,
     /// Whether the leader's replicas vote at once, without first catching up.

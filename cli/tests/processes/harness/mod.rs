@@ -13,6 +13,7 @@ mod dev_cluster;
 mod fault_injection;
 mod link_writes;
 mod metrics;
+mod postgres;
 mod process;
 mod recorded_writes;
 mod sockets;
@@ -21,11 +22,12 @@ mod test_env;
 
 use std::time::{Duration, Instant};
 
-pub use client::{Client, Link, List};
+pub use client::{Client, Link, List, Written};
 pub use dev_cluster::DevCluster;
 pub use fault_injection::{break_disk, lose_unsynced, record_syncs, repair_disk, shift_clock};
 pub use link_writes::with_link_writes;
 pub use metrics::{reads, scrape, store_reads};
+pub use postgres::Postgres;
 pub use process::{Process, exists, peak_mebibytes};
 pub use recorded_writes::RecordedWrites;
 pub use sockets::read_until_closed;

@@ -1,21 +1,13 @@
 //! Runs a session's commands in order, and takes their answers as they arrive.
 
-use liana_model::ShardId;
-use liana_model::command::Operation;
-use liana_protocol::resp::{
-    Access, Code, Control, ObjectPlacement, ParseError, ReadRequest, Request, ScanRequest, WriteRequest,
-};
+use liana_protocol::resp::{Access, Code, Control, ParseError, ReadRequest, Request, ScanRequest};
 
 use super::reads::{not_reading, too_busy};
 use super::state::{CatalogCheck, FEW_COMMANDS, Session};
 use super::thread_state::ThreadState;
-use crate::job::{Answer, AnswerContent, JobKind, PartitionJob, ScanJob, WriteJob, error_reply};
+use crate::job::{Answer, AnswerContent, JobKind, PartitionJob, ScanJob, error_reply};
 use crate::shared::NodeView;
-use crate::timeouts::{READ_TIMEOUT, WRITE_TIMEOUT};
-
-/// A connection with no more bytes than this in unanswered writes is not the reason why the memory for writes
-/// is full.
-const LIGHT_WRITES: usize = 16 << 10;
+use crate::timeouts::READ_TIMEOUT;
 
 impl Session {
     /// Takes a partition's answer. Each partition's answers must be delivered in the order in which it gave
@@ -24,6 +16,9 @@ impl Session {
         if matches!(answer.content, AnswerContent::Read(..) | AnswerContent::Write(..)) {
             self.note_reply_size(answer.read_bytes());
         }
+        if let AnswerContent::Read(reply_id, _) = &answer.content {
+            self.feed_reads.remove(reply_id);
+        }
         match answer.content {
             AnswerContent::Read(reply_id, bytes)
                 if self.output.bytes() + bytes.len() > self.size_limits.replies =>
@@ -31,12 +26,7 @@ impl Session {
                 self.output.fill(reply_id, error_reply(&not_reading()).into())
             }
             AnswerContent::Read(reply_id, bytes) => self.output.fill(reply_id, bytes),
-            AnswerContent::Write(reply_id, bytes) => {
-                self.output.fill(reply_id, bytes.into());
-                self.defines.remove(&reply_id);
-                self.own_writes.remove(&reply_id);
-                self.release_blocked_reads(thread);
-            }
+            AnswerContent::Write(reply_id, bytes) => self.finish_write(reply_id, bytes, thread),
             AnswerContent::Seen(key, seen) => self.seen_versions.note(key, seen),
             AnswerContent::Queued(wait) => self.load.note_queued(wait, thread.now),
             AnswerContent::Catalog(_) if matches!(self.catalog_check, CatalogCheck::Outdated) => {
@@ -47,7 +37,7 @@ impl Session {
     }
 
     /// Turns into jobs the blocked reads that no longer have an unanswered write before them.
-    fn release_blocked_reads(&mut self, thread: &mut ThreadState) {
+    pub(super) fn release_blocked_reads(&mut self, thread: &mut ThreadState) {
         let oldest = self.own_writes.first().copied();
         while self
             .blocked_reads
@@ -66,8 +56,11 @@ impl Session {
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> bool {
-        if !self.may_take_command(words[0], thread) {
+        if !self.may_take_command(words[0], thread) && !self.multi.forbids_pause {
             return false;
+        }
+        if self.multi.is_open() {
+            return self.take_command_in_block(words, view, thread);
         }
         self.run_command(words, view, thread)
     }
@@ -102,7 +95,7 @@ impl Session {
         true
     }
 
-    /// Returns false if the command must wait for a check of the catalog.
+    /// Returns false if the command must wait for a check of the catalog, or for earlier writes.
     #[inline]
     fn run_command(&mut self, words: &[&[u8]], view: &mut NodeView, thread: &mut ThreadState) -> bool {
         let mut request = self.parse(words, view, thread.batch.next_request_buffer());
@@ -126,7 +119,11 @@ impl Session {
             Ok(Request::Write(request)) if may_shed && self.sheds_write(&request, thread) => {
                 _ = self.reply().error(&too_busy())
             }
-            Ok(Request::Write(request)) => self.write(request, view, thread),
+            Ok(Request::Write(request)) => {
+                let is_own = request.session.is_none();
+                self.submit_write(request, is_own, view, thread)
+            }
+            Ok(Request::Feed(request)) => return self.read_feed(*request, thread),
             Ok(Request::Scan(request)) => self.scan(*request, thread),
             Ok(Request::Control(Control::LinkTypes)) if view.catalog().names().len() == 0 => {
                 return self.no_link_types(view, thread);
@@ -149,50 +146,6 @@ impl Session {
             batch.keep_shed();
         } else {
             batch.keep(view);
-        }
-    }
-
-    fn sheds_write(&mut self, write: &WriteRequest, thread: &mut ThreadState) -> bool {
-        let is_shed = thread.overload.refuses_write(write.priority, &self.load, thread.now);
-        if is_shed {
-            thread.refusals.wrote(0, Some(Code::Overloaded));
-        }
-        is_shed
-    }
-
-    fn write(&mut self, request: Box<WriteRequest>, view: &NodeView, thread: &mut ThreadState) {
-        let reply_id = self.output.reserve_for_write(request.operation.size());
-        if matches!(request.operation, Operation::Define { .. }) {
-            self.defines.insert(reply_id);
-        } else if request.session.is_none() {
-            self.own_writes.insert(reply_id);
-        }
-        let shards = view.topology().shards_for(&request.operation);
-        let (shard, inverse_shard) = shards.unwrap_or_else(|| (self.place(&request, view, thread), None));
-        thread.jobs.push(PartitionJob(JobKind::Write(WriteJob {
-            client: self.client,
-            reply_id,
-            request,
-            shard,
-            inverse_shard,
-            is_light: self.output.unanswered_writes() <= LIGHT_WRITES,
-            deadline: self.arrived_at + WRITE_TIMEOUT,
-        })));
-    }
-
-    /// Picks the shard of a new object. A retry must reach the same shard as its first attempt, so a `ONCE`
-    /// key decides if there is one.
-    fn place(&self, request: &WriteRequest, view: &NodeView, thread: &mut ThreadState) -> ShardId {
-        let topology = view.topology();
-        let home = match request.place {
-            Some(ObjectPlacement::Near(id)) => return topology.shard_of(id),
-            Some(ObjectPlacement::Home(region)) => region,
-            None => topology.region_of(view.me()),
-        };
-        thread.placement_counter = thread.placement_counter.wrapping_add(1);
-        match request.once {
-            Some(digest) => topology.shard_for_key(home, u128::from_le_bytes(digest) as u64),
-            None => topology.shard_in(home, thread.placement_counter),
         }
     }
 

@@ -26,7 +26,6 @@ impl Session {
             Control::Echo(message) => _ = reply.bulk(message),
             Control::Auth(_) | Control::NoOp | Control::Tickets | Control::Quit => _ = reply.status("OK"),
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
-            Control::Queued => _ = reply.status("QUEUED"),
             Control::Command(request) => cluster::answer_command(reply, request),
             Control::Hello(..) => hello(reply, client, protocol, mode),
             Control::Info => _ = reply.bulk(info(view)),
@@ -35,6 +34,7 @@ impl Session {
             Control::Cluster(request) => self.answer_cluster(request, view),
             Control::ClusterConfig => _ = reply.bulk(view.topology().encode()),
             Control::Locate(id) => locate(reply, id, view),
+            Control::MergeTokens(token) => _ = reply.bulk(token.encode(view.topology())),
             Control::Replicas(shard) => replicas(reply, shard, view),
         }
     }

@@ -87,7 +87,12 @@ impl Session {
     }
 
     /// May leave reads in the thread's batch, which the caller must answer.
-    fn parse_commands(&mut self, input: &[u8], view: &mut NodeView, thread: &mut ThreadState) -> usize {
+    pub(super) fn parse_commands(
+        &mut self,
+        input: &[u8],
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) -> usize {
         let mut frame = Frame::new();
         let mut taken = 0;
         self.paused = false;

@@ -1,8 +1,10 @@
-//! The JSON API for the graph. Each route sends one command of the Redis protocol. `openapi.yaml` describes the
+//! The JSON API for the graph. Each route sends one command, or one block, of the Redis protocol. `openapi.yaml` describes the
 //! routes.
 
 mod batch;
+mod block;
 mod cluster;
+mod feed;
 mod input;
 mod links;
 mod objects;
@@ -40,7 +42,8 @@ pub fn routes() -> Router<Arc<Gateway>> {
             get(objects::get).put(objects::put).patch(objects::merge).delete(objects::delete),
         )
         .route("/v1/objects/{id}/data", put(objects::update))
-        .route("/v1/lists/{id1}/{type}", get(links::range))
+        .route("/v1/objects/{id}/purge", post(objects::purge))
+        .route("/v1/lists/{id1}/{type}", get(links::range).delete(links::clear))
         .route("/v1/lists/{id1}/{type}/count", get(links::count))
         .route("/v1/lists/{id1}/{type}/timerange", get(links::time_range))
         .route("/v1/lists/{id1}/{type}/page", get(links::page))
@@ -48,9 +51,24 @@ pub fn routes() -> Router<Arc<Gateway>> {
         .route("/v1/links/{id1}/{type}/{id2}", put(links::add).delete(links::delete))
         .route("/v1/links/{id1}/{type}/{id2}/retype", post(links::retype))
         .route("/v1/read", post(batch::read))
+        .route("/v1/write", post(block::write))
+        .route("/v1/ids", post(objects::new_id))
+        .route("/v1/changes", get(feed::shards))
+        .route("/v1/changes/read", post(feed::read))
+        .route("/v1/changes/{shard}", get(feed::range))
+        .route("/v1/changes/{shard}/info", get(feed::info))
         .route("/v1/link-types", get(cluster::link_types))
         .route("/v1/link-types/{type}", put(cluster::define))
         .route("/v1/topology", get(cluster::topology))
         .route("/v1/locate/{id}", get(cluster::locate))
         .layer(DefaultBodyLimit::max(MAX_BODY))
+}
+
+#[cfg(test)]
+mod tests {
+    /// The document is parsed at the first request for it, where a mistake would end the process.
+    #[test]
+    fn the_openapi_document_parses() {
+        assert!(super::OPENAPI.get("paths").is_some());
+    }
 }

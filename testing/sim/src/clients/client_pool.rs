@@ -3,15 +3,18 @@
 use std::collections::BTreeMap;
 
 use liana_follower::ClientId;
+use liana_model::command::Operation;
 use liana_model::{NodeId, ShardId};
 use liana_protocol::resp::{CommandBuilder, Value as Reply};
 
 use super::command::{Options, Read, words_of_write};
 use super::connection::{Command, CommandId, Connection, Sent};
+use super::feed::{FeedRead, SentFeedRead};
 use super::observations::{Observations, User};
 use super::reads::{SendTime, SentRead};
-use super::writes::SentWrite;
+use super::writes::{SentWrite, must_wait_for, shards_needed};
 use crate::history::{Model, WriteId};
+use crate::time::{MS, Micros};
 use crate::violation::{Checked, Promise, check, violated};
 use crate::world::World;
 
@@ -40,6 +43,8 @@ pub struct Counts {
     pub failed: u64,
     /// The tickets that have been answered.
     pub tickets: u64,
+    /// The entries in all replies to `XREAD`.
+    pub feed_entries: u64,
 }
 
 /// Every open client connection, and what all clients have been told.
@@ -151,17 +156,60 @@ impl Clients {
         world: &mut World,
         model: &mut Model,
     ) -> CommandId {
-        let write = &mut model.registry.writes[id];
-        write.sent += 1;
+        model.registry.writes[id].sent += 1;
+        let write = &model.registry.writes[id];
+        let connection = self.connections.get_mut(&client).expect("the client is connected");
+        let waits_in_session = connection.unanswered().any(|sent| {
+            matches!(&sent.command, Command::Write(earlier)
+                if must_wait_for(&model.registry.writes[earlier.id].operation, &write.operation))
+        });
         let (token, covers) = user.map(|user| self.observations.sessions[user].token()).unzip();
-        let mut words = words_of_write(&write.operation);
-        words.option("ONCE", write.once.then_some(id)).option("SESSION", token);
-        let writable = match world.topology().shards_for(&write.operation) {
-            Some((near, far)) => self.are_writable(client, far.into_iter().chain([near])),
-            None => self.are_writable(client, world.topology().shards()),
+        let once = write.once.then_some(id);
+        let words = if let Operation::Block(block) = &write.operation {
+            self.send(client, CommandBuilder::default().data("MULTI"), Command::Queued, None, world);
+            for (index, write) in block.0.iter().enumerate() {
+                let mut words = words_of_write(&write.to_operation());
+                // A key on any one write covers the whole block.
+                let has_key = index == id % block.0.len();
+                words.option("ONCE", if has_key { once } else { None }).option("SESSION", token.as_ref());
+                self.send(client, &words, Command::Queued, None, world);
+            }
+            let mut words = CommandBuilder::default();
+            words.data("EXEC");
+            words
+        } else {
+            let mut words = words_of_write(&write.operation);
+            words.option("ONCE", once).option("SESSION", token);
+            words
         };
-        let command = Command::Write(SentWrite { id, session: user.zip(covers) });
+        let writable = match shards_needed(&write.operation, world.topology()) {
+            (shards, false) => self.are_writable(client, shards.into_iter()),
+            (_, true) => self.are_writable(client, world.topology().shards()),
+        };
+        let is_block = matches!(write.operation, Operation::Block(_));
+        let command = Command::Write(SentWrite { id, is_block, waits_in_session, session: user.zip(covers) });
         self.send(client, &words, command, writable.then_some(Promise::WritesResume), world)
+    }
+
+    /// Sends an `XREAD`. It must succeed, and be up to date, whenever all other reads must.
+    pub fn read_feed(
+        &mut self,
+        client: ClientId,
+        read: FeedRead,
+        world: &mut World,
+        model: &Model,
+    ) -> CommandId {
+        let is_excused = read.positions.iter().any(|(shard, _)| model.data_loss.excused.contains(shard));
+        let must_succeed =
+            if self.expectations.converged && !is_excused { Some(Promise::Feed) } else { None };
+        let words = read.words();
+        self.send(
+            client,
+            &words,
+            Command::Feed(SentFeedRead { read, sent_at: world.now() }),
+            must_succeed,
+            world,
+        )
     }
 
     /// Sends any other command. Its reply must come in time, but is not checked.
@@ -246,12 +294,13 @@ impl Clients {
         world: &World,
         model: &mut Model,
     ) -> Checked {
+        let reply = connection.note_block_reply(&sent.command, reply)?;
         let Connection { follower, versions, write_order, .. } = connection;
         if !world.is_paused_or_slow(*follower) {
             sent.check_deadline(*follower, world)?;
         }
         let succeeded = match &sent.command {
-            Command::Admin => true,
+            Command::Admin | Command::Queued => true,
             Command::Handshake => {
                 check!(reply.code().is_none(), Promise::Answers, "a handshake at {follower} got {reply:?}");
                 true
@@ -259,6 +308,11 @@ impl Clients {
             Command::Read(read) => {
                 self.counts.items_read += read.read.items.len() as u64;
                 read.check(&reply, world.skew(), versions, &mut self.observations, model)?
+            }
+            Command::Feed(read) => {
+                let entries = read.check(&reply, sent.must_succeed.is_some(), world.now(), model)?;
+                self.counts.feed_entries += entries.unwrap_or(0) as u64;
+                entries.is_some()
             }
             Command::Write(write) if write.is_uncheckable(&reply, world.topology(), model)? => false,
             Command::Write(write) => {
@@ -278,6 +332,9 @@ impl Clients {
                     && read.is_refused_only_where_ahead(&reply, *follower, world));
             is_excused = is_exception && sent.must_succeed == Some(Promise::ReadsOutliveTheWan);
         }
+        if let Command::Write(write) = &sent.command {
+            is_excused = write.waits_in_session && is_refused_for_waiting(&reply, world.now() - sent.since);
+        }
         if !succeeded
             && !is_excused
             && let Some(promise) = sent.must_succeed
@@ -287,4 +344,13 @@ impl Clients {
         self.kept_replies.entry(sent.command_id).and_modify(|kept| *kept = Some(reply));
         Ok(())
     }
+}
+
+/// A write that waits for a connection's earlier blocks must still be answered in five seconds, so a long enough line of
+/// them ends in a refusal. The refusal must give that reason, and must not come while the write could still be sent.
+fn is_refused_for_waiting(reply: &Reply, waited: Micros) -> bool {
+    /// The follower's timeout for a write, less the time that it allows for a commit and a millisecond of rounding.
+    const LEAST_WAIT: Micros = 2799 * MS;
+    waited >= LEAST_WAIT
+        && matches!(reply, Reply::Error(text) if text.starts_with("UNAVAILABLE the write waited too long"))
 }

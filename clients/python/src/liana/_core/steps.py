@@ -1,6 +1,6 @@
 """Each call is a *plan*: a generator that yields requests, and is sent their outcomes. It does no I/O."""
 
-from collections.abc import Callable, Generator
+from collections.abc import Callable, Generator, Sequence
 from dataclasses import dataclass
 from typing import Any, Literal, NamedTuple, TypeAlias, TypeVar
 
@@ -28,6 +28,8 @@ class Request:
     words: Words
     # Takes the follower that is late with this read, and returns the follower to hedge at, if any.
     choose_second: Callable[[str], str | None] | None = None
+    # The commands that go just before `words`, and are only acknowledged: MULTI and a block's writes.
+    queued: Sequence[Words] = ()
     # The runner sets this to where the outcome came from.
     answered_by: Origin | None = None
 

@@ -133,7 +133,8 @@ impl Table {
     }
 }
 
-/// Where a key's bucket probably is. A hint may be out of date, or may lead to another key's bucket.
+/// Where a prefetch found a key's bucket, which saves the later lookup from probing again. A hint may be out of date,
+/// or may lead to another key's bucket.
 #[derive(Clone, Copy)]
 pub struct Hint {
     table: u32,

@@ -139,8 +139,8 @@ impl Cache {
         self.evict_to_limit();
     }
 
-    /// Applies a change to the item's entry, if there is one. An entry of any other version than the one that the
-    /// change follows is dropped.
+    /// Applies a change to the item's entry, if there is one. If the change was made to another version than the entry
+    /// holds, the entry is dropped.
     pub fn apply(&mut self, shard: ShardId, change: &Change) {
         let Some((_, entry)) = self.index.find(change.key, &self.arena) else { return };
         let is_valid = entry.generation == self.generations.of(shard, change.key);

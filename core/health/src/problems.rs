@@ -6,7 +6,7 @@ use liana_model::{Millis, ShardId};
 use crate::report::{Condition, Report};
 use crate::shards::{ShardState, ShardStatus};
 
-/// With no fault, writes are seen everywhere within a second. After two, followers look for another source.
+/// With no fault, writes are seen everywhere within a second. After two seconds, followers look for another source.
 const TOO_FAR_BEHIND: Millis = 2000;
 /// A line names at most this many of the nodes or shards that share its problem.
 const EXAMPLES: usize = 3;
@@ -94,7 +94,7 @@ fn of_restarted_shards(shards: &[ShardStatus]) -> Option<String> {
     ))
 }
 
-/// Words the reason for a loss. The owner of a single server is not expected to know what a voter is.
+/// Words the reason for a loss. The operator of a standalone server is not expected to know what a voter is.
 pub fn explain_loss(loss: Loss, is_only_replica: bool) -> &'static str {
     match loss {
         _ if is_only_replica => "the data on disk is damaged, missing or out of date",

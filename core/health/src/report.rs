@@ -54,7 +54,8 @@ pub struct Report {
     pub hot: Vec<HotItem>,
     /// The node's replicas, if it is a leader.
     pub replicas: Vec<ReplicaReport>,
-    /// Whether the node holds, or has seen, any part of any shard's history. No node has before `liana bootstrap`.
+    /// Whether the node holds, or has seen, any part of any shard's history. This is false on every node until `liana
+    /// bootstrap` has been run.
     pub has_history: bool,
     /// The damage that a leader has found on its disk.
     pub damage: DamageReport,

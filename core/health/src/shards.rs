@@ -69,7 +69,8 @@ pub fn from_reports(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
             if current {
                 shard.current += 1;
             }
-            // A divergence is the more lasting reason, since no disk that comes back can end it.
+            // Of the two reasons for a loss, a divergence is the one to report, since it lasts even if the missing
+            // disks return.
             if replica.loss().is_some() && shard.loss != Some(Loss::Divergence) {
                 shard.loss = replica.loss();
             }

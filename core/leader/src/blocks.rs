@@ -1,6 +1,7 @@
-//! Collects the receipts of a block's writes, and sends one reply when it has them all.
+//! Collects the receipts (results) of a block's writes, and sends one reply when it has them all.
 //!
-//! [`liana_model::block`] explains how a block is committed. The same collection runs at two levels:
+//! [`liana_model::block`] explains how a block is committed. A *collection* is the set of receipts gathered for one
+//! reply. There are two kinds:
 //!
 //! - A participant waits for the inverse writes of its part, and then sends [`Outcome::PartApplied`] to the
 //!   coordinator. That outcome follows the confirmation of the delivery, and does not hold it up. So an unreachable

@@ -57,9 +57,10 @@ struct Channel {
     confirmed: u64,
     /// When `confirmed` last rose, or when an idle channel began to send.
     progress_at: Millis,
-    /// Counts the restarts. The count selects the replica to send through, and tells a new refusal from an old one.
+    /// Counts the times that delivery has started again from the last confirmed write. The count selects the replica to
+    /// send through, and tells a new refusal from an old one.
     attempt: u16,
-    /// The channel has just been refused, so it sends nothing before the next tick.
+    /// The channel's last proposal has just been refused, so it sends nothing before the next tick.
     is_backing_off: bool,
     /// The last call of [`Channel::send`] sent everything that the window allowed.
     has_sent_all: bool,

@@ -1,8 +1,9 @@
 //! Drives the [purges](liana_model::purge) of the shards whose primaries are on this worker.
 //!
-//! On each tick the worker starts at most one read, which finds the next links of as many purges as its budget allows.
-//! When the read is done, the links are proposed to their shards' logs. So a worker deletes at most ten budgets a
-//! second, however many purges it has, and no event-loop iteration applies more than one budget for a shard.
+//! On each tick the worker starts at most one read, which finds the next links of as many purges as its *budget*, a
+//! number of links, allows. When the read is done, the links are proposed to their shards' logs. So a worker deletes at
+//! most ten budgets a second, however many purges it has, and no event-loop iteration applies more than one budget for
+//! a shard.
 //!
 //! The shards take turns, and so do the purges of each shard, so a small purge never waits for a large one to finish.
 //! All progress is in the shard's log. This module keeps only whose turn it is, which a new primary does not need.
@@ -44,7 +45,8 @@ struct ShardTurn {
     last_purge: Version,
     /// Set while proposed steps have not been applied: the replica's count of such commands then, and the time.
     proposed: Option<(u64, Millis)>,
-    /// For each purge that is only checking, when this primary first saw it do so.
+    /// For each purge in a checking pass, which waits for the deletes that it sent to other shards, when this primary
+    /// first saw it in that pass.
     checking_since: BTreeMap<Version, Millis>,
 }
 

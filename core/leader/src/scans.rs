@@ -15,7 +15,7 @@ use crate::damage::unless_damaged;
 use crate::timeouts::READ_VIEW_EXPIRY;
 
 const MAX_READ_VIEWS_PER_SHARD: usize = 8;
-/// Further pages are shed, so that scans leave the disk threads free for the slow queries of followers.
+/// Further pages are shed, so that scans leave the disk threads free for followers' queries that read very many links.
 const MAX_UNFINISHED_PAGES: usize = 16;
 
 /// A worker's open read views, and the pages that are being read from them.

@@ -19,7 +19,8 @@ pub struct Settings {
 }
 
 impl Settings {
-    /// The server's `hot_threshold`. A merged change holds this many links, so merging fewer would save nothing.
+    /// The server's `hot_threshold`. A hot list's changes are replaced by one change that holds this many links, so
+    /// replacing fewer changes would save nothing.
     pub const HOT_THRESHOLD: u64 = 64;
     /// The server's `purge_links_per_tick`, which is 10,000 links a second.
     pub const PURGE_LINKS_PER_TICK: usize = 1000;

@@ -1,8 +1,8 @@
 //! Every duration that the leader tier waits for, and the reason for its length.
 //!
-//! None of them affects correctness: a wrong value costs latency or work, but never a right answer. They are
-//! measured on the steady clock. Most are checked only on a *tick*, which comes every [`liana_store::TICK`]
-//! (100 ms). Every third tick is a *heartbeat tick*, on which every follower is sent each shard's watermark.
+//! None of them affects correctness: a badly chosen value adds latency or work, but cannot make an answer wrong. They
+//! are measured on the steady clock. Most are checked only on a *tick*, which comes every [`liana_store::TICK`] (100
+//! ms). Every third tick is a *heartbeat tick*, on which every follower is sent each shard's watermark.
 //!
 //! Raft's timeouts belong to [`liana_store`], and those of connections are in
 //! [`liana_protocol::peer::timing`].
@@ -15,7 +15,8 @@ use liana_model::Millis;
 /// batch that takes longer than this has met a slow disk, and waiting for it would only spread the delay.
 pub const BATCH_WAIT: Millis = 2;
 
-/// A slow query that has been queued for this long is dropped, because its follower has given up on it.
+/// A query is *slow* if it may read very many links, and such queries have a queue of their own. One that has waited
+/// there for this long is dropped, because its follower has given up on it.
 pub const SLOW_QUERY_EXPIRY: Millis = 4600;
 
 /// A read view that nobody has scanned for this long is closed, so that the engine can drop old rows.

@@ -1,4 +1,4 @@
-//! What the store tells its owner at the end of an event-loop iteration.
+//! What the store tells its caller at the end of an event-loop iteration.
 
 use liana_model::change::Change;
 use liana_model::scan::ReadViewId;

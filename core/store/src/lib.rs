@@ -7,7 +7,7 @@
 //! # How a store is driven
 //!
 //! The store does no I/O of its own beyond calling its engine. It has no sockets, threads or clock, so the simulator
-//! runs exactly the code that a server runs. Its owner, `liana-leader`, repeats this loop:
+//! runs exactly the code that a server runs. Its caller, `liana-leader`, repeats this loop:
 //!
 //! ```text
 //!   messages, proposals, ticks       +-------+   messages to peers, in `Connections`

@@ -1,6 +1,6 @@
 //! Every timeout of the store, and how the timeouts depend on each other.
 //!
-//! The store reads no clock. Its owner calls [`Store::tick`](crate::Store::tick) every [`TICK`], and passes the time to
+//! The store reads no clock. Its caller runs [`Store::tick`](crate::Store::tick) every [`TICK`], and passes the time to
 //! each call that needs it. Elections count ticks, which a paused process does not receive, so a node that resumes
 //! does not campaign at once. The other timeouts are in milliseconds of the monotonic clock.
 //!
@@ -10,15 +10,15 @@
 //! |---|---|---|
 //! | 0.7 s | The primary, if it is alive, stops sending. | [`QUORUM_LOST_TICKS`] |
 //! | 1.0 s | A voter that has not heard from the primary will vote for another. | [`LEASE_TICKS`] |
-//! | 1.2 s | The voter of the best rank campaigns. | [`ELECTION_TIMEOUT_TICKS`] |
-//! | 1.7 s | The next voter campaigns, if the first has not won. | [`TICKS_PER_RANK`] |
+//! | 1.2 s | The voter of rank 0 campaigns, unless it was the primary that died. | [`ELECTION_TIMEOUT_TICKS`] |
+//! | 1.7 s | The voter of rank 1 campaigns, if no primary has been elected. | [`TICKS_PER_RANK`] |
 //! | 1.9 s | A replica that has learned nothing new is no longer current. | [`STALE_AFTER`] |
 
 use liana_model::Millis;
 
 // Ticks and heartbeats.
 
-/// The interval at which the store's owner must call [`Store::tick`](crate::Store::tick).
+/// The interval at which the store's caller must run [`Store::tick`](crate::Store::tick).
 pub const TICK: Millis = 100;
 /// Every third tick is a *heartbeat tick*, on which each primary shows its group that it is alive.
 pub const TICKS_PER_HEARTBEAT: u64 = 3;
@@ -26,11 +26,12 @@ pub const TICKS_PER_HEARTBEAT: u64 = 3;
 pub const HEARTBEATS_PER_IDLE_SYNC: u64 = 8;
 /// A shard that has had no entry for this long gets an empty entry, or a heartbeat round, on the next heartbeat tick.
 pub const IDLE_AFTER: Millis = 150;
-/// Even an idle shard commits an entry this often. Only entries advance a shard's age, and a write expires a minute
-/// after the age that its follower knew.
+/// Even an idle shard commits an entry this often. A follower sets a write's expiry to the shard's age, as it last
+/// heard it, plus one minute. Only entries advance that age, so after a long gap between entries, the age would jump
+/// past the expiry of a new write.
 pub const MAX_TIME_WITHOUT_ENTRY: Millis = 20_000;
 /// A healthy member answers on every heartbeat tick. If one has been silent for this long, its primary commits empty
-/// entries again, which make the member fall visibly behind.
+/// entries again, so that the member's log lags and the member no longer counts as caught up.
 pub const MEMBER_SILENT_AFTER: Millis = 750;
 /// A replica is current while it has all that was committed this long ago. A healthy group commits, or confirms that
 /// it is idle, several times a second.

@@ -1,4 +1,4 @@
-//! Answers the misses of a follower whose own source is slow.
+//! Answers hedges: the misses that a follower sends here too, because its own source is slow.
 //!
 //! Such a follower has no stream from this replica, so it cannot cache the answer. The answer names the replica's
 //! watermark, and the follower decides whether it may use it. A hedge is extra work, so it is refused as soon as

@@ -55,8 +55,8 @@ use crate::reads::{IdScan, ItemResults, Job, ReadQueue, Task, may_be_truncated};
 use crate::streams::Streams;
 
 /// A follower keeps an item for longer than the leader's cache could, so it seldom asks for the same item again.
-/// The leader therefore gives full retention to only one fill in this many. It keeps the rest briefly, for other
-/// followers that miss the same item.
+/// The leader therefore caches only one fill in this many for the usual time. It evicts the rest early, and keeps them
+/// only for other followers that miss the same item.
 const FULL_RETENTION_ONE_IN: u64 = 4;
 
 /// The leader's cache, and the reads of the store that are under way for followers.
@@ -240,8 +240,8 @@ impl Fills {
         }
     }
 
-    /// Reads the item into the leader's cache though no follower has missed it. Merging an item's changes and
-    /// answering from its Bloom filter both need its state.
+    /// Reads the item into the leader's cache though no follower has missed it. Replacing a hot item's many changes by
+    /// one and answering from its Bloom filter both need its state.
     fn ensure_cached(&mut self, shard: ShardId, key: Key) {
         if self.cache.get(shard, key).is_none() && !self.pending.contains_key(&key) {
             self.start_fill(shard, key, 2 * FIRST_PAGE);

@@ -1,4 +1,4 @@
-//! What the owner of a [`Leader`] can ask about it without changing it.
+//! What the driver can ask about a [`Leader`] without changing it.
 
 use std::sync::Arc;
 

@@ -10,7 +10,7 @@ use crate::damage::unless_damaged;
 /// Once a batch has read this many bytes, the rest of its jobs are shed.
 const MAX_BATCH_BYTES: usize = 16 << 20;
 
-/// Either several quick jobs or one slow job.
+/// Either one [slow](Job::is_slow) job, which may read very many links, or several quick jobs.
 pub struct ItemReads {
     pub(super) reader: Reader,
     /// Each job comes with the key prefix of the copy that it reads.

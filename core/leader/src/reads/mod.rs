@@ -1,8 +1,8 @@
 //! Work that waits for the disk, packaged so that it can run away from the worker's thread.
 //!
-//! A worker never waits for the disk on behalf of a follower. It puts a [`Job`] in its [`ReadQueue`], and its next
-//! flush returns the queued jobs as [`ReadBatch`]es. Each batch carries a snapshot of the engine, so it can run on
-//! any thread at any later time. Its [`ReadResults`] then come back to the worker as an input.
+//! A worker never waits for the disk on behalf of a follower. It puts a [`Job`], which is one read of one item, in its
+//! [`ReadQueue`], and its next flush returns the queued jobs as [`ReadBatch`]es. Each batch carries a snapshot of the
+//! engine, so it can run on any thread at any later time. Its [`ReadResults`] then come back to the worker as an input.
 
 mod batch;
 mod job;

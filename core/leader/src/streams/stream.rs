@@ -51,7 +51,7 @@ pub struct Stream {
     hot_items: Vec<Key>,
     /// Some item is hot in this tick or was hot in the last, so updates are kept [`HOT_UPDATE_INTERVAL`] apart.
     is_throttled: bool,
-    /// When the subscribers that were due were last updated.
+    /// When updates were last sent to the subscribers that were waiting for one.
     updated_at: Millis,
     has_deferred_updates: bool,
 }
@@ -181,7 +181,8 @@ impl Stream {
         }
     }
 
-    /// Updates the subscribers that are due, unless the stream is throttled and its last update was too recent.
+    /// Updates the subscribers that have a changed item, a waiting client or a queued answer, unless the stream is
+    /// throttled and its last update was too recent.
     pub fn send_due_updates(&mut self, context: &mut SendContext, now: Now) {
         if self.is_throttled && now.since(self.updated_at) < HOT_UPDATE_INTERVAL {
             return;

@@ -20,7 +20,7 @@ pub struct Subscriber {
     pub sent_version: Version,
     /// A client of the follower waits for the watermark to reach this version.
     pub awaited_version: Version,
-    /// The depth of the follower's deepest fill of a hot list, since the stream became hot.
+    /// The most links that the follower has asked for in one fill of a hot list, since the stream was throttled.
     pub hot_depth: u64,
     /// Answers that are sent after the next update.
     pub queued_answers: Vec<StreamEvent>,

@@ -3,7 +3,7 @@
 //! A node's shards are divided among *workers*. Each worker is a whole [`Leader`](crate::Leader), with its own
 //! replicas, cache and streams, and it shares only the engine with the others. One [`Dispatcher`] holds the node's
 //! real connections. It passes [`Input`] to each worker through one queue, and takes the worker's [`Output`] through
-//! another. Both queues keep their order, and the design needs nothing else of its threads:
+//! another. Both queues keep their order, and the threads need no other synchronization:
 //!
 //! - **Order.** Every promise about order concerns one shard. All messages of a shard pass through one worker, so they
 //!   keep their order in both directions. Messages of different workers may overtake each other.
@@ -11,8 +11,9 @@
 //!   [`Multiplexer`](liana_protocol::peer::Multiplexer) drops what a slow worker wrote for an earlier connection.
 //! - **Heartbeats.** A follower's request is divided by shard, and each worker answers its own part. So a worker that
 //!   is stuck looks dead to followers, while the other workers do not.
-//! - **Cluster configs.** Only the dispatcher gossips. It gives each new config to every worker before any event from
-//!   a node that the config adds. The catalog's worker passes each config that it commits to the dispatcher.
+//! - **Cluster configs.** Only the dispatcher exchanges them with other nodes. It gives each new config to every worker
+//!   before any event from a node that the config adds. The catalog's worker passes each config that it commits to the
+//!   dispatcher.
 //! - **Inverse writes** to another worker's shard are *local* messages, which the dispatcher passes straight to it.
 //! - **An operator's orders** concern the whole node, so they are carried out while all workers are paused.
 

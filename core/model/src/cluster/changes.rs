@@ -67,7 +67,8 @@ impl Placement {
         !self.from.is_empty()
     }
 
-    /// Lets the old replicas go, now that the shard's group matches its target as of the entry `arrived`.
+    /// Removes the old replicas from the placement, now that the shard's group matches its target as of the entry
+    /// `arrived`.
     pub(super) fn finish_move(&mut self, arrived: LogPosition) {
         self.from = Vec::new();
         fail::fail_point!("arrival-not-recorded", |_| self.arrived = LogPosition::default());

@@ -10,8 +10,8 @@
 //!    configs in the order of their epochs, and the nodes then gossip them.
 //! 2. [`Topology::next_step`] yields a further config, in which a few shards have new target groups. Their old
 //!    replicas are kept for now.
-//! 3. When a shard's group matches its target, the shard has *arrived*. The next step records that, lets the old
-//!    replicas go, and starts more moves.
+//! 3. When a shard's group matches its target, the shard has *arrived*. The next step records that, removes the old
+//!    replicas, and starts more moves.
 //!
 //! The number of shards never changes, and nodes are only ever appended, so an id means the same in every config.
 

@@ -32,8 +32,8 @@ pub(super) fn copies_in_region(spec: &ClusterSpec, is_home: bool) -> usize {
 
 /// Returns the group with which a shard's log begins. `leaders` lists each region's original leaders.
 ///
-/// It is a pure function of the first cluster file, so the nodes agree on it without talking. Homes go round the
-/// regions. Each leader gets a run of adjacent shards, so that the slots of its followers form few ranges.
+/// It is a pure function of the first cluster file, so the nodes agree on it without talking. Home regions are assigned
+/// round-robin. Each leader gets a run of adjacent shards, so that the slots of its followers form few ranges.
 pub(super) fn initial_group(spec: &ClusterSpec, leaders: &[Vec<NodeId>], shard: usize) -> Group {
     let regions = leaders.len();
     let home = (shard % regions) as RegionId;

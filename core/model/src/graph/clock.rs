@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 /// plus one if that is greater. So it always rises, even if a clock goes back.
 pub type Version = u64;
 
-/// A duration in milliseconds, or a reading of the steady clock.
+/// A duration in milliseconds, or a reading of the steady (monotonic) clock.
 pub type Millis = u64;
 
 /// A reading of both of a node's clocks.
@@ -33,8 +33,8 @@ pub struct Watermark {
     /// The Unix time at which the last entry was proposed, or the idle shard was last confirmed to be current. It is
     /// separate from the version, because one bad clock can push the version far ahead for good.
     pub wall_us: u64,
-    /// The steady time that the shard's primaries have seen pass. It loses time in failovers but never gains any, so it
-    /// can prove that at least some duration has gone by.
+    /// The steady time that the shard's primaries have seen pass. It does not count the time during a failover, and
+    /// never runs fast, so it can prove that at least some duration has gone by.
     pub age: Millis,
 }
 

@@ -147,8 +147,8 @@ impl Query {
         }
     }
 
-    /// How many of the newest links a fill should bring for this query, given the `known` state of the list, if any.
-    /// Returns `None` if no state small enough to cache is likely to answer it.
+    /// The *depth*, which is how many of the newest links a fill should bring for this query, given the `known` state
+    /// of the list, if any. Returns `None` if no state small enough to cache is likely to answer it.
     pub fn depth(&self, known: Option<&List>) -> Option<u64> {
         if known.is_some_and(|list| list.links.0.len() > Capacity::CACHE.bytes / 2) {
             return None;

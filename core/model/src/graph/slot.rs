@@ -20,7 +20,7 @@ pub const SLOTS: usize = 16_384;
 /// A hash slot, below [`SLOTS`].
 pub type Slot = u16;
 
-/// Ids that differ only in their last four digits form a block.
+/// Ids that differ only in their last four digits form a *block*, which has nothing to do with `MULTI`.
 pub const BLOCK: Id = 10_000;
 
 const SLOT_MASK: u16 = SLOTS as u16 - 1;

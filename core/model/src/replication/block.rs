@@ -17,17 +17,18 @@
 //!      | <-- receipt ---  4. join the receipts
 //! ```
 //!
-//! Step 1 is atomic, and the [outbox](crate::command::OutboxWrite) delivers each part exactly once through any failure.
-//! A participant may delay its part, but never refuses it. So nothing is locked or undone, and a block is not isolated:
-//! a reader without the block's token may see one shard's writes before another's.
+//! A *receipt* holds the results of some writes. Step 1 is atomic, and the [outbox](crate::command::OutboxWrite)
+//! delivers each part exactly once through any failure. A participant may delay its part, but never refuses it. So
+//! nothing is locked or undone, and a block is not isolated: a reader without the block's token may see one shard's
+//! writes before another's.
 //!
 //! A write to a link with an inverse goes only to the shard that orders that pair of ids, as it would outside a block.
 //!
 //! # Retries
 //!
-//! A block with a `ONCE` key has one digest, which the coordinator remembers. Each write's reply is remembered under a
-//! [digest of its own](digest_of_write), on the shard that made it. A retry sends the parts again, marked as retries.
-//! They queue behind the first attempt's parts, and only look the replies up.
+//! A block with a `ONCE` key has one *digest*, a hash of its keys and its writes, which the coordinator remembers. Each
+//! write's reply is remembered under a [digest of its own](digest_of_write), on the shard that made it. A retry sends
+//! the parts again, marked as retries. They queue behind the first attempt's parts, and only look the replies up.
 
 use std::collections::BTreeMap;
 

@@ -230,12 +230,12 @@ pub enum Refusal {
     Overloaded,
     /// The write was delayed past [`Write::expires`].
     Expired,
-    /// The write would rewrite much data, and its log entry already has its share of such writes.
+    /// The write would rewrite much data, and the earlier writes of its log entry have reached the limit for one entry.
     Costly,
 }
 
 impl AdminCommand {
-    /// The highest id that may be reserved. More ids lie above it than any cluster can use.
+    /// The highest id that may be reserved. It leaves more ids for `OBJ.ADD` than any cluster can use.
     pub const MAX_RESERVED: Id = 1 << 62;
 }
 

@@ -108,7 +108,8 @@ impl FailoverLog {
             Some(&(_, last)) if other.version <= last => Relation::Reached,
             Some(_) => Relation::Diverged,
             None if other.version <= self.forgotten => Relation::Obsolete,
-            // Versions and log positions both rise along a history, so passing either one is proof.
+            // Versions and log positions both rise along a history, so a replica that has passed either one without
+            // meeting the position has diverged.
             None if own.version >= other.version || own.entry >= other.entry => Relation::Diverged,
             None => Relation::NotReached,
         }

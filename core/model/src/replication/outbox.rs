@@ -65,7 +65,7 @@ pub enum VersionRequest {
         once: Option<Digest>,
     },
     /// The write is a retry, so it gets the version that was remembered under this digest.
-    Replay(Digest),
+    Retry(Digest),
 }
 
 impl OutboxWrite {

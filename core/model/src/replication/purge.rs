@@ -10,8 +10,8 @@
 //! 2. Every replica applies the step. If this shard orders the link, it deletes the link as `LINK.DEL` would.
 //! 3. Otherwise it sends a [`PurgeDelete`] through the outbox to the shard that does order the link. That shard deletes
 //!    its own side, and sends an ordinary inverse write back. So all writes to a link still have one order.
-//! 4. A pass over the lists that has sent any such delete is followed by another pass, which only checks. The purge
-//!    ends when a pass leaves nothing behind.
+//! 4. A pass over the lists that has sent any such delete is followed by another pass, which only checks that those
+//!    links are gone. The purge ends when a pass leaves nothing behind.
 //!
 //! # Which links stay
 //!
@@ -54,7 +54,8 @@ pub struct Purge {
     pub cursor: PurgeCursor,
     /// This pass has sent a delete to another shard, so another pass must follow.
     pub has_sent_deletes: bool,
-    /// This pass only checks, so far. The old links that it finds have probably had their deletes sent already.
+    /// So far this pass has only looked for links that an earlier pass left, and has sent no delete. The old links that
+    /// it finds have probably had their deletes sent already.
     pub is_checking: bool,
     /// How many links the lists had when the last step was read, including those that will stay.
     pub links_left: u64,

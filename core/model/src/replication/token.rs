@@ -11,9 +11,10 @@
 //!
 //! # Floors
 //!
-//! A session may write to thousands of shards, and a token must stay within 1 KiB. So old entries are folded into one
-//! *floor* for each region. The floor is the highest folded version, and it applies to every shard whose first home
-//! is that region. Here three shards have the same home, and their versions are shown as times:
+//! A session may write to thousands of shards, and a token must stay within 1 KiB. So old entries are *folded*: they
+//! are removed, and replaced by one *floor* for each region. The floor is the highest folded version, and it applies to
+//! every shard whose *first home*, its home when the cluster was created, is that region. Here three shards have the
+//! same home, and their versions are shown as times:
 //!
 //! ```text
 //!  shard 3: 10:00:00     fold     floor:   10:00:20
@@ -21,10 +22,11 @@
 //!  shard 9: 10:05:00
 //! ```
 //!
-//! A floor demands more than the entries that it replaces, and never less. It is nearly free, because versions are
-//! close to the time, so healthy copies passed an old version long ago. But the floor may come from a shard whose
-//! clock ran ahead, and another shard's watermark need not reach it soon. The follower then commits a
-//! [barrier](crate::command::Command::Barrier), which covers every acknowledged write whatever the clocks say.
+//! A floor is at least as high as each entry that it replaces, so a read may wait longer, but never misses a write. It
+//! is nearly free, because versions are close to the time, so healthy copies passed an old version long ago. But the
+//! floor may come from a shard whose clock ran ahead, and another shard's watermark need not reach it soon. The
+//! follower then commits a [barrier](crate::command::Command::Barrier), which covers every acknowledged write whatever
+//! the clocks say.
 //!
 //! # The text
 //!

@@ -1,4 +1,5 @@
-//! The logic's side of a node's connections: the bytes that wait to go out, and the peers that it needs to reach.
+//! A node's connections, as the leader's and the follower's logic sees them: the bytes that wait to go out, and the
+//! peers that it needs to reach.
 //!
 //! The logic only appends to these buffers. The *driver*, which is the server or the simulator, carries the bytes and
 //! dials the peers.
@@ -11,7 +12,8 @@ use super::codec::encode;
 use super::message::Message;
 use crate::buffer::discard;
 
-/// With more bytes pending than this, a peer is sent only what it cannot ask for again.
+/// With more bytes pending than this, the connection is *congested*: the peer's requests are shed, and it is sent only
+/// what it could not ask for again, such as a stream's changes.
 const CONGESTED_BYTES: usize = 16 << 20;
 /// With more bytes pending than this, the connection is closed. A slow peer thus costs bounded memory, and catches up
 /// on a new connection.

@@ -37,7 +37,8 @@ pub enum Message {
 
     /// A follower asks how far the leader's replicas have come, and how healthy they are.
     HeartbeatRequest {
-        /// The follower's steady time, by which it will know how old the reply is.
+        /// A timestamp from the follower's monotonic clock. The reply echoes it, so the follower knows how old the
+        /// reply is.
         stamp: Millis,
         /// The shards to report on.
         shards: Vec<ShardId>,

@@ -1,7 +1,8 @@
 //! The messages between the replicas of one shard.
 //!
-//! Raft's messages are restated here, and not sent in raft-rs's own format. So no byte from the network meets a protobuf
-//! parser, and the kinds of message that Liana does not use, such as read-index, cannot be sent at all.
+//! A *stamp* is a timestamp from the sender's monotonic clock, which the receiver echoes as TCP does. Raft's messages
+//! are defined again here, and not sent in raft-rs's own format. So no byte from the network meets a protobuf parser,
+//! and the kinds of message that Liana does not use, such as read-index, cannot be sent at all.
 
 use bytes::{Buf, Bytes};
 use liana_model::history::{HistoryId, ShardPosition};
@@ -106,7 +107,7 @@ pub struct ReplicaStatus {
     /// How far the sender has applied its log.
     pub position: ShardPosition,
     /// Positions that other nodes have reported to the sender, and that it has not reached and so cannot check.
-    pub unverified: Vec<ShardPosition>,
+    pub unreached: Vec<ShardPosition>,
     /// The sender knows that it has lost data, and has not caught up since.
     pub rebuilding: bool,
     /// The sender has proof that committed writes have been lost.

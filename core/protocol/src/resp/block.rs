@@ -114,7 +114,8 @@ impl BlockBuilder {
         })
     }
 
-    /// With a key on any write, the whole block is one command. So a block with any other write is a different one.
+    /// With a key on any write, the whole block is one command. So two blocks count as attempts of the same command
+    /// only if all of their writes are equal.
     fn digest(&self) -> Option<Digest> {
         if self.writes.iter().all(|write| write.once.is_none()) {
             return None;

@@ -159,7 +159,8 @@ pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
         .ok_or_else(|| invalid(format!("{} is not one of the regions: {}", quoted(word), regions())))
 }
 
-/// Hashes the parsed command, so that neither case nor the order of options makes a retry differ.
+/// Hashes the `ONCE` key and the parsed command, so that a retry has the same hash whatever its letter case and its
+/// order of options.
 fn digest(key: &[u8], operation: &Operation, place: Option<ObjectPlacement>) -> Parsed<Digest> {
     if !(1..=MAX_ONCE_KEY).contains(&key.len()) {
         return Err(invalid(format!("a ONCE key is 1 to {MAX_ONCE_KEY} bytes")));

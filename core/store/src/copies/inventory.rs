@@ -107,9 +107,9 @@ impl Inventory {
         &self.quarantined
     }
 
-    /// Deletes the spare copy, and takes a fresh number for it, after all that are in use. If the engine's files ever
-    /// have to be salvaged, a snapshot's tables are taken for the oldest, so an earlier deletion of their prefix would
-    /// hide their rows.
+    /// Deletes the spare copy, and takes a fresh number for it, after all that are in use. A number must not be reused:
+    /// a salvage of the engine's files treats a snapshot's table files as older than all other writes, so an earlier
+    /// deletion of the same prefix would hide their rows.
     pub fn renew_spare(&mut self, batch: &mut WriteBatch) {
         self.clear_spare(batch);
         let is_free = |&number: &CopyNumber| {

@@ -248,7 +248,7 @@ impl CopyPrefix {
         [Table::LinkRow, Table::LinkTime].into_iter().filter_map(|table| self.keys_in(table, range)).collect()
     }
 
-    /// Whether the range touches any of the tables that hold no items.
+    /// Whether the range touches any *bookkeeping*, which is every table that holds neither objects nor links.
     pub(crate) fn has_bookkeeping_in(self, range: &Range<RawKey>) -> bool {
         overlap(range, &(self.applied_state()..self.table_key(Table::Item, &[]))).is_some()
     }

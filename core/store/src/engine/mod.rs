@@ -2,7 +2,7 @@
 //!
 //! The store needs little of an [`Engine`]: atomic [`Batch`]es, range scans, unchanging views, and an honest report of
 //! what it cannot read. The server implements that with RocksDB, and the simulator uses [`MemoryEngine`]. Syncing is
-//! left to the store's owner, so that no call here has to wait for it.
+//! left to the store's caller, so that no call here has to wait for it.
 
 mod batch;
 mod error;

@@ -44,7 +44,7 @@ pub trait Read: Send + Sync {
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()>;
 }
 
-/// An ordered key-value store. It has no method to sync, on purpose: the store asks its owner for a sync, and carries
+/// An ordered key-value store. It has no method to sync, on purpose: the store asks its caller for a sync, and carries
 /// on while that is done.
 pub trait Engine: Read {
     /// Makes the batch visible at once. A crash may lose the batches since the last sync, but only

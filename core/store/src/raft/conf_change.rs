@@ -1,7 +1,7 @@
 //! Describes a group's [`Members`], and a change to them, in the terms of raft-rs.
 //!
 //! A membership change is an entry like any other, and takes effect when it is applied. That is safe only if no
-//! candidate's view of the group is two changes behind its own log. Three rules see to that:
+//! candidate's view of the group is two changes behind its own log. Three rules ensure that:
 //!
 //! 1. A primary proposes a change only after it has applied the last one.
 //! 2. raft-rs does not campaign while it has a committed change to apply.

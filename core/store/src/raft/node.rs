@@ -62,8 +62,8 @@ impl RaftNode {
         };
         let mut raw = RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!()))
             .map_err(|error| DiskError::Invalid(format!("shard {}: {error}", state.prefix().shard)))?;
-        // A node that starts knows of no primary, so it has no lease to wait out. If the group has a primary, the other
-        // voters refuse this node's pre-vote.
+        // A node that starts knows of no primary, so it need not refuse candidates for the length of a lease. If the
+        // group has a primary, the other voters refuse this node's pre-vote.
         raw.raft.election_elapsed = LEASE_TICKS;
         Ok(RaftNode { raw })
     }

@@ -89,7 +89,7 @@ impl Replica {
         self.raft.has_ready() || self.can_apply()
     }
 
-    /// Tells the store's owner of a new primary, or of a loss.
+    /// Tells the store's caller of a new primary, or that the shard is lost.
     fn announce_changes(&mut self, context: &mut Context) {
         if self.announced_primary != self.primary() {
             self.announced_primary = self.primary();

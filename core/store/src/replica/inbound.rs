@@ -120,7 +120,7 @@ impl Replica {
         }
     }
 
-    /// Applies the rules that Liana adds to Raft. An arm that returns keeps the message from Raft.
+    /// Applies the rules that Liana adds to Raft. Where a match arm returns early, Raft never sees the message.
     fn receive_raft_message(&mut self, from: NodeId, mut message: RaftMessage, now: Now) {
         use RaftMessageKind::*;
 

@@ -123,7 +123,7 @@ pub struct Replica {
     outgoing_snapshots: BTreeMap<NodeId, OutgoingSnapshot>,
     snapshots_begun: u64,
 
-    // What the last events have told the store's owner.
+    // What the last events have told the store's caller.
     announced_primary: Option<Primary>,
     announced_loss: bool,
 }

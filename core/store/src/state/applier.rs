@@ -123,7 +123,8 @@ impl Applier<'_> {
         *version
     }
 
-    /// `result` is the number in the client's reply, and `version` is that of the item which the client named.
+    /// Makes a write's result, which is called its receipt. `result` is the number in the client's reply, and `version`
+    /// is that of the item which the client named.
     pub fn receipt(&self, result: u64, version: Version) -> Receipt {
         Receipt { result, version, watermark: self.applied.watermark.version, inverse: None }
     }

@@ -1,7 +1,7 @@
 //! Chooses the id of a new object: the next id that lies on this shard, unless a client has already taken it.
 //!
-//! An import can take millions of ids in a row. So after each id that is taken, the search jumps twice as far, and
-//! leaves any such run in a few dozen reads. The ids that the search skips are never handed out.
+//! An import can take millions of ids in a row. So after each id that is taken, the search jumps twice as far, and gets
+//! past any such run in a few dozen reads. The ids that the search skips are never handed out.
 
 use std::collections::VecDeque;
 
@@ -18,7 +18,8 @@ const FIRST_ID: Id = 1 << 50;
 /// This limit keeps a few objects from using up the ids that JavaScript can hold.
 const LONGEST_JUMP: Id = 1 << 32;
 
-/// The shard's next ids. They are computed a block at a time, and the prefetch and the write share the result.
+/// The shard's next ids. They are computed for a *block* of 10,000 consecutive numbers at a time, and the prefetch and
+/// the write share the result.
 pub struct UpcomingIds {
     shard: ShardId,
     ids: VecDeque<Id>,
@@ -64,7 +65,8 @@ impl Applier<'_> {
             if self.rows.get(self.prefix.item(Key::object(id)))?.is_none() {
                 return Ok(id);
             }
-            // The version follows the clock, so no set of objects can be laid out to meet every jump.
+            // The jump varies with the version, which follows the clock, so a client cannot take every id on which it
+            // will land.
             self.applied.last_id += jump + self.applied.watermark.version % jump;
             jump = (2 * jump).min(LONGEST_JUMP);
         }

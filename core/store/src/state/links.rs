@@ -63,7 +63,7 @@ impl Applier<'_> {
         let mut existed = false;
         for assignment in local {
             *self.cost += assignment.value.as_ref().map_or(0, |(_, data)| data.len());
-            existed |= self.assign(assignment, write_version)?;
+            existed |= self.set_or_remove_link(assignment, write_version)?;
         }
         // A delete may have left the named list unchanged, so it reads the version. That can happen even if the link
         // existed: after a recovery from a damaged copy, the link may be in its inverse list alone.
@@ -101,7 +101,7 @@ impl Applier<'_> {
         let (Some(inverse_shard), Operation::Link { id1, .. }) = (inverse_shard, operation) else {
             return receipt.into();
         };
-        let version_request = if self.is_local(*id1) { None } else { Some(VersionRequest::Replay(digest)) };
+        let version_request = if self.is_local(*id1) { None } else { Some(VersionRequest::Retry(digest)) };
         let empty = InverseWrite { version_request, ..InverseWrite::default() };
         self.add_to_outbox(inverse_shard, empty, receipt)
     }

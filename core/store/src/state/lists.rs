@@ -52,12 +52,12 @@ impl Applier<'_> {
 
     /// Sets or removes one link, and returns whether the link existed before. Removing a link that is absent changes
     /// nothing.
-    pub fn assign(&mut self, assignment: LinkAssignment, version: Version) -> Result<bool> {
-        self.assign_with_link_version(assignment, version, version)
+    pub fn set_or_remove_link(&mut self, assignment: LinkAssignment, version: Version) -> Result<bool> {
+        self.set_or_remove_link_with_version(assignment, version, version)
     }
 
     /// The same, but the link's version may differ from the list's, as when a damaged list is written again.
-    pub fn assign_with_link_version(
+    pub fn set_or_remove_link_with_version(
         &mut self,
         LinkAssignment { list: key, inverse, id2, value }: LinkAssignment,
         version: Version,

@@ -60,8 +60,8 @@ pub use self::purges::Purges;
 use crate::engine::{CopyPrefix, RawKey, Read, Result, Space, WriteBatch, decode};
 
 /// A command of a few bytes, such as a merge, can rewrite a megabyte, so the *cost* of an entry is counted in bytes of
-/// stored data. Once an entry has cost this much, its other costly commands are refused, to be sent again. Once a flush
-/// has cost this much, its other entries wait for the next flush.
+/// stored data. Once an entry has cost this much, its other expensive commands are refused, and their followers send
+/// them again. Once a flush has cost this much, its other entries wait for the next flush.
 pub const MAX_COST: usize = 512 << 10;
 
 /// The state machine's counters. They are one row, which every entry rewrites.

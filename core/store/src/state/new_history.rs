@@ -1,8 +1,8 @@
 //! The first state of a history that an operator starts from a surviving copy.
 //!
 //! The lost part of the old history handed out versions, ids and sequence numbers, and clients and other shards
-//! still hold them. No survivor knows how far those counters had come. Versions follow the clock in
-//! microseconds, which outruns the other two, so all three continue from the new history's first version.
+//! still hold them. No survivor knows how far those counters had come. Versions follow the clock in microseconds, which
+//! rises faster than ids and sequence numbers do, so all three continue from the new history's first version.
 //!
 //! A clock that was once ahead can have taken a lost history's sequence numbers past the present time. Other shards' outbox
 //! cursors then still hold such numbers, and would take all lower ones for duplicates. So the sequence numbers also start above
@@ -16,8 +16,9 @@ use liana_model::{Id, NodeId, Version};
 use super::{Members, OutboxBacklog, StateMachine};
 use crate::engine::{Result, Space, WriteBatch};
 
-/// An import may have pushed the ids above the clock. They then stay as far ahead of the new version, and this much
-/// more. They are counted from the new version because two recoveries from one copy must not hand out the same ids.
+/// An import may have pushed the ids above the clock. In that case the new history's ids start as far above its first
+/// version as the old ids were above the old version, plus this margin. They are counted from the new version because
+/// two recoveries from one copy must not hand out the same ids.
 const IDS_SKIPPED: Id = 1 << 40;
 
 /// A replica that could not be reached may have a slightly higher outbox cursor than any that was reported.

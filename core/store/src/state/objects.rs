@@ -19,8 +19,9 @@ use crate::engine::Result;
 const READS_PER_REWRITE: usize = 8;
 /// A command that costs no more than this is never refused because of what the entry's other commands have cost.
 const SMALL_COST: usize = 1 << 10;
-/// A command that costs no more than this is refused only when its entry has cost [`MAX_MEDIUM_COST`]. A refusal makes
-/// a write fail if a later write overtakes it, and long pipelines of merges into objects of this size are common.
+/// A command that costs no more than this is refused only when its entry has cost [`MAX_MEDIUM_COST`]. Clients often
+/// pipeline many merges into objects of this size, and a refused write fails if a later write of its pipeline has
+/// overtaken it.
 const MEDIUM_COST: usize = 16 << 10;
 const MAX_MEDIUM_COST: usize = 16 * MAX_COST;
 

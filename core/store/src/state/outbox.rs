@@ -63,8 +63,9 @@ pub struct OutboxBacklog {
 pub struct OutboxCursor {
     /// Every inverse write up to this number has been applied.
     pub received: u64,
-    /// What `received` was when the source's numbers last jumped. A source that has started a new history renumbers its
-    /// outbox, and this tells which of those inverse writes had already arrived under their first numbers.
+    /// What `received` was before the last gap in the source's sequence numbers. A source that has started a new
+    /// history renumbers its outbox, and this tells which of those inverse writes had already arrived under their first
+    /// numbers.
     pub received_before_jump: u64,
     /// Every inverse write that had this version or a lower one on the source has been applied.
     pub source_version: Version,
@@ -114,7 +115,8 @@ impl StateMachine {
 }
 
 impl Applier<'_> {
-    /// Saves an inverse write for the shard `to`. The client's `receipt` waits until that shard has applied it.
+    /// Saves an inverse write for the shard `to`. `receipt` is the write's result, which the client is sent only once
+    /// that shard has applied the inverse write.
     pub fn add_to_outbox(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
         let sequence = self.push_to_outbox(to, OutboxPayload::Inverse(write.clone()));
         CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write })
@@ -197,18 +199,17 @@ impl Applier<'_> {
         Ok(if parts.is_empty() { outcome.into() } else { CommandResult::AppliedParts(outcome, parts) })
     }
 
-    /// Returns a version if the write asks for one. It does when the list that the client named is on this shard,
-    /// because the client's reply carries that list's version.
+    /// Makes the inverse write's assignments, each of which sets or removes one link. Returns a version if the write
+    /// asks for one. It does when the list that the client named is on this shard, because the client's reply carries
+    /// that list's version.
     fn apply_inverse_write(&mut self, write: InverseWrite) -> Result<Option<Version>> {
         let version = self.next_version();
         for assignment in write.assignments {
-            self.assign(assignment, version)?;
+            self.set_or_remove_link(assignment, version)?;
         }
         match write.version_request {
             None => Ok(None),
-            Some(VersionRequest::Replay(digest)) => {
-                Ok(self.find_once_key(digest)?.map(|first| first.version))
-            }
+            Some(VersionRequest::Retry(digest)) => Ok(self.find_once_key(digest)?.map(|first| first.version)),
             Some(VersionRequest::Version { list, once }) => {
                 let version = self.list_version(list)?;
                 self.save_once_key(once, 0, version);

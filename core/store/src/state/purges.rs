@@ -167,7 +167,7 @@ impl Applier<'_> {
         let mut inverse = InverseWrite { source_version, ..InverseWrite::default() };
         for assignment in both_directions(link, None) {
             if self.is_local(assignment.list.id) {
-                self.assign(assignment, source_version)?;
+                self.set_or_remove_link(assignment, source_version)?;
             } else {
                 inverse.assignments.push(assignment);
             }

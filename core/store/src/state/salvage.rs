@@ -68,7 +68,7 @@ impl StateMachine {
             let SurvivingList { inverse, links } = read_surviving_list(rows, prefix, list)?;
             for (LinkPosition { time, id2 }, (data, link_version)) in links {
                 let assignment = LinkAssignment { list, inverse, id2, value: Some((time, data)) };
-                applier.assign_with_link_version(assignment, version, link_version)?;
+                applier.set_or_remove_link_with_version(assignment, version, link_version)?;
                 applier.changes.clear();
             }
         }

@@ -51,7 +51,7 @@ pub struct Store {
     /// The nodes that share a group with this node. Connections to them are kept open even when idle, since an election
     /// has no time to connect.
     peers: BTreeSet<NodeId>,
-    /// The replicas that have been deleted since the owner last asked.
+    /// The replicas that have been deleted since the store's caller last asked.
     deleted: Vec<ShardId>,
     damage: DamageCount,
     /// How many times a replica has been opened, which makes each replica's boot nonce different.

@@ -1,4 +1,4 @@
-//! The reads that the store's owner runs for it, so that entries are applied from memory.
+//! The reads that the store's caller runs for it, so that entries are applied from memory.
 
 use super::Store;
 use crate::state::prefetch::{PrefetchRead, PrefetchResults};

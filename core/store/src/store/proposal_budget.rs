@@ -1,7 +1,7 @@
-//! Bounds the memory of the undecided proposals of all of a worker's replicas together.
+//! Bounds the memory of the proposals that await a result, over all of a worker's replicas together.
 //!
-//! Once the budget is used up, a replica takes a new write only while it holds less than an equal part. So a shard that
-//! has lost its majority, or that is flooded, stops no other shard's writes.
+//! Once the budget is used up, a replica takes a new write only while it holds less than an equal share of the budget.
+//! So a shard that has lost its majority, or that is flooded, stops no other shard's writes.
 
 use liana_model::ShardId;
 use liana_model::command::Command;

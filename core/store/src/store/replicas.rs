@@ -42,7 +42,8 @@ impl Store {
     }
 
     /// Opens the replicas that a cluster config adds, and deletes those that it removes. The config is saved in the
-    /// same write, since it is what keeps a replica that was deleted and is created again from voting for a stale log.
+    /// same write. If a deleted replica is created again, only the log position in that config keeps it from voting for
+    /// a stale log.
     pub fn adopt_config(&mut self, topology: Arc<Topology>) -> Result<()> {
         self.set_node(LocalNode { topology: topology.clone(), ..(*self.node).clone() });
         if topology.epoch() > 0 && self.is_writable() {

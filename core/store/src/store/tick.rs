@@ -52,8 +52,8 @@ impl Store {
     }
 
     fn limit_logs(&mut self, connections: &mut Connections, now: Now) {
-        // A log is truncated only when it is a quarter over its share, so the shares add up to four fifths of the
-        // limit.
+        // A log may grow to five quarters of its share before it is truncated, so only four fifths of the limit is
+        // shared out.
         let budget = self.node.settings.log_bytes / self.shards.workers() / 5 * 4;
         let share = fair_share(self.replicas.values().map(Replica::log_bytes).collect(), budget);
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };

@@ -34,14 +34,15 @@ pub(super) use self::storage::snapshot_at;
 use super::messages::with_entry_type;
 use crate::engine::{CopyPrefix, DiskError, Engine, Result, Space, WriteBatch};
 
-/// Entries of more than this size bring the next summary forward, since a restart must read them.
+/// A restart must read every entry after the log's summary, so the summary is saved sooner if the entries are larger
+/// than this on average.
 const USUAL_ENTRY_BYTES: usize = 4 << 10;
 
 /// How much of the log may be kept for peers that lack it.
 pub struct LogLimits {
     pub entries: usize,
     pub bytes: usize,
-    /// Entries from before the shard had this age are not kept.
+    /// Entries that were written when the shard's age (its own clock) was below this are not kept.
     pub min_age: Millis,
 }
 

@@ -103,8 +103,8 @@ impl SpanIndex {
         Size { entries: (end.last - start.last) as usize, bytes: (end.end - start.end) as usize }
     }
 
-    /// Merges the applied spans. `age` is the shard's age. A merged span is as young as its youngest part, so spans of
-    /// different periods stay apart. Otherwise merging could put off an entry's expiry again and again.
+    /// Merges the applied spans. `age` is the shard's age. A merged span expires only when its newest entry does, so
+    /// spans from different periods are not merged. Otherwise merging could put off an entry's expiry again and again.
     pub fn summarize(&mut self, applied: u64, age: Millis, period: Millis) {
         let period_of = |span: &Span| span.merged_at.unwrap_or(age) / period;
         let whole = self.size_after(&self.base);

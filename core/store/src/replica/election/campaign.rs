@@ -1,7 +1,8 @@
 //! Who campaigns, and when. [`crate::replica::recovery::quorum`] says whose votes count.
 //!
 //! Raft would draw each election timeout at random, and among many shards some vote would always split. Here a voter's
-//! timeout depends on its rank instead. If two voters still campaign at once, the worse one yields during the pre-vote.
+//! timeout depends on its rank instead. If two voters still campaign at once, the one with the worse log, or else the
+//! worse rank, gives up during the pre-vote.
 //!
 //! The timeouts allow for a round trip, but each vote also needs a sync, which may take any time. Three rules keep the
 //! timeouts from interrupting an election that is making progress:
@@ -161,7 +162,8 @@ impl Replica {
         if rivals_log > own_log || (rivals_log == own_log && self.rank_of(rival) < self.rank()) {
             self.election.better_rivals.insert(rival, TICKS_PER_RANK);
         } else if rivals_log < own_log && self.election.any_recovering {
-            // The rival may need every vote, and will not get this one, so there is no point in waiting for it.
+            // While a voter is recovering, a candidate may need every vote. This voter will not give the rival its
+            // vote, so it campaigns itself rather than wait.
             self.campaign_soon();
         }
     }

@@ -1,7 +1,8 @@
 //! Whether a primary still hears from a majority.
 //!
 //! A primary that can send but not receive is harmful: each of its messages puts off the election of a working primary,
-//! and raft-rs takes up to two leases to step down. So a primary that has not heard from a majority sends nothing more.
+//! and raft-rs takes up to two of its own quorum checks, a second apart, to make it step down. So a primary that has
+//! not heard from a majority sends nothing more.
 //!
 //! A peer responds only when its sync is done, so a slow disk would look like a broken connection. Replacing the
 //! primary would not help then, since an election needs the same disks. A peer whose response waits for its disk

@@ -6,7 +6,8 @@ use liana_model::NodeId;
 use liana_model::cluster::LogPosition;
 use liana_model::history::{Relation, ShardPosition};
 
-/// A replica that is this many primaries behind ignores further positions. Their senders will repeat them.
+/// A replica keeps one unreached position for each primary's nonce, and at most this many. It ignores the positions of
+/// further nonces, which their senders will repeat.
 const MAX_UNREACHED: usize = 16;
 
 #[derive(Default)]
@@ -14,8 +15,8 @@ pub struct LossEvidence {
     /// The peers that have said that they are rebuilding, since this replica last applied an entry.
     pub rebuilding_peers: BTreeSet<NodeId>,
     /// The reported positions that this replica has not reached, and so cannot judge yet: the furthest one for each
-    /// primary's nonce. A single position would not do, since a new branch's positions would displace the lost
-    /// branch's.
+    /// primary's nonce. A single position would not do, since after a divergence, a position from the new writes would
+    /// replace the one that shows the lost writes.
     unreached: BTreeMap<u32, UnreachedPosition>,
 }
 

@@ -93,7 +93,8 @@ impl Replica {
         if self.applied().index > 0 {
             return !self.voters_that_must_be_intact().is_quorum(is_intact);
         }
-        // An empty replica does not know who the voters are now. If it hears a primary, it leaves the verdict to that.
+        // An empty replica does not know who the voters are now. If it hears from a primary, it does not call the shard
+        // lost, because the primary knows the voters and makes this same check.
         let hears_primary = self.primary().is_some() && self.raft.election_timer() < LEASE_TICKS;
         let lacks_majority =
             |nodes: &[NodeId]| 2 * nodes.iter().filter(|&&node| is_intact(node)).count() <= nodes.len();
@@ -168,25 +169,26 @@ impl Replica {
         if status.diverged && status.position.history == self.history() {
             self.mark_diverged();
         }
-        for position in status.unverified.into_iter().chain([status.position]) {
+        for position in status.unreached.into_iter().chain([status.position]) {
             self.observe_position(position);
         }
     }
 
-    /// A peer that cannot be heard may have caught up meanwhile. But a verdict of loss holds until something disproves
-    /// it.
+    /// A peer that cannot be heard may have caught up meanwhile. But a shard that is believed lost stays so until new
+    /// evidence says otherwise.
     pub(crate) fn forget_status(&mut self, peer: NodeId) {
         if !self.lacks_intact_majority() {
             self.evidence.rebuilding_peers.remove(&peer);
         }
     }
 
-    /// Sends this replica's status to each of the shard's other holders for which `is_recipient` is true.
+    /// Sends this replica's status to each other node that should have a replica of the shard, and for which
+    /// `is_recipient` is true.
     pub(crate) fn send_status(&self, is_recipient: impl Fn(NodeId) -> bool, connections: &mut Connections) {
         let status = ReplicaStatus {
             position: self.position(),
             // Reported positions are passed on, so that the primary has them before it acknowledges a write.
-            unverified: self.evidence.unreached_positions().collect(),
+            unreached: self.evidence.unreached_positions().collect(),
             rebuilding: self.is_rebuilding(),
             diverged: self.inventory.diverged,
         };

@@ -1,7 +1,7 @@
 //! What happens when a replica's disk no longer holds what the replica once acknowledged.
 //!
 //! Raft assumes that a node never forgets what it has synced. Real disks do: they are replaced, damaged, or restored
-//! from an old volume snapshot. Liana distinguishes three cases, from mild to grave.
+//! from an old volume snapshot. Liana distinguishes three cases, from the least to the most serious.
 //!
 //! 1. A replica is *recovering* when it has restarted, because its disk **may** be old. That ends when it applies an
 //!    entry that was proposed after it started.

@@ -12,7 +12,7 @@
 //! # The rules
 //!
 //! Every replica that starts is therefore *recovering*. It follows the log like any other, but each of its messages
-//! carries its *boot nonce*, a random number that it drew at the start.
+//! carries, in the field `recovery_nonce`, its *boot nonce*, a random number that it drew at the start.
 //!
 //! 1. **A recovering voter's vote or acknowledgment does not count towards a majority.**
 //! 2. **Unanimity counts anyway.** If *every* voter agrees, then so do the voters that forgot nothing, and they are a

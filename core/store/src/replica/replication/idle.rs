@@ -21,9 +21,10 @@
 //! bytes.
 //!
 //! No replica sleeps, so none has to be woken: every timer runs as it does for a busy shard, and a primary that fails
-//! is replaced just as soon. The primary decides afresh on each heartbeat tick, and commits an empty entry whenever
-//! anything is out of the ordinary. A member asks for that entry by declining the request. A
-//! [recovering](crate::replica::recovery::quorum) voter always declines, since it may have forgotten a later term.
+//! is replaced just as soon. The primary decides afresh on each heartbeat tick, and commits an empty entry instead if,
+//! for example, its log or its group is changing, or a member is silent. A member asks for that entry by declining the
+//! request. A [recovering](crate::replica::recovery::quorum) voter always declines, since it may have forgotten a later
+//! term.
 
 use std::collections::BTreeMap;
 

@@ -1,13 +1,14 @@
 //! Moves a group to the *target* that the cluster config names, one log entry at a time.
 //!
-//! 1. Every new holder becomes a learner, and catches up from the log or from a snapshot.
+//! 1. Every node that is to gain a replica becomes a learner, and catches up from the log or from a snapshot.
 //! 2. The new voters join the old ones in *joint consensus*, in which each decision takes a majority of both sets.
 //! 3. The primary hands over to a new voter, if need be. The old voters then become learners.
 //! 4. The group records that it has *arrived* at its target.
 //!
 //! So the group never has fewer healthy voters than before, and at each step it survives the failures that it would
-//! survive at either end. The old holders go on serving their followers until a later cluster config removes them. That
-//! config records the log position of the arrival, which then stands in for the memory of the deleted replicas.
+//! survive at either end. The old replicas go on serving their followers until a later cluster config removes them. A
+//! deleted replica can no longer refuse a candidate with a stale log, so that config records the log position of the
+//! arrival, and every voter refuses a candidate whose log ends before it.
 //!
 //! The primary keeps no plan. On each heartbeat tick it compares the members with the target and works out the next
 //! step, so a new primary simply carries on.

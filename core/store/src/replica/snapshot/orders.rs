@@ -2,7 +2,7 @@
 //!
 //! The primary repeats its order on each heartbeat tick, and the sender responds with its progress. If the sender
 //! declines or falls silent, the primary sends the snapshot itself. An order ends with the term, or with the connection
-//! to the receiver. But a sender keeps its place for a while, so a later order resumes the transfer.
+//! to the receiver. But a sender remembers its progress for a while, so a later order resumes the transfer.
 
 use std::collections::BTreeMap;
 

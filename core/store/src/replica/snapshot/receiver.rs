@@ -126,8 +126,8 @@ impl Replica {
 
     /// Hands the waiting chunks to another thread. The store's write batch must have been written.
     ///
-    /// A snapshot's first [`ChunkWrite`] also checks that the spare copy is empty. Its last one has no chunks, and only
-    /// waits until the engine has ingested every table, so that the store's thread need not wait.
+    /// A snapshot's first [`ChunkWrite`] also checks that the spare copy is empty. The snapshot's last `ChunkWrite` has
+    /// no chunks, and only waits until the engine has ingested every table, so that the store's thread need not wait.
     pub(crate) fn start_chunk_write(&mut self, engine: &Arc<dyn Engine>) -> Option<ChunkWrite> {
         let incoming = self.incoming_snapshot.as_mut()?;
         if incoming.waiting.is_empty() && !incoming.is_all_written() {

@@ -24,7 +24,8 @@ pub struct ProposalBatch {
     footprint: usize,
 }
 
-/// What the commit of one entry means for the commands that a replica has proposed.
+/// What the commit of one entry means for the commands that a replica has proposed. A command is *undecided* until it
+/// is known whether it was committed.
 #[derive(Default)]
 pub struct Decided {
     /// If this replica proposed the entry, the reply address of each of its commands.

@@ -122,7 +122,8 @@ impl Lookahead {
             Lookup::Link { head, time } => {
                 let (head, _) = reserve(head);
                 let (time, is_new) = reserve(time);
-                // A link time is only ever reserved together with its head, so if it is not new, both are being read.
+                // A link time row is only ever reserved together with its list's head, so if it is not new, both are
+                // being read.
                 if is_new { self.wanted_for_link(head, time) } else { None }
             }
         }

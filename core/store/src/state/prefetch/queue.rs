@@ -19,7 +19,7 @@ const MAX_IN_FLIGHT: usize = 2048;
 /// cache before they were applied.
 const MAX_LOOKAHEAD_BYTES: usize = 1 << 20;
 
-/// One lookup that an entry waits for.
+/// One lookup that a log entry waits for.
 pub struct Request {
     pub shard: ShardId,
     /// The number of the prepared entry that waits for it.

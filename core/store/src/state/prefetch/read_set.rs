@@ -1,4 +1,4 @@
-//! Predicts which rows an entry's commands will read. A wrong prediction costs time, and nothing else.
+//! Predicts which rows an entry's commands will read. A wrong prediction costs time, but changes no result.
 
 use std::collections::BTreeSet;
 
@@ -125,7 +125,7 @@ impl ReadSet<'_> {
         }
         match &write.version_request {
             Some(VersionRequest::Version { list, .. }) => self.add_item(*list),
-            Some(VersionRequest::Replay(digest)) => self.add_once(digest),
+            Some(VersionRequest::Retry(digest)) => self.add_once(digest),
             None => {}
         }
     }

@@ -1,4 +1,5 @@
-//! The prefetched rows of one replica, and the state machine's only way to its rows, which keeps them current.
+//! The prefetched rows of one replica, and [`Rows`], through which the state machine makes every read and write, so
+//! that the prefetched rows stay up to date.
 
 use std::hash::BuildHasher;
 use std::ops::Range;

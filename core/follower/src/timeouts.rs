@@ -109,3 +109,10 @@ pub const REDIRECT_EVERY: Millis = 1000;
 /// Admission forgets the estimated cost of a connection's reads when the connection has had no read for this
 /// long.
 pub const FLOW_EXPIRY: Millis = 5000;
+
+/// A request for a page of the change feed is sent again if its source has not answered for this long.
+pub const FEED_RESEND_AFTER: Millis = 2000;
+
+/// Once an `XREAD` has asked for this long, it leaves out the streams that have not answered. It must outlast a round trip to the
+/// farthest region.
+pub const FEED_STRAGGLER_WAIT: Millis = 1000;

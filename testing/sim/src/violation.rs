@@ -36,8 +36,15 @@ pub enum Promise {
     Once,
     /// A link and its inverse agree.
     Inverses,
+    /// All of a block's writes take effect, or none does.
+    Blocks,
+    /// A purge deletes every link that its lists had, and no link that is added after it.
+    Purges,
     /// A connection's writes to one object or link take effect in the order in which they were sent.
     PipelineOrder,
+    /// The change feed has every committed change once and in order, the same at every follower, and says so when it
+    /// has trimmed one.
+    Feed,
     /// Every command gets a well-formed answer within five seconds, and no error without cause.
     Answers,
     /// Raft logs are truncated.

@@ -3,10 +3,11 @@
 
 mod reply_bytes;
 
+use liana_model::block::BlockReceipt;
 use liana_model::command::Receipt;
 use liana_model::query::Query;
 use liana_model::{Key, Millis, NodeId, ShardId, Version, Watermark};
-use liana_protocol::resp::{Code, Error, Protocol, Reply, ScanRequest, WriteRequest};
+use liana_protocol::resp::{Code, Error, FeedRequest, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
 pub(crate) use self::reply_bytes::ReplyBytes;
@@ -34,7 +35,9 @@ impl PartitionJob {
             JobKind::Read(read) => read.parts.first().map(|part| part.0),
             JobKind::Write(write) => Some(write.reply_id),
             JobKind::Scan(scan) => Some(scan.reply_id),
+            JobKind::Feed(feed) => Some(feed.reply_id),
             JobKind::Acknowledge(_, committed) => Some(committed.0.sequence()),
+            JobKind::AcknowledgeBlock(_, block) => Some(block.write.sequence()),
             JobKind::Activate(_) | JobKind::AwaitWatermark(..) | JobKind::Retry { .. } => return false,
         };
         reply_id.is_none_or(|reply_id| reply_id & TICKET_BIT == 0)
@@ -47,6 +50,7 @@ pub(crate) enum JobKind {
     Read(ReadJob),
     Write(WriteJob),
     Scan(Box<ScanJob>),
+    Feed(Box<FeedJob>),
     /// A write needs this shard's stream to be open.
     Activate(ShardId),
     /// A write is about to wait for this version, so the shard's source should send the watermark without
@@ -55,6 +59,8 @@ pub(crate) enum JobKind {
     /// The write is visible in its ordering shard. It is to be acknowledged once it is visible in this shard
     /// too.
     Acknowledge(ShardId, Box<(PendingWrite, Receipt)>),
+    /// The block must next become visible in the partition that owns this shard.
+    AcknowledgeBlock(ShardId, Box<CommittedBlock>),
     /// A shard of another partition has a new route, so this partition should retry its held writes.
     Retry {
         partition: usize,
@@ -133,6 +139,10 @@ pub(crate) struct WriteJob {
     pub shard: ShardId,
     /// The shard that holds the write's inverse link, if that is a different shard.
     pub inverse_shard: Option<ShardId>,
+    /// For a block, every shard that it writes to, in order. `shard` is then its coordinator.
+    pub block_shards: Box<[ShardId]>,
+    /// A connection's blocks with the same value here must keep their order. It is the reply id of the first of them.
+    pub chain: ReplyId,
     /// The connection has few bytes of unanswered writes, so this write may use the memory that is reserved
     /// for such connections.
     pub is_light: bool,
@@ -152,6 +162,14 @@ pub(crate) struct PendingWrite {
     pub unstable: Vec<(Key, SeenVersion)>,
 }
 
+/// A block that every one of its shards has committed, and that is not yet visible at this follower.
+pub(crate) struct CommittedBlock {
+    pub write: PendingWrite,
+    pub receipt: BlockReceipt,
+    /// The watermarks that belong to the partitions which the block has not left yet.
+    pub awaited: Vec<(ShardId, Version)>,
+}
+
 /// A request for one page of a `SHARD.SCAN`.
 #[derive(Clone, Copy)]
 pub(crate) struct ScanJob {
@@ -160,6 +178,17 @@ pub(crate) struct ScanJob {
     pub reply_id: ReplyId,
     pub request: ScanRequest,
     pub deadline: Millis,
+}
+
+/// A read of the change feed. It goes to the partition of its first stream, which reads the other streams too.
+pub(crate) struct FeedJob {
+    pub client: ClientId,
+    pub protocol: Protocol,
+    pub reply_id: ReplyId,
+    pub request: FeedRequest,
+    /// The size of the entries to ask for in all. Each stream may exceed its share by one entry.
+    pub reply_bytes: usize,
+    pub arrived_at: Millis,
 }
 
 /// How far a shard's watermark must have come before a read may be answered.

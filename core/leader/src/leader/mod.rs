@@ -13,9 +13,12 @@ use liana_protocol::peer::{ConnectionEvent, Connections, Message};
 use liana_store::engine::{Engine, Result};
 use liana_store::{ChunkReadResult, ChunkWriteResult, ShardSet, Store};
 
+use crate::blocks::BlockCollector;
+use crate::feed::FeedReads;
 use crate::fills::Fills;
 use crate::forwarding::Router;
 use crate::outbox::OutboxSender;
+use crate::purges::PurgeDriver;
 use crate::reads::{ReadBatch, ReadResults};
 use crate::scans::Scans;
 use crate::settings::Settings;
@@ -33,7 +36,10 @@ pub struct Leader {
     streams: Streams,
     fills: Fills,
     outbox: OutboxSender,
+    blocks: BlockCollector,
+    purges: PurgeDriver,
     scans: Scans,
+    feed_reads: FeedReads,
     shutdown: Shutdown,
     /// A cluster config that the catalog's replica has committed here, and that the dispatcher may not have yet.
     committed_config: Option<Arc<Topology>>,
@@ -64,7 +70,10 @@ impl Leader {
             streams: Streams::new(&store, &settings),
             fills: Fills::new(settings.cache_bytes, topology.shards().len(), settings.hot_threshold, nonce),
             outbox: OutboxSender::default(),
+            blocks: BlockCollector::default(),
+            purges: PurgeDriver::new(settings.purge_links_per_tick),
             scans: Scans::default(),
+            feed_reads: FeedReads::default(),
             shutdown: Shutdown::NotRequested,
             router: Router::new(me, topology.clone(), store),
             topology,
@@ -139,7 +148,10 @@ impl Leader {
             self.is_deletion_due = true;
         }
         self.outbox.tick(is_heartbeat_tick, &mut self.router, now);
+        self.blocks.tick(&mut self.router, now);
+        self.purges.tick();
         self.scans.tick(now);
+        self.feed_reads.tick();
         self.enter_shutdown_phase(self.shutdown.next(&self.router, now));
         self.fills.list_filters.tick();
         // A replica can become ready to answer without any event, as when its snapshot has been synced.
@@ -163,6 +175,8 @@ impl Leader {
         match results {
             ReadResults::Items(results) => self.fills.finish(results, store, &mut self.streams, connections),
             ReadResults::Page(result) => self.scans.finish(result, connections),
+            ReadResults::Feed(results) => self.feed_reads.finish(results, connections),
+            ReadResults::Purge(result) => self.purges.finish(result, store),
             ReadResults::Prefetch(results) => store.finish_prefetch(results),
             ReadResults::Chunks(result) => self.chunks_read = Some(result),
             ReadResults::Table(result) => self.chunks_written.push(result),
@@ -194,8 +208,21 @@ impl Leader {
         if std::mem::take(&mut self.is_deletion_due) {
             self.adopt_config(self.topology.clone())?;
         }
-        self.outbox.flush(&mut self.router, now)?;
+        self.flush_outbox(now)?;
         Ok(self.start_reads(now))
+    }
+
+    /// A part that is finished here may belong to a block of this same worker, whose reply must not wait for the next
+    /// iteration.
+    fn flush_outbox(&mut self, now: Now) -> Result<()> {
+        loop {
+            self.outbox.flush(&mut self.router, now)?;
+            let outcomes = self.router.outbox_outcomes.len();
+            self.blocks.flush(&mut self.router);
+            if self.router.outbox_outcomes.len() == outcomes {
+                return Ok(());
+            }
+        }
     }
 
     /// Takes what the iteration has left for the dispatcher. It must be called after [`Leader::flush`].
@@ -216,7 +243,9 @@ impl Leader {
         batches.extend(store.start_prefetches().into_iter().map(ReadBatch::Prefetch));
         batches.extend(store.start_chunk_read(connections).map(ReadBatch::Chunks));
         batches.extend(store.start_chunk_writes().into_iter().map(ReadBatch::Table));
+        batches.extend(self.purges.start_read(store, now).map(ReadBatch::Purge));
         batches.extend(self.scans.queued.drain(..).map(ReadBatch::Page));
+        batches.extend(self.feed_reads.start_batch(store, connections, now).map(ReadBatch::Feed));
         batches
     }
 

@@ -3,6 +3,7 @@
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
+use liana_model::token::Token;
 use liana_model::{Id, ShardId};
 
 use super::access::{Access, Login};
@@ -10,6 +11,7 @@ use super::admin::{self, ScanRequest};
 use super::arguments::{Arguments, Keyword, Parsed, unexpected};
 use super::cluster::{self, ClusterRequest, CommandRequest};
 use super::error::{Code, ParseError, invalid, quoted};
+use super::feed::{self, FeedRequest};
 use super::read::{ReadKind, ReadRequest};
 use super::reply::Protocol;
 use super::write::{self, WriteRequest};
@@ -23,6 +25,8 @@ pub enum Request<'w> {
     Write(Box<WriteRequest>),
     /// `SHARD.SCAN`, which a leader answers.
     Scan(Box<ScanRequest>),
+    /// A read of the change feed, which leaders answer.
+    Feed(Box<FeedRequest>),
     /// Any other command.
     Control(Control<'w>),
 }
@@ -48,14 +52,12 @@ pub enum Control<'w> {
     Info,
     /// `QUIT`, which closes the connection after the earlier replies.
     Quit,
-    /// `MULTI`, which begins a block. It is accepted only so that the block's commands can be refused together.
+    /// `MULTI`, which begins a block.
     Multi,
-    /// `EXEC`, which ends the block with [`Code::ExecAbort`].
+    /// `EXEC`, which runs the block.
     Exec,
     /// `DISCARD`, which drops the block.
     Discard,
-    /// Stands for any command inside a `MULTI` block. The parser never returns it.
-    Queued,
     /// `LINK.TYPES`: the catalog.
     LinkTypes,
     /// `TOPOLOGY`: the nodes and their addresses.
@@ -64,6 +66,8 @@ pub enum Control<'w> {
     Cluster(ClusterRequest),
     /// `LOCATE id`: the id's shard, home and primary.
     Locate(Id),
+    /// `SESSION.MERGE token ...`: one short token that covers all of these, which have been merged already.
+    MergeTokens(Box<Token>),
     /// `SHARD.REPLICAS shard`: the nodes that hold the shard.
     Replicas(ShardId),
     /// `CONFIG.GET`: the cluster config, as JSON.
@@ -91,6 +95,9 @@ impl<'w> Request<'w> {
         if keyword.as_bytes() == b"SHARD.SCAN" {
             return admin::scan(&mut arguments).map(|scan| Request::Scan(Box::new(scan)));
         }
+        if let Some(request) = feed::parse(keyword.as_bytes(), &mut arguments)? {
+            return Ok(Request::Feed(Box::new(request)));
+        }
         let control = control(keyword.as_bytes(), &mut arguments)?;
         let control = control.ok_or_else(|| invalid(format!("unknown command {}", quoted(name))))?;
         arguments.end().map(|()| Request::Control(control))
@@ -100,15 +107,18 @@ impl<'w> Request<'w> {
     #[inline]
     pub fn access(&self) -> Access {
         use Control::*;
-        use Operation::{Add, Link, Object};
+        use Operation::{Add, Link, NewId, Object, Purge};
         match self {
             Request::Read
+            | Request::Feed(_)
             | Request::Control(Tickets | LinkTypes | Topology | Cluster(_) | Locate(_) | Info) => {
                 Access::Read
             }
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
-            Request::Control(Multi | Exec | Discard | Queued) => Access::Read,
-            Request::Write(write) if matches!(write.operation, Add { .. } | Object { .. } | Link { .. }) => {
+            Request::Control(Multi | Exec | Discard | MergeTokens(_)) => Access::Read,
+            Request::Write(write)
+                if matches!(write.operation, Add { .. } | NewId | Object { .. } | Link { .. } | Purge(_)) =>
+            {
                 Access::Write
             }
             _ => Access::Admin,
@@ -129,7 +139,7 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"SELECT" if arguments.number("the database")? == 0 => Control::NoOp,
         b"SELECT" => return Err(invalid("there is only database 0")),
         b"COMMAND" => Control::Command(cluster::command_request(arguments)?),
-        b"READONLY" | b"READWRITE" => Control::NoOp,
+        b"READONLY" | b"READWRITE" | b"UNWATCH" => Control::NoOp,
         b"INFO" => {
             arguments.words = &[];
             Control::Info
@@ -144,9 +154,18 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
         b"CLUSTER" => Control::Cluster(cluster::cluster(arguments)?),
         b"CONFIG.GET" => Control::ClusterConfig,
         b"LOCATE" => Control::Locate(arguments.number("the id")?),
+        b"SESSION.MERGE" => Control::MergeTokens(Box::new(merged_tokens(arguments)?)),
         b"SHARD.REPLICAS" => Control::Replicas(admin::shard(arguments)?),
         _ => return Ok(None),
     }))
+}
+
+fn merged_tokens(arguments: &mut Arguments) -> Parsed<Token> {
+    let mut merged = arguments.token()?;
+    while !arguments.words.is_empty() {
+        merged.merge(&arguments.token()?);
+    }
+    Ok(merged)
 }
 
 fn hello<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {

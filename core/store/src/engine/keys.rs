@@ -11,9 +11,12 @@
 //!               shard copy OutboxCursor  source
 //!               shard copy Outbox        destination sequence    an inverse write
 //!               shard copy Once          period digest           the reply to a write with a ONCE key
+//!               shard copy FeedSegments                          the change feed's closed segments
+//!               shard copy Feed          version sequence        some entries of the feed, under the last one's id
+//!               shard copy Purge         version                 a purge that has not finished
 //!               shard copy Item          id type                 an object, or a list's head
 //!               shard copy LinkRow       id1 type !time !id2     a long list's link, newest first
-//!               shard copy LinkTime      id1 type id2            that link's time
+//!               shard copy LinkTime      id1 type id2            that link's time and version
 //!
 //! log space     shard                                            the inventory of the shard's copies
 //!               shard copy                                       the log's header
@@ -24,9 +27,10 @@
 use std::ops::{Range, RangeInclusive};
 
 use liana_model::command::Digest;
+use liana_model::feed::FeedId;
 use liana_model::list::LinkPosition;
 use liana_model::recovery::CopyNumber;
-use liana_model::{Id, Key, ShardId};
+use liana_model::{Id, Key, ShardId, Version};
 use smallvec::SmallVec;
 
 /// No key is longer than this.
@@ -78,6 +82,9 @@ enum Table {
     OutboxCursor,
     Outbox,
     Once,
+    Purge,
+    FeedSegments,
+    Feed,
     Item,
     LinkRow,
     LinkTime,
@@ -137,7 +144,7 @@ impl CopyPrefix {
         with_prefix(self.table_key(Table::Outbox, &[]))
     }
 
-    pub(crate) fn inverse_write(self, to: ShardId, sequence: u64) -> RawKey {
+    pub(crate) fn outbox_write(self, to: ShardId, sequence: u64) -> RawKey {
         self.table_key(Table::Outbox, &[&to.to_be_bytes(), &sequence.to_be_bytes()])
     }
 
@@ -147,6 +154,14 @@ impl CopyPrefix {
 
     pub(crate) fn once_before(self, period: u64) -> Range<RawKey> {
         self.table_key(Table::Once, &[])..self.table_key(Table::Once, &[&period.to_be_bytes()])
+    }
+
+    pub(crate) fn purges(self) -> Range<RawKey> {
+        with_prefix(self.table_key(Table::Purge, &[]))
+    }
+
+    pub(crate) fn purge(self, version: Version) -> RawKey {
+        self.table_key(Table::Purge, &[&version.to_be_bytes()])
     }
 
     /// An object's state, or a list's head.
@@ -188,6 +203,24 @@ impl CopyPrefix {
                 self.table_key(Table::LinkTime, &[&list.id.to_be_bytes(), &list.kind.to_be_bytes()]),
             )
             .end
+    }
+}
+
+/// The change feed.
+impl CopyPrefix {
+    pub(crate) fn feed_segments(self) -> RawKey {
+        self.table_key(Table::FeedSegments, &[])
+    }
+
+    /// The row whose last entry has this id.
+    pub(crate) fn feed_row(self, last: FeedId) -> RawKey {
+        self.table_key(Table::Feed, &[&last.version.to_be_bytes(), &last.sequence.to_be_bytes()])
+    }
+
+    /// The rows whose last entry has an id above `after`, and at most `through`.
+    pub(crate) fn feed_rows(self, after: FeedId, through: FeedId) -> Range<RawKey> {
+        let key_after = |id| join(&[&self.feed_row(id), &[0]]);
+        key_after(after)..key_after(through)
     }
 }
 
@@ -256,6 +289,10 @@ pub fn item_of_row(key: &[u8]) -> Key {
 pub fn position_of_link_row(key: &[u8]) -> LinkPosition {
     let bits = !key.last_chunk().map_or(0, |bytes| u128::from_be_bytes(*bytes));
     LinkPosition { time: (bits >> 64) as u64, id2: bits as u64 }
+}
+
+pub fn version_of_purge(key: &[u8]) -> Version {
+    key.last_chunk().map_or(0, |bytes| Version::from_be_bytes(*bytes))
 }
 
 /// An inverse write's destination and sequence number.

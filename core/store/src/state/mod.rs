@@ -7,18 +7,25 @@
 //! rows.
 //!
 //! - [`entry`]: the payload of a log entry, and the result of a command. [`applier`] executes the commands.
-//! - [`objects`], [`ids`], [`links`], [`lists`]: the writes to the graph.
-//! - [`outbox`]: carries a link's inverse to another shard.
+//! - [`objects`], [`ids`], [`links`], [`lists`], [`list_rows`]: the writes to the graph.
+//! - [`outbox`]: carries a link's inverse, or a block's part, to another shard.
+//! - [`blocks`], [`conditions`]: several writes that take effect together.
+//! - [`purges`]: deletes whole lists in the background.
 //! - [`once`]: recognizes a retried write.
+//! - [`feed`]: records every change for `XREAD`, and trims the oldest.
 //! - [`members`], [`admin_commands`]: the Raft group, and the operator's commands.
 //! - [`prefetch`]: reads an entry's rows before it is applied.
 //! - [`salvage`], [`new_history`]: what `liana recover` does to a surviving copy.
 
 mod admin_commands;
 mod applier;
+mod blocks;
+mod conditions;
 mod entry;
+pub(crate) mod feed;
 mod ids;
 mod links;
+pub(crate) mod list_rows;
 pub(crate) mod lists;
 mod members;
 mod new_history;
@@ -26,6 +33,7 @@ mod objects;
 mod once;
 mod outbox;
 pub mod prefetch;
+pub(crate) mod purges;
 mod salvage;
 #[cfg(test)]
 mod tests;
@@ -40,13 +48,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::applier::Applier;
-pub use self::entry::{CommandResult, EntryPayload, PendingInverse};
+pub use self::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse};
+use self::feed::{FeedCounters, FeedWriter};
 use self::ids::UpcomingIds;
 pub use self::members::Members;
 pub use self::new_history::NewHistory;
 pub use self::outbox::{OutboxBacklog, OutboxCursor};
 pub use self::prefetch::{FetchedRows, PrefetchQueue};
 use self::prefetch::{Lookahead, Rows};
+pub use self::purges::Purges;
 use crate::engine::{CopyPrefix, RawKey, Read, Result, Space, WriteBatch, decode};
 
 /// A command of a few bytes, such as a merge, can rewrite a megabyte, so the *cost* of an entry is counted in bytes of
@@ -75,6 +85,7 @@ struct AppliedState {
     last_sequence: u64,
     /// The highest number that any of this shard's outbox cursors has reached.
     highest_cursor: u64,
+    feed: FeedCounters,
 }
 
 /// The state of one copy of a shard. Its fields cache the few rows that every entry needs.
@@ -84,7 +95,9 @@ pub struct StateMachine {
     members: Members,
     failover_log: FailoverLog,
     backlogs: BTreeMap<ShardId, OutboxBacklog>,
+    purges: Purges,
     ids: UpcomingIds,
+    feed: FeedWriter,
     pub lookahead: Lookahead,
     last_entry_cost: usize,
 }
@@ -99,7 +112,9 @@ impl StateMachine {
             applied: load(engine, &prefix.applied_state())?.unwrap_or_default(),
             failover_log: load(engine, &prefix.failover_log())?.unwrap_or_default(),
             backlogs: outbox::read_backlogs(engine, prefix)?,
+            purges: Purges::read(engine, prefix)?,
             ids: UpcomingIds::new(prefix.shard),
+            feed: FeedWriter::new(load(engine, &prefix.feed_segments())?.unwrap_or_default()),
             lookahead: Lookahead::default(),
             last_entry_cost: 0,
         })
@@ -181,9 +196,11 @@ impl StateMachine {
             }
             let mut applier = self.applier(topology, batch, changes);
             applier.advance_clocks(&payload);
+            applier.begin_feed_entries(payload.feed_retention);
             for command in payload.commands {
                 results.push(applier.execute(command)?);
             }
+            applier.end_feed_entries();
         }
         // This row is in the same batch as the data, so that a crash keeps both or neither.
         batch.save(Space::Graph, self.prefix.applied_state(), &self.applied);
@@ -202,10 +219,12 @@ impl StateMachine {
             applied: &mut self.applied,
             members: &self.members,
             backlogs: &mut self.backlogs,
+            purges: &mut self.purges,
             topology,
             rows: Rows::new(batch, &mut self.lookahead.rows),
             ids: &mut self.ids,
             changes,
+            feed: &mut self.feed,
             cost: &mut self.last_entry_cost,
         }
     }

@@ -25,6 +25,10 @@ impl Reply {
         read(input, &mut Meter { bytes: 0, reservation }, MAX_DEPTH).await.map(Reply)
     }
 
+    pub fn is_error(&self) -> bool {
+        matches!(self.0, Value::Error(_))
+    }
+
     pub fn or_error(self) -> Result<Reply> {
         if let Value::Error(line) = &self.0 { Err(ApiError::from_reply(line)) } else { Ok(self) }
     }
@@ -64,7 +68,8 @@ impl Reply {
     }
 }
 
-fn unexpected_reply() -> ApiError {
+/// The error for a reply that does not have the shape which its command promises.
+pub fn unexpected_reply() -> ApiError {
     ApiError::new("INTERNAL", "the follower's reply has an unexpected shape")
 }
 

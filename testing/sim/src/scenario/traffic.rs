@@ -6,6 +6,7 @@ use liana_model::command::Operation;
 use liana_model::{Key, NodeId, RegionId};
 
 use super::commands::CommandGenerator;
+use super::feed_traffic::FeedTraffic;
 use crate::clients::USERS;
 use crate::cluster::Cluster;
 use crate::history::WriteId;
@@ -22,10 +23,13 @@ const RETRY_WITHIN: Micros = 300 * SECOND;
 /// Decides when, and on which connection, the next commands are sent.
 pub struct Traffic {
     pub commands: CommandGenerator,
+    feed: FeedTraffic,
     random: Random,
     /// Scales the time between bursts, which is at most four times this.
     gap: Micros,
     next_burst: Micros,
+    /// Most runs have no purges, so that their lists stay long.
+    has_purges: bool,
     /// Until this time, bursts come in quick succession, and mostly on the connection with the index
     /// `surge_connection`.
     surge_until: Micros,
@@ -45,7 +49,9 @@ impl Traffic {
         let commands = CommandGenerator::new(random.fork());
         let gap = random.pick(&[60 * MS, 200 * MS, 200 * MS]);
         Traffic {
+            has_purges: random.clone().fork().one_in(3),
             commands,
+            feed: FeedTraffic::new(random.clone().fork(), cluster),
             random,
             gap,
             next_burst: 0,
@@ -75,6 +81,7 @@ impl Traffic {
         while self.next_burst < end {
             cluster.run_for(self.next_burst.saturating_sub(cluster.world.now()))?;
             self.burst(cluster);
+            self.feed.sometimes_read(cluster);
             let gap = if cluster.world.now() < self.surge_until { SURGE_GAP } else { self.gap };
             self.next_burst = cluster.world.now() + self.random.skewed(4 * gap);
         }
@@ -122,6 +129,14 @@ impl Traffic {
             match self.random.in_range(..16) {
                 0 if may_write => self.retry(client, region, cluster),
                 1..=7 if may_write => last = self.write(client, region, last, cluster),
+                8 if may_write => {
+                    let block = self.commands.block(last, &cluster.model);
+                    last = self.send_new(block, client, region, cluster);
+                }
+                9 if may_write && self.has_purges => {
+                    let purge = self.commands.purge();
+                    last = self.send_new(purge, client, region, cluster);
+                }
                 _ => self.read(client, last.as_ref(), cluster),
             }
         }
@@ -150,6 +165,17 @@ impl Traffic {
             Some(last) if self.random.one_in(2) => self.commands.write_like(&last, &cluster.model),
             _ => self.commands.write(&cluster.model),
         };
+        self.send_new(operation, client, region, cluster)
+    }
+
+    /// Returns `None`, and sends nothing, if the same operation has been sent before.
+    fn send_new(
+        &mut self,
+        operation: Operation,
+        client: ClientId,
+        region: RegionId,
+        cluster: &mut Cluster,
+    ) -> Option<Operation> {
         let once = self.random.one_in(3);
         let write = cluster.model.registry.register(operation.clone(), once)?;
         if once && !self.retries_disabled {

@@ -4,12 +4,14 @@
 //! every reply and every replica is checked against the true history throughout. A story whose last steps
 //! only let time pass relies on those checks.
 
+mod blocks;
 mod caches;
 mod damage;
 mod damage_fixtures;
 mod disks;
 mod elections;
 mod fallback;
+mod feed;
 mod fixtures;
 mod hedging;
 mod idle;
@@ -17,6 +19,7 @@ mod logs;
 mod membership_changes;
 mod moves;
 mod prefetch;
+mod purges;
 mod reconfiguration;
 mod recovery;
 mod replay;

@@ -6,15 +6,20 @@
 //! 2. The initial data is written.
 //! 3. Readers, writers and probes run at every follower, while the nemesis injects faults.
 //! 4. After the last fault has healed, [`read_back`] reads every written item at every follower.
+//!
+//! A few [consumers](consumer) read the change feed from the second phase to the end.
 
+mod block_writer;
 mod client;
 mod commands;
 mod connection;
+mod consumer;
 mod discover;
 mod hedged;
 mod keys;
 mod payload;
 mod probe;
+mod purger;
 mod read_back;
 mod reader;
 mod recent_writes;
@@ -40,6 +45,7 @@ use crate::history::{Clock, Fault, History, Purpose, Survive};
 use crate::nemesis::{Nemesis, Scenario};
 use client::Client;
 use connection::{Connection, Request};
+use consumer::Consumers;
 use keys::Keys;
 use recent_writes::RecentWrites;
 use recorder::Recorder;
@@ -73,7 +79,7 @@ pub struct Options {
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub followers: Option<u64>,
     /// The clients for each follower: this many readers without read options, this many readers with read
-    /// options, and twice this many writers.
+    /// options, twice this many writers, and this many writers of blocks.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=64))]
     pub clients: u64,
     /// Enable tickets (out-of-order replies) on half of the connections. The Rust client uses tickets.
@@ -107,20 +113,28 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
     let keys = Keys::new(clock.unix);
     let recorder = Arc::new(Recorder::new(discover::discover(options, clock, keys).await?, clock));
     let mut rng = StdRng::seed_from_u64(options.seed);
+    let consumers = Consumers::start(&recorder, &options.connect).await?;
     write_initial_data(&recorder, keys, &mut rng).await;
 
     let clients = start_clients(&recorder, options, keys, &mut rng);
+    let purger = tokio::spawn(purger::run(recorder.clone(), keys));
     eprintln!("sending load to {} followers for {} s", recorder.followers.len(), options.seconds);
     let (mut faults, nemesis_outcome) = run_nemesis(&recorder, options).await;
     recorder.end_load();
     clients.join_all().await;
     eprintln!("reading every item back at every follower");
     let outcome = nemesis_outcome.and(read_back::read_back(&recorder).await);
+    let mut purges = purger.await?;
+    purger::read_back(&mut purges, &options.connect).await;
+    let consumers = consumers.finish().await;
     faults.extend(removals::faults(&recorder).await);
 
     let mut operations = Vec::from_iter(std::mem::take(&mut *recorder.operations()));
     operations.sort_by_key(|operation| operation.id);
-    Ok(Recording { history: History { setup: recorder.setup.clone(), faults, operations }, outcome })
+    Ok(Recording {
+        history: History { setup: recorder.setup.clone(), faults, operations, consumers, purges },
+        outcome,
+    })
 }
 
 async fn write_initial_data(recorder: &Arc<Recorder>, keys: Keys, rng: &mut StdRng) {
@@ -163,6 +177,7 @@ fn start_clients(recorder: &Arc<Recorder>, options: &Options, keys: Keys, rng: &
             clients.spawn(reader::with_options(client()));
             clients.spawn(Writer::new(client()).run());
             clients.spawn(Writer::new(client()).run());
+            clients.spawn(block_writer::run(client()));
         }
         let region = &recorder.followers[home_follower].region;
         let is_first_in_region =

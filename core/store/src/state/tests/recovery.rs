@@ -8,7 +8,7 @@ use crate::engine::{ReadableRows, Space};
 use crate::state::NewHistory;
 
 impl Shard {
-    fn begin_history(&mut self) {
+    pub(super) fn begin_history(&mut self) {
         self.begin_history_at(1 << 40, 0);
     }
 
@@ -98,5 +98,5 @@ fn a_long_list_in_an_unverified_copy_is_counted_again() {
 
     let Shard { topology, engine, batch, state } = &mut shard;
     ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, topology, batch)).unwrap();
-    assert_eq!(List::decode(&shard.head(list)).count, 199);
+    assert_eq!(Head::decode(&shard.head(list)).list.count, 199);
 }

@@ -1,0 +1,335 @@
+//! Keeps a connection's blocks and purges in order with its other writes.
+//!
+//! Two single writes to the same object or link go to the same shard, whose [queue](crate::writes) keeps their order. A
+//! block goes by way of its coordinator instead, so it could overtake an earlier write, or be overtaken by a later one.
+//! The session therefore holds back:
+//!
+//! - a block, until every earlier write to one of its objects or links has been answered;
+//! - a single write, until every earlier block with its object or link has been answered.
+//!
+//! A purge is held back like a block that names every link of its id. So it deletes the links that the connection has
+//! added before it, and spares those that the connection adds after it, even in a pipeline.
+//!
+//! Nothing else waits, since a client library shares one connection among many users.
+//!
+//! Blocks with the same coordinator need not wait for each other, because its log and its outbox keep their order. Such
+//! blocks form a *chain*, which the coordinator's queue keeps in order as it does the writes to one object. So a
+//! pipeline of similar blocks takes one round trip, and not one for each block.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::command::Operation;
+use liana_model::purge::PurgeTarget;
+use liana_model::{Id, ShardId};
+use smallvec::{SmallVec, smallvec};
+
+use crate::job::{ReplyId, WriteJob};
+
+/// An object, or a link of any type between two ids, of which the lower comes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Subject {
+    Object(Id),
+    Link(Id, Id),
+    /// All the links of an id. A write has this subject only if it is a purge, or follows an unanswered one.
+    Lists(Id),
+}
+
+/// A connection's unanswered writes, by the objects and links that they name.
+#[derive(Default)]
+pub(super) struct BlockOrder {
+    writes: BTreeMap<ReplyId, UnansweredWrite>,
+    /// For each subject, its writes in the order sent. Blocks are in both sets.
+    queues: BTreeSet<(Subject, ReplyId)>,
+    block_queues: BTreeSet<(Subject, ReplyId)>,
+    unanswered_purges: usize,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum WriteKind {
+    Single,
+    Block,
+    Purge,
+}
+
+impl WriteKind {
+    fn of(operation: &Operation) -> WriteKind {
+        match operation {
+            Operation::Block(_) => WriteKind::Block,
+            Operation::Purge(_) => WriteKind::Purge,
+            _ => WriteKind::Single,
+        }
+    }
+
+    /// Whether the write waits for all earlier writes of the subject, and makes all later ones wait. Blocks that only
+    /// follow the same purge need not wait for each other.
+    fn is_block_on(self, subject: Subject) -> bool {
+        match self {
+            WriteKind::Single => false,
+            WriteKind::Block => !matches!(subject, Subject::Lists(_)),
+            WriteKind::Purge => true,
+        }
+    }
+}
+
+struct UnansweredWrite {
+    subjects: SmallVec<[Subject; 1]>,
+    kind: WriteKind,
+    /// The write's shard and its [`WriteJob::chain`].
+    path: (ShardId, ReplyId),
+    /// On how many of its subjects the write must still wait.
+    obstacles: usize,
+    /// The job, for as long as there are obstacles.
+    held: Option<Box<WriteJob>>,
+}
+
+impl BlockOrder {
+    /// Returns the job if it may start now. Otherwise [`BlockOrder::finish`] returns it later.
+    pub fn admit(&mut self, mut job: WriteJob) -> Option<WriteJob> {
+        let reply_id = job.reply_id;
+        let mut subjects = subjects_of(&job.request.operation);
+        let kind = WriteKind::of(&job.request.operation);
+        if let Operation::Purge(target) = job.request.operation {
+            self.unanswered_purges += 1;
+            subjects.extend(self.unanswered_links_of(target.id));
+        } else if self.unanswered_purges > 0 {
+            subjects.extend(self.purged_ends_of(&subjects));
+        }
+        let chain =
+            if kind == WriteKind::Single { None } else { self.chain_to_join(job.shard, kind, &subjects) };
+        job.chain = chain.unwrap_or(reply_id);
+        let path = (job.shard, job.chain);
+        let mut obstacles = 0;
+        for &subject in &subjects {
+            let is_block = kind.is_block_on(subject);
+            let earlier = if is_block { &self.queues } else { &self.block_queues };
+            if chain.is_none() && queue_of(earlier, subject).next().is_some() {
+                obstacles += 1;
+            }
+            self.queues.insert((subject, reply_id));
+            if is_block {
+                self.block_queues.insert((subject, reply_id));
+            }
+        }
+        let (ready, held) = if obstacles == 0 { (Some(job), None) } else { (None, Some(Box::new(job))) };
+        self.writes.insert(reply_id, UnansweredWrite { subjects, kind, path, obstacles, held });
+        ready
+    }
+
+    /// Finds the chain that has all the earlier writes to these subjects, if it has started and has this coordinator. The
+    /// last write of a subject is enough to tell, since a block starts behind others only if they are in its chain.
+    ///
+    /// Blocks and purges never share a chain, because a block's links may reach their lists long after its own entry.
+    fn chain_to_join(
+        &self,
+        coordinator: ShardId,
+        new_kind: WriteKind,
+        subjects: &[Subject],
+    ) -> Option<ReplyId> {
+        let mut found = None;
+        for last in subjects.iter().filter_map(|&subject| queue_of(&self.queues, subject).next_back()) {
+            let UnansweredWrite { kind, path: (shard, chain), ref held, .. } = self.writes[&last];
+            if kind != new_kind
+                || held.is_some()
+                || shard != coordinator
+                || *found.get_or_insert(chain) != chain
+            {
+                return None;
+            }
+        }
+        found
+    }
+
+    /// Forgets a write that has been answered. Returns the jobs that may now start, each subject's in their order.
+    pub fn finish(&mut self, reply_id: ReplyId) -> Vec<WriteJob> {
+        let mut released = Vec::new();
+        let Some(finished) = self.writes.remove(&reply_id) else { return released };
+        debug_assert_eq!(finished.obstacles, 0, "a write is not answered while it is held");
+        if finished.kind == WriteKind::Purge {
+            self.unanswered_purges -= 1;
+        }
+        for subject in finished.subjects {
+            let was_first = queue_of(&self.queues, subject).next() == Some(reply_id);
+            self.queues.remove(&(subject, reply_id));
+            self.block_queues.remove(&(subject, reply_id));
+            if was_first {
+                self.advance(subject, finished.kind.is_block_on(subject), &mut released);
+            }
+        }
+        released
+    }
+
+    /// The links from or to `id` that have unanswered writes. Searching here keeps an index off every other write's path.
+    fn unanswered_links_of(&self, id: Id) -> BTreeSet<Subject> {
+        let links = self.queues.range((Subject::Link(0, 0), 0)..=(Subject::Link(id, Id::MAX), ReplyId::MAX));
+        let has_id =
+            |subject: &Subject| matches!(*subject, Subject::Link(low, high) if low == id || high == id);
+        links.map(|&(subject, _)| subject).filter(has_id).collect()
+    }
+
+    /// The ends of the links among `subjects` whose lists an unanswered purge is clearing.
+    fn purged_ends_of(&self, subjects: &[Subject]) -> BTreeSet<Subject> {
+        let mut ends = BTreeSet::new();
+        for subject in subjects {
+            if let Subject::Link(low, high) = *subject {
+                ends.extend([Subject::Lists(low), Subject::Lists(high)]);
+            }
+        }
+        ends.retain(|&end| queue_of(&self.block_queues, end).next().is_some());
+        ends
+    }
+
+    /// The first write of a subject has gone. That frees a block which is now first. If it was a block itself, it also
+    /// frees the single writes before the next block.
+    fn advance(&mut self, subject: Subject, was_block: bool, released: &mut Vec<WriteJob>) {
+        for (place, reply_id) in queue_of(&self.queues, subject).enumerate() {
+            let write = self.writes.get_mut(&reply_id).expect("a queue has only unanswered writes");
+            let is_block = write.kind.is_block_on(subject);
+            let is_freed = if is_block { place == 0 } else { was_block };
+            if !is_freed || write.held.is_none() {
+                return;
+            }
+            write.obstacles -= 1;
+            if write.obstacles == 0 {
+                released.extend(write.held.take().map(|job| *job));
+            }
+            if is_block {
+                return;
+            }
+        }
+    }
+}
+
+fn queue_of(
+    queues: &BTreeSet<(Subject, ReplyId)>,
+    subject: Subject,
+) -> impl DoubleEndedIterator<Item = ReplyId> {
+    queues.range((subject, 0)..=(subject, ReplyId::MAX)).map(|&(_, reply_id)| reply_id)
+}
+
+/// No subject is listed twice.
+fn subjects_of(operation: &Operation) -> SmallVec<[Subject; 1]> {
+    fail::fail_point!("write-overtakes-block", |_| SmallVec::new());
+    match *operation {
+        Operation::Object { id, .. } => smallvec![Subject::Object(id)],
+        Operation::Link { id1, id2, .. } => smallvec![Subject::Link(id1.min(id2), id1.max(id2))],
+        Operation::Purge(PurgeTarget { id, kind: None }) => {
+            smallvec![Subject::Object(id), Subject::Lists(id)]
+        }
+        Operation::Purge(PurgeTarget { id, kind: Some(_) }) => smallvec![Subject::Lists(id)],
+        Operation::Block(ref block) => {
+            let subjects = block.0.iter().flat_map(|write| subjects_of(&write.to_operation()));
+            subjects.collect::<BTreeSet<_>>().into_iter().collect()
+        }
+        _ => SmallVec::new(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::block::{Block, BlockWrite};
+    use liana_model::catalog::LinkType;
+    use liana_model::command::{LinkEdit, ObjectEdit};
+    use liana_protocol::resp::WriteRequest;
+
+    use super::*;
+
+    fn delete(id: Id) -> BlockWrite {
+        BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Delete }
+    }
+
+    fn single(id: Id) -> Operation {
+        delete(id).to_operation()
+    }
+
+    fn block(ids: &[Id]) -> Operation {
+        Operation::Block(Block(ids.iter().copied().map(delete).collect()))
+    }
+
+    fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bool {
+        let request =
+            Box::new(WriteRequest { operation, place: None, once: None, session: None, priority: None });
+        // Here each id has a shard of its own.
+        let shard = match &request.operation {
+            Operation::Block(block) => match block.0[0] {
+                BlockWrite::Object { id, .. } => id as ShardId,
+                _ => 0,
+            },
+            _ => 0,
+        };
+        let block_shards = Box::default();
+        let job = WriteJob {
+            client: 0,
+            reply_id,
+            request,
+            shard,
+            chain: reply_id,
+            inverse_shard: None,
+            block_shards,
+            is_light: true,
+            deadline: 0,
+        };
+        order.admit(job).is_some()
+    }
+
+    fn released_by(order: &mut BlockOrder, reply_id: ReplyId) -> Vec<ReplyId> {
+        order.finish(reply_id).iter().map(|job| job.reply_id).collect()
+    }
+
+    #[test]
+    fn a_purge_keeps_its_place_among_the_writes_to_its_links() {
+        let kind = LinkType { id: 1, inverse: Some(1) };
+        let link = |id1, id2| Operation::Link { id1, kind, id2, edit: LinkEdit::Delete };
+        let mut order = BlockOrder::default();
+        assert!(starts(&mut order, 1, link(3, 7)));
+        assert!(starts(&mut order, 2, link(7, 9)));
+        assert!(!starts(&mut order, 3, Operation::Purge(PurgeTarget { id: 7, kind: None })));
+        assert!(!starts(&mut order, 4, link(8, 7)));
+        assert!(!starts(&mut order, 5, single(7)));
+        assert!(starts(&mut order, 6, link(8, 9)));
+
+        assert!(released_by(&mut order, 2).is_empty());
+        assert_eq!(released_by(&mut order, 1), [3]);
+        assert_eq!(released_by(&mut order, 3), [5, 4]);
+        assert!(starts(&mut order, 7, link(7, 10)));
+    }
+
+    #[test]
+    fn a_block_waits_for_every_earlier_write_to_its_objects_and_for_no_other() {
+        let order = &mut BlockOrder::default();
+        assert!(starts(order, 0, single(1)) && starts(order, 1, single(1)) && starts(order, 2, single(2)));
+        assert!(starts(order, 3, block(&[3, 4])));
+        assert!(!starts(order, 4, block(&[1, 2, 2])));
+
+        assert!(released_by(order, 1).is_empty());
+        assert!(released_by(order, 2).is_empty());
+        assert_eq!(released_by(order, 0), [4]);
+    }
+
+    #[test]
+    fn blocks_with_one_coordinator_start_together_and_all_hold_what_comes_after() {
+        let order = &mut BlockOrder::default();
+        assert!(
+            starts(order, 0, block(&[1, 2]))
+                && starts(order, 1, block(&[1, 2]))
+                && starts(order, 2, block(&[1, 2]))
+        );
+        assert!(!starts(order, 3, single(1)) && !starts(order, 4, block(&[2])));
+
+        assert!(released_by(order, 2).is_empty() && released_by(order, 0).is_empty());
+        assert_eq!(released_by(order, 1), [3, 4]);
+    }
+
+    #[test]
+    fn the_writes_between_two_blocks_start_together_and_hold_the_second_block() {
+        let order = &mut BlockOrder::default();
+        assert!(starts(order, 0, block(&[1, 2])));
+        assert!(!starts(order, 1, single(1)) && !starts(order, 2, single(1)));
+        assert!(!starts(order, 3, block(&[1])) && !starts(order, 4, single(1)));
+        assert!(starts(order, 5, single(3)));
+
+        assert_eq!(released_by(order, 0), [1, 2]);
+        assert!(released_by(order, 1).is_empty());
+        assert_eq!(released_by(order, 2), [3]);
+        assert_eq!(released_by(order, 3), [4]);
+    }
+}

@@ -9,7 +9,7 @@
 #   RESTARTS      then restart every node with a cold cache, this many times
 export USERS=${USERS:-330000} GENERATORS=${GENERATORS:-2}
 limit_mib=${LIMIT_MIB:-768} leader_mib=${LEADER_MIB:-96}
-# A miss that a follower's cache prevents is the cheapest kind, so the followers get all the memory that the nodes' overhead leaves.
+# A hit at a follower costs less than a hit at the leader, so the followers get all the memory that the nodes' overhead leaves.
 follower_mib=${FOLLOWER_MIB:-$(((limit_mib - leader_mib - 256) / 2))}
 export DEV_FLAGS="--regions local --survive nothing ${DEV_FLAGS:---threads 1}"
 . "$(dirname "$0")/lib/measure.sh"

@@ -1,26 +1,29 @@
 #!/usr/bin/env bash
 # The share of renders on time while machines stall, starve, die or are overloaded, at 70% of the highest rate.
-# Three regions have two leaders, four followers and two copies each, and faults are injected in Virginia. The replay has one
-# region of 8 leaders and 32 followers, as its recording had. Each row gets a new cluster, and ends with its worst run.
+# Three regions have two leaders, four followers and two copies each, and faults are injected in Virginia. A *row* is one kind
+# of fault, which is one row of the table in docs/benchmarks.md. Each row gets a new cluster, and reports its worst run.
+# The row `replay` repeats the stalls that were recorded on real machines (see data/README.md). It has one region of
+# 8 leaders and 32 followers, as that recording had.
 # A region's followers together have as much cache as in `make bench`, so that misses are as common.
 #
-# A render costs a load generator about half of what it costs the servers, and it cannot shed load. So each of its threads
-# has a core that the servers do not use. In the overload rows, which have their own search for the highest rate, the
-# servers keep only three eighths of the cores. The soak row, and any machine of fewer than 8 cores, shares them all.
+# A render costs a load generator about half of what it costs the servers, and a load generator cannot shed load. So each
+# of its threads has a core that the servers do not use. In the overload rows the servers keep only three eighths of the
+# cores, so those rows measure their own highest rate. In the soak row, and on a machine of fewer than 8 cores, the
+# servers and the load generators share all cores.
 #
 #   ROWS          follower-stall leader-stall follower-cpu leader-disk replay leader-kill cold overload deep-overload soak
-#                 The overload is twice the highest rate, and the deep one three times.
+#                 `overload` offers twice the highest rate, and `deep-overload` three times. `cold` restarts every node.
 #                 The row `none` is a run of the usual length with no fault, and `soak` is a long one.
 #   SHARE_CORES   if set, the load generators and the servers share all cores
-#   RUNS          3, but the soak row has one
-#   LENGTH        seconds in a run, but for cold, overload and soak  30
+#   RUNS          runs of each row; `soak` always has one        3
+#   LENGTH        seconds in a run, except cold, overload, soak  30
 #   MINUTES       the length of the soak row                     30
 #   RATE          the highest rate of the three regions, if it is known already
 #   REPLAY_RATE   the same for the replay's region
 #   OVERLOAD_RATE the same for the overload rows
 #   TRACE         a recording, as gzipped CSV                    benchmarks/data/stalls.csv.gz
-#   TRACE_FROM    the second of it at which the first run starts 220
-#   BAD_MACHINE   the machine in it that is starved too          follower-24
+#   TRACE_FROM    the second of TRACE at which run 1 starts      220
+#   BAD_MACHINE   the machine in TRACE that is also short of CPU follower-24
 #   RUN_FLAGS     more flags for `liana bench run`, such as --no-hedging; not for cold, overload and soak
 #   KEEP          a folder, to keep each run's report in
 #   PORT, DEV_FLAGS and PEAK_FLAGS are in lib/measure.sh.
@@ -31,7 +34,7 @@ replay_cluster="--regions virginia --leaders 8 --followers 32 --copies 2 --survi
 length=${LENGTH:-30} usual_peak=${RATE:-} replay_peak=${REPLAY_RATE:-} overload_peak=${OVERLOAD_RATE:-} results=() usual_threads=$threads
 figure() { benchmarks/python/summary.py "$1" "$scratch/run.json" "${@:2}"; }
 
-# new_cluster FLAGS PEAK_VARIABLE starts a loaded and warm cluster, and sets $peak. It searches for that only once.
+# new_cluster FLAGS PEAK_VARIABLE starts a loaded and warm cluster, and sets $peak. It measures that highest rate only once.
 new_cluster() {
     delete_cluster
     local followers=${1##*--followers }

@@ -2,11 +2,11 @@
 
 ## The problem
 
-In one flood of reads out of seven, [the audit](audit.md) saw writes take up to 1.8 s to become visible in other regions. Promise 4 allows 1 s for 99% of writes.
+In one of seven *floods*, which are trials with far more reads than the cluster can serve, [the audit](audit.md) saw writes take up to 1.8 s to become visible in other regions. Promise 4 allows 1 s for 99% of writes.
 
 ## Reproducing it
 
-The delay comes in a flood's first seconds, before shedding starts, so a short run shows it more often. Here nine nodes and the relay share two cores:
+The delay comes in a flood's first seconds, before shedding starts, so a short run shows it more often. Here two cores are shared by nine nodes and the *relay*, which is the proxy in `liana dev` that delays the traffic between regions:
 
 ```sh
 taskset -c 0,1 liana dev --dir /tmp/flood --regions a,b,c --followers 2 --threads 1 --follower-memory 2MiB --leader-memory 2MiB &
@@ -19,7 +19,7 @@ The audit's own client, which is not in this repository, added 1,000 writes and 
 ## Two wrong guesses
 
 The audit suspected the relay, which was starved of CPU. But `ss` showed that most of the waiting bytes, 1 to 3 MB, were in the followers' own sockets.
-So our second guess was that changes queued behind fills, since a follower reads only 256 KiB from a leader's connection in one iteration. We made followers drain those connections first. That changed nothing, and we took it out.
+So our second guess was that changes queued behind fills, since a follower reads only 256 KiB from a leader's connection in one iteration. We made followers read all that was waiting on those connections first. That changed nothing, and we took it out.
 
 ## The cause
 
@@ -30,9 +30,9 @@ So the longer the iterations were, the more slowly the log was applied. Entries 
 | An iteration applies entries | Runs | 99% of writes visible within | The slowest write |
 |---|---|---|---|
 | Up to 200 rows (before) | 11 | 0.51 to 1.75 s; over 1 s in 6 | 2.2 s |
-| The same, and followers drain their connections | 5 | 0.49 to 1.78 s; over 1 s in 4 | 2.4 s |
+| The same, and followers read all that their leader has sent | 5 | 0.49 to 1.78 s; over 1 s in 4 | 2.4 s |
 | For as long as its other work took, whenever the store has work left | 6 | 0.24 to 0.66 s | 1.6 s |
-| That, and followers drain their connections | 4 | 0.25 to 1.07 s; over 1 s in 1 | 1.6 s |
+| The same, and followers read all that their leader has sent | 4 | 0.25 to 1.07 s; over 1 s in 1 | 1.6 s |
 | **For three times as long, once entries have been left over for 50 ms** | 8 | 0.11 to 0.74 s | 1.1 s |
 | Until it has caught up, once entries have been left over that long | 8 | 0.08 to 0.27 s | 0.6 s |
 
@@ -40,7 +40,7 @@ Under every rule, applying entries adds at most 100 ms to an iteration. The last
 
 ## What we chose
 
-We chose three times as long (now in `server/node/src/leader/backlog.rs`, and [since simplified](batching-by-load.md)). That time is proportional to the other work, so with few misses the iterations stay short, even during a bulk load.
-There the last rule in the table could make a miss wait 100 ms. A short burst of writes gets no more time than before. Nor does a snapshot, or a replica that has just started, since no follower is waiting for those.
+We chose to let an iteration apply entries for three times as long as its other work took (now in `server/node/src/leader/backlog.rs`, and [since simplified](batching-by-load.md)). That time is proportional to the other work, so with few misses the iterations stay short, even during a bulk load.
+In a bulk load, the last rule in the table could make a miss wait 100 ms. A short burst of writes gets no more time than before. Nor does a snapshot, or a replica that has just started, since no follower is waiting for those.
 
 One limit remains. If a replica lacks the CPU to apply a shard's writes at all, nothing slows the writers. When it is 1.9 s behind it is no longer current, and its followers [look for another source](source-selection-rule.md).

@@ -13,13 +13,13 @@ region's renders take under 100 ms. The two commits took turns on an idle machin
 | 6fd6d29, with one thread for each leader | 42,826, 52,108, 47,772 | 47,772 | 637,000 to 670,000 | 97% | 4,050 MiB |
 | b42b025, with workers and a memory budget | 31,878, 31,494, 33,719 | **31,878** | 505,000 to 537,000 | 97% | 2,430 MiB |
 
-Both had `PEAK_FLAGS="--budget 80 --warm-up 20 --seconds 5"`. **So the work for large graphs made this job dearer:** 0.67 times the renders
+Both had `PEAK_FLAGS="--budget 80 --warm-up 20 --seconds 5"`. **So the work for large graphs made this benchmark cost more CPU:** 0.67 times the renders
 for each core, and 0.60 for the worst run against the best. [The journal](batching-by-load.md#the-first-rule-did-nothing-in-the-feed-benchmark)
 has the two causes. 978f9ab fixes one of them. A second series, with `--budget 66 --warm-up 14 --seconds 5`, then gave 51,487, 50,729 and 46,430 for 6fd6d29,
 and 36,375, 38,924 and 40,535 for 4bb06c4: **0.77** times for each core (0.71 at worst), and 0.86 times the rate. On six virtual machines of 8 cores, where the followers are
 barely busy enough for that fix to act, it gave **0.67 to 0.97** times 6fd6d29, with a median of 0.75; without the fix the median was 0.73.
 
-The benchmark's client routes each read to the follower that owns the id, takes tickets and hedges, as our libraries do.
+The benchmark's client routes each read to the follower that owns the id, uses tickets (out-of-order replies) and hedges slow reads, as our libraries do.
 With `STOCK_CLIENTS=1`, one run on another machine of 32 cores gave 38,700, with 91% hits and a median of 25 ms. Routing clients got 52,300 there, on a larger graph.
 
 ![Latency against load](../docs/images/latency.png)
@@ -29,18 +29,18 @@ on 10.8 cores ([the figures](../docs/results/latency.csv)). The median write too
 
 ## A graph four times the memory
 
-`make bench-disk`: the same job in one region, on a graph of 3 GB. A leader and two followers share 768 MiB, page cache included.
+`make bench-disk`: the same traffic in one region, on a graph of 3 GB. A leader and two followers share 768 MiB, page cache included.
 The store is read with direct I/O ([the journal](disk-reads.md)).
 
 | Three alternating runs of each, on 32 idle cores | Renders/s/core | Renders/s | Loading, links/s, once |
 |---|---|---|---|
 | 6fd6d29, with 76 MiB for each node | 6,981, 7,497, 6,549 | 18,463, 19,580, 18,568 | 30,600 |
 | 09795ba, with `FOLLOWER_MIB=222` | 20,827, 23,543, 19,731 | 78,110, 90,828, 76,716 | **86,500** |
-| Ratio of medians (worst against best) | **2.98** (2.6) | 4.2 (3.9) | 2.8 |
+| Ratio of medians (its worst run against the older commit's best) | **2.98** (2.6) | 4.2 (3.9) | 2.8 |
 | Target | 3 | 3.5 | 100,000 |
 
 Followers of 222 MiB leave [too little margin](#overload-and-greedy-neighbours), so the default is 208 MiB.
-With 200 MiB, four searches at 4bb06c4 on virtual machines of 8 cores gave 18,200 to 26,500 for each core, at 50,000 to 62,000 renders/s.
+With 200 MiB, four searches for the highest rate at 4bb06c4 on virtual machines of 8 cores gave 18,200 to 26,500 for each core, at 50,000 to 62,000 renders/s.
 Those disks give 160,000 to 230,000 random reads a second.
 
 `make compare-disk` holds Redis and PostgreSQL to the same limit. One run on a virtual machine of 8 cores gave 18,800 renders/s, and 4,800 for each core.
@@ -65,8 +65,8 @@ best in brackets. [The journal](benchmark-baselines.md) tells how the baselines 
 
 | What | Command | Liana | Baseline | Ratio | Target |
 |---|---|---|---|---|---|
-| Hits on one core, 16 connections × 16 | `make compare-hits` | 335,000/s | sorted sets 37,200 | 9.0 (7.9) | 7 |
-| | | | blobs 131,900 | 2.5 (2.3) | 2 |
+| Hits on one core, 16 connections × 16 renders in flight | `make compare-hits` | 335,000/s | Redis's sorted sets 37,200 | 9.0 (7.9) | 7 |
+| | | | Redis with each list as one value 131,900 | 2.5 (2.3) | 2 |
 | The same, 64 × 1 | | 76,500/s | sorted sets 26,900 | **2.8** (2.2) | 3 |
 | The feed benchmark in one region, for each core used | `make compare-look-aside`¹ | 67,200/s | look-aside 17,700 | 3.8 (3.2) | 3 |
 | The same, highest rate on four cores | | 232,000/s | 62,700 | 3.7 (3.1) | 3 |
@@ -89,7 +89,7 @@ cache 707, 513 and 1, by up to 6.7 s. Both had two cache servers with the same s
 ## Other traffic
 
 `make bench WORKLOAD=NAME PEAK_FLAGS="--warm-up 15 --seconds 6 --budget 56"`, once each, at befa79d. The runs had 8 cores
-of a busy machine, where fixed costs weigh more and one hiccup ends the search low. So this shows that each is served on time in its
+of a busy machine, where fixed costs weigh more and one short stall makes the search settle on too low a rate. So this shows that each is served on time in its
 worst region, and how well it caches, but its rates are rough.
 
 | Workload | Renders/s | On time | p99.9, ms | Followers' hits | Renders/s/core |
@@ -116,12 +116,12 @@ in the worst region, and in brackets in its worst 5 s.
 | A region is cut off, and healed | 99% | 99.9%, 99.4% (95%), 100% | 100%, 99.95%, 99.9% |
 | A leader dies, and comes back, with two copies² | 99% in every 5 s | | 99.6% (**96.5%**), 100%, 100% |
 | The same with one copy | | 91% (78%), 90% (75%), 93% (81%) | |
-| Twice the highest rate: useful work, against the peak | 80% | | **66%, 65%, 69%** |
+| Twice the highest rate: renders on time, against the highest rate | 80% | | **66%, 65%, 69%** |
 | Then back to 99% on time, within | 5 s | | 0 s, 0 s, 0 s |
 
 Each run had its own search (`RUNS=1 PEAK_FLAGS="--warm-up 14 --seconds 5 --budget 66"`). In the overload the load generators share the servers' cores, and
 take more of them at twice the load. On only 8 cores that trial kept **46% and 57%**. Later figures, with cores set apart, are for [three regions](../docs/benchmarks.md#when-a-machine-is-slow) and [one](#overload-and-greedy-neighbours).
-The load generators name a priority for each page; clients that do not also lose an overload's first three seconds.
+The load generators name a priority for each page; with clients that name none, the renders of an overload's first three seconds are late too.
 The journal has [the attempts](overload.md), and tells why [a node's return costs more than its loss](on-time-through-faults.md).
 
 ² `TRIALS=leader DEV_FLAGS="--leaders 2 --copies 2"`, three times after one search, at 386,000 renders/s, with tests running on two of the cores. With one copy, a region whose
@@ -140,7 +140,7 @@ leader is down sends its misses to the next, and the renders that have one are o
 
 **Thirty minutes** (`make measure-soak`, at 70cac96, alone on 32 cores): 878 million renders at 488,000 a second, none wrong, and **99.68%** on time in
 the worst region, against a target of 99.9%. The other regions had 99.70% to 99.89%, and 0.08% of renders were shed. Most of the late ones came in a dozen periods of
-up to 20 s. In most of those, reads of the store were waiting for the one disk that all five regions share; in others, a load generator's thread was full.
+up to 20 s. In most of those, reads of the store were waiting for the one disk that all five regions share; in others, a load generator's thread was using its whole core.
 
 **Memory** stayed flat in that run. [memory.md](../docs/memory.md) says how much to allow beyond a node's setting.
 
@@ -151,7 +151,7 @@ All ran on one virtual machine of 8 cores whose host was shared, without link-ti
 | One region | Target | In memory: `make measure-overload`, at 5ca3c78 | On disk: `FLOOD=15` or `300 make bench-disk`, from 94cec70 to 5ca3c78 |
 |---|---|---|---|
 | The highest rate, renders/s | | 126,000, with the nodes on two cores | 87,000 to 101,000 |
-| Useful at twice that rate | 80% | **73%, 72%**, 135% | 136% for 15 s; 147% and 100% for 300 s |
+| Renders on time at twice that rate, against that rate | 80% | **73%, 72%**, 135% | 136% for 15 s; 147% and 100% for 300 s |
 | 99.9% on time again after | 5 s | 1 s, 1 s, 1 s | 1 s, 1 s, 2 s |
 | 99% on time after a cold restart of every node | 5 s | 3 s, 3 s, **7 s** | 4 s, once |
 
@@ -166,9 +166,9 @@ With 228 MiB **a follower was killed**, when the leader rose to 251 MiB resident
 |---|---|---|
 | A single write at its home, p50, beyond the round trip to a majority | 10 ms | 3.1 to 4.2 ms in the five regions |
 | Loading links with `liana import`, through one region | 100,000 links/s | 125,000 |
-| Loading the feed benchmark's graph, which has 0.43 objects for each connection | 100,000 links/s | **80,600** |
+| Loading the feed benchmark's graph, which has 0.43 objects for each link | 100,000 links/s | **80,600** |
 | The same with `DEV_FLAGS="--leaders 2"` | | **89,800, 91,400, 96,100** |
-| 50,000 likes a second of one post, with an inverse, at 10 followers | all taken | all; p99 1.2 s |
+| 50,000 likes a second of one post, with an inverse, at 10 followers | all saved | all; p99 1.2 s |
 
 On another machine, at 70cac96, the graph loaded at **66,300 to 68,100** in three runs. The load is held back by a single leader's one thread. With two leaders it is the disk, to which the five regions write 12.4 GB.
 [The journal](commit-path.md) has the rest.
@@ -194,7 +194,7 @@ The two alternated, and the target was 200 MB/s. The page cache held the store. 
 
 ## The number of shards
 
-`make measure-shards`: five regions, each with one leader that holds every shard, on the same machine. Each cell has 2d1aa9d, and then [shared heartbeats](idle-shards.md).
+`make measure-shards`: five regions, each with one leader that holds every shard, on the same machine. Each cell has two figures: at 2d1aa9d, and with [shared heartbeats](idle-shards.md).
 
 | Shards | An idle leader, % of a core | MiB | Sends, kB/s | Writes to disk, kB/s | At 200 writes and 2,000 misses a second, % | The slowest write saved after a leader is killed, s |
 |---|---|---|---|---|---|---|
@@ -223,10 +223,10 @@ newest likes are read 3 million times a second, while it gets 10,000 new likes a
 | The same beside 5,000 ordinary renders a second, three times¹ | 99.9% | 100.000% |
 | Count and range disagree | never | never |
 | A read misses a like acknowledged this long ago | 1 s | 0.2 s at most |
-| Store reads for its two items, in five regions | 10 | 10, and in each region one walk of the likes, of 16 or 17 reads |
+| Store reads for its two items, in five regions | 10 | 10, and in each region one scan of the likes, of 16 or 17 reads |
 | p99 of ordinary renders: alone, and three times beside the post¹ | within 2x | 14.7 ms; 19.5, 19.7 and 18.6 |
-| 50,000 likes a second | all taken | all, p99 0.6 s |
-| The same with an inverse² | all taken | all, p99 3.4 s; reads missed some for **2.1 s** |
+| 50,000 likes a second | all saved | all, p99 0.6 s |
+| The same with an inverse² | all saved | all, p99 3.4 s; reads missed some for **2.1 s** |
 | Sent to a follower at 1,000, 10,000 and 50,000 likes a second | far slower growth | 127, 160 and 154 KB/s |
 | "Did I like this?" reaches the store, of those who did not | under 5% | 0.3% |
 | The same, if the checks begin at the moment that the post turns hot | under 5% | **all for 0.4 s**, then 0.1% |
@@ -234,7 +234,7 @@ newest likes are read 3 million times a second, while it gets 10,000 new likes a
 ¹ In nine shorter trials with the same setting, on a busier machine, p99 rose 1.2 to 1.8 times, and once **2.2**; and in four of them the
 post's own renders were only **95% to 99%** on time.
 
-² That fills the 20 cores, and in an earlier run **a third** timed out. That step alone on 32 cores, three times: all taken, p99 1.9 s at worst,
+² That fills the 20 cores, and in an earlier run **a third** timed out. That step alone on 32 cores, three times: all were saved, p99 1.9 s at worst,
 and none missed for over 0.2 s.
 
 ### More followers
@@ -247,7 +247,7 @@ Leaders, load generators and the graph grow with the followers. [The journal](fa
 | Changes a second at a follower | 7.4, 7.6, 8.1, 8.2 | 9.2, 9.3, 9.1, 9.0 | within 20%: 17% by medians, **24%** at worst |
 | Followers' hits | 89.0% to 89.2% | 90.8% to 91.1% | rising |
 | On time, in the worst region | 100% | **98.0%**, 100%, 100%, **99.2%** | |
-| Servers' CPU for a render beside builds, µs | 658, 561 | 447, 452 | within 20%: it falls |
+| Servers' CPU for a render while builds ran on the machine, µs | 658, 561 | 447, 452 | within 20%: it falls |
 | The same on quieter cores | 312, 361 | 412, 451 | within 20%: **32%** and **25%** |
 | The same, with eight clusters of 50 at once³ so that the machine is as full | 402 to 446 | 451 | within 20%: 7% |
 
@@ -255,7 +255,7 @@ Leaders, load generators and the graph grow with the followers. [The journal](fa
 
 At so light a load, most of that CPU goes to packets and to waking processes, so it is many times a busy cluster's, and depends on what else
 the machine runs. Clients that do not route gain nothing from
-more followers: each soon holds the same items, and hears every change.
+more followers: each soon holds the same items, and is sent every change.
 
 Adding or removing a follower moves its own slots and no others, and no share is more than about a quarter above an even one
 (`cargo test -p liana-model owners`, in nine clusters of up to 80 followers).
@@ -273,6 +273,6 @@ Adding or removing a follower moves its own slots and no others, and no share is
 Under load, a follower connects to its region's leaders, and a leader to its region and its shards' other replicas. Those figures are from before
 [idle shards shared their heartbeats](#the-number-of-shards).
 
-At 1,000 nodes, a region was cut off twice while 5,000 renders a second went to all the followers, and `liana verify` judged
-20 of them. It found nothing in 23 checks. Writes paused for 2.6 s at most, and followers were current 1.4 s after each heal.
+At 1,000 nodes, a region was cut off twice while 5,000 renders a second went to all the followers, and `liana verify` checked
+20 of them. None of its 23 checks found a violation. Writes paused for 2.6 s at most, and followers were current 1.4 s after each network partition ended.
 99.95% of the renders were on time (98.7% in the worst second), and none was wrong. A run at 2458357 gave the same, with 99.96%.

@@ -2,7 +2,7 @@
 
 ## The problem
 
-A client library with one request at a time on each connection cost the servers 130 to 270 µs for a render, and the feed benchmark costs about 22.
+A *stock* client is an unmodified Redis Cluster client library. Such a library, with one request at a time on each connection, cost the servers 130 to 270 µs for a render, and the feed benchmark costs about 22.
 Our [first measurements](redis-cluster.md#what-such-a-client-costs) were made on a busy machine, where most runs were late.
 
 ## How we measured
@@ -24,8 +24,8 @@ One region at 10,000 renders a second, with a write for every 100 reads, cost 17
 | Followers: receiving | 6 |
 | Followers: the rest, nearly all of it our own code, in which no function has over 3 µs | 39 |
 | Leader: the network thread, which also runs the worker | 24 |
-| Leader: the readers | 22 |
-| Leader: the sync thread | 20 |
+| Leader: the threads that read the store | 22 |
+| Leader: the thread that calls fsync | 20 |
 
 A render is about seven commands. At 6,000 renders a second, a follower made one `recv`, one `send` and 0.4 calls of `epoll_wait` for each command, and slept once in four or five commands. No call is wasted.
 
@@ -41,11 +41,11 @@ The first two were trial builds, with one run each in one region. The figures ar
 
 **Spacing the iterations** saved nothing that we could measure. We had expected it to remove most of the cost of waking, but the timer wakes the thread too.
 
-**Holding misses** saves up to a third of the leader's CPU, which is about a tenth of the total. But it doubles the p99, and it slows every client that waits for its replies before it goes on.
+**Holding misses**, in order to send them in batches, saves up to a third of the leader's CPU, which is about a tenth of the total. But it doubles the p99, and it slows every client that waits for its replies before it goes on.
 A follower [cannot tell](batching-by-load.md) those clients from a pool that serves many users. The gain also vanishes at the highest rate, where batches form by themselves.
 
-**Reading the store on the leader's network thread** (c2d73e9, removed in 799006f) saves the wake-up of a reader for each miss. A network thread that had just slept ran small batches itself. If a read was about to
-wait for the disk, a standby thread took over the sockets, as in the leader/followers pattern.
+**Reading the store on the leader's network thread** (c2d73e9, removed in 799006f) saves the wake-up of a disk-reading thread for each miss. A network thread that had just slept ran small batches itself. If a read was about to
+wait for the disk, a standby thread took over the sockets, as in the Leader/Followers pattern for thread pools (which has nothing to do with Liana's tiers).
 
 | Side by side, three pairs each | Before | With it |
 |---|---|---|
@@ -58,7 +58,7 @@ Requiring a longer sleep first did not remove that loss. So we removed the chang
 
 ## Compared with the older build that slept (6fd6d29)
 
-That commit slept between iterations. It also does not speak Redis Cluster, so a patched load generator divided the slots between its followers. It ran beside 812c4c0, with three regions each, of which one had the load.
+That commit, version 1, slept between the iterations of its event loops. It also does not speak Redis Cluster, so a patched load generator divided the slots between its followers. It ran beside 812c4c0, with three regions each, of which one had the load.
 
 | µs for a render in that region, three pairs | 6fd6d29 | 812c4c0 | p99 of each, ms |
 |---|---|---|---|

@@ -26,7 +26,7 @@ start_postgres "$pinned" off
 start_caches
 "$liana" bench load "${look_aside[@]}" --threads 4
 stop_other_servers
-# The pages that the load has cached were charged to another control group.
+# The page cache that loading the graph has filled was charged to another control group.
 find "$database" -type f -exec dd if={} iflag=nocache count=0 status=none \;
 
 limit_memory "${LIMIT_MIB:-768}"

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Renders that always hit, on one core: a follower against Redis's sorted sets and its pre-serialised blobs.
+# Renders that always hit, on one core: a follower against Redis, which holds each list as a sorted set or as one serialized
+# value.
 #
 #   IDS      objects, and lists of 16 links     1000000
 #   LOADS    connections x renders in flight    "16x16 64x1"

@@ -30,7 +30,7 @@ offer() {
 # flood SECONDS MULTIPLE offers that multiple of the highest rate, and then 70% of it on the same connections.
 flood() {
     local seconds=${1:-15} multiple=${2:-2}
-    # The usual load generators could not offer twice as much.
+    # The usual number of load generator threads could not offer twice as much.
     threads=${flood_threads:-$((2 * threads))} offer $((100 * multiple)) $((seconds + 15)) --warm-up 0 --change-after "$seconds" --change-to $((peak * 70 / 100)) >"$scratch/run.txt"
     echo "$multiple times the highest rate for $seconds s: $(benchmarks/python/summary.py flood "$scratch/run.json" "$peak" "$seconds")"
 }

@@ -1,5 +1,5 @@
 # Sourced after compare.sh. It runs one leader and its followers as they run in production, connected directly.
-# `liana dev` puts a relay between its nodes, which adds two wake-ups to each round trip and limits a connection's rate.
+# `liana dev` puts a TCP proxy between its nodes, which adds two wake-ups to each round trip and limits a connection's rate.
 
 declare -A pids
 cluster=$scratch/cluster.toml

@@ -9,7 +9,7 @@ set -euo pipefail
 liana=$1 folder=$2 start=$3 warm_up=$4 seconds=$5 rates=$6
 shift 6
 
-# Late answers of one step must be in before the next begins.
+# A step is one rate. Its late answers must have arrived before the next step begins.
 pause=3
 step=0
 mkdir -p "$folder"

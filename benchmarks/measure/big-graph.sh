@@ -17,7 +17,7 @@ echo "The nodes are held to $((limit_kib / 1024)) MiB. The leader is set to $((l
 limit_memory $((limit_kib / 1024))
 liana=$(confined "$liana") start_cluster
 "$liana" bench load --address "127.0.0.1:$port" "${graph[@]}" --threads 2
-# Compactions that the load left would lower the highest rate, and so make the long run easier.
+# Compactions that are still running after the bulk load would lower the highest rate, and so make the long run easier.
 benchmarks/python/minutes.py await-compactions "$scratch/dev/cluster.toml"
 find_peak
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # What the change feed costs. It alternates clusters that keep no feed with clusters that keep the default one. Each
-# is loaded, and is then offered the main job at one rate. The servers have one half of the cores, and the load
+# is loaded, and is then offered the feed benchmark at one rate. The servers have one half of the cores, and the load
 # generators have the other. Linux only.
 #
 #   RUNS   rounds of both    3

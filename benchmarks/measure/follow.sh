@@ -58,7 +58,7 @@ SQL
 start_server dev --dir "$scratch/dev" --port "$port" ${DEV_FLAGS:-}
 "${follow[@]}" >"$scratch/follow.log" 2>&1 &
 follow_pid=$!
-# A background job of a script ignores SIGINT, so stop_other_servers could not stop it.
+# A process that a script starts in the background ignores SIGINT, so stop_other_servers could not stop it.
 trap 'trap "" INT TERM; kill "$follow_pid" 2>/dev/null || true; stop_other_servers; stop_server; rm -rf "$scratch"' EXIT
 await_line 'Creating the replication slot' "$scratch/follow.log"
 "${follow[@]}" --wait >/dev/null

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# An ordinary client beside one greedy neighbour after another, and the memory that the nodes take meanwhile. Linux only.
+# An ordinary client's latency beside one greedy client (a "neighbour") after another, and the memory that the nodes take
+# meanwhile. Linux only.
 #
 #   NEIGHBOURS     parts of the names of those to try, with commas between    all
 #   SECONDS_EACH   how long each one lasts                                    8

@@ -2,7 +2,7 @@
 # In five regions: purges a person with a million followers while renders go on, and compares those renders with others
 # just before. In one more round, the leader that drives the purge is killed twice.
 #
-#   LINKS     how many followers the person has                    1,000,000
+#   LINKS     how many people follow the person                    1,000,000
 #   PERCENT   the renders' rate, as a share of the highest rate    50
 #   ROUNDS    without a failover                                   3
 . "$(dirname "$0")/../lib/measure.sh"

@@ -27,7 +27,7 @@ for region, trips in zip(cluster["regions"], cluster["rtt_ms"]):
         stream.flush()
         assert stream.readline() == b"*3\r\n" and all(stream.readline() for _ in range(4))
         times.append(1000 * (time.perf_counter() - began))
-    # The write is homed here, and a majority of five is this region and the two nearest.
+    # The write's primary is in this region, and a majority of five is this region and the two nearest.
     print(f"{region}: p50 {statistics.median(times):.1f} ms, for a round trip of {sorted(trips)[2]:.0f} ms")
 PYTHON
 

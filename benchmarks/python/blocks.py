@@ -42,7 +42,7 @@ def new_id():
 
 
 def writes_of_each_kind(db):
-    """Each kind's writes. Their ids are random, and so lie in every region, except that a post is homed in this one."""
+    """Each kind's writes. Their ids are random, and so lie in every region, except that a post's home is this one."""
 
     def post_with(link_type):
         post = db.pipeline(["OBJ.NEWID"])[0][0]

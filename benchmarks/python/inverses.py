@@ -41,5 +41,5 @@ time.sleep(2)
 before = leaders_cpu()
 time.sleep(3)
 idle = (leaders_cpu() - before) / 3
-# Twice as many plain links change as many lists.
+# A link with an inverse changes two lists, so it is compared with twice as many plain links.
 print(f"{idle:.2f} {cost_of_a_link(b'plain', 2 * RATE, idle):.1f} {cost_of_a_link(b'follows', RATE, idle):.1f}")

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
-# Runs the outside conformance suite, if there is one beside this checkout, against `liana serve` and against
-# `liana dev`. PORT moves the ports that they use.
+# Runs a black-box pytest suite of the client protocol against `liana serve` and against `liana dev`. The suite is
+# maintained separately, and is not in this repository. It is looked for in ../shared/conformance, and the script
+# does nothing if that folder is missing. PORT sets the first port that the servers use.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 

@@ -1,5 +1,4 @@
-//! Random walks through the model, for bounds whose states are too many to visit. They can find a violation,
-//! but
+//! Random walks through the model, for bounds whose states are too many to visit. They can find a violation, but
 //! cannot show that there is none.
 //!
 //! A uniform choice of steps would restart nodes so often that nothing would ever be committed. So each walk

@@ -37,8 +37,8 @@
 //! `planted-defects.txt` in turn, and demands that a story or a seed catches it.
 //!
 //! **The order of random draws is part of a seed's meaning.** Adding or moving one draw gives every seed a
-//! different run, and the seeds that once found bugs then no longer cover them. Give a new feature a forked
-//! generator.
+//! different run, and the seeds that once found bugs then no longer cover them. Give a new feature a random number
+//! generator of its own.
 
 pub mod clients;
 pub mod history;

@@ -16,7 +16,7 @@
 //! drive     hits         the feed benchmark, open-loop; one server's best case, closed-loop
 //! report                 statistics that can be merged, as text and JSON
 //! targets                the systems under test, behind one trait
-//! workload  check  net   what users do; what answers must hold; pipelined connections
+//! workload  check  net   what users do; what makes an answer right; pipelined connections
 //! op                     reads, writes and answers
 //! graph                  the generated graph
 //! ```

@@ -6,7 +6,7 @@
 //! 2. The status is not healthy while reads are refused.
 //! 3. If only one of three voters was damaged, the cluster heals by itself.
 //! 4. Otherwise the cluster either heals or reports its lost shards. `liana recover` then restores those
-//!    shards, and loses no more than it announced.
+//!    shards, and loses no more than its own output said that it would.
 //!
 //! A running node's caches and open files can hide damage. So once the cluster works again, the trial writes
 //! more data, kills every node, and checks a second time.

@@ -1,5 +1,4 @@
-//! Recovers lost shards as the runbook instructs, and checks that `liana recover` loses no more than it
-//! announces.
+//! Recovers lost shards as the runbook instructs, and checks that `liana recover` loses no more than its output says.
 //!
 //! For each shard, the command reports which copy it chose, which version that copy had reached, and which
 //! ranges of ids it could not read. Only the writes after that version, and the items in those ranges, may be

@@ -1,8 +1,9 @@
 //! The ledger records what was written, and so decides what each read may return.
 //!
 //! The ledger tracks *registers*. A register is an object, or one link of one list. Each register keeps every
-//! value that it was given, so that after a recovery the checker can tell an announced rollback from a value
-//! that nobody wrote. It also keeps the values of unacknowledged writes, which a read may or may not show.
+//! value that it was given, because `liana recover` may return a register to an older value, if it reports that
+//! loss beforehand. The checker must tell such an older value from a value that nobody wrote. It also keeps the
+//! values of unacknowledged writes, which a read may or may not show.
 
 mod audit;
 

@@ -3,9 +3,9 @@
 //! If the voters know of the loss, every check stays in force. There are two exceptions.
 //!
 //! - Voters that go back to old disks cannot know it. Until a learner or a follower tells them, they may
-//!   commit other entries than the true ones. The shard has then *forked*, and none of its answers can be
-//!   checked. A scenario must allow the fork beforehand, and must later demand that the shard refuses to
-//!   serve.
+//!   commit other entries than the true ones. The shard's log has then diverged, or *forked*, and none of its
+//!   answers can be checked. A scenario must allow the fork beforehand, and must later demand that the shard
+//!   refuses to serve.
 //! - After a recovery, a follower may show the former history until it learns of the new one.
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -1,8 +1,9 @@
 //! How the model executes writes to links.
 //!
-//! A link with an inverse is in two lists, which may be on different shards. The *near* shard orders the
-//! write and edits its own lists. The *far* shard is sent an inverse write. The model works out that inverse
-//! write for itself, and takes from the far shard's log only the moment at which it is applied.
+//! A link with an inverse is in two lists, which may be on different shards. The *near* shard (the glossary's
+//! source shard) orders the write and edits its own lists. The *far* shard (the destination shard) is sent an
+//! inverse write. The model works out that inverse write for itself, and takes from the far shard's log only the
+//! moment at which it is applied.
 
 use liana_model::catalog::LinkType;
 use liana_model::command::{InverseWrite, LinkAssignment, LinkEdit, OutboxPayload, OutboxWrite};

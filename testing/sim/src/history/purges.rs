@@ -1,9 +1,10 @@
 //! How the model executes `LINK.CLEAR` and `OBJ.PURGE`.
 //!
 //! The store decides by versions which links a purge deletes. The model has no such versions. When a purge is
-//! committed, it *dooms* each link that the lists have, and any later write to a link lifts that. It takes from the log
-//! only the moment at which each link is visited. So a store that deletes any other link disagrees with the model, and
-//! a store that skips a doomed link leaves it behind for [`Model::doomed_links`] to find.
+//! committed, the model marks each link that the lists have for deletion, which the code calls *doomed*. Any later
+//! write to a link removes the mark. The model takes from the log only the moment at which each link is visited. So
+//! a store that deletes any other link disagrees with the model, and a store that skips a doomed link leaves it
+//! behind for [`Model::doomed_links`] to find.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,4 @@
-//! Gives nodes old or empty disks, as far as promise 1 allows.
+//! Gives nodes old or empty disks, as far as promise 1 (durability) allows.
 //!
 //! The promises hold while only a minority of each shard's voters has lost data. A node counts towards that
 //! minority until it has caught up.

@@ -1,8 +1,8 @@
 //! Turns a seed into a whole run: a cluster, its traffic, and the trials that the cluster is put through.
 //!
-//! A run alternates between periods with faults, in which a command may fail but no answer may be wrong or
-//! late, and periods without faults, in which every command must succeed. After each period of faults, the
-//! cluster must converge within five seconds. `run` has the order of the trials.
+//! A run alternates between periods with faults, in which a command may fail but no answer may be wrong or take
+//! over five seconds, and periods without faults, in which every command must succeed. After each period of faults,
+//! the cluster must converge within five seconds. `run` has the order of the trials.
 //!
 //! | Module | Its part |
 //! |---|---|

@@ -1,8 +1,8 @@
 //! A simulated operator, who does what `liana reconfigure` does.
 //!
 //! The operator works in rounds, each through a random follower. It asks which of the moving shards have
-//! arrived on their new voters, and then offers the next cluster config. It never waits to see whether an
-//! offer was accepted, because the next round will show that.
+//! arrived on their new voters, and then submits the next cluster config. It never waits to see whether that config
+//! was accepted, because the next round will show that.
 //!
 //! The operator is deliberately less careful than the real command: it makes edits while shards are moving,
 //! and it removes old replicas as soon as their shard has arrived.

@@ -1,9 +1,9 @@
 //! A trial in which one or two regions are cut off before they have caught up after random faults, so that
 //! their followers may be ahead of their replicas. Half the time, one of their leaders loses power as well.
 //!
-//! Promise 8 may then forbid an answer to a connection that has seen a newer version, but never to a new
-//! connection. A new connection may be refused only if a replica has restarted, and no follower can confirm
-//! that the replica's disk is not an old one.
+//! Promise 8 (monotonic reads) may then forbid an answer to a connection that has seen a newer version, but never
+//! to a new connection. A new connection may be refused only if a replica has restarted, and no follower can
+//! confirm that the replica's disk is not an old one.
 
 use liana_model::cluster::{Role, Survive};
 use liana_model::{NodeId, RegionId};

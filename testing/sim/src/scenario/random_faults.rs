@@ -1,4 +1,5 @@
-//! A trial of random faults that overlap. No command needs to succeed, but no answer may be wrong or late.
+//! A trial of random faults that overlap. No command needs to succeed, but no answer may be wrong or take over five
+//! seconds.
 
 use liana_model::cluster::Role;
 use liana_model::{NodeId, RegionId, ShardId};

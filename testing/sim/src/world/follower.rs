@@ -2,9 +2,9 @@
 //! threads.
 //!
 //! Real threads get out of step. To imitate that, a partition here may miss an iteration of the machine, its
-//! output and its answers may wait for a later iteration, and sessions may run while the partition has not
-//! published its view. Sessions with odd ids act as if they ran on a second thread that owns no partition, so
-//! each of their jobs and answers takes an iteration to cross between the threads.
+//! output and its answers may wait for a later iteration, and sessions may run while the partition is changing its
+//! cache, which they then cannot read. Sessions with odd ids act as if they ran on a second thread that owns no
+//! partition, so each of their jobs and answers takes an iteration to cross between the threads.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

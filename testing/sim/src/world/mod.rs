@@ -12,7 +12,7 @@
 //!   out of step.
 //! - `transport` keeps a process's connections, and `environment` carries their packets as TCP would.
 //! - `faults` and `damage` are the faults that can be injected, and `admin` is what an operator can do.
-//! - `reported_watermarks` records from the wire the facts by which promise 7 is checked.
+//! - `reported_watermarks` records what replicas tell followers, which the check of promise 7 needs.
 
 mod admin;
 mod damage;

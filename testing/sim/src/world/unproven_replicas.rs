@@ -1,4 +1,6 @@
 //! Decides, from the [reported watermarks](super::reported_watermarks), which restarted replicas may answer.
+//!
+//! A restarted replica is *unproven*, and must not answer, until something has shown that its disk is not an old copy.
 
 use liana_model::{NodeId, ShardId, Version};
 use liana_protocol::peer::Health;

@@ -1,4 +1,4 @@
-//! Planned moves and restarts cost readers nothing, because no miss waits for another region.
+//! Planned moves and restarts do not slow reads, because no miss waits for another region.
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::{Id, NodeId};

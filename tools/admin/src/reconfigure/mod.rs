@@ -5,7 +5,8 @@
 //! 1. It records the *desired state* in the cluster config: for example, that a node has joined or is to leave. The
 //!    config lives in the catalog shard, and is replaced by compare-and-set on its epoch.
 //! 2. It reconciles. In each step it marks a few shards as moving, waits until their Raft groups have made the
-//!    membership change by themselves, and then records that they have arrived, which lets the old replicas be deleted.
+//!    membership change by themselves, and then records that their moves are complete, which lets the old replicas
+//!    be deleted.
 //!
 //! `liana reconfigure resume` runs only the second phase.
 

@@ -1,4 +1,4 @@
-//! A surviving copy of a shard, and the witnesses that show which writes it lacks.
+//! A surviving copy of a shard, and the witnesses (other copies, and followers) that have seen writes which it lacks.
 
 use liana_model::history::ShardPosition;
 use liana_model::recovery::CopyReport;

@@ -47,9 +47,10 @@ fn missing_writes(copy: &CopyReport, witness: &Witness) -> Option<TimeSpan> {
     if has_applied || has_logged {
         return None;
     }
-    // Two branches of a history need the same voters, so one branch ends before the other begins. If the witness saw
-    // the earlier branch, the copy left that branch at the end of a term. A version is close to the primary's time in
-    // microseconds, so it can serve as a time here.
+    // The missing writes begin where the copy's log and the witness's log part. If the witness has the higher version,
+    // that is the time of the copy's last write. Otherwise the voters went back to old disks and then wrote the copy's
+    // newer entries. The logs then part at the end of the last term that the copy records before the witness's version.
+    // A version is close to the primary's time in microseconds, so it can serve as a time here.
     let from_us = if seen.version > own.version {
         Some(copy.wall_us)
     } else {

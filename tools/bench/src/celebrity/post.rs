@@ -1,4 +1,4 @@
-//! The post, and what answers about it must hold.
+//! The post, and what the answers about it must contain.
 
 use std::sync::RwLock;
 use std::time::Duration;

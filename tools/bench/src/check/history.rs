@@ -1,5 +1,5 @@
-//! Remembers what was recently seen and written. Both tables have a fixed size, and an item evicts any other item in
-//! its slot. Forgetting weakens a check, but never raises a false alarm.
+//! Remembers what was recently seen and written. Both tables have a fixed size, and an item evicts any other item
+//! that hashes to the same place. Forgetting weakens a check, but never raises a false alarm.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU8, AtomicU64};

@@ -1,4 +1,4 @@
-//! Offers load to a target, and measures what happens.
+//! Offers load to a *target*, which is the system under test, and measures what happens.
 //!
 //! A *trial* offers one rate for a fixed time. It starts some [`Worker`] threads for each region, each with its own
 //! connections and its own random [`Schedule`]. The calling thread samples the servers' counters at the start and the

@@ -2,7 +2,7 @@
 //! an answer should hold without having loaded the graph.
 //!
 //! A user's feed links to posts. A post's lists link to comments and to the users who like it, and a comment's list
-//! links to users. A generated link's **rank** is its index in its forward list.
+//! links to users. A generated link's **rank** is its index in its list (not in the inverse list).
 //!
 //! Runs write to the graph while they read it. To keep answers checkable, a run deletes only one generated link in
 //! eight ([`is_deletable_rank`]), and every link that it adds is newer than all generated links.

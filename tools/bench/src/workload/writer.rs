@@ -1,4 +1,5 @@
-//! Draws writes in TAO's proportions. They never touch the graph's permanent links, so that answers stay checkable.
+//! Draws writes in TAO's proportions. They never touch the seven generated links in eight that the checks rely on,
+//! so that answers stay checkable.
 
 use std::collections::VecDeque;
 

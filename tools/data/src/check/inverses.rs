@@ -1,6 +1,7 @@
 //! Distinguishes a link that has lost its inverse from a link whose write is only half done.
 //!
-//! The check reads both lists three times. Between the readings it drains the two shards' outboxes towards each other:
+//! The check reads both lists three times. Between the readings it *drains* the two shards' outboxes, which means
+//! waiting until each shard has the other's inverse writes:
 //!
 //! ```text
 //! reading 1 ── drain ── reading 2 ── drain ── reading 3

@@ -1,7 +1,7 @@
 //! Faults that stop a node's process for short periods: repeating stalls, a CPU quota, and a recorded trace.
 //!
-//! Each fault is a schedule that says which nodes are stopped at a given moment, and when that next changes. The
-//! supervisor stops every node that any schedule names with SIGSTOP, and lets the others run. A real host does much the
+//! Each fault is a schedule that says which nodes are stopped at a given moment, and when that next changes. `liana
+//! dev` stops every node that any schedule names with SIGSTOP, and lets the others run. A real host does much the
 //! same to a virtual machine, and Linux to a container that has used its quota. Signals need no privileges.
 
 mod quota;

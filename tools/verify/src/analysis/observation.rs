@@ -1,4 +1,4 @@
-//! Observations, which are the unit that most checkers work on.
+//! Observations, which are the unit that most checkers work on. An observation is what one read showed of one item.
 
 use std::fmt;
 

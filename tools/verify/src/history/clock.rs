@@ -1,4 +1,4 @@
-//! The clock that all clients and the nemesis share.
+//! The clock that all clients and the nemesis (the fault injector) share.
 
 use std::time::{Instant, SystemTime};
 

@@ -1,5 +1,5 @@
-//! Prepares a run: finds the cluster's nodes through one follower, defines the link types, and chooses the
-//! probes.
+//! Prepares a run: finds the cluster's nodes through one follower, defines the link types, and chooses the objects
+//! for the [probes](super::probe), which time failovers.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,5 +1,5 @@
-//! The items that the workload uses: a few hot items that all clients contend for, many cold items that keep
-//! small caches missing, and some lists that are too long to be cached whole.
+//! The items that the workload uses: a few hot items that all clients contend for, many cold items that cause
+//! misses in small caches, and some lists that are too long to be cached whole.
 
 use rand::Rng;
 use rand::seq::IndexedRandom;

@@ -1,8 +1,8 @@
 //! The client that purges. Again and again it makes a person with many links, purges the person, and at once adds some
 //! of the links again, so that those race with the background deletes.
 //!
-//! It has link types and ids of its own. The other checkers explain every change of an item by a client's write, and a
-//! background delete has none.
+//! It has link types and ids of its own. The other checkers explain every change of an item by a client's write,
+//! and no client's write stands behind a background delete.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

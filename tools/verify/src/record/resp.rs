@@ -1,8 +1,8 @@
 //! The checker's own RESP codec.
 //!
 //! A stock client would hide what a history depends on: the order of sending, the time of each pipelined
-//! reply, and whether a command was sent again. The server's codec is not used either, so that a bug in it
-//! cannot cancel out.
+//! reply, and whether a command was sent again. The server's codec is not used either, so that a bug in it cannot
+//! be hidden by the same bug here.
 
 use std::io::{self, Write};
 

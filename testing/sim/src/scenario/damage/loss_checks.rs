@@ -1,8 +1,9 @@
 //! Checks a cluster in which a majority of some shard's voters have been damaged.
 //!
 //! The scenario does not predict which shards are lost, because a quick repair may still save one. It demands
-//! that each shard either serves its whole true history, or refuses everywhere and is named by `liana
-//! status`.
+//! that each shard either serves its whole true history, or refuses everywhere and is named by `liana status`.
+//!
+//! A shard has *forked* if voters with old disks have committed entries that diverge from its true history.
 
 use liana_health::{ShardState, ShardStatus};
 use liana_model::cluster::Role;

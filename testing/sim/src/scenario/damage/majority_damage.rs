@@ -1,4 +1,4 @@
-//! A trial with damage beyond promise 1: a majority of some shard's voters lose data at once.
+//! A trial with more damage than promise 1 (durability) covers: a majority of some shard's voters lose data at once.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,5 @@
-//! Reassembles the rounds in flight. A round's answers arrive in parts, from several followers or through tickets.
+//! Reassembles the rounds in flight. A round is the reads that a render sends together. Its answers arrive in
+//! parts, from several followers or through tickets.
 
 use arrayvec::ArrayVec;
 use liana_client::hedging::Known;

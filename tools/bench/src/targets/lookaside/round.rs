@@ -1,4 +1,5 @@
-//! A round of reads, put together from blobs as they arrive.
+//! A round of reads, put together from *blobs* as they arrive. A blob is an object or a part of a list, serialized
+//! as the one value that Redis caches.
 
 use arrayvec::ArrayVec;
 

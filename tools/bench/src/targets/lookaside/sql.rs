@@ -1,4 +1,4 @@
-//! The statements. Each read takes arrays, and returns one blob for each element, in order.
+//! The SQL statements. Each read takes arrays, and returns one serialized value (a blob) for each element, in order.
 
 use crate::graph::{Id, List, Payloads};
 use crate::net::postgres::Parameter::{Bytes, Null, Number, Numbers};

@@ -4,7 +4,8 @@
 //! needed here, because Liana's replies carry versions. The analysis has three steps:
 //!
 //! 1. It models each item as a set of *registers*. A list has one register for each id2, and an object has
-//!    two. Each write becomes a few changes to registers ([`logical_write`]).
+//!    two: one for the write that last replaced its data, and one for the last `OBJ.MERGE` since then.
+//!    Each write becomes a few changes to registers ([`logical_write`]).
 //! 2. It sorts the item's writes and reads by version, and replays them ([`replay`]). Each read must show
 //!    exactly what the registers held at the version that the read reports ([`compare`]). A mismatch is an
 //!    [`Anomaly`].

@@ -1,8 +1,9 @@
 //! Drives the [purges](liana_model::purge) of the shards whose primaries are on this worker.
 //!
-//! On each tick the worker starts at most one read, which finds the next links of as many purges as its budget allows.
-//! So a worker deletes at most ten budgets a second, however many purges it has. The links are then proposed a few in
-//! each event-loop iteration. That makes several small log entries, between which every replica can serve cache misses.
+//! On each tick the worker starts at most one read, which finds the next links of as many purges as its *budget*, a
+//! number of links, allows. So a worker deletes at most ten budgets a second, however many purges it has. The links are
+//! then proposed a few in each event-loop iteration. That makes several small log entries, between which every replica
+//! can serve cache misses.
 //!
 //! The shards take turns, and so do the purges of each shard, so a small purge never waits for a large one to finish.
 //! All progress is in the shard's log. This module keeps only whose turn it is, which a new primary does not need.
@@ -50,7 +51,8 @@ struct ShardTurn {
     read_at: Millis,
     /// What the replica's count of applied commands will be, once it has applied all that have been proposed.
     commands_proposed: u64,
-    /// For each purge that is only checking, when this primary first saw it do so.
+    /// For each purge in a checking pass, which waits for the deletes that it sent to other shards, when this primary
+    /// first saw it in that pass.
     checking_since: BTreeMap<Version, Millis>,
 }
 

@@ -87,6 +87,7 @@ These batches of new seeds came later. [Each failure has an entry](bugs-found.md
 | 600000..610000, at ed2add3 | One, in the system: 600917. |
 | 610000..650000, with that fixed | Four, all in the simulator. |
 | 700000..720000, at 5106d91 | One, in the system: 703180. |
+| 800000..820000, at cca7fbd | None. |
 
 Of the 14 planted defects for promise 9, the first 500 seeds catch 11, and stories catch the other three. One of them, `quarantined-copy-not-evidence`, stops a damaged copy's position from counting as evidence. Its story missed it at first, because the damaged replica there reported its position just before it was quarantined.
 

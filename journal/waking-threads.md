@@ -70,3 +70,19 @@ On 32 idle cores, three alternating runs gave 42,773, 44,052 and 46,212 renders/
 
 The remaining gap has no single cause. The leader's cache of items is a quarter of its old size, since the memory setting now covers RocksDB too, and it answers 2% of misses where it used to answer 19%.
 The highest rate was 0.85 times the old one, but the load generator limits that rate. The load generator uses a fifth more CPU, partly because it now hedges, and its threads were saturated in nearly every trial that failed.
+
+## Measured again, after the load generator came to behave like the client
+
+The same series at 35ca504 gave **0.82** times version 1 for each core, and 0.80 times its highest rate ([the runs](../docs/benchmarks.md#the-feed-benchmark)). Since the 0.92, the load generator had lost its
+batches of 0.5 ms, the follower had gained time slices, and all the code had been rewritten for readability. We suspected each of those, and ran the three servers side by side on one virtual machine of 8 cores.
+Each had three regions and one thread for each node, and took 90,000 renders a second in one region, alternately.
+
+| µs for a render | Followers | The region's leader | The other two leaders |
+|---|---|---|---|
+| Version 1, with a write for every 100 reads | 6.3, 6.1, 6.2 | 5.4, 7.9, 5.2 | 5.2, 7.9, 5.3 |
+| ed2add3, before those changes | 6.2, 6.3, 6.2 | 5.8, 6.0, 5.6 | 5.8, 5.8, 5.6 |
+| acfaac8, after them | 6.2, 6.1, 6.0 | 5.7, 5.8, 5.6 | 5.7, 5.6, 5.5 |
+
+With the usual write for every 500 reads, the old and new servers and the old and new load generators were also within 8% of each other in all four pairings, in no consistent order.
+So our suspicion was wrong: none of the changes costs CPU at an equal rate, and there the server is within about 5% of version 1. The rest of the gap appears only at the highest rate on 32 cores. A lower highest rate
+means smaller batches, which explains some of it, but we have not found why that rate is lower.

@@ -46,6 +46,8 @@ rate. It purges a person with a million followers.
 An entry is applied in one iteration, on the thread that also answers cache misses. The late renders came in the seconds when all five leaders were also
 compacting, and so waited for a core. We had guessed that limiting the rate would be enough, but the size of each burst mattered more.
 
+With the leader that drove it killed twice, for 10 s each time, a purge took 208 s, and `liana check` then found no difference between replicas or inverses.
+
 One more baseline, with no purge running, had only 99.1% on time. It followed the first purge and the import of a second million links, and the leaders'
 reads of the store had become slow. The benchmark gives each leader 28 MB for a store that has by then grown past 700 MB, so we suspect the block cache. We
 have not confirmed that, nor ruled out the first purge's tombstones.

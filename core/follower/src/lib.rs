@@ -40,6 +40,7 @@
 //! | `session` | One connection, and the path of a hit. |
 //! | `partition` | How the cache is divided among threads, and what one iteration does. |
 //! | `reads` | The path of a miss: freshness, shared fetches, hedges and pages. |
+//! | `feed` | Reads of the change feed, which may span many shards and may block. |
 //! | `writes` | The path of a write, and the order of a connection's writes. |
 //! | `auditor` | The background comparison of the cache with the leaders. |
 //! | `context` | The state that all parts of one partition use. |
@@ -55,6 +56,7 @@
 mod admission;
 mod auditor;
 mod context;
+mod feed;
 mod job;
 mod monitoring;
 mod overload;

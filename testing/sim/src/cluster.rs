@@ -6,7 +6,7 @@ use liana_model::command::Operation;
 use liana_model::{Id, NodeId, ShardId};
 use liana_protocol::peer::Health;
 
-use crate::clients::{Clients, CommandId, Read, Reply, User, definitions};
+use crate::clients::{Clients, CommandId, FeedRead, Read, Reply, User, definitions};
 use crate::history::{Model, ReplicaChecker, WriteId};
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check};
@@ -16,6 +16,8 @@ use crate::world::{Setup, World};
 const POLL_INTERVAL: Micros = 10 * MS;
 /// Once no fault is left, every replica must catch up and every primary must return home within this time.
 const HEALTHY_WITHIN: Micros = 15 * SECOND;
+/// After a recovery, a purge may have to send a delete twice more, and it waits ten seconds each time.
+const PURGE_ADVANCES_WITHIN: Micros = 30 * SECOND;
 /// Longer than the five seconds in which every command must be answered, so that the clients' check fails
 /// first.
 pub(crate) const REPLY_TIMEOUT: Micros = 6 * SECOND;
@@ -110,6 +112,20 @@ impl Cluster {
         Ok(())
     }
 
+    /// Runs until every purge has deleted its links. With no fault, a purge must never stand still for long.
+    pub fn await_purges(&mut self) -> Checked {
+        while let doomed @ 1.. = self.model.doomed_links() {
+            let has_advanced =
+                self.run_until(PURGE_ADVANCES_WITHIN, |it| it.model.doomed_links() != doomed)?;
+            check!(
+                has_advanced,
+                Promise::Purges,
+                "{doomed} links should have been purged, and are still there"
+            );
+        }
+        Ok(())
+    }
+
     /// Reads every item from every replica of every running leader, and compares it with the model.
     pub fn audit(&self) -> Checked {
         for node in self.world.nodes() {
@@ -162,6 +178,11 @@ impl Cluster {
     /// Sends a read without waiting. Its reply is checked when it arrives.
     pub fn send_read(&mut self, client: ClientId, read: Read) -> CommandId {
         self.clients.read(client, read, &mut self.world, &self.model)
+    }
+
+    /// Sends an `XREAD` without waiting. Its reply is checked when it arrives.
+    pub fn send_feed_read(&mut self, client: ClientId, read: FeedRead) -> CommandId {
+        self.clients.read_feed(client, read, &mut self.world, &self.model)
     }
 
     /// Sends a registered write without waiting, for the first time or as a retry. With a `user`, the write

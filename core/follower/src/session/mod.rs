@@ -15,17 +15,21 @@
 //! *blocked* in the session until that write has been answered. A write is acknowledged only once this
 //! follower's cache has it, so the read then sees it.
 //!
+//! **Blocks.** Between `MULTI` and `EXEC`, commands are only queued. See [`multi`] and [`block_order`].
+//!
 //! **Backpressure.** A session *pauses* when it has too many pending replies or unsent bytes, when it needs a
 //! fresh catalog, or when it has used up its share of the iteration. It then takes only a bounded amount of
 //! input, and TCP holds the client back. The caller must call [`Session::resume`] until the session is no
 //! longer paused.
 
 mod batch;
+mod block_order;
 mod catalog;
 mod cluster;
 mod commands;
 mod config;
 mod control;
+mod feed;
 mod input;
 mod login;
 mod multi;
@@ -37,6 +41,7 @@ mod sampler;
 mod state;
 mod thread_state;
 mod time_slice;
+mod writes;
 
 pub use config::{SessionConfig, SizeLimits};
 pub use pipeline_limits::PipelineLimits;

@@ -79,7 +79,7 @@ pub enum Unreadable {
         /// The highest `id1` affected.
         last: Id,
     },
-    /// Counters, `ONCE` keys, or inverse writes that were still to be delivered.
+    /// Counters, `ONCE` keys, the change feed, or inverse writes that were still to be delivered.
     Bookkeeping,
     /// Part of the log, which may hold the newest writes.
     Log,

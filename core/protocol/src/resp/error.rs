@@ -25,10 +25,12 @@ pub enum Code {
     WrongPass,
     /// The user's role does not allow the command.
     NoPerm,
-    /// The reply to `EXEC`. Liana does not run `MULTI` blocks, so none of the block's commands took effect.
+    /// The reply to `EXEC`. The block was invalid, so none of its commands took effect.
     ExecAbort,
     /// A Redis Cluster client should send the command to another follower.
     Moved,
+    /// The change feed no longer has every entry after the consumer's position.
+    Trimmed,
 }
 
 /// An error reply.
@@ -64,6 +66,7 @@ impl Code {
             Code::NoPerm => "NOPERM",
             Code::ExecAbort => "EXECABORT",
             Code::Moved => "MOVED",
+            Code::Trimmed => "TRIMMED",
         }
     }
 

@@ -3,6 +3,7 @@
 use bytes::Bytes;
 use liana_model::command::{Digest, LinkEdit, ObjectEdit, Operation};
 use liana_model::list::Link;
+use liana_model::purge::PurgeTarget;
 use liana_model::token::Token;
 use liana_model::{Id, RegionId, json, object};
 use xxhash_rust::xxh3::xxh3_128;
@@ -18,7 +19,7 @@ use super::admin;
 pub struct WriteRequest {
     /// What to write.
     pub operation: Operation,
-    /// The `HOME` or `NEAR` option of `OBJ.ADD`.
+    /// The `HOME` or `NEAR` option of `OBJ.ADD` or `OBJ.NEWID`.
     pub place: Option<ObjectPlacement>,
     /// The digest of the `ONCE` key and of the command, if there is such a key.
     pub once: Option<Digest>,
@@ -43,8 +44,14 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
         b"OBJ.ADD" => {
             Operation::Add { kind: arguments.name("the type")?.into(), data: object_data(arguments)? }
         }
+        b"OBJ.NEWID" => Operation::NewId,
         b"OBJ.PUT" | b"OBJ.UPDATE" | b"OBJ.MERGE" | b"OBJ.DEL" => object_write(name, arguments)?,
         b"LINK.ADD" | b"LINK.DEL" | b"LINK.RETYPE" => link_write(name, arguments)?,
+        b"OBJ.PURGE" => Operation::Purge(PurgeTarget { id: arguments.number("the id")?, kind: None }),
+        b"LINK.CLEAR" => Operation::Purge(PurgeTarget {
+            id: arguments.number("id1")?,
+            kind: Some(arguments.link_type()?.id),
+        }),
         b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
         b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" => {
             admin::admin_command(name, arguments)?
@@ -112,11 +119,13 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
             (b"SESSION", _) => set_once(&mut session, arguments.token()?, word)?,
             (b"PRIORITY", _) => set_once(&mut priority, arguments.priority()?, word)?,
             (b"ONCE", _) => set_once(&mut key, arguments.word("the key")?, word)?,
-            (b"HOME" | b"NEAR", Operation::Add { .. }) if place.is_some() => {
+            (b"HOME" | b"NEAR", Operation::Add { .. } | Operation::NewId) if place.is_some() => {
                 return Err(invalid("give one of HOME and NEAR, once"));
             }
-            (b"HOME", Operation::Add { .. }) => place = Some(ObjectPlacement::Home(region(arguments)?)),
-            (b"NEAR", Operation::Add { .. }) => {
+            (b"HOME", Operation::Add { .. } | Operation::NewId) => {
+                place = Some(ObjectPlacement::Home(region(arguments)?))
+            }
+            (b"NEAR", Operation::Add { .. } | Operation::NewId) => {
                 place = Some(ObjectPlacement::Near(arguments.number("the id")?))
             }
             (b"IFVERSION", Operation::Object { if_version, .. }) => {

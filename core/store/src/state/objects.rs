@@ -7,6 +7,7 @@ use bytes::Bytes;
 use liana_model::catalog::Catalog;
 use liana_model::change::{Change, Effect};
 use liana_model::command::{ObjectEdit, Outcome, Receipt, Refusal};
+use liana_model::feed::FeedChange;
 use liana_model::object::{MAX_DATA, Object};
 use liana_model::{Id, Key, Version, json};
 
@@ -26,7 +27,7 @@ const MAX_MEDIUM_COST: usize = 16 * MAX_COST;
 impl Applier<'_> {
     pub fn add_object(&mut self, kind: &str, data: &[u8]) -> Result<Receipt> {
         let id = self.allocate_id()?;
-        let version = self.set_object(Key::object(id), Some((kind.as_bytes(), data)));
+        let version = self.set_object(Key::object(id), kind.as_bytes(), data);
         Ok(self.receipt(id, version))
     }
 
@@ -43,25 +44,38 @@ impl Applier<'_> {
         if if_version.is_some_and(|expected| expected != current_version) {
             return Ok(Outcome::Conflict(current_version));
         }
-        let (result, version) = match (edit, old) {
+        let edit = match (edit, old) {
             (ObjectEdit::Put { kind, keep_type: true, .. }, Some(old)) if old.kind != kind.as_bytes() => {
                 return Ok(Outcome::OtherType(String::from_utf8_lossy(old.kind).into()));
             }
+            (ObjectEdit::Merge(patch), Some(old)) => match merged(old.data, &patch) {
+                Ok(data) => ObjectEdit::Update(data),
+                Err(outcome) => return Ok(outcome),
+            },
+            (edit, _) => edit,
+        };
+        Ok(Outcome::Done(self.replace_object(key, old, edit)))
+    }
+
+    /// Makes an edit of a committed block, whose conditions have been checked and whose merges have become updates.
+    pub fn edit_object_unconditionally(&mut self, id: Id, edit: ObjectEdit) -> Result<Receipt> {
+        let key = Key::object(id);
+        let state = self.rows.get(self.prefix.item(key))?.unwrap_or_default();
+        *self.cost += state.len() / READS_PER_REWRITE;
+        Ok(self.replace_object(key, Object::decode(&state), edit))
+    }
+
+    fn replace_object(&mut self, key: Key, old: Option<Object>, edit: ObjectEdit) -> Receipt {
+        let (result, version) = match (edit, old) {
             (ObjectEdit::Put { kind, data, .. }, _) => {
-                (old.is_none(), self.set_object(key, Some((kind.as_bytes(), &data))))
+                (old.is_none(), self.set_object(key, kind.as_bytes(), &data))
             }
             (_, None) => (false, 0),
-            (ObjectEdit::Delete, Some(_)) => (true, self.set_object(key, None)),
-            (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, Some((old.kind, &data)))),
-            (ObjectEdit::Merge(patch), Some(old)) => match json::merge(old.data, &patch) {
-                Ok(data) if data.len() <= MAX_DATA => {
-                    (true, self.set_object(key, Some((old.kind, data.as_bytes()))))
-                }
-                Ok(_) => return Ok(Outcome::Invalid("the merged data would be over 1 MiB".into())),
-                Err(error) => return Ok(Outcome::Invalid(error.to_string())),
-            },
+            (ObjectEdit::Delete, Some(old)) => (true, self.delete_object(key, old.kind)),
+            (ObjectEdit::Update(data), Some(old)) => (true, self.set_object(key, old.kind, &data)),
+            (ObjectEdit::Merge(_), Some(_)) => unreachable!("the caller turns a merge into an update"),
         };
-        Ok(Outcome::Done(self.receipt(result.into(), version)))
+        self.receipt(result.into(), version)
     }
 
     /// Adds a link type to the catalog. Defining the same type again changes nothing.
@@ -72,7 +86,7 @@ impl Applier<'_> {
         }
         let mut catalog = Catalog::decode(&state);
         match catalog.define(name, inverse) {
-            Ok(true) => _ = self.set_object(Key::CATALOG, Some((b"catalog", &catalog.data()))),
+            Ok(true) => _ = self.set_object(Key::CATALOG, b"catalog", &catalog.data()),
             Ok(false) => {}
             Err(reason) => return Ok(Outcome::Invalid(reason)),
         }
@@ -90,16 +104,37 @@ impl Applier<'_> {
         is_allowed
     }
 
-    /// Writes an object and returns its new version. `value` is the type and the data, or `None` to delete the object.
-    fn set_object(&mut self, key: Key, value: Option<(&[u8], &[u8])>) -> Version {
+    /// Writes an object, and returns its new version.
+    fn set_object(&mut self, key: Key, kind: &[u8], data: &[u8]) -> Version {
         let version = self.next_version();
-        let state =
-            value.map_or_else(Bytes::new, |(kind, data)| Object { version, kind, data }.encode().into());
-        match value {
-            Some(_) => self.rows.put(self.prefix.item(key), state.clone()),
-            None => self.rows.delete(self.prefix.item(key)),
+        let state = Bytes::from(Object { version, kind, data }.encode());
+        self.rows.put(self.prefix.item(key), state.clone());
+        if key != Key::CATALOG {
+            // The feed shares the state's memory, so that the data is not copied once more.
+            let object = Object::decode(&state).expect("the state has just been encoded");
+            let kind = state.slice_ref(object.kind);
+            let data = state.slice_ref(object.data);
+            self.record_in_feed(version, FeedChange::Put { id: key.id, kind, data });
         }
         self.changes.push(Change { key, version, effect: Effect::State(state) });
         version
+    }
+
+    /// Deletes an object that exists and has the type `kind`. Returns the version of the deletion.
+    pub fn delete_object(&mut self, key: Key, kind: &[u8]) -> Version {
+        let version = self.next_version();
+        self.rows.delete(self.prefix.item(key));
+        self.record_in_feed(version, FeedChange::Delete { id: key.id, kind: Bytes::copy_from_slice(kind) });
+        self.changes.push(Change { key, version, effect: Effect::State(Bytes::new()) });
+        version
+    }
+}
+
+/// Returns an object's data after a merge, or the outcome that refuses the merge.
+pub fn merged(data: &[u8], patch: &[u8]) -> std::result::Result<Bytes, Outcome> {
+    match json::merge(data, patch) {
+        Ok(data) if data.len() <= MAX_DATA => Ok(data.into()),
+        Ok(_) => Err(Outcome::Invalid("the merged data would be over 1 MiB".into())),
+        Err(error) => Err(Outcome::Invalid(error.to_string())),
     }
 }

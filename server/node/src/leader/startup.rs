@@ -35,11 +35,13 @@ pub fn run(
         replay_bytes: budget.replay,
         largest_replay_bytes: Settings::LARGEST_REPLAY_BYTES,
         hot_threshold: Settings::HOT_THRESHOLD,
+        purge_links_per_tick: Settings::PURGE_LINKS_PER_TICK,
         store: liana_store::Settings {
             start,
             log_age: context.options.log_age.as_millis() as u64,
             log_bytes: context.options.log_bytes.map_or_else(|| folder.default_raft_log_bytes(), Ok)?,
             snapshot_bytes_per_second: context.options.snapshot_rate,
+            feed: context.options.feed,
             proposal_bytes: budget.proposals,
             prefetch_bytes: budget.prefetch,
             ..Default::default()

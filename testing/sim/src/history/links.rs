@@ -5,7 +5,7 @@
 //! write for itself, and takes from the far shard's log only the moment at which it is applied.
 
 use liana_model::catalog::LinkType;
-use liana_model::command::{InverseWrite, LinkAssignment, LinkEdit};
+use liana_model::command::{InverseWrite, LinkAssignment, LinkEdit, OutboxPayload, OutboxWrite};
 use liana_model::{Id, Key, ShardId, Version};
 
 use super::items::Link;
@@ -55,12 +55,12 @@ impl Model {
         let mut effect = Effect { result: result.into(), pending: far.is_some(), ..Effect::default() };
         self.apply_edits(&near_edits, named, version, &mut effect);
         if let Some(far) = far {
-            self.enqueue_inverse(shard, far, Some((write, named, far_edits)));
+            self.enqueue(shard, far, Pending::Inverse(write, named, far_edits, version));
         }
         effect
     }
 
-    pub(super) fn enqueue_inverse(&mut self, from: ShardId, to: ShardId, pending: Pending) {
+    pub(super) fn enqueue(&mut self, from: ShardId, to: ShardId, pending: Pending) {
         let last_sequence = &mut self.shards[usize::from(from)].last_sequence;
         self.outboxes.entry((from, to)).or_default().issue(pending, last_sequence);
     }
@@ -71,7 +71,7 @@ impl Model {
         &mut self,
         (from, to): (ShardId, ShardId),
         (confirmed, first): (u64, u64),
-        sent: Vec<InverseWrite>,
+        sent: Vec<OutboxWrite>,
     ) -> Checked {
         let outbox = self.outboxes.entry((from, to)).or_default();
         let base = outbox.base;
@@ -90,27 +90,59 @@ impl Model {
         }
         outbox.done = done.max(first - 1 + sent.len() as u64);
         let before_jump = outbox.done_before_jump;
-        let is_new = |(number, logged): &(u64, InverseWrite)| {
+        let is_new = |(number, logged): &(u64, OutboxWrite)| {
             *number > done && logged.first_number.is_none_or(|first| first > before_jump)
         };
         for (number, logged) in (first..).zip(sent).filter(is_new) {
-            let version = self.next_version(to);
-            self.inverse_write_versions.insert((to, version));
-            if number <= base {
-                self.apply_logged(logged, version)?;
-            } else if let Some((write, named, edits)) = self.outboxes[&(from, to)].issued[&number].clone() {
+            let version_before = self.shards[usize::from(to)].version;
+            if number > base {
+                self.apply_pending((from, to), self.outboxes[&(from, to)].issued[&number].clone());
+            } else {
+                self.apply_logged_row((from, to), logged.payload)?;
+            }
+            let versions = version_before + 1..=self.shards[usize::from(to)].version;
+            self.inverse_write_versions.extend(versions.map(|version| (to, version)));
+        }
+        Ok(())
+    }
+
+    fn apply_logged_row(&mut self, (from, to): (ShardId, ShardId), payload: OutboxPayload) -> Checked {
+        match payload {
+            OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(to, delete),
+            OutboxPayload::Inverse(inverse) => {
+                self.purges.note_delivery(from, to, inverse.source_version);
+                let version = self.next_version(to);
+                self.apply_logged(inverse, version)?;
+            }
+            OutboxPayload::BlockPart(part) => self.apply_logged_part(to, part),
+        }
+        Ok(())
+    }
+
+    fn apply_pending(&mut self, (from, shard): (ShardId, ShardId), pending: Pending) {
+        match pending {
+            Pending::PurgeDelete(delete) => self.apply_purge_delete(shard, delete),
+            Pending::PurgeInverse(edits, source_version) => {
+                self.purges.note_delivery(from, shard, source_version);
+                let version = self.next_version(shard);
+                self.apply_edits(&edits, Key::CATALOG, version, &mut Effect::default());
+            }
+            Pending::Inverse(write, named, edits, source_version) => {
+                self.purges.note_delivery(from, shard, source_version);
+                let version = self.next_version(shard);
                 let effect = self.registry.writes[write].effect.take();
                 let mut effect = effect.expect("a write with an inverse has taken effect");
                 self.apply_edits(&edits, named, version, &mut effect);
                 self.registry.writes[write].effect = Some(Effect { pending: false, ..effect });
             }
+            Pending::Retry => _ = self.next_version(shard),
+            Pending::BlockPart { writes, is_retry } => self.apply_part(shard, &writes, is_retry),
         }
-        Ok(())
     }
 
     /// Executes an inverse write as the log gives it, because the model never saw it issued.
-    fn apply_logged(&mut self, logged: InverseWrite, version: Version) -> Checked {
-        for LinkAssignment { list, id2, value } in logged.assignments {
+    fn apply_logged(&mut self, inverse: InverseWrite, version: Version) -> Checked {
+        for LinkAssignment { list, id2, value, .. } in inverse.assignments {
             let link = value.map(|(time, data)| self.registry.link(time, id2, &data)).transpose()?;
             self.apply_edits(
                 &[ListEdit { list, id2, link, applies: true }],
@@ -128,10 +160,17 @@ impl Model {
 
     /// Edits the lists, and records their versions in `effect`. `named` is the list that the client's command
     /// named.
-    fn apply_edits(&mut self, list_edits: &[ListEdit], named: Key, version: Version, effect: &mut Effect) {
+    pub(super) fn apply_edits(
+        &mut self,
+        list_edits: &[ListEdit],
+        named: Key,
+        version: Version,
+        effect: &mut Effect,
+    ) {
         for edit @ &ListEdit { list, id2, link, applies } in list_edits {
             if applies && link.or(self.find_link(edit)).is_some() {
                 self.items.set_link(list, id2, link, version, self.now);
+                self.purges.note_write((list, id2), version);
             }
             let version = self.items.latest(list).version;
             effect.items.push((list, version));
@@ -143,7 +182,10 @@ impl Model {
 }
 
 /// The edits that set the link in its own list, and in its inverse list if that is a different list.
-fn list_edits((id1, kind, id2): (Id, LinkType, Id), link: Option<Link>) -> impl Iterator<Item = ListEdit> {
+pub(super) fn list_edits(
+    (id1, kind, id2): (Id, LinkType, Id),
+    link: Option<Link>,
+) -> impl Iterator<Item = ListEdit> {
     let forward = (id1, kind.id, id2);
     let inverse = kind.inverse.map(|inverse| (id2, inverse, id1)).filter(|&inverse| inverse != forward);
     [forward].into_iter().chain(inverse).map(move |(id1, kind, id2)| ListEdit {

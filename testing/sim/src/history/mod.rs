@@ -10,18 +10,22 @@
 //!
 //! Only an operator's recovery starts a new true history. [`DataLoss`] says how the checks change around one.
 
+mod blocks;
 mod data_loss;
+mod feed;
 mod items;
 mod links;
 mod model;
 mod outbox;
+mod purges;
 mod recovery;
 mod registry;
 mod replica_checker;
 
 pub use data_loss::DataLoss;
+pub use feed::{Feed, TrueEntry};
 pub use items::WriteId;
 pub use items::{Items, Link, State, Value};
 pub use model::Model;
-pub use registry::{Effect, WriteRegistry};
+pub use registry::{Effect, RegisteredWrite, WriteRegistry};
 pub use replica_checker::ReplicaChecker;

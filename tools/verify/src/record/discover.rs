@@ -39,6 +39,9 @@ pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Re
         request(&mut socket, [args!["LINK.DEFINE", kind.name()], inverse.unwrap_or_default()].concat())
             .await?;
     }
+    for definition in super::purger::definitions() {
+        request(&mut socket, definition).await?;
+    }
     let mut setup = Setup {
         started_at: clock.unix,
         seed: options.seed,
@@ -70,7 +73,8 @@ pub async fn nodes(socket: &mut Socket) -> anyhow::Result<Vec<Node>> {
     fields(&request(socket, args!["TOPOLOGY"]).await?).iter().map(node).collect()
 }
 
-async fn request(socket: &mut Socket, args: Vec<String>) -> anyhow::Result<Value> {
+/// Sends a command that must succeed.
+pub async fn request(socket: &mut Socket, args: Vec<String>) -> anyhow::Result<Value> {
     socket.send(std::slice::from_ref(&args)).await;
     match socket.receive().await.map_err(|failure| failure.text) {
         Err(text) | Ok(Value::Error(text)) => bail!("`{}` failed: {text}", args.join(" ")),

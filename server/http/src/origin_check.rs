@@ -19,6 +19,9 @@ use crate::error::{ApiError, Result};
 const CONTENT_SECURITY_POLICY: &str =
     "default-src 'self'; frame-ancestors 'none'; base-uri 'none'; form-action 'self'";
 
+/// The prefixes of the paths that name an object, a link or a list.
+const GRAPH_PATHS: [&str; 3] = ["/v1/objects", "/v1/links/", "/v1/lists/"];
+
 /// The address on which a node serves HTTP.
 pub struct Endpoint {
     /// The `host:port` that the cluster knows this node by.
@@ -31,10 +34,9 @@ pub struct Endpoint {
 pub fn required_access(request: &Request) -> Access {
     match (request.method(), request.uri().path()) {
         (_, path) if path.starts_with("/v1/admin/") => Access::Admin,
-        (&Method::GET | &Method::HEAD, _) | (&Method::POST, "/v1/read") => Access::Read,
-        (_, path) if ["/v1/objects", "/v1/links/"].iter().any(|start| path.starts_with(start)) => {
-            Access::Write
-        }
+        (&Method::GET | &Method::HEAD, _) | (&Method::POST, "/v1/read" | "/v1/changes/read") => Access::Read,
+        (_, "/v1/write" | "/v1/ids") => Access::Write,
+        (_, path) if GRAPH_PATHS.iter().any(|start| path.starts_with(start)) => Access::Write,
         _ => Access::Admin,
     }
 }

@@ -101,6 +101,22 @@ fn the_same_roles_guard_http_on_every_node() {
 }
 
 #[test]
+fn over_http_blocks_and_purges_need_the_write_role_and_the_feed_needs_the_read_role() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let [read, write, _] = cluster.passwords.each_ref().map(|password| format!("Bearer {password}"));
+    for request in ["POST /v1/write", "POST /v1/ids", "DELETE /v1/lists/1/likes", "POST /v1/objects/1/purge"]
+    {
+        assert_eq!(cluster.status(HTTP_PORT, request, &read), 403, "{request}");
+        assert!(![401, 403].contains(&cluster.status(HTTP_PORT, request, &write)), "{request}");
+    }
+    for request in ["POST /v1/changes/read", "GET /v1/changes/0", "GET /v1/changes/0/info"] {
+        assert_eq!(cluster.status(HTTP_PORT, request, ""), 401, "{request}");
+        assert!(![401, 403].contains(&cluster.status(HTTP_PORT, request, &read)), "{request}");
+    }
+}
+
+#[test]
 fn the_tools_log_in_with_a_password_and_the_console_reaches_other_nodes_with_its_certificate() {
     let env = TestEnv::new();
     let cluster = Cluster::start(&env);

@@ -14,7 +14,7 @@ Our target was that a link with an inverse should cost at most a quarter more wi
 | A link with an inverse | 59 µs | 113 µs | 1.90 |
 | A plain link, which uses no outbox | 20 µs | 38 µs | 1.89 |
 
-We had guessed that the delivery records made the difference. The control shows that in a young cluster they do not. With 4,096 shards, nearly every command is a Raft entry of its own. It pays for a row in the log, a row for the applied position, a round of Raft and a watermark for the followers. With 20 shards,
+We had guessed that the delivery records made the difference. The control shows that they do not in a new cluster, where few pairs of shards have exchanged writes. With 4,096 shards, nearly every command is a Raft entry of its own. It pays for a row in the log, a row for the applied position, a round of Raft and a watermark for the followers. With 20 shards,
 several commands share those costs. A profile at 4,096 shards is flat, with Raft and the memtable at the top.
 
 The delivery records are a separate problem, which grows with time. Their memory and their scan are proportional to the number of pairs that have *ever* been used.

@@ -6,7 +6,7 @@ Several missed targets had one cause, which was head-of-line blocking. Replies c
 
 - The median render took 14 ms, where its own reads needed 4.
 - A region whose only leader was down had *no* render on time, though most renders needed nothing from a leader.
-- In a large region, a render waited for the leaders of all the followers that it touched. That was about five leaders, where on average it needed a third of one.
+- In a large region, a render waited for the leaders of all the followers that it touched. That was about five leaders, although the average render had only a third of a cache miss.
 
 ## The options
 

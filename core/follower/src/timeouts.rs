@@ -33,7 +33,8 @@ pub const SILENT_AFTER: Millis = 1500;
 /// moves to a remote one.
 pub const MOVE_REMOTE_AFTER: Millis = 2000;
 
-/// A follower that could have been current for this long, and is not, makes its reads wait. Promise 4
+/// If a current replica has been reachable for this long, and the follower still has no stream from one, the
+/// follower makes its reads wait. Promise 4
 /// (convergence) allows five seconds. The rest is slack for a connection attempt that began just before the
 /// network healed.
 pub const HOLD_READS_AFTER: Millis = 3000;
@@ -92,8 +93,8 @@ pub const STREAM_LINGER: Millis = 300_000;
 /// closes sooner.
 pub const UNFILLED_STREAM_LINGER: Millis = 5000;
 
-/// Closing a stream invalidates its fills, and hits do not count as jobs. So each fill keeps the stream open
-/// this much longer.
+/// Closing a stream invalidates its cached entries, which may still be in use, since hits are not counted as
+/// jobs. A stream with more entries has more to lose, so each fill keeps it open this much longer.
 pub const LINGER_PER_FILL: Millis = 100;
 
 /// A shard that was activated less than this long ago is not reported as unhealthy for lacking a stream.

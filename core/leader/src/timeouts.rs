@@ -48,8 +48,8 @@ pub const OUTBOX_REPLY_EXPIRY: Millis = 5000;
 /// If a purge's steps have not been applied after this long, they are read and proposed again.
 pub const PURGE_STEP_TIMEOUT: Millis = 2000;
 
-/// If a link is still there this long after a purge's pass has ended, its delete is sent again. The outbox loses
-/// nothing, so this matters only after an operator's recovery.
+/// If a link is still there this long after a purge has scanned its whole list, its delete is sent again. The outbox
+/// loses nothing, so this matters only after an operator's recovery.
 pub const PURGE_RESEND: Millis = 10_000;
 
 // Graceful shutdown.

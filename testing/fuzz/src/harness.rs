@@ -20,7 +20,7 @@ use crate::commands::DEFINE_TYPES;
 /// Nodes that still have work after this many iterations, with no time passing, are taken to be in an endless
 /// loop.
 const MAX_ITERATIONS: usize = 5000;
-/// The caches and the logs are small, so that evictions, truncations and snapshots all happen within a round.
+/// The caches and the logs are small, so that evictions, truncations and snapshots all happen in one short run.
 const CACHE_BYTES: usize = 256 << 10;
 
 struct LeaderNode {

@@ -30,7 +30,7 @@ impl Invariant {
         match self {
             Invariant::OnePrimaryPerTerm => !cluster.ghost.has_two_primaries_in_a_term,
             Invariant::NoContradiction => !cluster.ghost.has_contradiction,
-            Invariant::NoSecondHistory => !cluster.ghost.has_second_first_entry,
+            Invariant::NoSecondHistory => !cluster.ghost.has_conflict_at_first_index,
             Invariant::NoSilentLoss => {
                 cluster.replicas.iter().all(|replica| is_complete_if_primary(cluster, replica))
                     && (is_lost(model, cluster, latest) || survives(cluster, latest))

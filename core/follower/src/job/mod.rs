@@ -146,7 +146,7 @@ pub(crate) struct WriteJob {
     pub chain: ReplyId,
     /// The connection has few bytes of unanswered writes, so this write may use the memory that is reserved
     /// for such connections.
-    pub is_light: bool,
+    pub has_few_pending_writes: bool,
     pub deadline: Millis,
 }
 
@@ -254,7 +254,7 @@ pub(crate) enum AnswerContent {
     /// One of the connection's reads has waited this long for admission, behind the connection's own earlier
     /// reads.
     Queued(Millis),
-    /// A check of the catalog, which is a `FRESH` read of it, has ended. On success, the catalog has every
+    /// A refresh of the catalog, which is a `FRESH` read of it, has ended. On success, the catalog has every
     /// type that was defined before the check began.
     Catalog(Result<(), Error>),
 }

@@ -117,7 +117,7 @@ impl Misses {
     }
 }
 
-/// Together with the client, this identifies a read. A check of the catalog has no reply id, and is never
+/// Together with the client, this identifies a read. A refresh of the catalog has no reply id, and is never
 /// hedged.
 fn first_reply_id(read: &ReadJob) -> ReplyId {
     read.parts.first().map_or(ReplyId::MAX, |part| part.0)

@@ -265,7 +265,7 @@ mod tests {
             chain: reply_id,
             inverse_shard: None,
             block_shards,
-            is_light: true,
+            has_few_pending_writes: true,
             deadline: 0,
         };
         order.admit(job).is_some()

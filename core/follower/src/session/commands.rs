@@ -95,7 +95,7 @@ impl Session {
         true
     }
 
-    /// Returns false if the command must wait for a check of the catalog, or for earlier writes.
+    /// Returns false if the command must wait for a refresh of the catalog, or for earlier writes.
     #[inline]
     fn run_command(&mut self, words: &[&[u8]], view: &mut NodeView, thread: &mut ThreadState) -> bool {
         let mut request = self.parse(words, view, thread.batch.next_request_buffer());

@@ -41,7 +41,7 @@ impl Session {
             && let Some(piece) = self.read_ahead_buffer.pop()
         {
             self.arrived_at = self.arrived_at.max(piece.arrived_at);
-            // A finished check of the catalog is reused where it can be. With a new check for each piece, a
+            // A finished refresh of the catalog is reused where it can be. With a new refresh for each piece, a
             // long pipeline would fall ever further behind.
             let check_is_reusable = match self.catalog_check {
                 CatalogCheck::Done(Err(_)) => thread.now.since(self.arrived_at) >= READ_TIMEOUT,

@@ -16,7 +16,7 @@ const MAX_PIECES: usize = 256;
 /// Input that arrived at about the same time.
 pub struct Piece {
     pub arrived_at: Millis,
-    /// All of the piece had arrived when the last check of the catalog began, so the piece's commands need no
+    /// All of the piece had arrived when the last refresh of the catalog began, so the piece's commands need no
     /// new check.
     pub is_checked: bool,
     pub bytes: Vec<u8>,
@@ -51,7 +51,7 @@ impl ReadAheadBuffer {
         Some(piece)
     }
 
-    /// Call this when a check of the catalog begins.
+    /// Call this when a refresh of the catalog begins.
     pub fn mark_checked(&mut self) {
         for piece in &mut self.pieces {
             piece.is_checked = true;

@@ -13,7 +13,7 @@ use crate::shared::NodeView;
 use crate::timeouts::{TIME_TO_COMMIT, WRITE_TIMEOUT};
 
 /// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
-const LIGHT_WRITES: usize = 16 << 10;
+const FEW_PENDING_BYTES: usize = 16 << 10;
 
 impl Session {
     pub(super) fn sheds_write(&mut self, write: &WriteRequest, thread: &mut ThreadState) -> bool {
@@ -54,7 +54,7 @@ impl Session {
             inverse_shard,
             block_shards,
             chain: reply_id,
-            is_light: self.output.unanswered_writes() <= LIGHT_WRITES,
+            has_few_pending_writes: self.output.unanswered_writes() <= FEW_PENDING_BYTES,
             deadline: self.arrived_at + WRITE_TIMEOUT,
         };
         if let Some(job) = self.block_order.admit(job) {

@@ -33,14 +33,14 @@ pub struct WriteWindow {
     size: AtomicUsize,
     /// When a slow miss last halved the window.
     narrowed_at: AtomicU64,
-    has_few_bytes_until: AtomicU64,
+    byte_limit_lowered_until: AtomicU64,
 }
 
 impl Default for WriteWindow {
     /// The window starts wide enough for a deep pipeline to reach a remote primary in one round trip.
     fn default() -> WriteWindow {
         let size = AtomicUsize::new(INITIAL_WRITES * QUARTERS);
-        WriteWindow { size, narrowed_at: AtomicU64::new(0), has_few_bytes_until: AtomicU64::new(0) }
+        WriteWindow { size, narrowed_at: AtomicU64::new(0), byte_limit_lowered_until: AtomicU64::new(0) }
     }
 }
 
@@ -68,7 +68,7 @@ impl WriteWindow {
         }
         let in_flight = in_flight();
         if in_flight > 0 {
-            self.has_few_bytes_until.store(now + AFTER_SLOW_MISS, Relaxed);
+            self.byte_limit_lowered_until.store(now + AFTER_SLOW_MISS, Relaxed);
         }
         if in_flight > MIN_WRITES {
             self.narrowed_at.store(now, Relaxed);
@@ -79,7 +79,11 @@ impl WriteWindow {
     /// A shard is sent no further write while it has this many bytes in flight. A limit on the count alone
     /// would not slow large writes.
     pub fn queue_bytes(&self, now: Millis) -> usize {
-        if now < self.has_few_bytes_until.load(Relaxed) { QUEUE_BYTES_AFTER_SLOW_MISS } else { QUEUE_BYTES }
+        if now < self.byte_limit_lowered_until.load(Relaxed) {
+            QUEUE_BYTES_AFTER_SLOW_MISS
+        } else {
+            QUEUE_BYTES
+        }
     }
 
     /// How many writes one shard may have in flight: an equal share of the window, or the window minus the

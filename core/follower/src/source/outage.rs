@@ -42,7 +42,7 @@ impl Outage {
         let why = match self {
             Outage::Lost => return shard_is_lost(shard),
             Outage::ReadOnly(node) => format!("{} cannot write to its disk", name(node)),
-            Outage::NoPrimary => "no leader can be reached".into(),
+            Outage::NoPrimary => "no primary can be reached".into(),
         };
         Code::Unavailable
             .because(format!("shard {shard} takes no writes now: {why}; nothing was written, so try again"))

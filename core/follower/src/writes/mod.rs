@@ -79,7 +79,7 @@ impl Writes {
     /// Queues a write, or sheds it if the node's unanswered writes take too much memory.
     pub fn submit(&mut self, write: WriteJob, context: &mut PartitionContext) {
         let limit = context.shared.settings.write_bytes;
-        let limit = if write.is_light { limit } else { limit - limit / RESERVED_ONE_IN };
+        let limit = if write.has_few_pending_writes { limit } else { limit - limit / RESERVED_ONE_IN };
         let shard = write.shard;
         let write = PendingWrite::new(write);
         if self.bytes + context.usage.others(Gauge::WriteBytes) >= limit {

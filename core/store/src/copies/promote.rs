@@ -14,8 +14,9 @@ use crate::engine::{ReadableRows, Result, Space, WriteBatch};
 use crate::raft::log;
 use crate::state::{EntryPayload, NewHistory, StateMachine};
 
-/// The chosen copy must be the inventory's live copy. If it `is_unverified`, it may lack rows anywhere. The new
-/// history's id, term and version are above all that the operator has seen, and all that this copy knows of.
+/// The chosen copy must be the inventory's live copy. It `is_unverified` if it was salvaged from a store
+/// whose list of files was lost, and it may then lack rows anywhere. The new history's id, term and version are above all
+/// that the operator has seen, and all that this copy knows of.
 pub fn promote(
     rows: &ReadableRows,
     mut inventory: Inventory,
@@ -49,7 +50,8 @@ pub fn promote(
     Ok(())
 }
 
-/// The end of the log may hold acknowledged writes whose commit this copy never heard of, so all of it is kept.
+/// The end of the log may hold acknowledged writes whose commit this copy never heard of, so it is applied too, up
+/// to any entry that belongs to another branch of the history.
 fn apply_log_tail(
     rows: &ReadableRows,
     state: &mut StateMachine,

@@ -58,7 +58,7 @@ impl Applier<'_> {
             .into_iter()
             .partition(|assignment| self.is_local(assignment.list.id));
 
-        // A link and its inverse always exist together, so the list on this shard can answer for both.
+        // A link and its inverse normally exist together, so the list on this shard can answer for both.
         let write_version = self.next_version();
         let mut existed = false;
         for assignment in local {

@@ -47,14 +47,14 @@ pub async fn discover(address: &str, credentials: &Credentials) -> anyhow::Resul
 }
 
 /// Sends one command to a follower, on a connection of its own, and returns whether it succeeded.
-pub async fn probe(address: &str, credentials: &Credentials, words: &[&str]) -> anyhow::Result<()> {
-    call(address, credentials, words).await.map(drop)
+pub async fn probe(address: &str, credentials: &Credentials, arguments: &[&str]) -> anyhow::Result<()> {
+    call(address, credentials, arguments).await.map(drop)
 }
 
-async fn call(address: &str, credentials: &Credentials, words: &[&str]) -> anyhow::Result<Reply> {
+async fn call(address: &str, credentials: &Credentials, arguments: &[&str]) -> anyhow::Result<Reply> {
     let exchange = async {
         let mut follower = BufReader::new(credentials.connect(address).await?);
-        let command = words.iter().fold(Command::default(), Command::word);
+        let command = arguments.iter().fold(Command::default(), Command::word);
         Ok(command.exchange(&mut follower, None).await?.or_error()?)
     };
     tokio::time::timeout(COMMAND_TIMEOUT, exchange).await.context("no answer")?

@@ -36,7 +36,7 @@ pub struct GhostState {
     /// Whether two different entries were committed at the same index of one history.
     pub has_contradiction: bool,
     /// Whether such a conflict happened at the first index.
-    pub has_second_first_entry: bool,
+    pub has_conflict_at_first_index: bool,
     /// One bit for each [`Milestone`] that has been reached.
     milestones: u8,
     /// The nodes that have restarted since the first commit.
@@ -87,7 +87,7 @@ impl GhostState {
                 self.note_commit(nodes);
             } else {
                 self.has_contradiction = true;
-                self.has_second_first_entry |= committed[0].term != ghost.committed[0].term;
+                self.has_conflict_at_first_index |= committed[0].term != ghost.committed[0].term;
             }
         }
         if before.disk.rebuilding && !disk.rebuilding && self.has_reached(Milestone::DataLost) {

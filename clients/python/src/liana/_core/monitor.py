@@ -17,7 +17,8 @@ LONGEST_PENALTY = 2000
 CHRONIC_PENALTY = 160
 PENALTY_HALF_LIFE = 200
 OVERLOAD_LASTS = 200
-# A follower's load score rises by a step in a tick when a reply is 10 ms old, and otherwise falls by one.
+# A follower's load score estimates how busy it is, and so whether it could take over reads. The score
+# rises by a step in a tick when a reply is 10 ms old, and otherwise falls by one.
 LOAD_SCORE_STEP, BUSY_LOAD_SCORE, MAX_LOAD_SCORE = 8, 16, 200
 
 

@@ -11,6 +11,8 @@
 //! 3. If no replica has been current for [`FALL_BACK_AFTER`](crate::timeouts::FALL_BACK_AFTER), and no
 //!    replica of step 2 answers promptly, take a local replica even if it is behind the follower. Only this
 //!    step lowers a watermark.
+//!
+//! A replica answers *promptly* if its last heartbeat is so recent that cache misses would probably get through too.
 
 use std::cmp::Reverse;
 

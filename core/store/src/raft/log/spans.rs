@@ -1,7 +1,7 @@
 //! What a replica keeps in memory about its log: the entries' terms, sizes and ages, in bounded space.
 //!
 //! The index is a series of *spans*, each a run of entries of one term. A new entry is a span of its own. From time to
-//! time the applied spans are merged, as far as none exceeds a small fraction of the log. The merged spans are the
+//! time the applied spans are merged, as long as none exceeds a small fraction of the log. The merged spans are the
 //! *summary*. The summary is saved in the log's header, so that a restart reads only the entries after it, however long
 //! the log is. Terms stay exact. The log is truncated only at the end of a span.
 

@@ -8,8 +8,8 @@
 //! timeouts from interrupting an election that is making progress:
 //!
 //! - A candidate asks for votes at once, and counts them only when its own vote is on its disk, as etcd does. If it
-//!   asked later, other voters would campaign meanwhile, or a primary that is handing over would give up and add to its
-//!   log.
+//!   waited for the sync first, other voters would campaign meanwhile. And a primary that is handing over to it would time
+//!   out and append new entries, which would leave the candidate's log too short to win.
 //! - While a voter's vote waits for its own disk, its timer stands still. The voter ignores other candidates until the
 //!   vote has had time to take effect.
 //! - A candidate cannot see the others' disks. It asks for new pre-votes when its time is up, but still counts late

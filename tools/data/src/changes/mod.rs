@@ -1,6 +1,6 @@
 //! `liana changes`: prints the change feed as JSON lines, in Debezium's envelope.
 //!
-//! The command's only state is its [checkpoint], which has a position for each shard. Lines are written out before the
+//! The command's only state is its checkpoint, which has a position for each shard. Lines are written out before the
 //! checkpoint moves past them, so a command that is killed repeats some lines and misses none.
 //!
 //! A snapshot joins the feed one shard at a time:

@@ -19,11 +19,12 @@ in the cluster config would not have done, because replicas adopt a new config a
 
 ## What it costs
 
-[The figures](../docs/benchmarks.md#what-the-change-feed-costs) are from alternating runs on an idle machine. A render costs the same, within 1%.
+[The figures](../docs/benchmarks.md#what-the-change-feed-costs) are from alternating runs on an idle machine. In the main job, a render costs the same, within 1%.
+On a graph four times the memory, it cost 4% more on average at a fixed rate, and two searches for the highest rate came out 4% and 15% lower. Those runs are few and noisy.
 
 A bulk load pays. We expected about half as many bytes again, since each write is saved once more, and the write-ahead log and the flushes do grow by 40% and 60%. But on a
 graph of 900 MiB, compactions wrote 5,600 to 5,900 MiB where they had written 1,800 to 2,200. Our explanation, which we have not tested, is that the write buffers fill sooner, and that each
-compaction of level 0 rewrites the feed's rows in the next level along with the graph's. In all, the load wrote 1.9 times the bytes, took 30% more of the leader's CPU, and was about 8% slower.
+compaction of level 0 rewrites the feed's rows in the next level along with the graph's. In all, the load wrote 1.9 times the bytes, took 30% more of the leader's CPU, and was about 8% slower. A load of 3 GB on one worker was 20% slower.
 A column family of its own is the next thing to try. Until then, a first import can run with `--feed-size 0`.
 
 ## Waiting for a change

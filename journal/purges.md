@@ -42,6 +42,7 @@ rate. It purges a person with a million followers.
 | One log entry for 1,000 links, first run (the renders covered half of the purge) | 100.000% on time, p99 6 ms | 99.963%, p99 22 ms | 203 s |
 | The same, second run | 100.000%, p99 19 ms | 99.964%, p99 40 ms | 212 s |
 | Eight entries of 125 links, in successive iterations | 100.000%, p99 11 ms | no render late, p99 15 ms | 207 s |
+| The same, second run (with a baseline of only 20 s) | 100.000%, p99 7 ms | no render late, p99 11 ms | 208 s |
 
 An entry is applied in one iteration, on the thread that also answers cache misses. The late renders came in the seconds when all five leaders were also
 compacting, and so waited for a core. We had guessed that limiting the rate would be enough, but the size of each burst mattered more.

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// The version of the data folder's format. A node refuses a folder that has any other version.
-const FORMAT: u32 = 5;
+const FORMAT: u32 = 6;
 /// There are two copies, so that a damaged one can be restored from the other.
 pub const FILES: [&str; 2] = ["identity.toml", "identity-copy.toml"];
 

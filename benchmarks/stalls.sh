@@ -138,8 +138,8 @@ divide_cores() {
     overload | deep-overload)
         server_cores=$((3 * cores / 8))
         threads=$(((cores - server_cores) / 3))
-        # A client gathers reads only while it is busy, so more clients cost the servers more. The search and the period
-        # after the flood should therefore have the same number. But that many cannot offer the deep overload.
+        # A client gathers reads only while it is busy, so more clients cost the servers more. So the flood uses as many
+        # threads as the search did, except in the deep overload, for which that many are too few.
         [ "$1" = deep-overload ] || flood_threads=$threads
         ;;
     esac

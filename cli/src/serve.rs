@@ -57,8 +57,8 @@ pub struct Args {
     /// quarter of its free space if that is less]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     raft_log_size: Option<ByteSize>,
-    /// How long each shard keeps a change in its feed; 0 keeps no feed. A shard follows the leader that has its
-    /// primary, so give every leader the same value
+    /// How long each shard keeps a change in its feed; 0 keeps no feed. A shard uses the setting of the leader that
+    /// holds its primary, so give every leader the same value
     #[arg(long, value_name = "SECONDS", default_value_t = (FeedRetention::default().age / 1000) as u32, env = "LIANA_FEED_AGE")]
     feed_age: u32,
     /// How much of its change feed each shard keeps at most. Give every leader the same value

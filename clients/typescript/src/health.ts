@@ -27,8 +27,8 @@ export class Health {
   }
 
   /**
-   * Avoids a follower that could not reach the cluster when another could, as it may be cut off. The fault may have
-   * been the cluster's. Only one follower is suspected, so a mistake moves little load.
+   * Avoids a follower that could not reach the cluster when another could, as it may be cut off. That guess is wrong
+   * if the cluster itself had just recovered. At most one follower is avoided for this, so a mistake moves little load.
    */
   suspect(address: string): void {
     this.#suspect = { address, until: performance.now() + SUSPECT_MS };

@@ -3,13 +3,13 @@
 import type { Query } from "./query.js";
 import type { Reply } from "./wire.js";
 
-/** The most items that one READ takes. */
+/** The most queries that one READ takes. */
 export const MAX_ITEMS = 1000;
 
-/** Gives each READ's places. An item is cut only if it has too many queries by itself. */
-export function split(queries: readonly Query<unknown>[], places: readonly number[]): number[][] {
+/** Divides the queries at these indexes among READs. One item's queries stay together, unless they are too many. */
+export function split(queries: readonly Query<unknown>[], indexes: readonly number[]): number[][] {
   const byItem = new Map<string, number[]>();
-  for (const place of places) {
+  for (const place of indexes) {
     const { item } = queries[place]!;
     if (!byItem.has(item)) byItem.set(item, []);
     byItem.get(item)!.push(place);
@@ -26,7 +26,7 @@ export function split(queries: readonly Query<unknown>[], places: readonly numbe
   return reads;
 }
 
-/** The places of all queries of the items whose replies differ in version. */
+/** The indexes of all queries of the items whose replies differ in version. */
 export function tornPlaces(queries: readonly Query<unknown>[], replies: readonly Reply[]): number[] {
   const versions = new Map<string, unknown>();
   const torn = new Set<string>();

@@ -80,7 +80,7 @@ struct HeldReply {
 pub enum Waiter {
     /// The node that proposed the write.
     Proposer(ReplyAddress),
-    /// The collection of the block in which the write has this index.
+    /// The pending reply of a block, which collects its writes' results, and this write's index in the block.
     Block(CollectionId, WriteIndex),
 }
 
@@ -110,7 +110,8 @@ impl OutboxSender {
         self.due.push(pair);
     }
 
-    /// Drops the channels of a replica that has been reset, because its sequence numbers may now mean other writes.
+    /// Drops the channels of a replica that was deleted or started again from another copy, because its
+    /// sequence numbers may now mean other writes.
     pub fn abandon(&mut self, source: ShardId, router: &mut Router) {
         for (_, channel) in self.channels.extract_if(|&(shard, _), _| shard == source) {
             for held in channel.held_replies {

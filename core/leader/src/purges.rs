@@ -22,7 +22,8 @@ use crate::timeouts::{PURGE_RESEND, PURGE_STEP_TIMEOUT};
 
 /// A log entry has about one part in this many of a read's budget.
 const ENTRIES_PER_READ: usize = 8;
-/// A purge counts against a read's budget as this many links, besides those that it has.
+/// One read of the store may cover only so many links. Each purge in the read has a fixed cost of this many, so that
+/// many empty purges fill a read too.
 const LINKS_PER_PURGE: usize = 4;
 /// A shard's purges pause while its outbox has this many rows, so they cannot fill it while a destination is away.
 const MAX_OUTBOX_ROWS: u64 = 16_384;
@@ -51,8 +52,8 @@ struct ShardTurn {
     read_at: Millis,
     /// What the replica's count of applied commands will be, once it has applied all that have been proposed.
     commands_proposed: u64,
-    /// For each purge in a checking pass, which waits for the deletes that it sent to other shards, when this primary
-    /// first saw it in that pass.
+    /// For each purge that is scanning its list again, to see that the deletes which it sent to other shards have
+    /// come back, when this primary first saw it in that scan.
     checking_since: BTreeMap<Version, Millis>,
 }
 

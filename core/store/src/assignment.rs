@@ -16,7 +16,7 @@ pub struct WorkerAssignment {
     worker_of: Arc<[u16]>,
 }
 
-/// One worker's part of an [`WorkerAssignment`].
+/// One worker's part of a [`WorkerAssignment`].
 #[derive(Clone, Debug)]
 pub struct ShardSet {
     assignment: WorkerAssignment,

@@ -5,10 +5,12 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use crate::changes::{Change, StreamPosition};
 use crate::projection::{Field, Key, PartialValue};
 
-/// A batch takes a second or two across the world, so this limit also caps the rate there.
+/// Only one batch is written at a time, and that takes a second or two when the regions are far apart. So this limit
+/// also bounds the rows per second.
 const MAX_ITEMS: usize = 50_000;
 const MAX_BYTES: usize = 32 << 20;
-/// Each unchanged value is read from Liana, and may be as large as 1 MiB.
+/// PostgreSQL leaves a large (TOASTed) column out of an update that did not change it. Its value is then read from an
+/// item in Liana, the *source*, and may be as large as 1 MiB.
 const MAX_SOURCES: usize = 256;
 
 /// The net effect of a stretch of the stream.

@@ -116,7 +116,8 @@ impl BlockOrder {
     }
 
     /// Finds the chain that has all the earlier writes to these subjects, if it has started and has this coordinator. The
-    /// last write of a subject is enough to tell, since a block starts behind others only if they are in its chain.
+    /// last write of a subject is enough to tell, because a block is sent before an earlier conflicting write has
+    /// finished only if that write is in the block's own chain.
     ///
     /// Blocks and purges never share a chain, because a block's links may reach their lists long after its own entry.
     fn chain_to_join(

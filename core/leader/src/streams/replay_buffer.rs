@@ -91,7 +91,7 @@ impl ReplayBuffer {
 
     /// Returns the changes after `version` to the subscribed items, with long runs merged.
     ///
-    /// `depth` is how many links of a hot list the follower has asked for. A merged change holds that many.
+    /// `depth` is how many links of a hot list the follower has asked for. A coalesced change holds that many.
     pub fn changes_after(
         &self,
         version: Version,
@@ -142,7 +142,7 @@ impl ReplayBuffer {
     }
 }
 
-/// A merged change takes the place of the last change of its run, which keeps an update in the order of versions.
+/// A coalesced change takes the place of the last change of its run, which keeps an update in the order of versions.
 fn takes_place_of(merged: &Change, change: &Change) -> bool {
     fail::fail_point!("merged-changes-dropped", |_| change.version > merged.version);
     change.version == merged.version

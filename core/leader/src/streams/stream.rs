@@ -218,7 +218,7 @@ impl Stream {
         let Some(subscriber) = self.subscribers.prepare_for_fill(follower, key, &self.buffer, context) else {
             return;
         };
-        // A merged change replaces the follower's entry. If it held fewer links, the follower would miss again.
+        // A coalesced change replaces the follower's entry. If it held fewer links, the follower would miss again.
         if may_be_hot {
             subscriber.hot_depth = subscriber.hot_depth.max(depth);
         }

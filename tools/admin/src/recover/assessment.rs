@@ -36,7 +36,7 @@ pub struct LostShard {
     pub furthest_seen: Option<Witness>,
     /// The copies that hold any of the shard's history. The first is the one recommended.
     pub copies: Vec<ShardCopy>,
-    /// The voters' active copies that are empty.
+    /// The voters' live copies that are empty.
     pub empty_voters: Vec<ShardCopy>,
     /// The template for a recovery order. It starts above every history, term and version that is known for the shard.
     #[serde(skip)]

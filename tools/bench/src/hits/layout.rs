@@ -1,4 +1,4 @@
-//! The uniform items, which are 250-byte objects and lists of 16 links, and how each kind of server stores them.
+//! Test data of fixed sizes (objects of 250 bytes, and lists of 16 links), and how each kind of server stores it.
 
 use clap::ValueEnum;
 use liana_protocol::resp::{CommandWriter, Parsed, ReplyReader, Unreadable};

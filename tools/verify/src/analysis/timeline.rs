@@ -11,6 +11,7 @@ use crate::history::{BODY, Item, Micros};
 /// One item's write order, as far as the history reveals it.
 pub struct Timeline<'h> {
     item: Item,
+    /// The writes that may have taken effect on the item.
     candidates: Vec<Candidate<'h>>,
     /// The candidates whose value is "absent".
     absences: Vec<Candidate<'h>>,

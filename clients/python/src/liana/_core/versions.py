@@ -1,8 +1,8 @@
 """The newest version that the client has returned of each item, so that it never returns an older one.
 
 Followers differ only in items that were written a moment ago, so the lowest versions are forgotten first.
-An absent object has no version, so only the connection that showed an object can say that it is gone, and
-only the one that said so can say that it is back.
+An absent object has no version to compare. One connection never goes back, though. So "absent" is accepted
+after a version only from the connection that returned that version, and the same holds the other way round.
 """
 
 from collections.abc import Hashable

@@ -81,7 +81,8 @@ impl VoteTally {
     }
 }
 
-/// Raft always counts the candidate's own vote, so a candidate that is recovering may be shown no other.
+/// Raft always counts the candidate's own vote, even if the candidate is recovering. So the other voters' grants are
+/// then withheld from raft-rs, until all of them have come.
 fn counts_towards_majority(candidate: Candidate, grant: &RaftMessage) -> bool {
     fail::fail_point!("vote-from-old-disk", |_| true);
     !candidate.recovering && grant.recovery_nonce.is_none()

@@ -1,8 +1,13 @@
 #!/usr/bin/env python3
-"""Prints one CSV row of figures for each report of `liana bench run` or `liana bench merge`."""
+"""figures.py LIANA FOLDER merges the machines' reports, and prints one CSV row of figures for each trial.
+
+FOLDER has a subfolder for each machine, with what offer.sh left there. The merged reports go into FOLDER itself, with
+stalls.csv, which has a row for each machine in each trial.
+"""
 
 import csv
 import json
+import subprocess
 import sys
 from pathlib import Path
 
@@ -24,6 +29,11 @@ def figures(path):
     def on_time(tally):
         return sum(it["on_time"] for it in tally["seconds"]) / sum(it["renders"] for it in tally["seconds"])
 
+    def on_time_without_generator_stalls(tally):
+        return tally["without_generator_stalls"]["on_time"] / max(tally["without_generator_stalls"]["renders"], 1)
+
+    regions = report["regions"].values()
+    unstalled = sum(tally["without_generator_stalls"]["renders"] for tally in regions)
     shares = sorted(map(on_time, report["regions"].values()))
     reads = rate("hits") + rate("misses")
     return {
@@ -31,10 +41,14 @@ def figures(path):
         "nodes": len(report["servers"]),
         "renders_per_s": round(renders),
         "on_time_worst_region": round(summary["on_time_worst_region"], 5),
+        "on_time_without_generator_stalls": round(min(map(on_time_without_generator_stalls, regions)), 5),
+        "share_in_generator_stalls": round(1 - unstalled / seconds / renders, 3),
         "on_time_median_region": round(shares[len(shares) // 2], 5),
         "regions_passed": sum(share >= 0.999 for share in shares),
         "passed": summary["passed"],
         "wrong_answers": summary["wrong_answers"],
+        "stalest_seconds": round(max(tally["stalest_seconds"] for tally in regions), 2),
+        "cpu_us": round(1e6 * summary["server_cores"] / renders, 1),
         "cores_used": round(summary["server_cores"], 2),
         "renders_per_s_per_core_used": round(summary["renders_per_s_per_core"]),
         "follower_us": round(1e6 * rate("cpu_seconds", followers) / renders, 1),
@@ -54,7 +68,32 @@ def figures(path):
     }
 
 
-rows = [figures(path) for path in sys.argv[1:]]
-writer = csv.DictWriter(sys.stdout, rows[0], lineterminator="\n")
-writer.writeheader()
-writer.writerows(rows)
+def stalls(path):
+    record = json.loads(path.read_text())
+    lengths = [length for _, length in record.pop("stalls")]
+    longest = max(lengths, default=0)
+    return {"trial": path.stem, "machine": path.parent.name, **record, "stalls": len(lengths), "longest_ms": longest}
+
+
+def merge(liana, folder, trial):
+    merged = folder / f"{trial}.json"
+    reports = folder.glob(f"*/{trial}.json")
+    subprocess.run([liana, "bench", "merge", *reports, "--json", merged], stdout=subprocess.DEVNULL, check=False)
+    return merged
+
+
+def write_rows(rows, file):
+    writer = csv.DictWriter(file, rows[0], lineterminator="\n")
+    writer.writeheader()
+    writer.writerows(rows)
+
+
+def main():
+    liana, folder = sys.argv[1], Path(sys.argv[2])
+    trials = sorted({path.stem for path in folder.glob("*/*.json")})
+    write_rows([figures(merge(liana, folder, trial)) for trial in trials], sys.stdout)
+    with open(folder / "stalls.csv", "w") as file:
+        write_rows([stalls(path) for path in sorted(folder.glob("*/*.stalls")) if path.stat().st_size], file)
+
+
+main()

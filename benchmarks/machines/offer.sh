@@ -1,21 +1,29 @@
 #!/usr/bin/env bash
-# Offers one rate after another, as one of several load generators. Run it on each with the same START and RATES.
+# Runs one trial after another, and records each machine's stalls meanwhile. Run it on every machine, with the same arguments.
 #
-#   offer.sh LIANA FOLDER START WARM_UP SECONDS "RATE..." [flags of `liana bench run`]
+#   offer.sh NAME START WARM_UP SECONDS "RATE..." [flags of `liana bench run`]
 #
-# START is a Unix time. A RATE is that of one region, so pass --regions, and --part if load generators share one.
-# The reports are FOLDER/STEP-RATE.json; join those of one step with `liana bench merge`.
-set -euo pipefail
-liana=$1 folder=$2 start=$3 warm_up=$4 seconds=$5 rates=$6
-shift 6
+# START is a Unix time, and a RATE is in renders a second for each node. The reports are RESULTS/NAME-STEP-RATE.json.
+. "$(dirname "$0")/common.sh"
+name=$1 start=$2 warm_up=$3 seconds=$4 rates=$5
+shift 5
 
-# A step is one rate. Its late answers must have arrived before the next step begins.
+# A trial's late answers must have arrived before the next trial begins.
 pause=3
 step=0
-mkdir -p "$folder"
 for rate in $rates; do
-    report=$folder/$((++step))-$rate
-    "$liana" bench run "$@" --rate "$rate" --start-at "$start" --warm-up "$warm_up" --seconds "$seconds" \
-        --json "$report.json" >"$report.txt" 2>&1
+    trial=$RESULTS/$name-$((++step))-$rate
+    case $role in
+    generator) flags=(--rate $((rate * nodes_in_region)) --part "$(part_among " $region generator ")" --threads "$cores" --no-metrics) ;;
+    observer) flags=(--rate 1 --reads-per-write 0) ;;
+    server) flags=() ;;
+    esac
+    "$here/record_stalls.py" $((start + warm_up)) "$seconds" >"$trial.stalls" &
+    if ((${#flags[@]})); then
+        "$LIANA" bench run "${graph[@]}" "${flags[@]}" --start-at "$start" --warm-up "$warm_up" --seconds "$seconds" \
+            --json "$trial.json" "$@" >"$trial.txt" 2>&1 &
+    fi
     start=$((start + warm_up + seconds + pause))
+    sleep $((start - EPOCHSECONDS > 2 ? start - EPOCHSECONDS - 2 : 0))
 done
+wait

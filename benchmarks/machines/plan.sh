@@ -1,23 +1,23 @@
 #!/usr/bin/env bash
-# Writes a cluster file without keys, and assigns each region's nodes to its machines round-robin, leaders first.
+# Writes PLAN/cluster.toml, without keys, for the machines in PLAN/machines.txt, which common.sh describes.
 #
-#   plan.sh LIANA FILE LEADERS FOLLOWERS REGION=HOST[,HOST...]... [flags of `liana init`]
+#   LIANA=... PLAN=... plan.sh [flags of `liana init`]
 #
-# LEADERS and FOLLOWERS are for each region. A host may be named twice. Each machine's nodes get ports from 7000 up.
+# Each core of a server gets one node. Two nodes in five are leaders, and they are dealt to the machines in turn.
 set -euo pipefail
-liana=$1 file=$2 leaders=$3 followers=$4
-shift 4
 
 nodes=()
-declare -A nodes_on
-while [[ ${1:-} == [a-z]*=* ]]; do
-    IFS=, read -ra hosts <<<"${1#*=}"
-    for ((node = 0; node < leaders + followers; node++)); do
-        ((node < leaders)) && role=--leader || role=--follower
-        host=${hosts[node % ${#hosts[@]}]}
-        nodes+=("$role" "${1%%=*}=$host:$((7000 + 2 * ${nodes_on[$host]:-0}))")
-        nodes_on[$host]=$((${nodes_on[$host]:-0} + 1))
+all_leaders=0
+for region in $(awk '!seen[$2]++ { print $2 }' "$PLAN/machines.txt"); do
+    # A node has the ten ports that begin at 7000 plus ten times the number of its core.
+    mapfile -t addresses < <(awk -v region="$region" '$2 == region && $3 == "server" {
+        for (core = 0; core < $4; core++) print core, $1 ":" 7000 + 10 * core }' "$PLAN/machines.txt" | sort -sn | cut -d' ' -f2)
+    leaders=$((${#addresses[@]} * 2 / 5))
+    all_leaders=$((all_leaders + leaders))
+    for index in "${!addresses[@]}"; do
+        ((index < leaders)) && role=--leader || role=--follower
+        nodes+=("$role" "$region=${addresses[index]}")
     done
-    shift
 done
-"$liana" init --insecure --cluster "$file" "${nodes[@]}" "$@" >/dev/null
+rm -f "$PLAN/cluster.toml"
+"$LIANA" init --insecure --cluster "$PLAN/cluster.toml" --copies 2 --shards $((4 * all_leaders)) "${nodes[@]}" "$@" >/dev/null

@@ -1,16 +1,12 @@
 #!/usr/bin/env bash
-# Starts, in the background, the nodes that a cluster file puts on this machine. Run it on each, and then run
-# `liana bootstrap --cluster FILE` once if the cluster is new.
+# Starts, in the background, those of this machine's nodes that are not running, each on a core of its own.
 #
-#   serve.sh LIANA FILE HOST FOLDER LOGS LEADER_MEMORY FOLLOWER_MEMORY
-#
-# HOST is this machine's name in the file. Each node keeps its data in FOLDER/NODE, and logs to LOGS/NODE.log.
-set -euo pipefail
-liana=$1 file=$2 host=$3 folder=$4 logs=$5 leader_memory=$6 follower_memory=$7
+#   serve.sh FOLDER      each node keeps its data in FOLDER/NODE
+. "$(dirname "$0")/common.sh"
 
-mkdir -p "$folder" "$logs"
-for node in $(awk -F'"' -v host="$host:" '/^name/ { name = $2 } /^http/ && index($2, host) == 1 { print name }' "$file"); do
+while read -r node host port; do
+    if [ "$host" != "$HOST" ] || pgrep -f -- "--node $node " >/dev/null; then continue; fi
     [[ $node == *-leader-* ]] && memory=$leader_memory || memory=$follower_memory
-    "$liana" serve --cluster "$file" --node "$node" --data "$folder/$node" --memory "$memory" \
-        --insecure --bind 0.0.0.0 >>"$logs/$node.log" 2>&1 &
-done
+    taskset --cpu-list $(((port - 7000) / 10)) "$LIANA" serve --cluster "$cluster" --node "$node" --data "$1/$node" \
+        --memory "$memory" --insecure --bind 0.0.0.0 </dev/null >>"$RESULTS/$node.log" 2>&1 &
+done < <(nodes_with_ports | grep " $HOST ")

@@ -11,5 +11,5 @@ DEV_FLAGS="--regions virginia,oregon,frankfurt ${DEV_FLAGS:-}" start_and_load
 writer=$!
 (sleep 5 && fault pause virginia-leader-1 && sleep 5 && fault isolate virginia && fault resume virginia-leader-1) &
 faults=$!
-"$liana" bench run "${load[@]}" --regions virginia --rate "${RATE:-8000}" --seconds 22
+"$liana" bench run "${load[@]}" --regions virginia --rate "${RATE:-8000}" --seconds 22 --stale-limit 25
 wait "$writer" "$faults"

@@ -11,7 +11,7 @@ find_peak
 # with_fault NAME FAULT UNDO runs for 40 s, with the fault from the 8th second to the 20th.
 with_fault() {
     (sleep 10 && fault $2 && sleep 12 && fault $3) &
-    offer 70 40 >/dev/null
+    offer 70 40 --stale-limit 18 >/dev/null
     wait $!
     echo "$1: $(benchmarks/python/summary.py on-time "$scratch/run.json")"
 }

@@ -14,7 +14,7 @@ done
 graph=("${address[@]}" --users 2000 --route --connections 1)
 ulimit -n "$(ulimit -Hn)"
 "$liana" bench load "${graph[@]}"
-"$liana" bench run "${graph[@]}" --rate 5000 --warm-up 5 --seconds 35 | grep -E '^(all|renders|answers|servers|  +the first)' &
+"$liana" bench run "${graph[@]}" --rate 5000 --warm-up 5 --seconds 35 --stale-limit 40 | grep -E '^(all|renders|answers|servers|  +the first)' &
 "$liana" verify --connect "127.0.0.1:$port" --dir "$scratch/dev" --history "$scratch/history.jsonl" \
     --followers 4 --seconds 35 --scenarios isolate-region || failed=1
 wait $!

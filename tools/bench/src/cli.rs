@@ -9,6 +9,7 @@ use clap::builder::RangedU64ValueParser;
 use clap::{Args, Subcommand, value_parser};
 
 use crate::celebrity::Celebrity;
+use crate::check::CONVERGENCE;
 use crate::hits::{Fill, Hits, Objects};
 use crate::net::resolve;
 use crate::targets::Requests;
@@ -52,7 +53,23 @@ pub(crate) enum Action {
         /// Also write the merged report to this file
         #[arg(long, value_name = "FILE")]
         json: Option<PathBuf>,
+        #[command(flatten)]
+        stale_limit: StaleLimit,
     },
+}
+
+#[derive(Args)]
+pub(crate) struct StaleLimit {
+    /// Fail if a read misses a write that was acknowledged this many seconds earlier. The default is what Liana
+    /// promises when there is no fault
+    #[arg(long, value_name = "SECONDS", default_value_t = CONVERGENCE.as_secs())]
+    stale_limit: u64,
+}
+
+impl StaleLimit {
+    pub fn duration(&self) -> Duration {
+        Duration::from_secs(self.stale_limit)
+    }
 }
 
 #[derive(Args)]
@@ -103,6 +120,8 @@ pub(crate) struct Measure {
     /// Also write the report to this file
     #[arg(long, value_name = "FILE")]
     pub json: Option<PathBuf>,
+    #[command(flatten)]
+    pub stale_limit: StaleLimit,
 }
 
 #[derive(Args)]

@@ -6,7 +6,7 @@
 //!   measured from the time at which the render was due. So a stall counts against every render that it delays.
 //! - **The graph is a pure function** of its size and seed, and so is every payload. Any thread on any machine can
 //!   therefore check every byte of an answer, without a copy of the data.
-//! - **An error counts as late, and a wrong answer fails the run.**
+//! - **An error counts as late, and a wrong or lastingly stale answer fails the run.**
 //!
 //! The load generator knows a cluster only as a client does. Each line below uses only the lines beneath it:
 //!
@@ -40,13 +40,13 @@ use std::thread;
 use std::time::Duration;
 
 pub use cli::Arguments;
-use cli::{Action, Peak, Run, Setup};
+use cli::{Action, Peak, Run, Setup, StaleLimit};
 use drive::{Bench, Pace, Trial};
 use graph::Graph;
 use report::Report;
 use targets::{Liana, LookAside, StockCluster, Target};
 
-/// Runs one subcommand of `liana bench`, and prints its report. Fails if any answer was wrong.
+/// Runs one subcommand of `liana bench`, and prints its report. Fails if any answer was wrong, or stale for too long.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     match &arguments.action {
         Action::Size(workload) => {
@@ -57,10 +57,14 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         Action::Celebrity(celebrity) => celebrity.run(),
         Action::Hits(hits) => hits.run(),
         Action::Objects(objects) => objects.run(),
-        Action::Merge { reports, json } => {
+        Action::Merge { reports, json, stale_limit } => {
             let rest = &mut reports.iter().map(|path| Report::read(path));
             let first = rest.next().expect("clap requires one")?;
-            publish(&rest.try_fold(first, |merged, report| merged.merge(report?))?, json.as_deref())
+            publish(
+                &rest.try_fold(first, |merged, report| merged.merge(report?))?,
+                json.as_deref(),
+                stale_limit,
+            )
         }
         action @ (Action::Load { setup, .. }
         | Action::Run(Run { setup, .. })
@@ -101,11 +105,11 @@ fn drive(target: &impl Target, setup: &Setup, action: &Action) -> anyhow::Result
                 None => Pace::Open(share(*rate)),
             };
             let trial = Trial { pace, warm_up: seconds(*warm_up), length: seconds(measure.seconds) };
-            publish(&bench.run(trial)?, measure.json.as_deref())
+            publish(&bench.run(trial)?, measure.json.as_deref(), &measure.stale_limit)
         }
         Action::Peak(Peak { warm_up, budget, measure, .. }) => {
             let report = drive::peak(&bench, seconds(*warm_up), seconds(measure.seconds), seconds(*budget))?;
-            publish(&report, measure.json.as_deref())?;
+            publish(&report, measure.json.as_deref(), &measure.stale_limit)?;
             println!("{:.0} renders/s/core", report.renders_per_core());
             Ok(())
         }
@@ -113,10 +117,11 @@ fn drive(target: &impl Target, setup: &Setup, action: &Action) -> anyhow::Result
     }
 }
 
-fn publish(report: &Report, json: Option<&Path>) -> anyhow::Result<()> {
+fn publish(report: &Report, json: Option<&Path>, stale_limit: &StaleLimit) -> anyhow::Result<()> {
     println!("{report}");
     if let Some(path) = json {
         report.write(path)?;
     }
-    report.require_right_answers()
+    report.require_right_answers()?;
+    report.require_convergence(stale_limit.duration())
 }

@@ -106,7 +106,7 @@ impl<'a> Worker<'a> {
         for request_id in self.renders.iter().map(|(request_id, _)| request_id).collect::<Vec<_>>() {
             self.end_render(request_id, Err(Failure::Refused(b"no answer came")));
         }
-        self.stats.busiest_thread_cpu_seconds = self.stats.load_generator_cpu_seconds;
+        self.stats.finish_thread();
         self.stats.hedges = client.hedges();
         Ok(self.stats)
     }

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use stats::{Latencies, Stats};
 
+use crate::check::CONVERGENCE;
 use crate::targets::ProcessMetrics;
 use crate::workload::Workload;
 
@@ -90,6 +91,18 @@ impl Report {
         )
     }
 
+    /// Fails if a read missed a write that had been acknowledged more than `limit` earlier.
+    pub fn require_convergence(&self, limit: Duration) -> anyhow::Result<()> {
+        let stalest = self.total().stalest_promised_seconds;
+        ensure!(
+            stalest <= limit.as_secs_f64(),
+            "a read missed a write that had been acknowledged {stalest:.1} s earlier, and the limit is {} s. \
+             (If a fault cut a node off, add its length to --stale-limit.)",
+            limit.as_secs_f64()
+        );
+        Ok(())
+    }
+
     /// Why the trial does not count as a pass, if it does not.
     pub fn failure_reason(&self) -> Option<&'static str> {
         let loses_writes =
@@ -98,7 +111,7 @@ impl Report {
             Some("wrong answers")
         } else if self.worst_share_on_time() < REQUIRED_SHARE {
             Some("too many late renders")
-        } else if self.total().overdue > 0 {
+        } else if self.require_convergence(CONVERGENCE).is_err() {
             Some("reads were stale for over 5 s")
         } else if self.regions.values().any(loses_writes) {
             Some("writes failed")

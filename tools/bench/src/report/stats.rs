@@ -5,10 +5,12 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use crate::check::{CONVERGENCE, Staleness};
+use crate::check::Staleness;
 use crate::targets::{Failure, Hedges};
 
 pub const DEADLINE: Duration = Duration::from_millis(100);
+/// A thread of the load generator counts as stalled in a second in which it started a render later than this.
+const GENERATOR_STALL_MS: u64 = 20;
 /// The latency of a render that failed, so that percentiles count it as the slowest.
 pub const NEVER: Duration = Duration::from_secs(60);
 
@@ -18,6 +20,9 @@ pub struct Stats {
     pub latency: Latencies,
     /// The renders that were due in each second.
     pub seconds: Vec<Second>,
+    /// The renders of only those seconds in which their own thread of the load generator did not stall.
+    #[serde(default)]
+    pub without_generator_stalls: Second,
     pub failed: u64,
     pub first_error: Option<String>,
     pub retried_rounds: u64,
@@ -28,8 +33,9 @@ pub struct Stats {
     pub first_wrong: Option<String>,
     pub stale_reads: u64,
     pub stalest_seconds: f64,
-    /// Rounds that were staler than the target promises to be when there is no fault.
-    pub overdue: u64,
+    /// Like `stalest_seconds`, but only if the target promises that its caches converge.
+    #[serde(default)]
+    pub stalest_promised_seconds: f64,
     /// Writes offered. Those that were acknowledged are in `write_latency`.
     pub writes: u64,
     pub write_latency: Latencies,
@@ -99,12 +105,20 @@ impl Stats {
 
     pub fn record_staleness(&mut self, staleness: Staleness, promised: bool) {
         if staleness.reads > 0 {
-            if promised && staleness.worst > CONVERGENCE {
-                self.overdue += 1;
+            if promised {
+                self.stalest_promised_seconds =
+                    self.stalest_promised_seconds.max(staleness.worst.as_secs_f64());
             }
             self.stale_reads += staleness.reads;
             self.stalest_seconds = self.stalest_seconds.max(staleness.worst.as_secs_f64());
         }
+    }
+
+    /// Completes one thread's statistics. Once they are added to another thread's, the stalls can no longer be told apart.
+    pub fn finish_thread(&mut self) {
+        self.busiest_thread_cpu_seconds = self.load_generator_cpu_seconds;
+        let unstalled = self.seconds.iter().filter(|second| second.start_delay_ms <= GENERATOR_STALL_MS);
+        self.without_generator_stalls = unstalled.copied().fold(Second::default(), Second::plus);
     }
 
     pub fn overall(&self) -> Second {
@@ -118,6 +132,7 @@ impl Stats {
     pub fn add(&mut self, other: &Stats) {
         self.latency.add(&other.latency);
         (0..).zip(&other.seconds).for_each(|(index, &second)| self.add_second(index, second));
+        self.without_generator_stalls = self.without_generator_stalls.plus(other.without_generator_stalls);
         self.failed += other.failed;
         self.first_error = self.first_error.take().or(other.first_error.clone());
         self.retried_rounds += other.retried_rounds;
@@ -126,7 +141,7 @@ impl Stats {
         self.first_wrong = self.first_wrong.take().or(other.first_wrong.clone());
         self.stale_reads += other.stale_reads;
         self.stalest_seconds = self.stalest_seconds.max(other.stalest_seconds);
-        self.overdue += other.overdue;
+        self.stalest_promised_seconds = self.stalest_promised_seconds.max(other.stalest_promised_seconds);
         self.writes += other.writes;
         self.write_latency.add(&other.write_latency);
         self.start_delay.add(&other.start_delay);

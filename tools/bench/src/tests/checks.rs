@@ -125,6 +125,28 @@ fn stale_reads_without_a_token_are_counted_but_not_wrong() {
 }
 
 #[test]
+fn a_read_that_stays_stale_beyond_the_limit_fails_the_run() {
+    let report = Harness::with(Fault::Stale(|has_token| !has_token)).run(8000);
+    let error = report.require_convergence(Duration::ZERO).unwrap_err().to_string();
+    assert!(error.contains("a read missed a write"), "{error}");
+    report.require_convergence(Duration::from_secs(3600)).unwrap();
+    Harness::loaded(WorkloadName::Feed).run(3000).require_convergence(Duration::ZERO).unwrap();
+}
+
+#[test]
+fn a_second_in_which_the_load_generator_stalled_is_late_but_also_counted_apart() {
+    let millis = Duration::from_millis;
+    let mut stats = Stats::default();
+    for (due, start_delay, latency) in [(100, 1, 10), (200, 1, 150), (1100, 1, 10), (1200, 120, 130)] {
+        stats.record_start(millis(due), millis(start_delay));
+        stats.record_render(millis(due), Ok(millis(latency)));
+    }
+    stats.finish_thread();
+    assert_eq!((stats.overall().renders, stats.overall().on_time), (4, 2));
+    assert_eq!((stats.without_generator_stalls.renders, stats.without_generator_stalls.on_time), (2, 1));
+}
+
+#[test]
 fn errors_count_as_late() {
     let report = Harness::with(Fault::Fail(Failure::Refused(b"OVERLOADED"))).run(3000);
     assert!(report.regions.values().all(|stats| stats.failed > 0));

@@ -1,0 +1,56 @@
+#!/usr/bin/env python3
+"""record_stalls.py START SECONDS prints, as JSON, how this machine stalled from that Unix time.
+
+A probe on each core only sleeps, at real-time priority, so whatever wakes it late is the host and not Liana. The
+kernel's steal time covers the stalls that are too short for the probes.
+"""
+
+import json
+import os
+import sys
+import time
+from multiprocessing import Pool
+from pathlib import Path
+
+SLEEP = 0.01
+SHORTEST_STALL = 0.02
+
+
+def sleep_until(unix_time):
+    time.sleep(max(0, unix_time - time.time()))
+
+
+def probe(core, start, end):
+    """Returns the Unix time and the milliseconds of each stall of one core."""
+    os.sched_setaffinity(0, {core})
+    os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+    sleep_until(start)
+    stalls = []
+    while (before := time.time()) < end:
+        time.sleep(SLEEP)
+        if (late := time.time() - before - SLEEP) >= SHORTEST_STALL:
+            stalls.append((round(before, 2), round(late * 1000)))
+    return stalls
+
+
+def cpu_ticks():
+    """Returns the machine's idle, stolen and total ticks."""
+    ticks = [int(word) for word in Path("/proc/stat").read_text().split()[1:9]]
+    return ticks[3] + ticks[4], ticks[7], sum(ticks)
+
+
+def main():
+    start, seconds = map(int, sys.argv[1:])
+    cores = os.sched_getaffinity(0)
+    with Pool(len(cores)) as pool:
+        probes = pool.starmap_async(probe, [(core, start, start + seconds) for core in cores], chunksize=1)
+        sleep_until(start)
+        before = cpu_ticks()
+        stalls = sorted(stall for of_core in probes.get() for stall in of_core)
+    idle, stolen, total = (after - earlier for after, earlier in zip(cpu_ticks(), before, strict=True))
+    busy = 1 - (idle + stolen) / total
+    print(json.dumps({"cores": len(cores), "busy": round(busy, 3), "stolen": round(stolen / total, 3), "stalls": stalls}))
+
+
+if __name__ == "__main__":
+    main()

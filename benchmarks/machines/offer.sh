@@ -10,12 +10,14 @@ shift 5
 
 # A trial's late answers must have arrived before the next trial begins.
 pause=3
+# Half of a generator's cores are left to the kernel, so that handling packets does not delay a render's start.
+threads=$(((cores + 1) / 2))
 step=0
 for rate in $rates; do
     trial=$RESULTS/$name-$((++step))-$rate
     case $role in
-    generator) flags=(--rate $((rate * nodes_in_region)) --part "$(part_among " $region generator ")" --threads "$cores" --no-metrics) ;;
-    observer) flags=(--rate 1 --reads-per-write 0) ;;
+    generator) flags=(--rate $((rate * nodes_in_region)) --part "$(part_among " $region generator ")" --threads "$threads" --no-metrics) ;;
+    observer) flags=(--rate 1) ;;
     server) flags=() ;;
     esac
     "$here/record_stalls.py" $((start + warm_up)) "$seconds" >"$trial.stalls" &

@@ -39,17 +39,29 @@ def cpu_ticks():
     return ticks[3] + ticks[4], ticks[7], sum(ticks)
 
 
+def tcp_segments():
+    """Returns how many TCP segments the machine has received and sent."""
+    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    return sum(int(values[names.index(name)]) for name in ("InSegs", "OutSegs"))
+
+
 def main():
     start, seconds = map(int, sys.argv[1:])
     cores = os.sched_getaffinity(0)
     with Pool(len(cores)) as pool:
         probes = pool.starmap_async(probe, [(core, start, start + seconds) for core in cores], chunksize=1)
         sleep_until(start)
-        before = cpu_ticks()
+        before, segments = cpu_ticks(), tcp_segments()
         stalls = sorted(stall for of_core in probes.get() for stall in of_core)
     idle, stolen, total = (after - earlier for after, earlier in zip(cpu_ticks(), before, strict=True))
-    busy = 1 - (idle + stolen) / total
-    print(json.dumps({"cores": len(cores), "busy": round(busy, 3), "stolen": round(stolen / total, 3), "stalls": stalls}))
+    record = {
+        "cores": len(cores),
+        "busy": round(1 - (idle + stolen) / total, 3),
+        "stolen": round(stolen / total, 3),
+        "segments_per_s": (tcp_segments() - segments) // seconds,
+        "stalls": stalls,
+    }
+    print(json.dumps(record))
 
 
 if __name__ == "__main__":

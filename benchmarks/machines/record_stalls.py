@@ -39,10 +39,10 @@ def cpu_ticks():
     return ticks[3] + ticks[4], ticks[7], sum(ticks)
 
 
-def tcp_segments():
-    """Returns how many TCP segments the machine has received and sent."""
-    names, values = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
-    return sum(int(values[names.index(name)]) for name in ("InSegs", "OutSegs"))
+def packets():
+    """Returns how many packets the machine's busiest interface other than loopback has received and sent."""
+    interfaces = [path for path in Path("/sys/class/net").glob("*/statistics") if path.parent.name != "lo"]
+    return max(sum(int((path / f"{way}_packets").read_text()) for way in ("rx", "tx")) for path in interfaces)
 
 
 def main():
@@ -51,14 +51,14 @@ def main():
     with Pool(len(cores)) as pool:
         probes = pool.starmap_async(probe, [(core, start, start + seconds) for core in cores], chunksize=1)
         sleep_until(start)
-        before, segments = cpu_ticks(), tcp_segments()
+        before, packets_before = cpu_ticks(), packets()
         stalls = sorted(stall for of_core in probes.get() for stall in of_core)
     idle, stolen, total = (after - earlier for after, earlier in zip(cpu_ticks(), before, strict=True))
     record = {
         "cores": len(cores),
         "busy": round(1 - (idle + stolen) / total, 3),
         "stolen": round(stolen / total, 3),
-        "segments_per_s": (tcp_segments() - segments) // seconds,
+        "packets_per_s": (packets() - packets_before) // seconds,
         "stalls": stalls,
     }
     print(json.dumps(record))

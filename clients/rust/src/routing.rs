@@ -27,7 +27,8 @@ const BUSY_BATCHES: usize = 64;
 const GATHER_PER_FOLLOWER: Duration = Duration::from_micros(100);
 /// Tokio's timers fire only on whole milliseconds.
 const SHORTEST_GATHER: Duration = Duration::from_millis(1);
-const LONGEST_GATHER: Duration = Duration::from_millis(8);
+static LONGEST_GATHER: LazyLock<Duration> =
+    LazyLock::new(|| Duration::from_millis(std::env::var("GATHER_MS").map_or(8, |ms| ms.parse().unwrap())));
 
 /// The assignment of ids to a region's followers. A follower is identified by its index among the names given.
 pub struct Routes {
@@ -107,7 +108,7 @@ impl Routes {
         if batches_in_flight < BUSY_BATCHES {
             return Duration::ZERO;
         }
-        (GATHER_PER_FOLLOWER * self.names.len() as u32).clamp(SHORTEST_GATHER, LONGEST_GATHER)
+        (GATHER_PER_FOLLOWER * self.names.len() as u32).clamp(SHORTEST_GATHER, *LONGEST_GATHER)
     }
 }
 

@@ -27,8 +27,7 @@ const BUSY_BATCHES: usize = 64;
 const GATHER_PER_FOLLOWER: Duration = Duration::from_micros(100);
 /// Tokio's timers fire only on whole milliseconds.
 const SHORTEST_GATHER: Duration = Duration::from_millis(1);
-static LONGEST_GATHER: LazyLock<Duration> =
-    LazyLock::new(|| Duration::from_millis(std::env::var("GATHER_MS").map_or(8, |ms| ms.parse().unwrap())));
+const LONGEST_GATHER: Duration = Duration::from_millis(8);
 
 /// The assignment of ids to a region's followers. A follower is identified by its index among the names given.
 pub struct Routes {
@@ -108,7 +107,7 @@ impl Routes {
         if batches_in_flight < BUSY_BATCHES {
             return Duration::ZERO;
         }
-        (GATHER_PER_FOLLOWER * self.names.len() as u32).clamp(SHORTEST_GATHER, *LONGEST_GATHER)
+        (GATHER_PER_FOLLOWER * self.names.len() as u32).clamp(SHORTEST_GATHER, LONGEST_GATHER)
     }
 }
 

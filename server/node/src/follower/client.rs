@@ -31,8 +31,6 @@ pub struct Client {
     /// When the socket last had an event.
     pub active_at: Millis,
     pub memory: MemoryUsage,
-    /// Since when replies have been held, in the hope of sending the tickets' answers with them.
-    pub held_since: Option<Millis>,
 }
 
 /// The memory that the [memory budget](super::memory_budget) has counted for one client.
@@ -56,7 +54,6 @@ impl Client {
             opened_at: now.steady,
             active_at: now.steady,
             memory: MemoryUsage::default(),
-            held_since: None,
         }
     }
 
@@ -97,17 +94,7 @@ impl Client {
         open_view: impl Fn() -> NodeView<'a>,
         quota: &mut Quota,
         thread_state: &mut ThreadState,
-        hold_for: Millis,
     ) -> io::Result<bool> {
-        let now = thread_state.now;
-        if hold_for > 0
-            && self.session.awaits_answers()
-            && self.session.sendable().next().is_some()
-            && now.since(*self.held_since.get_or_insert(now.steady)) < hold_for
-        {
-            return Ok(self.session.has_yielded() || self.socket.is_readable() || self.input.bytes() > 0);
-        }
-        self.held_since = None;
         let sent_all = self.send(quota)?;
         if self.session.is_paused()
             && !self.input.resume(&mut self.session, quota, &mut open_view(), thread_state)

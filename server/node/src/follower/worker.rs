@@ -49,8 +49,6 @@ pub struct Worker<'a> {
     quota: Quota,
     /// The keys of the clients that may have something to read or to write.
     ready_clients: Vec<usize>,
-    held_clients: Vec<usize>,
-    hold_for: u64,
     read_buffer: Vec<u8>,
     /// The input of the current batch of clients.
     batch_input: Vec<u8>,
@@ -81,8 +79,6 @@ impl<'a> Worker<'a> {
             memory_budget: MemoryBudget::new(limits.memory, node.serving.len(), &node.client_bytes),
             quota: Quota::default(),
             ready_clients: Vec::new(),
-            held_clients: Vec::new(),
-            hold_for: 0,
             read_buffer: vec![0; READ_BUFFER_BYTES],
             batch_input: Vec::new(),
             latencies: Latencies::default(),
@@ -91,8 +87,7 @@ impl<'a> Worker<'a> {
     }
 
     pub fn until_tick(&self) -> Duration {
-        let timeout = self.ticker.timeout(false);
-        if self.held_clients.is_empty() { timeout } else { timeout.min(Duration::from_millis(1)) }
+        self.ticker.timeout(false)
     }
 
     /// Whether the next iteration already has work.
@@ -117,14 +112,6 @@ impl<'a> Worker<'a> {
             }
         }
         self.mailbox.clients.take_all(&mut Vec::new()).for_each(|client| self.admit(client, registry));
-        let now = self.thread_state.now;
-        self.held_clients.retain(|&slab_key| {
-            let Some(client) = self.clients.get_mut(slab_key) else { return false };
-            if client.held_since.is_some_and(|since| now.since(since) >= self.hold_for) {
-                client.mark_ready(slab_key, &mut self.ready_clients);
-            }
-            client.held_since.is_some()
-        });
         let is_tick = self.ticker.fires(self.thread_state.now);
         if is_tick {
             self.tick();
@@ -135,9 +122,6 @@ impl<'a> Worker<'a> {
     /// Reports metrics, enforces the limits on memory and idle time, and retries paused sessions.
     fn tick(&mut self) {
         self.report();
-        // The experiment reads its setting from a file, so that one running cluster can try several.
-        self.hold_for =
-            std::fs::read_to_string("hold-ms").ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0);
         self.memory_budget.enforce(&mut self.clients);
         let is_leaving = self.context.lifecycle.is_leaving();
         for (slab_key, client) in &mut self.clients {
@@ -270,12 +254,8 @@ impl<'a> Worker<'a> {
                 || NodeView::open(&self.node.shared, self.number),
                 &mut self.quota,
                 &mut self.thread_state,
-                self.hold_for,
             ) {
                 Ok(has_more_work) if !client.is_finished() => {
-                    if client.held_since.is_some() && !self.held_clients.contains(&slab_key) {
-                        self.held_clients.push(slab_key);
-                    }
                     client.is_ready = has_more_work;
                     self.memory_budget.recount_and_enforce(&mut self.clients, slab_key);
                     has_more_work

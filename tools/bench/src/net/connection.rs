@@ -188,7 +188,7 @@ impl<T> Connection<T> {
         Ok(())
     }
 
-    pub fn send(&mut self) -> io::Result<()> {
+    pub(super) fn send(&mut self) -> io::Result<()> {
         self.sent = self.requested;
         let Some(stream) = &mut self.stream else { return Ok(()) };
         let mut write = || {

@@ -50,8 +50,6 @@ pub struct LianaClient<'a> {
     /// When the gathered reads are next sent.
     next_send: Instant,
     is_gathering: bool,
-    last_turn: Instant,
-    turn: usize,
     reply_parser: ReplyParser,
     read_state: ReadState,
     payloads: &'a Payloads,
@@ -86,8 +84,6 @@ impl<'a> LianaClient<'a> {
             followers: followers.len(),
             next_send: Instant::now(),
             is_gathering: false,
-            last_turn: Instant::now(),
-            turn: 0,
             reply_parser: ReplyParser::new(takes_tickets),
             read_state: ReadState { routes, rounds: Rounds::default(), hedger, to_repeat: Vec::new() },
             payloads,
@@ -208,29 +204,6 @@ impl Client for LianaClient<'_> {
 
     fn send(&mut self) {
         let now = Instant::now();
-        static STAGGER: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| std::env::var("STAGGER").is_ok());
-        if *STAGGER {
-            let ReadState { routes, rounds, .. } = &self.read_state;
-            let period = routes.as_ref().map_or(Duration::ZERO, |routes| routes.gather_for(rounds.in_flight));
-            self.is_gathering = !period.is_zero();
-            self.next_send = now + LONGEST_SLEEP;
-            if period.is_zero() {
-                self.last_turn = now;
-                return self.pool.send();
-            }
-            let step = period / self.readers as u32;
-            self.last_turn = self.last_turn.max(now - period);
-            while self.last_turn + step <= now {
-                self.last_turn += step;
-                self.turn = (self.turn + 1) % self.readers;
-                let connection = &mut self.pool.all[self.turn];
-                if connection.send().is_err() {
-                    connection.close();
-                }
-            }
-            return self.pool.send_except(self.readers);
-        }
         if now < self.next_send {
             return self.pool.send_except(self.readers);
         }

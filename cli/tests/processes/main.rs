@@ -36,3 +36,4 @@ mod security;
 mod standalone;
 mod tickets;
 mod tools_under_faults;
+mod upgrade;

@@ -224,15 +224,15 @@ fn an_unknown_protocol_or_disk_format_is_refused_with_its_version() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a"], 0, "--survive nothing --followers 1");
     let mut peer = TcpStream::connect(dev.node("a-leader-1").peer_listen.as_ref().unwrap()).unwrap();
-    peer.write_all(b"LIANA/9 whatever comes\n").unwrap();
+    peer.write_all(b"LIANA/200-201 whatever comes\n").unwrap();
     eventually("the leader logs the reason", || {
-        dev.log("a-leader-1").contains("it speaks LIANA/9, and this program speaks")
+        dev.log("a-leader-1").contains("speaks formats 200 to 201, and this node speaks")
     });
 
     fs::create_dir(env.path("data")).unwrap();
-    fs::write(env.path("data/identity.toml"), "format = 9\nand = 'more'\n").unwrap();
+    fs::write(env.path("data/identity.toml"), "format = 200\nand = 'more'\n").unwrap();
     assert!(
-        env.run_failing(&format!("serve --data data --port {}", env.port + 20)).contains("is in format 9")
+        env.run_failing(&format!("serve --data data --port {}", env.port + 20)).contains("is in format 200")
     );
 }
 

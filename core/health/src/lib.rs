@@ -18,6 +18,7 @@ mod report;
 mod shards;
 mod status;
 mod traffic;
+mod upgrade;
 
 pub use figures::Figures;
 pub use hot::{HotItem, ReadSamples};
@@ -27,6 +28,7 @@ pub use report::{Condition, DamageReport, FollowerReport, Member, PurgeReport, R
 pub use shards::{ShardState, ShardStatus};
 pub use status::{NodeStatus, RegionStatus, Status};
 pub use traffic::{Totals, Traffic};
+pub use upgrade::{Release, UpgradeStatus};
 
 #[cfg(test)]
 mod tests;

@@ -113,7 +113,8 @@ pub fn name_shards(shards: &[ShardId]) -> String {
     format!("{noun} {}", runs.collect::<Vec<_>>().join(", "))
 }
 
-fn line(problem: &str, noun: &str, names: &[String]) -> Option<String> {
+/// Words a problem that several nodes or shards share, and names a few of them.
+pub fn line(problem: &str, noun: &str, names: &[String]) -> Option<String> {
     let examples = names[..names.len().min(EXAMPLES)].join(", ");
     match names.len() {
         0 => None,

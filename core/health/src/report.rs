@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use liana_model::cluster::Role;
+use liana_model::format::{Format, Formats};
 use liana_model::recovery::Loss;
 use liana_model::{Millis, ShardId};
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,10 @@ pub struct Report {
     pub node: String,
     /// The release of Liana that the node runs.
     pub version: String,
+    /// The formats that this release knows.
+    pub known_formats: Formats,
+    /// The format in the node's cluster config.
+    pub format: Format,
     /// How many shards the cluster has, the catalog's included.
     pub shards: usize,
     /// How long the process has run.
@@ -100,6 +105,8 @@ pub struct ReplicaReport {
     pub group: usize,
     /// Whether the replica is up to date.
     pub condition: Condition,
+    /// The format of the last entry that the replica has applied.
+    pub format: Format,
     /// Whether the replica answers reads. After a restart, it does not until it has caught up.
     pub may_answer: bool,
     /// The replica's term, if it is the primary.

@@ -10,6 +10,7 @@ use crate::hot::HotItem;
 use crate::problems;
 use crate::report::{DamageReport, Member, Report};
 use crate::shards::{self, ShardState, ShardStatus};
+use crate::upgrade::UpgradeStatus;
 
 const MAX_HOT_ITEMS: usize = 10;
 
@@ -24,6 +25,8 @@ pub struct Status {
     pub takes_writes: bool,
     /// The sum of the leaders' damage.
     pub damage: DamageReport,
+    /// The releases that the nodes run, and the format that they use.
+    pub upgrade: UpgradeStatus,
     /// The figures of all nodes together.
     pub total: Figures,
     /// Each region, in the order in which its nodes were listed.
@@ -82,14 +85,17 @@ impl Status {
             nodes.iter().partition(|node| node.figures.is_none());
         let awaits_bootstrap = reports.iter().any(|(_, report)| !report.replicas.is_empty())
             && reports.iter().all(|(_, report)| !report.has_history);
-        let problems = if awaits_bootstrap {
+        let upgrade = UpgradeStatus::new(answers);
+        let mut problems = if awaits_bootstrap {
             let others = problems::of_cluster(&[], names_and_problems(unreachable));
             [problems::NO_HISTORY.to_owned()].into_iter().chain(others).collect()
         } else {
             problems::of_cluster(&shards, names_and_problems([unreachable, answering].concat()))
         };
+        problems.splice(..0, upgrade.problem());
         Status {
             problems,
+            upgrade,
             awaits_bootstrap,
             takes_writes: takes_writes(&shards, &reports),
             damage: nodes.iter().fold(DamageReport::default(), |sum, node| sum.plus(node.damage)),

@@ -16,6 +16,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
             home: "east".into(),
             group: 3,
             condition: Condition::Current,
+            format: Default::default(),
             may_answer: true,
             primary_term,
             awaits_voters: false,

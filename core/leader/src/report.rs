@@ -114,6 +114,7 @@ pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaRe
             Health::Lost => condition_when_lost(replica, now),
             Health::ReadOnly => Condition::ReadOnly,
         },
+        format: replica.format(),
         may_answer: replica.may_answer(now),
         primary_term,
         awaits_voters: replica.members().awaits_voters,

@@ -35,10 +35,12 @@
 //! | Folder | What it holds |
 //! |---|---|
 //! | `graph` | The data model above. It knows nothing of nodes. |
+//! | [`mod@format`] | The version of what nodes store and send, and how a cluster moves to a new one. |
 //! | [`cluster`] | The cluster config: the nodes, where each shard's replicas go, and which follower owns each slot. |
 //! | `replication` | Log [commands](command), [blocks](block), [purges](purge), [tokens](token), [subscriptions], [histories](history), [recovery], [scans](scan) and the change [feed]. |
 
 pub mod cluster;
+pub mod format;
 mod graph;
 mod replication;
 

@@ -2,6 +2,7 @@
 
 use liana_model::Millis;
 use liana_model::feed::FeedRetention;
+use liana_model::format::Formats;
 
 /// The limits of one node's stores. A limit for the whole node is divided equally among its workers.
 #[derive(Clone, Copy, Debug)]
@@ -32,6 +33,8 @@ pub struct Settings {
     pub feed: FeedRetention,
     /// How far the replicas may trust and use the disk.
     pub start: StartMode,
+    /// The formats that the node knows. The simulator narrows them, to imitate an older release.
+    pub formats: Formats,
 }
 
 /// What a store assumes about its disk when it opens.
@@ -62,6 +65,7 @@ impl Default for Settings {
             proposal_bytes: 64 << 20,
             feed: FeedRetention::default(),
             start: StartMode::Recovering,
+            formats: Formats::KNOWN,
         }
     }
 }

@@ -8,8 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use anyhow::{Result, anyhow};
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
+use liana_model::format::Formats;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 
@@ -49,13 +51,14 @@ impl Lifecycle {
     }
 
     /// Saves each new config in the data folder, so that the operator need not update the node's cluster file.
-    /// Returns once a config has removed this node.
-    pub async fn save_configs_until_removed(&self, me: NodeId, folder: &DataFolder) {
+    /// Returns once a config has removed this node, and fails if a config has a format that this program does not know.
+    pub async fn save_configs_until_removed(&self, me: NodeId, folder: &DataFolder) -> Result<()> {
         let mut configs = self.config.subscribe();
         let started_as = configs.borrow().node(me).clone();
         while configs.changed().await.is_ok() {
             let config = configs.borrow_and_update().clone();
             tracing::info!(epoch = config.epoch(), "the cluster config has changed");
+            Formats::KNOWN.check(config.format()).map_err(|unknown| anyhow!("the cluster {unknown}"))?;
             if let Err(error) = folder.save_config(&config) {
                 tracing::warn!("cannot save the config: {error:#}");
             }
@@ -66,9 +69,10 @@ impl Lifecycle {
             }
             if config.is_removed(me) {
                 tracing::info!("this node has been removed from the cluster");
-                return;
+                break;
             }
         }
+        Ok(())
     }
 
     /// Begins a graceful shutdown. Returns once the leader has handed over its primaries and the follower has closed

@@ -88,6 +88,7 @@ impl Cluster {
                     .iter()
                     .try_for_each(|store| self.replica_checker.check_store(node, store, &mut self.model, now))
             })?;
+            self.world.check_formats(node)?;
         } else {
             self.clients.receive(node, &mut self.world, &mut self.model)?;
         }

@@ -45,6 +45,9 @@ pub enum Promise {
     /// The change feed has every committed change once and in order, the same at every follower, and says so when it
     /// has trimmed one.
     Feed,
+    /// Until an upgrade is finalised, every node can be rolled back. Afterwards all of a shard's replicas begin the new
+    /// format at one entry, and an older release never opens a disk that holds it.
+    Upgrades,
     /// Every command gets a well-formed answer within five seconds, and no error without cause.
     Answers,
     /// Raft logs are truncated.

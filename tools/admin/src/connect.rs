@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use liana_client::{Client, Config};
+use liana_model::cluster::ClusterSpec;
 use liana_security::Credentials;
 use redis::IntoConnectionInfo;
 
@@ -59,14 +60,27 @@ impl ConnectArgs {
 
     /// Returns `None` if no shard is lost, or if the nodes' HTTP addresses cannot be reached.
     async fn describe_lost_shards(&self) -> Option<String> {
-        let first = self.connect.split(',').next()?;
-        let url = if first.contains("://") { first.to_owned() } else { format!("redis://{first}") };
-        let info = url.into_connection_info().ok()?;
-        let password = password().or_else(|| info.redis_settings().password().map(str::to_owned));
-        let credentials = Credentials::new(self.ca.as_deref(), password).ok()?;
-        let nodes = Nodes::discover(&info.addr().to_string(), &credentials).await.ok()?;
-        let losses = nodes.status().await.losses();
+        let losses = self.discover_nodes().await.ok()?.status().await.losses();
         if losses.is_empty() { None } else { Some(losses.join("; ")) }
+    }
+
+    /// The nodes that the follower knows of, to be reached over HTTP.
+    pub(crate) async fn discover_nodes(&self) -> Result<Nodes> {
+        let (address, credentials) = self.first_follower()?;
+        Nodes::discover(&address, &credentials).await
+    }
+
+    /// The nodes that the config names, to be reached over HTTP.
+    pub(crate) fn nodes_of(&self, cluster: &ClusterSpec) -> Result<Nodes> {
+        Nodes::of_cluster(cluster, self.first_follower()?.1)
+    }
+
+    fn first_follower(&self) -> Result<(String, Credentials)> {
+        let first = self.connect.split(',').next().unwrap_or_default();
+        let url = if first.contains("://") { first.to_owned() } else { format!("redis://{first}") };
+        let info = url.into_connection_info()?;
+        let password = password().or_else(|| info.redis_settings().password().map(str::to_owned));
+        Ok((info.addr().to_string(), Credentials::new(self.ca.as_deref(), password)?))
     }
 
     fn client_config(&self) -> Result<Config> {
@@ -89,6 +103,6 @@ fn password() -> Option<String> {
     std::env::var("LIANA_PASSWORD").ok().filter(|text| !text.is_empty())
 }
 
-fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
+pub(crate) fn runtime() -> std::io::Result<tokio::runtime::Runtime> {
     tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()
 }

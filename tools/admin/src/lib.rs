@@ -6,6 +6,7 @@
 //! | [`bootstrap`] | Starts the history of a new cluster. | Every node, over HTTP. |
 //! | [`recover`] | Starts a new history for a lost shard. | Every node, over HTTP. |
 //! | [`reconfigure`] | Adds and removes nodes, and moves shards. | One follower, as an ordinary client. |
+//! | [`upgrade`] | Shows and finalises a rolling upgrade. | Every node over HTTP, and one follower. |
 //!
 //! # Starting a history
 //!
@@ -24,6 +25,7 @@ pub mod bootstrap;
 pub mod reconfigure;
 pub mod recover;
 pub mod status;
+pub mod upgrade;
 
 mod connect;
 mod nodes;

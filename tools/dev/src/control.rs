@@ -33,6 +33,9 @@ pub enum Action {
     Start {
         /// A node or a region
         target: String,
+        /// Run this `liana` program on the target from now on, to try an upgrade or a rollback
+        #[arg(long, value_name = "FILE", value_parser = parse_path)]
+        program: Option<PathBuf>,
     },
     /// Freeze the target with SIGSTOP
     Pause {

@@ -11,6 +11,7 @@ use super::group::Group;
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::topology::Topology;
 use super::validation::{InvalidCluster, require};
+use crate::format::Format;
 use crate::{NodeId, RegionId, ShardId};
 
 /// One change that an operator asks for.
@@ -67,6 +68,15 @@ impl Topology {
         self.successor(nodes, changes)
     }
 
+    /// Returns the next config, which finalises an upgrade to the format. The caller must have checked that every node
+    /// knows that format.
+    pub fn finalized(&self, format: Format) -> Result<Topology, InvalidCluster> {
+        let changes = Some(ConfigChanges { epoch: self.epoch() + 1, ..self.changes().clone() });
+        let next = Topology::new(ClusterSpec { format, changes, ..self.spec().clone() })?;
+        self.check_successor(&next)?;
+        Ok(next)
+    }
+
     /// The shards whose target group should change, each with the group that it should have.
     pub fn wanted_moves(&self) -> Vec<(ShardId, Group)> {
         self.shards()
@@ -116,6 +126,7 @@ impl Topology {
             self.salt() == next.salt() && self.fingerprint() == next.fingerprint(),
             "the cluster config is another cluster's"
         );
+        require!(self.format() <= next.format(), "the cluster cannot go back from format {}", self.format());
         require!(self.nodes().len() <= next.nodes().len(), "the cluster config leaves out some nodes");
         for (old, new) in self.nodes().iter().zip(next.nodes()) {
             let same = (&old.name, old.role, &old.region) == (&new.name, new.role, &new.region);

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::changes::ConfigChanges;
 use crate::NodeId;
+use crate::format::{Format, Formats};
 
 const SHARDS_PER_LEADER: usize = 4;
 const MAX_DEFAULT_SHARDS: usize = 4096;
@@ -16,6 +17,9 @@ const SHARDS_FOR_GROWTH: usize = 256;
 pub struct ClusterSpec {
     /// A random name that keeps this cluster's nodes, disks and tokens apart from any other's.
     pub id: String,
+    /// The format that the nodes write and speak. Only `liana upgrade finalize` should change it.
+    #[serde(default)]
+    pub format: Format,
     /// The largest failure that acknowledged writes must survive.
     pub survive: Survive,
     /// How many shards the graph has, not counting the catalog. It is fixed for the cluster's life.
@@ -156,6 +160,7 @@ impl ClusterSpec {
         let rtt_ms = (0..regions).map(row).collect();
         ClusterSpec {
             id: "uniform".into(),
+            format: Formats::KNOWN.newest,
             survive,
             shards,
             copies: 1,

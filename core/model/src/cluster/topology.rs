@@ -9,6 +9,7 @@ use super::group::Group;
 use super::placement;
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::validation::InvalidCluster;
+use crate::format::Format;
 use crate::graph::hash::mix64;
 use crate::slot::{SLOTS, Slot, slot_of};
 use crate::{Id, Key, NodeId, RegionId, ShardId};
@@ -72,6 +73,11 @@ impl Topology {
     /// The config's number. Of two configs of one cluster, the one with the higher epoch is the later.
     pub fn epoch(&self) -> u64 {
         self.changes.epoch
+    }
+
+    /// The format that the cluster was created with, or was last finalised at.
+    pub fn format(&self) -> Format {
+        self.spec.format
     }
 
     /// The desired state that reconfigurations have recorded. At epoch 0, it holds the initial placement.

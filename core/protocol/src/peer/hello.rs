@@ -1,11 +1,16 @@
-//! The handshake. Each end opens a connection with the line `LIANA/7 cluster from to fingerprint`.
+//! The handshake. Each end opens a connection with the line `LIANA/8-9 cluster from to fingerprint`.
 //!
 //! The line catches the mistakes of operators: a wrong address, another cluster's node, or a differing cluster file.
+//! Its numbers are the [formats](liana_model::format) that the sender may speak: from the one that its cluster uses to
+//! the newest that it knows. Two nodes connect only if their ranges overlap. A node sends only the messages of the format
+//! that its cluster uses, and closes a connection once that format has passed the one that they agreed on.
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
+use liana_model::format::{Format, Formats};
 
-const PROTOCOL: &str = "LIANA/7";
+const PROTOCOL: &str = "LIANA/";
+const FOREIGN: &str = "it does not speak Liana's protocol";
 const TLS_FOLLOWS: &str = " tls\n";
 
 /// One node's side of the handshake.
@@ -27,7 +32,12 @@ impl Hello {
     pub fn line(&self, topology: &Topology, to: NodeId) -> String {
         let from = &topology.node(self.me).name;
         let to = &topology.node(to).name;
-        format!("{PROTOCOL} {} {from} {to} {}\n", topology.spec().id, self.fingerprint)
+        format!(
+            "{PROTOCOL}{} {} {from} {to} {}\n",
+            spoken_formats(topology),
+            topology.spec().id,
+            self.fingerprint
+        )
     }
 
     /// A dialling node that has keys sends this form of its line in the clear, and then starts TLS.
@@ -40,15 +50,19 @@ impl Hello {
         line.ends_with(TLS_FOLLOWS.as_bytes())
     }
 
-    /// Returns the node that sent the line, or a message that says why its connection is refused.
-    pub fn check(&self, topology: &Topology, line: &[u8]) -> Result<NodeId, String> {
+    /// Returns the node that sent the line and the newest format that both nodes may speak, or a message that says why
+    /// the connection is refused.
+    pub fn check(&self, topology: &Topology, line: &[u8]) -> Result<(NodeId, Format), String> {
         if Hello::announces_tls(line) {
             return Err("it uses TLS; start every node with --keys".into());
         }
         let line = line.trim_ascii_end().escape_ascii().to_string();
-        let [PROTOCOL, cluster, from, to, fingerprint] = line.split(' ').collect::<Vec<_>>()[..] else {
-            return Err(explain_foreign_line(&line));
-        };
+        let words: Vec<_> = line.split(' ').collect();
+        let theirs = offered_formats(&line).ok_or(FOREIGN)?;
+        let ours = spoken_formats(topology);
+        let sender = words.get(2).unwrap_or(&"the peer");
+        let format = ours.agree(theirs).ok_or_else(|| explain_disagreement(sender, theirs, ours))?;
+        let [_, cluster, from, to, fingerprint] = words[..] else { return Err(FOREIGN.into()) };
         if cluster != topology.spec().id {
             return Err(format!("{from} belongs to another cluster, {cluster}"));
         }
@@ -60,16 +74,32 @@ impl Hello {
         }
         match topology.find_node(from).filter(|&peer| peer != self.me) {
             Some(peer) if topology.is_removed(peer) => Err(format!("{from} was removed from the cluster")),
-            peer => peer.ok_or_else(|| format!("{from} is not in the cluster, as far as this node knows")),
+            Some(peer) => Ok((peer, format)),
+            None => Err(format!("{from} is not in the cluster, as far as this node knows")),
         }
+    }
+
+    /// Returns the reply to a peer that shares no format with this node. The reply lets that peer log why it is refused.
+    pub fn refusal(&self, topology: &Topology, line: &[u8]) -> Option<String> {
+        let line = str::from_utf8(line).ok()?;
+        let mut words = line.split(' ').skip(1);
+        let is_our_cluster = words.next()? == topology.spec().id;
+        let peer = topology.find_node(words.next()?)?;
+        let shares_no_format = spoken_formats(topology).agree(offered_formats(line)?).is_none();
+        (is_our_cluster && shares_no_format).then(|| self.line(topology, peer))
     }
 }
 
-fn explain_foreign_line(line: &str) -> String {
-    match line.split(' ').next() {
-        Some(other) if other.starts_with("LIANA/") && other != PROTOCOL => {
-            format!("it speaks {other}, and this program speaks {PROTOCOL}; run one release on both")
-        }
-        _ => format!("it does not speak {PROTOCOL}"),
-    }
+fn spoken_formats(topology: &Topology) -> Formats {
+    Formats::KNOWN.since(topology.format())
+}
+
+fn offered_formats(line: &str) -> Option<Formats> {
+    Formats::parse(line.split(' ').next()?.strip_prefix(PROTOCOL)?)
+}
+
+fn explain_disagreement(peer: &str, theirs: Formats, ours: Formats) -> String {
+    let older = if theirs.newest < ours.oldest { peer } else { "this node" };
+    let (theirs, ours) = (theirs.in_words(), ours.in_words());
+    format!("{peer} speaks {theirs}, and this node speaks {ours}; run a newer release on {older}")
 }

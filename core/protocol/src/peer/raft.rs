@@ -5,6 +5,7 @@
 //! and the kinds of message that Liana does not use, such as read-index, cannot be sent at all.
 
 use bytes::{Buf, Bytes};
+use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{Millis, NodeId, ShardId};
 use serde::{Deserialize, Serialize};
@@ -212,6 +213,8 @@ pub struct SnapshotChunk {
     pub transfer: u64,
     /// The history that the snapshot belongs to.
     pub history: HistoryId,
+    /// No row of the snapshot is in a newer format than this.
+    pub format: Format,
     /// The primary that ordered the snapshot.
     pub primary: NodeId,
     /// That primary's term.

@@ -2,6 +2,7 @@
 
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Operation};
+use liana_model::format::Formats;
 use liana_model::scan::{Cursor, Scan};
 use liana_model::{NodeId, ShardId};
 
@@ -45,6 +46,9 @@ pub(super) fn reconfigure(arguments: &mut Arguments) -> Parsed<Operation> {
         return Err(ParseError::Invalid(Code::Conflict.because(format!("the epoch is {}", present.epoch()))));
     }
     present.check_successor(&next).map_err(|error| invalid(error.to_string()))?;
+    Formats::KNOWN
+        .check(next.format())
+        .map_err(|unknown| invalid(format!("the cluster config {unknown}")))?;
     arguments.end().map(|()| Operation::Reconfigure { config: config.to_vec().into() })
 }
 

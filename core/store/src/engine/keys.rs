@@ -295,6 +295,11 @@ pub fn version_of_purge(key: &[u8]) -> Version {
     key.last_chunk().map_or(0, |bytes| Version::from_be_bytes(*bytes))
 }
 
+/// The version of the last entry in a row of the change feed.
+pub fn version_of_feed_row(key: &[u8]) -> Version {
+    key.last_chunk().map_or(0, |id| (u128::from_be_bytes(*id) >> 64) as Version)
+}
+
 /// An inverse write's destination and sequence number.
 pub fn parse_outbox_key(key: &[u8]) -> (ShardId, u64) {
     let [high, low, sequence @ ..] = key.last_chunk::<10>().copied().unwrap_or_default();

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use imbl::OrdMap;
+use liana_model::format::Format;
 
 use super::batch::{Batch, Space};
 use super::error::{DiskError, Result};
@@ -55,6 +56,7 @@ struct State {
     durable: Image,
     unsynced: Vec<Arc<Batch>>,
     full: bool,
+    format: Format,
 }
 
 /// An engine that keeps what is visible apart from what is durable, and whose disk can be filled or damaged at will.
@@ -79,7 +81,17 @@ impl MemoryEngine {
         for block in &mut image.bad_blocks {
             block.found = Arc::new(block.found.load(Relaxed).into());
         }
-        MemoryEngine(Mutex::new(State { visible: image.clone(), durable: image, ..State::default() }))
+        MemoryEngine(Mutex::new(State {
+            visible: image.clone(),
+            durable: image,
+            format: self.format(),
+            ..State::default()
+        }))
+    }
+
+    /// The newest format that [`Engine::raise_format`] has recorded.
+    pub fn format(&self) -> Format {
+        self.state().format
     }
 
     /// A full disk refuses every write.
@@ -191,6 +203,15 @@ impl Engine for MemoryEngine {
         }
         state.visible.apply(&batch);
         state.unsynced.push(batch);
+        Ok(())
+    }
+
+    fn raise_format(&self, format: Format) -> Result<()> {
+        let mut state = self.state();
+        if format > state.format && state.full {
+            return Err(DiskError::Failed("the disk is full".into()));
+        }
+        state.format = state.format.max(format);
         Ok(())
     }
 

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use liana_model::format::Format;
 
 use super::batch::{Batch, Space};
 use super::error::Result;
@@ -68,6 +69,10 @@ pub trait Engine: Read {
             Table::File(file) => file.ingest(),
         }
     }
+
+    /// Durably records that the disk may hold data of this format, unless it already records a newer one. The record
+    /// must be readable without opening the engine. This call waits for the disk, but is needed only once for an upgrade.
+    fn raise_format(&self, format: Format) -> Result<()>;
 
     /// A view that later writes do not change.
     fn snapshot(&self) -> Arc<dyn Read>;

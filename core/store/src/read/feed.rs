@@ -3,8 +3,9 @@
 use liana_model::Version;
 use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery};
 
-use crate::engine::{CopyPrefix, Result, Space, decode, keys};
+use crate::engine::{CopyPrefix, Result, Space, keys};
 use crate::read::Reader;
+use crate::state::feed_row;
 
 /// A replica's feed as it was after one flush. It must be read through a [`Reader`] that was taken at the same moment.
 #[derive(Clone, Copy)]
@@ -72,7 +73,7 @@ impl FeedView {
         reader.view.scan(
             Space::Graph,
             keys::borrow(&rows),
-            &mut |_, row| match decode::<Vec<FeedEntry>>(row) {
+            &mut |key, row| match feed_row::decode(key, row) {
                 Ok(row) => row.into_iter().filter(|entry| follows(entry.id, after)).all(&mut take),
                 Err(error) => {
                     decoded = Err(error);

@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use liana_model::feed::FeedId;
+use liana_model::format::Format;
 use liana_model::{Id, Key, ShardId, TypeId, Version};
 
 use super::Replica;
@@ -27,6 +29,23 @@ impl Replica {
     /// The term of an entry in the log, or of the last entry that was truncated.
     pub fn term_at(&self, index: u64) -> Option<u64> {
         self.raft.log().term_at(index)
+    }
+
+    /// The newer of the formats of the replica's state and of its log's last entry.
+    pub fn newest_format_held(&self) -> Format {
+        let last = self.raft.log().entry(self.raft.last_index());
+        last.and_then(|entry| EntryPayload::format_of(&entry.data)).unwrap_or_default().max(self.format())
+    }
+
+    /// The encoded rows of the change feed.
+    pub fn feed_rows(&self, reader: &Reader) -> Result<Vec<Vec<u8>>> {
+        let range = self.prefix().feed_rows(FeedId::START, FeedId::END);
+        let mut rows = Vec::new();
+        reader.view.scan(Space::Graph, keys::borrow(&range), &mut |_, row| {
+            rows.push(row.to_vec());
+            true
+        })?;
+        Ok(rows)
     }
 
     /// The last id that `OBJ.ADD` handed out.

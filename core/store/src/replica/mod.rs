@@ -30,6 +30,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use liana_model::cluster::{LogPosition, Topology};
+use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{Millis, NodeId, Now, ShardId, Watermark};
 use liana_protocol::peer::raft::{GroupMessage, RaftMessage};
@@ -175,6 +176,11 @@ impl Replica {
     /// The shard of which this is a replica. A store has at most one replica of each shard.
     pub fn shard(&self) -> ShardId {
         self.shard
+    }
+
+    /// The format in which the replica writes, as of the last entry that it has applied.
+    pub fn format(&self) -> Format {
+        self.state.format()
     }
 
     /// The version up to which the replica has applied every write. On an idle shard, the watermark's wall time is that

@@ -43,7 +43,9 @@ impl Replica {
     /// which writes nothing. Otherwise it proposes an empty entry, unless a write has just served the purpose. Raft's
     /// own heartbeat is for the peers that entries are not reaching.
     fn choose_heartbeat(&mut self, connections: &Connections, now: Now) {
-        let round_suffices = self.heartbeat_round_suffices(connections, now);
+        // Even an idle shard needs an entry in order to begin a new format.
+        let has_format = self.format() == self.format_for_entries();
+        let round_suffices = self.heartbeat_round_suffices(connections, now) && has_format;
         let Some(primary) = &mut self.as_primary else { return };
         let has_no_recent_entry = primary.last_entry_at.is_none_or(|at| now.since(at) >= IDLE_AFTER);
         primary.rounds.is_idle = has_no_recent_entry && round_suffices;

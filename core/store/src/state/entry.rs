@@ -5,15 +5,19 @@ use liana_model::ShardId;
 use liana_model::block::WriteIndex;
 use liana_model::command::{AdminCommand, Command, InverseWrite, Operation, Outcome, Receipt, Write};
 use liana_model::feed::FeedRetention;
+use liana_model::format::{Format, Formats};
 use serde::{Deserialize, Serialize};
 
 use super::members::Members;
-use crate::engine::{Result, decode};
+use crate::engine::{DiskError, Result, decode};
 
 /// The data of a log entry. An *empty entry* has no commands, and only advances the watermark.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub struct EntryPayload {
-    /// The group's members from this entry on. This field comes first, so that the first byte shows whether it is set.
+    /// The format of the entry, and of all that the shard writes from this entry on, unless it already has a newer one.
+    /// This field comes first, so that every program can tell from the first byte whether it knows the rest.
+    pub format: Format,
+    /// The group's members from this entry on. The second byte shows whether this field is set.
     pub members: Option<Members>,
     /// The random nonce of the proposer's term.
     pub nonce: u32,
@@ -35,12 +39,21 @@ pub struct EntryPayload {
 impl EntryPayload {
     /// Returns `None` for the entry with which Raft opens a term, which has no data.
     pub(crate) fn decode(data: &[u8]) -> Result<Option<EntryPayload>> {
-        if data.is_empty() { Ok(None) } else { decode(data).map(Some) }
+        let Some(format) = EntryPayload::format_of(data) else { return Ok(None) };
+        Formats::KNOWN
+            .check(format)
+            .map_err(|unknown| DiskError::Invalid(format!("a log entry {unknown}")))?;
+        decode(data).map(Some)
+    }
+
+    /// The format of an encoded payload, unless the entry has no data.
+    pub(crate) fn format_of(data: &[u8]) -> Option<Format> {
+        data.first().copied().map(Format)
     }
 
     /// Whether an encoded payload has `members`. postcard encodes `Some` as the byte 1.
     pub(crate) fn changes_members(data: &[u8]) -> bool {
-        data.first() == Some(&1)
+        data.get(1) == Some(&1)
     }
 
     pub(crate) fn opens_read_view(&self) -> bool {

@@ -22,11 +22,13 @@
 use std::collections::VecDeque;
 
 use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedRetention};
+use liana_model::format::Format;
 use liana_model::{Millis, Version};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
 use super::applier::Applier;
+use super::feed_row;
 use crate::engine::{Space, WriteBatch};
 
 const SEGMENTS_PER_RETENTION: u64 = 16;
@@ -116,7 +118,9 @@ impl Applier<'_> {
         let Some(last) = self.feed.unsaved.last().map(|entry| entry.id) else { return };
         let key = self.prefix.feed_row(last);
         let key_bytes = key.len();
-        let bytes = (key_bytes + self.rows.append(key, &self.feed.unsaved)) as u64;
+        let format = self.feed_row_format();
+        let bytes =
+            (key_bytes + self.rows.append(key, &feed_row::encode(&mut self.feed.unsaved, format))) as u64;
         let entries = self.feed.unsaved.len() as u64;
         self.feed.unsaved.clear();
         self.feed.unsaved_bytes = 0;
@@ -134,6 +138,13 @@ impl Applier<'_> {
         };
         counters.info.length += entries;
         counters.bytes += bytes;
+    }
+
+    /// The rows' sizes decide when the feed is trimmed, so all replicas must change their format at the same entry. The
+    /// cluster config would not do, because it reaches each replica at another moment.
+    fn feed_row_format(&self) -> Format {
+        fail::fail_point!("format-follows-config", |_| self.topology.format());
+        self.applied.format
     }
 
     /// Returns whether it closed the open segment.

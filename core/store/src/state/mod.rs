@@ -12,7 +12,7 @@
 //! - [`blocks`], [`conditions`]: several writes that take effect together.
 //! - [`purges`]: deletes whole lists in the background.
 //! - [`once`]: recognizes a retried write.
-//! - [`feed`]: records every change for `XREAD`, and trims the oldest.
+//! - [`feed`]: records every change for `XREAD`, and trims the oldest. [`feed_row`] encodes its rows.
 //! - [`members`], [`admin_commands`]: the Raft group, and the operator's commands.
 //! - [`prefetch`]: reads an entry's rows before it is applied.
 //! - [`salvage`], [`new_history`]: what `liana recover` does to a surviving copy.
@@ -23,6 +23,7 @@ mod blocks;
 mod conditions;
 mod entry;
 pub(crate) mod feed;
+pub(crate) mod feed_row;
 mod ids;
 mod links;
 pub(crate) mod list_rows;
@@ -42,6 +43,7 @@ use std::collections::BTreeMap;
 
 use liana_model::change::Change;
 use liana_model::cluster::{LogPosition, Topology};
+use liana_model::format::Format;
 use liana_model::history::{FailoverLog, HistoryId, ShardPosition};
 use liana_model::{Id, ShardId, Watermark};
 use serde::de::DeserializeOwned;
@@ -67,6 +69,8 @@ pub const MAX_COST: usize = 512 << 10;
 /// The state machine's counters. They are one row, which every entry rewrites.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct AppliedState {
+    /// The newest format of any entry applied. It alone decides what the state machine writes.
+    format: Format,
     history: HistoryId,
     /// The nonce of the primary that proposed the last entry with a payload.
     nonce: u32,
@@ -139,6 +143,10 @@ impl StateMachine {
         self.applied.history = history;
     }
 
+    pub fn format(&self) -> Format {
+        self.applied.format
+    }
+
     pub fn failover_log(&self) -> &FailoverLog {
         &self.failover_log
     }
@@ -185,6 +193,7 @@ impl StateMachine {
         self.last_entry_cost = 0;
         let mut results = Vec::new();
         if let Some(mut payload) = payload {
+            self.applied.format = self.applied.format.max(payload.format);
             if let Some(members) = payload.members.take() {
                 batch.save(Space::Graph, self.prefix.members(), &members);
                 self.members = members;

@@ -21,7 +21,7 @@ impl Store {
         now: Now,
     ) -> Result<()> {
         // Messages from any leader node are accepted: a replica that is behind does not know who is in its group now.
-        if self.node.topology.node(from).role != Role::Leader {
+        if self.node.topology.node(from).role != Role::Leader || !self.admit_format(&message)? {
             return Ok(());
         }
         if let Some(history) = message.history() {

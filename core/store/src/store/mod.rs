@@ -5,10 +5,12 @@
 //!
 //! - [`inbound`], [`heartbeats`], [`tick`]: messages and time.
 //! - [`replicas`]: opens and deletes replicas as the cluster config changes.
+//! - [`mod@format`]: records a new format on the disk before anything of that format is stored.
 //! - [`damage`], [`operator`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
 //! - [`prefetch`], [`snapshots`], [`proposal_budget`]: work for other threads, and the limits that all shards share.
 
 mod damage;
+mod format;
 pub(crate) mod heartbeats;
 mod inbound;
 mod operator;
@@ -23,6 +25,7 @@ use std::sync::Arc;
 
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, OutboxWrite, Refusal};
+use liana_model::format::Format;
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
 
@@ -57,6 +60,8 @@ pub struct Store {
     /// How many times a replica has been opened, which makes each replica's boot nonce different.
     opened: u64,
     batch: WriteBatch,
+    /// The engine is known to record this format, or a newer one.
+    recorded_format: Format,
     prefetches: PrefetchQueue,
     proposal_budget: ProposalBudget,
     events: Vec<Event>,
@@ -101,6 +106,7 @@ impl Store {
             damage: DamageCount::default(),
             opened: 0,
             batch: WriteBatch::new(engine),
+            recorded_format: Format::FIRST,
             events: Vec::new(),
             needs_flush: BTreeSet::new(),
             resume_at: 0,

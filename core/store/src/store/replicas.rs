@@ -45,6 +45,7 @@ impl Store {
     /// same write. If a deleted replica is created again, only the log position in that config keeps it from voting for
     /// a stale log.
     pub fn adopt_config(&mut self, topology: Arc<Topology>) -> Result<()> {
+        self.require_format(topology.format(), "the cluster")?;
         self.set_node(LocalNode { topology: topology.clone(), ..(*self.node).clone() });
         if topology.epoch() > 0 && self.is_writable() {
             let unwanted = self.replicas.values().filter(|replica| replica.should_be_deleted());
@@ -133,6 +134,8 @@ impl Store {
         let boot_nonce = self.node.nonce.wrapping_add(self.opened);
         match Replica::open(inventory.clone(), self.node.clone(), boot_nonce, self.batch.engine()) {
             Ok(replica) => {
+                // The disk's own record of its format may have been lost to damage.
+                self.require_format(replica.format(), "a replica")?;
                 self.replicas.insert(shard, replica);
                 Ok(())
             }

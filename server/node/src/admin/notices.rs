@@ -92,6 +92,7 @@ mod tests {
             home: "a".into(),
             group: 1,
             condition: Condition::CatchingUp,
+            format: Default::default(),
             may_answer: false,
             primary_term: None,
             awaits_voters: false,

@@ -4,9 +4,10 @@ use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
+use liana_model::format::{Format, Formats};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::identity::{self, Identity};
@@ -45,13 +46,23 @@ impl DataFolder {
         Identity::read(path).map(|identity| identity.cluster)
     }
 
+    /// Returns the folder's format, if the folder has a valid identity.
+    pub fn format(path: &Path) -> Option<Format> {
+        Identity::read(path).map(|identity| identity.format)
+    }
+
     /// Fails unless the node may use the folder. Changes nothing.
     pub fn check(path: &Path, topology: &Topology, me: NodeId) -> Result<()> {
         Identity::check_format(path)?;
-        match Identity::read(path) {
-            Some(found) => found.check_matches(&Identity::new(topology, me), path),
-            None => check_has_no_foreign_files(path),
-        }
+        Formats::KNOWN.check(topology.format()).map_err(|unknown| anyhow!("the cluster {unknown}"))?;
+        let Some(found) = Identity::read(path) else { return check_has_no_foreign_files(path) };
+        found.check_matches(&Identity::new(topology, me), path)?;
+        ensure!(
+            topology.epoch() > 0 || topology.format() <= found.format,
+            "the cluster file's format was changed by hand; put back {}, and run: liana upgrade finalize",
+            found.format
+        );
+        Ok(())
     }
 
     /// Creates the folder if necessary, locks it, and records that it belongs to the node `me`. If the node
@@ -77,7 +88,8 @@ impl DataFolder {
         if topology.node(me).role == Role::Leader {
             folder.mark_if_new().with_context(cannot_use)?;
         }
-        folder.write_identity(&Identity::new(topology, me)).with_context(cannot_use)?;
+        let format = topology.format().max(DataFolder::format(path).unwrap_or_default());
+        folder.write_identity(&Identity::new(topology, me).with_format(format)).with_context(cannot_use)?;
         Ok(folder)
     }
 
@@ -116,6 +128,7 @@ impl DataFolder {
 
     /// Replaces the saved config atomically.
     pub fn save_config(&self, config: &Topology) -> Result<()> {
+        Identity::raise_format(&self.path, config.format())?;
         self.write_durably(NEW_CONFIG, with_checksum(&toml::to_string(config.spec())?).as_bytes())?;
         Ok(fs::rename(self.path.join(NEW_CONFIG), self.path.join(CONFIG))?)
     }
@@ -140,12 +153,10 @@ impl DataFolder {
             tracing::warn!("no file says whose this data folder is; taking it to be {}'s", identity.node);
         }
         for name in identity::FILES {
-            if Identity::read_file(&self.path.join(name)).as_ref() != Some(identity) {
-                let written = self.write_durably(name, toml::to_string(identity)?.as_bytes());
-                // While one of the two identity files is intact, a full disk must not keep the node from serving reads.
-                if Identity::read(&self.path).is_none() {
-                    written?;
-                }
+            let written = identity.save_as(&self.path, name);
+            // While one of the two identity files is intact, a full disk must not keep the node from serving reads.
+            if Identity::read(&self.path).is_none() {
+                written?;
             }
         }
         Ok(())

@@ -1,23 +1,30 @@
 //! The files that record which node owns a data folder, and the folder's format.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::Path;
+use std::sync::Mutex;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, ensure};
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
+use liana_model::format::{Format, Formats};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The version of the data folder's format. A node refuses a folder that has any other version.
-const FORMAT: u32 = 6;
+use crate::metrics::lock;
+
 /// There are two copies, so that a damaged one can be restored from the other.
 pub const FILES: [&str; 2] = ["identity.toml", "identity-copy.toml"];
 
+/// Each of a leader's workers, and the main thread, may raise the format at the same moment.
+static RAISING_FORMAT: Mutex<()> = Mutex::new(());
+
 /// The contents of an identity file.
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Identity {
-    format: u32,
+    /// The folder holds nothing of a newer format. Every release must keep this field, so that the others can refuse it.
+    pub format: Format,
     pub cluster: String,
     pub node: String,
     /// The [fingerprint](Topology::fingerprint) of the cluster's first placement of shards.
@@ -28,15 +35,20 @@ pub struct Identity {
 
 impl Identity {
     pub fn new(topology: &Topology, me: NodeId) -> Identity {
-        let mut identity = Identity {
-            format: FORMAT,
+        let identity = Identity {
+            format: topology.format(),
             cluster: topology.spec().id.clone(),
             node: topology.node(me).name.clone(),
             layout: format!("{:016x}", topology.fingerprint()),
             checksum: String::new(),
         };
-        identity.checksum = identity.compute_checksum();
-        identity
+        identity.with_format(topology.format())
+    }
+
+    pub fn with_format(mut self, format: Format) -> Identity {
+        self.format = format;
+        self.checksum = self.compute_checksum();
+        self
     }
 
     fn compute_checksum(&self) -> String {
@@ -46,12 +58,37 @@ impl Identity {
         )
     }
 
-    /// Fails if the folder was written by a release with another format.
+    /// Fails if either file names a format that this program does not know.
     pub fn check_format(folder: &Path) -> Result<()> {
-        if let Some(format) = Identity::other_format(folder) {
-            bail!("{} is in format {format}, and this program reads format {FORMAT}", folder.display());
+        let mut formats = FILES.into_iter().filter_map(|name| Identity::format_in(&folder.join(name)));
+        formats.try_for_each(|format| Formats::KNOWN.check(format)).map_err(|unknown| {
+            anyhow!("{} {unknown}. Nothing was changed; run the release that wrote it", folder.display())
+        })
+    }
+
+    /// Durably records the format in both files, unless they record a newer one.
+    pub fn raise_format(folder: &Path, format: Format) -> io::Result<()> {
+        let _guard = lock(&RAISING_FORMAT);
+        let found =
+            Identity::read(folder).ok_or_else(|| io::Error::other("both identity files are damaged"))?;
+        if format > found.format {
+            tracing::info!(%format, "the data folder has a new format, so older releases will refuse it");
         }
-        Ok(())
+        let raised = found.clone().with_format(format.max(found.format));
+        FILES.into_iter().try_for_each(|name| raised.save_as(folder, name))
+    }
+
+    /// Writes one of the files durably, unless it already has this identity.
+    pub fn save_as(&self, folder: &Path, name: &str) -> io::Result<()> {
+        if Identity::read_file(&folder.join(name)).as_ref() == Some(self) {
+            return Ok(());
+        }
+        let mut file = File::create(folder.join(name))?;
+        file.write_all(toml::to_string(self).map_err(io::Error::other)?.as_bytes())?;
+        file.sync_all()?;
+        File::open(folder)?.sync_all()?;
+        // The folder itself may be new.
+        File::open(folder.join(".."))?.sync_all()
     }
 
     /// Fails unless this identity, which was found in the folder, is the node's own.
@@ -74,23 +111,26 @@ impl Identity {
         Ok(())
     }
 
-    /// Returns the format number of an identity that another release wrote. Its other fields may mean nothing to us.
-    fn other_format(folder: &Path) -> Option<i64> {
-        let mut table: toml::Table = fs::read_to_string(folder.join(FILES[0])).ok()?.parse().ok()?;
-        let format = table.insert("format".into(), FORMAT.into())?.as_integer()?;
-        // If the checksum is right once the number has been set to ours, then the number itself was damaged.
-        let is_ours =
-            table.try_into().is_ok_and(|repaired: Identity| repaired.checksum == repaired.compute_checksum());
-        if format == i64::from(FORMAT) || is_ours { None } else { Some(format) }
+    /// Returns the format that a file names, even if another release wrote it and its other fields mean nothing to us.
+    fn format_in(file: &Path) -> Option<Format> {
+        let table: toml::Table = fs::read_to_string(file).ok()?.parse().ok()?;
+        let named: Format = table.get("format")?.clone().try_into().ok()?;
+        let Ok(identity) = table.try_into::<Identity>() else { return Some(named) };
+        // If the checksum is right for another number, then the number itself was damaged.
+        let fits_checksum =
+            |format: &Format| identity.clone().with_format(*format).checksum == identity.checksum;
+        Some((0..=u8::MAX).map(Format).find(fits_checksum).unwrap_or(named))
     }
 
-    /// Returns the identity from the first intact file.
+    /// Returns the identity from an intact file. A crash can leave the two with different formats, and then the newer
+    /// one counts.
     pub fn read(folder: &Path) -> Option<Identity> {
-        FILES.into_iter().find_map(|name| Identity::read_file(&folder.join(name)))
+        let intact = FILES.into_iter().rev().filter_map(|name| Identity::read_file(&folder.join(name)));
+        intact.max_by_key(|identity| identity.format)
     }
 
     /// Returns `None` if the file is missing or damaged.
-    pub fn read_file(file: &Path) -> Option<Identity> {
+    fn read_file(file: &Path) -> Option<Identity> {
         let identity: Identity = toml::from_str(&fs::read_to_string(file).ok()?).ok()?;
         (identity.checksum == identity.compute_checksum()).then_some(identity)
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! DATA/
-//!   identity.toml, identity-copy.toml   which node of which cluster owns the folder     identity
+//!   identity.toml, identity-copy.toml   the folder's node, cluster and format           identity
 //!   shape.toml                          the newest cluster config that the node knows   data_folder
 //!   synced-1, synced-2                  how far the store has been synced               synced_position
 //!   compacted                           when the last full compaction began             rocks::full_compaction

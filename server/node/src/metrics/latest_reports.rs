@@ -6,6 +6,7 @@ use std::sync::Mutex;
 
 use liana_health::Report;
 use liana_model::cluster::{Role, Topology};
+use liana_model::format::Formats;
 use liana_model::{Millis, NodeId};
 use liana_protocol::peer::Connections;
 use prometheus::{GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry};
@@ -53,10 +54,16 @@ impl LatestReports {
         }
     }
 
-    /// Adds the node's name and the number of shards to what the tier's logic has reported, and publishes the result.
+    /// Adds the node's name, its formats and the number of shards to what the tier's logic has reported, and publishes the result.
     pub fn publish_report(&self, topology: &Topology, me: NodeId, report: Report) {
         let node = topology.node(me);
-        let report = Report { node: node.name.clone(), shards: topology.shards().len(), ..report };
+        let report = Report {
+            node: node.name.clone(),
+            shards: topology.shards().len(),
+            format: topology.format(),
+            known_formats: Formats::KNOWN,
+            ..report
+        };
         lock(&self.reports).insert(node.role.as_str(), (clock::now().steady, report));
     }
 

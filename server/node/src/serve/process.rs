@@ -107,7 +107,7 @@ async fn supervise(
     tokio::spawn(announce_when_ready(context.clone(), standalone));
 
     let result = tokio::select! {
-        () = wait_for_shutdown(context, folder, signals) => Ok(()),
+        stopped = wait_for_shutdown(context, folder, signals) => stopped,
         failed = http::serve(http, context, has_follower.then_some(acceptor)) => failed.context("serving HTTP"),
         Some(ended) = running.join_next() => ended?,
     };
@@ -134,16 +134,21 @@ async fn run_tier(
 
 /// Waits for a signal or for the node's removal from the cluster, and then for a graceful shutdown. A further signal
 /// cuts the shutdown short.
-async fn wait_for_shutdown(context: &NodeContext, folder: &DataFolder, mut signals: StopSignals) {
+async fn wait_for_shutdown(
+    context: &NodeContext,
+    folder: &DataFolder,
+    mut signals: StopSignals,
+) -> Result<()> {
     tokio::select! {
         () = signals.next() => {}
-        () = context.lifecycle.save_configs_until_removed(context.me, folder) => {}
+        removed = context.lifecycle.save_configs_until_removed(context.me, folder) => removed?,
     }
     tracing::info!("stopping; a further signal stops the node at once");
     tokio::select! {
         () = context.lifecycle.leave(&context.metrics) => {}
         () = signals.next() => {}
     }
+    Ok(())
 }
 
 async fn announce_when_ready(context: NodeContext, standalone: Option<StandaloneAddresses>) {

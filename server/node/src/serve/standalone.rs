@@ -9,6 +9,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use liana_model::NodeId;
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role, Survive, Topology};
+use liana_model::format::Formats;
 use liana_security::{Identity, KeyFolder};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -54,6 +55,7 @@ pub fn serve_standalone(
     follower.cluster_client = Some(address_of(&cluster)?);
     let topology = Topology::new(ClusterSpec {
         id,
+        format: DataFolder::format(&options.data).unwrap_or(Formats::KNOWN.newest),
         survive: Survive::Nothing,
         shards: SHARDS,
         copies: 1,

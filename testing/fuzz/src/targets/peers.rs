@@ -77,7 +77,7 @@ fn do_normal_work(random: &mut SmallRng, harness: &mut Harness) {
 fn check_mutated_handshake(random: &mut SmallRng, harness: &Harness) {
     let mut line = Hello::new(&harness.topology, 0).line(&harness.topology, 1).into_bytes();
     mutate_bytes(random, &mut line);
-    assert_ne!(Hello::new(&harness.topology, 1).check(&harness.topology, &line), Ok(1));
+    assert_ne!(Hello::new(&harness.topology, 1).check(&harness.topology, &line).map(|(peer, _)| peer), Ok(1));
 }
 
 impl Samples {

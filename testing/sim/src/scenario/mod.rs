@@ -12,6 +12,7 @@
 //! | `failover` | A trial in which one node or region is lost, and writes must resume |
 //! | `partition_after_faults` | A trial in which a region is cut off before it has caught up |
 //! | `reconfiguration` | A trial in which the `operator` changes the cluster config |
+//! | `upgrade` | A trial in which nodes change their release, and an operator finalises a new format |
 //! | `damage` | The trials of `liana-sim --damage` |
 
 mod commands;
@@ -29,6 +30,7 @@ mod setup;
 mod state;
 mod totals;
 mod traffic;
+mod upgrade;
 
 pub use damage::simulate_damage;
 pub use operator::{Operator, add_node};

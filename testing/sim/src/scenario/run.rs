@@ -3,11 +3,12 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use liana_model::cluster::Role;
+use liana_model::format::Formats;
 
 use super::state::Scenario;
 use super::totals::Totals;
 use super::traffic::Traffic;
-use super::{failover, partition_after_faults, random_faults, reconfiguration, setup};
+use super::{failover, partition_after_faults, random_faults, reconfiguration, setup, upgrade};
 use crate::clients::{Expectations, Read};
 use crate::cluster::{Cluster, REPLY_TIMEOUT};
 use crate::random::Random;
@@ -40,6 +41,7 @@ pub(super) fn run_scenario(seed: u64, trace: bool, trials: fn(&mut Scenario) -> 
         random,
         totals: Totals::default(),
         operator: None,
+        upgrader: None,
         minority_damage: None,
     };
     let outcome = catch_unwind(AssertUnwindSafe(|| trials(&mut scenario))).unwrap_or_else(|panic| {
@@ -75,8 +77,13 @@ impl Scenario {
             partition_after_faults::run(self)?;
             self.heal_and_check()?;
         }
+        if self.cluster.world.topology().format() < Formats::KNOWN.newest {
+            self.run_without_faults()?;
+            upgrade::run(self)?;
+        }
         self.run_without_faults()?;
-        self.check_final_state()
+        self.check_final_state()?;
+        upgrade::check_feed_rows(&self.cluster)
     }
 
     /// Runs for up to a second, in which every command must succeed.

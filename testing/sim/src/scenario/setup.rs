@@ -3,6 +3,7 @@
 
 use liana_follower::{StreamPolicy, UnsubscribePolicy};
 use liana_model::cluster::{ClusterSpec, Survive};
+use liana_model::format::Formats;
 
 use crate::random::Random;
 use crate::time::MS;
@@ -45,6 +46,10 @@ pub fn draw(random: &mut Random) -> Setup {
     setup.leader.purge_links_per_tick = random.pick(&[3, 10, 40, 1000]);
     setup.leader.store.feed.bytes = random.pick(&[0, 2 << 10, 16 << 10, 256 << 20, 256 << 20, 256 << 20]);
     setup.leader.store.feed.age = random.pick(&[3000, 86_400_000, 86_400_000]);
+    if random.one_in(4) {
+        setup.spec.format = Formats::PREVIOUS.newest;
+        setup.leader.store.formats = Formats::PREVIOUS;
+    }
     setup
 }
 

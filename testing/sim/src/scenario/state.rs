@@ -4,6 +4,7 @@ use super::damage::minority_damage::MinorityDamage;
 use super::operator::Operator;
 use super::totals::Totals;
 use super::traffic::Traffic;
+use super::upgrade::Upgrader;
 use crate::cluster::Cluster;
 use crate::random::Random;
 use crate::time::{MS, Micros};
@@ -20,6 +21,8 @@ pub struct Scenario {
     pub totals: Totals,
     /// Present while the cluster config is being changed.
     pub operator: Option<Operator>,
+    /// Present while the nodes are being upgraded.
+    pub upgrader: Option<Upgrader>,
     /// Present while disks are being damaged at random times.
     pub minority_damage: Option<MinorityDamage>,
 }
@@ -28,11 +31,14 @@ impl Scenario {
     /// Lets time pass, with traffic and any other background activity.
     pub fn run_for(&mut self, time: Micros) -> Checked {
         let end = self.cluster.world.now() + time;
-        while (self.operator.is_some() || self.minority_damage.is_some())
+        while (self.operator.is_some() || self.upgrader.is_some() || self.minority_damage.is_some())
             && self.cluster.world.now() + POLL_INTERVAL < end
         {
             if let Some(operator) = &mut self.operator {
                 operator.act(&mut self.cluster)?;
+            }
+            if let Some(upgrader) = &mut self.upgrader {
+                upgrader.act(&mut self.cluster)?;
             }
             if let Some(minority_damage) = &mut self.minority_damage {
                 minority_damage.act(&mut self.cluster, &mut self.totals)?;

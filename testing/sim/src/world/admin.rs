@@ -75,7 +75,14 @@ impl World {
     fn report(&self, node: NodeId) -> Result<Report, String> {
         let now = self.clocks(node);
         let shards = self.topology().shards().len();
-        let report = Report { shards, has_history: true, ..Report::default() };
+        let format = self.config_at(node).map(|config| config.format()).unwrap_or_default();
+        let report = Report {
+            shards,
+            format,
+            known_formats: self.release(node),
+            has_history: true,
+            ..Report::default()
+        };
         match self.machine(node).process.as_ref().ok_or("does not answer")? {
             Process::Leader(process) => Ok(Report {
                 replicas: process.leaders().flat_map(|worker| worker.report(now)).collect(),

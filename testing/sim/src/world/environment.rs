@@ -10,6 +10,7 @@ use std::sync::Arc;
 use liana_leader::ReadBatch;
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
+use liana_model::format::{Format, Formats};
 use liana_protocol::peer::{ConnectionEvent, Message};
 
 use super::event_queue::EventQueue;
@@ -38,10 +39,10 @@ pub struct Packet {
 }
 
 pub enum Payload {
-    /// The dialer's half of the handshake.
-    Hello,
-    /// The acceptor's half of the handshake.
-    Welcome,
+    /// The dialer's half of the handshake, with the formats that it may speak.
+    Hello(Formats),
+    /// The acceptor's half of the handshake, with the format that both agree on.
+    Welcome(Format),
     Data(Vec<u8>),
     Close,
 }
@@ -169,12 +170,12 @@ impl Environment {
     }
 
     /// Opens a connection. No packet arrives on it until TCP's handshake has taken a round trip.
-    pub fn dial(&mut self, from: NodeId, to: NodeId) -> ConnectionId {
+    pub fn dial(&mut self, from: NodeId, to: NodeId, formats: Formats) -> ConnectionId {
         let connection = self.connections.len();
         let handshake_ends = self.now() + 2 * self.latency(from, to);
         self.connections.push(TcpConnection { last_arrival: [handshake_ends; 2], broken: false });
         if !self.blocked_paths.contains(&(from, to)) {
-            self.send(Packet { connection, from, to, payload: Payload::Hello });
+            self.send(Packet { connection, from, to, payload: Payload::Hello(formats) });
         }
         connection
     }

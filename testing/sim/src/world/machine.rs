@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use liana_leader::Leader;
 use liana_model::cluster::{Role, Topology};
+use liana_model::format::Formats;
 use liana_model::{NodeId, Now};
 use liana_store::StartMode;
 use liana_store::engine::{DiskError, MemoryEngine};
@@ -39,6 +40,8 @@ pub struct Machine {
     pub config_file: Arc<Topology>,
     /// Whether the machine is gone for good, and never starts again.
     pub is_destroyed: bool,
+    /// The formats that the installed program knows.
+    pub release: Formats,
     pub disk: Arc<MemoryEngine>,
     pub latencies: Latencies,
     /// How many microseconds the wall clock is ahead of the true time.
@@ -62,13 +65,14 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(me: NodeId, config_file: Arc<Topology>, latencies: Latencies) -> Machine {
+    pub fn new(me: NodeId, config_file: Arc<Topology>, setup: &Setup) -> Machine {
         Machine {
             me,
             config_file,
             is_destroyed: false,
             disk: Arc::default(),
-            latencies,
+            release: setup.leader.store.formats,
+            latencies: setup.latencies,
             skew: 0,
             incarnation: 0,
             process: None,
@@ -98,6 +102,10 @@ impl Machine {
     /// Starts the process. A leader that cannot write to its disk starts read-only instead, as the real one
     /// does.
     pub fn start(&mut self, mode: StartMode, setup: &Setup, environment: &mut Environment) -> Checked {
+        if !self.release.contains(self.disk.format().max(self.config_file.format())) {
+            environment.trace(self.me, format_args!("refuses its data folder"));
+            return Ok(());
+        }
         environment.trace(self.me, format_args!("starts, {mode:?}"));
         let topology = self.config_file.clone();
         let nonce = environment.random.in_range(..);
@@ -107,7 +115,7 @@ impl Machine {
         self.powered = true;
         self.paused = false;
         self.read_only = mode == StartMode::ReadOnly;
-        self.transport = Transport::new(self.me);
+        self.transport = Transport::new(self.me).knowing(self.release);
         environment.reports.record_start(self.me);
         self.process = Some(match topology.node(self.me).role {
             Role::Follower => {
@@ -117,6 +125,7 @@ impl Machine {
             Role::Leader => {
                 let mut settings = setup.leader;
                 settings.store.start = mode;
+                settings.store.formats = self.release;
                 match LeaderProcess::open(&self.disk, topology, (self.me, setup.workers), nonce, settings) {
                     Ok(process) => Process::Leader(Box::new(process)),
                     Err(DiskError::Failed(_)) if !self.read_only => {
@@ -191,6 +200,11 @@ impl Machine {
         let Some(process) = &mut self.process else { return Ok(false) };
         let is_tick = std::mem::take(&mut self.tick_due);
         let (tick_period, is_busy) = match process {
+            Process::Follower(process)
+                if !self.release.contains(process.dispatcher.mux.topology().format()) =>
+            {
+                return Ok(self.stop_as_outdated(environment));
+            }
             Process::Follower(process) => {
                 self.config_file = process.dispatcher.mux.topology().clone();
                 (liana_follower::TICK, process.iterate(is_tick, now, &mut self.transport, environment))
@@ -211,6 +225,12 @@ impl Machine {
                         self.start(StartMode::ReadOnly, setup, environment)?;
                         return Ok(false);
                     }
+                    Err(DiskError::Invalid(reason))
+                        if self.release != Formats::KNOWN
+                            && reason.starts_with("the cluster is in format") =>
+                    {
+                        return Ok(self.stop_as_outdated(environment));
+                    }
                     Err(error) => violated!(Promise::NoCrash, "node {}: {error}", self.me),
                 }
             }
@@ -226,6 +246,13 @@ impl Machine {
             environment.queue.after(delay, Event::Iteration(self.me));
         }
         Ok(true)
+    }
+
+    /// Ends a process that has learned of a format which it does not know. Returns false, for [`Machine::iterate`].
+    fn stop_as_outdated(&mut self, environment: &mut Environment) -> bool {
+        environment.trace(self.me, format_args!("stops, because it does not know the cluster's format"));
+        self.kill(environment);
+        false
     }
 
     fn schedule_disk_work(&self, operations: Vec<DiskWork>, environment: &mut Environment) {

@@ -22,6 +22,7 @@ mod faults;
 mod follower;
 mod leader;
 mod machine;
+mod releases;
 mod reported_watermarks;
 mod setup;
 mod state;

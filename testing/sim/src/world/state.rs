@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use liana_follower::ClientId;
 use liana_model::cluster::{Role, Topology};
+use liana_model::format::Format;
 use liana_model::{NodeId, Now, RegionId, ShardId};
 use liana_protocol::peer::Message;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -28,6 +29,8 @@ pub struct World {
     pub voters_ever: Vec<BTreeSet<NodeId>>,
     /// The lowest and the highest offset that any wall clock has had, in microseconds.
     pub(super) skew_range: (i64, i64),
+    /// The newest format that an operator has asked for.
+    pub(super) allowed_format: Format,
     /// A hash of every packet's bytes and time of arrival. Two runs that differ at all differ in this hash.
     pub fingerprint: u64,
     /// How many iterations the nodes have run.
@@ -44,6 +47,7 @@ impl World {
             machines: Vec::new(),
             voters_ever: vec![BTreeSet::new(); topology.shards().len()],
             skew_range: (0, 0),
+            allowed_format: topology.format(),
             fingerprint: 0,
             iterations: 0,
         };
@@ -54,7 +58,7 @@ impl World {
     /// Records the newest cluster config. Each new node in it gets a machine, which is not started.
     fn adopt_config(&mut self, topology: Arc<Topology>) {
         let new = self.machines.len() as NodeId..topology.nodes().len() as NodeId;
-        self.machines.extend(new.map(|me| Machine::new(me, topology.clone(), self.setup.latencies)));
+        self.machines.extend(new.map(|me| Machine::new(me, topology.clone(), &self.setup)));
         for (shard, voters) in topology.shards().zip(&mut self.voters_ever) {
             voters.extend(&topology.group(shard).voters);
         }

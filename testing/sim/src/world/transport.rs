@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
+use liana_model::format::{Format, Formats};
 use liana_protocol::peer::timing::{HANDSHAKE_TIMEOUT, PING_AFTER, REDIAL_AFTER, SILENCE_TIMEOUT};
 use liana_protocol::peer::{self, ConnectionEvent, Connections, Message};
 
@@ -23,6 +24,8 @@ struct Endpoint {
     is_dialer: bool,
     /// Whether the handshake is complete.
     is_established: bool,
+    /// The newest format that both ends may speak, once the handshake is complete.
+    format: Format,
     /// The start of a message whose end has not arrived.
     input: Vec<u8>,
     opened_at: Micros,
@@ -33,6 +36,8 @@ struct Endpoint {
 #[derive(Default)]
 pub struct Transport {
     me: NodeId,
+    /// The formats that the process may speak.
+    formats: Formats,
     /// By the peer's node id.
     endpoints: Vec<Option<Endpoint>>,
     /// The earliest time at which each peer may be dialled again.
@@ -44,11 +49,12 @@ pub struct Transport {
 }
 
 impl Endpoint {
-    fn new(connection: ConnectionId, is_dialer: bool, now: Micros) -> Endpoint {
+    fn new(connection: ConnectionId, is_dialer: bool, format: Format, now: Micros) -> Endpoint {
         Endpoint {
             connection,
             is_dialer,
             is_established: !is_dialer,
+            format,
             input: Vec::new(),
             opened_at: now,
             heard_at: now,
@@ -62,6 +68,11 @@ impl Transport {
         Transport { me, ..Transport::default() }
     }
 
+    /// Sets the formats that the process's program knows.
+    pub fn knowing(self, formats: Formats) -> Transport {
+        Transport { formats, ..self }
+    }
+
     pub fn connections(&self) -> impl Iterator<Item = (NodeId, ConnectionId)> + '_ {
         (0..).zip(&self.endpoints).filter_map(|(peer, endpoint)| Some((peer, endpoint.as_ref()?.connection)))
     }
@@ -69,18 +80,30 @@ impl Transport {
     /// Turns the packets in the inbox into events. A node that is not in `topology` may not connect.
     pub fn receive(&mut self, topology: &Topology, environment: &mut Environment) {
         self.endpoints.resize_with(environment.topology.nodes().len(), || None);
+        self.adopt_format(topology.format(), environment);
         let mut inbox = std::mem::take(&mut self.inbox);
         for packet in inbox.drain(..) {
             let known =
                 usize::from(packet.from) < topology.nodes().len() && !topology.is_removed(packet.from);
             match packet.payload {
-                Payload::Hello if !known => {
+                Payload::Hello(_) if !known => {
                     self.post(packet.connection, packet.from, Payload::Close, environment)
                 }
                 _ => self.handle_packet(packet, environment),
             }
         }
         self.inbox = inbox;
+    }
+
+    /// Closes the connections to the peers that do not know the cluster's format.
+    fn adopt_format(&mut self, in_use: Format, environment: &mut Environment) {
+        self.formats = self.formats.since(in_use);
+        for peer in 0..self.endpoints.len() as NodeId {
+            let endpoint = self.endpoints[usize::from(peer)].as_ref();
+            if endpoint.is_some_and(|endpoint| endpoint.is_established && endpoint.format < in_use) {
+                self.close(peer, environment);
+            }
+        }
     }
 
     /// Closes the connections that have been silent for too long, and pings the idle ones.
@@ -134,7 +157,7 @@ impl Transport {
         if is_unconnected && self.next_dial.get(&peer).is_none_or(|&at| now >= at) {
             self.next_dial.insert(peer, now + REDIAL_AFTER * MS);
             self.endpoints[usize::from(peer)] =
-                Some(Endpoint::new(environment.dial(self.me, peer), true, now));
+                Some(Endpoint::new(environment.dial(self.me, peer, self.formats), true, Format::FIRST, now));
         }
     }
 
@@ -151,8 +174,15 @@ impl Transport {
         let endpoint =
             self.endpoints[usize::from(from)].as_mut().filter(|endpoint| endpoint.connection == connection);
         match (payload, endpoint) {
-            (Payload::Hello, _) => self.accept(connection, from, environment),
-            (Payload::Welcome, Some(endpoint)) => {
+            (Payload::Hello(theirs), _) => match self.formats.agree(theirs) {
+                Some(format) => self.accept(connection, from, format, environment),
+                None => self.post(connection, from, Payload::Close, environment),
+            },
+            (Payload::Welcome(format), Some(_)) if !self.formats.contains(format) => {
+                self.close(from, environment)
+            }
+            (Payload::Welcome(format), Some(endpoint)) => {
+                endpoint.format = format;
                 endpoint.is_established = true;
                 endpoint.heard_at = environment.now();
                 self.announce_up(from, environment);
@@ -174,7 +204,13 @@ impl Transport {
 
     /// Accepts an incoming connection, unless the existing one must stay. If two nodes dial each other at
     /// once, the connection that the lower node id dialled wins.
-    fn accept(&mut self, connection: ConnectionId, peer: NodeId, environment: &mut Environment) {
+    fn accept(
+        &mut self,
+        connection: ConnectionId,
+        peer: NodeId,
+        format: Format,
+        environment: &mut Environment,
+    ) {
         let wins = |own: &Endpoint| {
             own.is_dialer && self.me < peer && environment.now() - own.opened_at < SILENCE_TIMEOUT * MS
         };
@@ -187,8 +223,8 @@ impl Transport {
             return;
         }
         self.close(peer, environment);
-        self.endpoints[usize::from(peer)] = Some(Endpoint::new(connection, false, environment.now()));
-        self.post(connection, peer, Payload::Welcome, environment);
+        self.endpoints[usize::from(peer)] = Some(Endpoint::new(connection, false, format, environment.now()));
+        self.post(connection, peer, Payload::Welcome(format), environment);
         self.announce_up(peer, environment);
     }
 

@@ -10,7 +10,7 @@
 //!
 //! `liana reconfigure resume` runs only the second phase.
 
-mod reconciler;
+pub(crate) mod reconciler;
 mod request;
 
 use anyhow::{Context, Result, ensure};

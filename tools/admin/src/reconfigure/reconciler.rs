@@ -54,7 +54,7 @@ impl<'a> Reconciler<'a> {
     }
 
     /// Afterwards the cluster has a config with the epoch of `next`: either `next`, or another operator's.
-    async fn propose(&mut self, next: &Topology) -> Result<()> {
+    pub async fn propose(&mut self, next: &Topology) -> Result<()> {
         match self.client.call::<Value>(cmd("CONFIG.SET").arg(next.encode())).await {
             Ok(_) | Err(Error::Conflict(_)) => self.known_epoch = next.epoch(),
             Err(error) => return Err(error.into()),

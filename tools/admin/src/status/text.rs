@@ -25,6 +25,7 @@ pub fn render(status: &Status, every_node: bool) -> String {
     sections.extend(damage(status));
     sections.extend(purges(status));
     sections.extend(shards(status));
+    sections.extend(status.upgrade.summary());
     if status.problems.is_empty() {
         sections.push("The cluster is healthy.".into());
     } else {

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role, Survive};
+use liana_model::format::{Format, Formats};
 
 /// How a cluster divides and replicates its data.
 #[derive(Debug, clap::Args)]
@@ -27,6 +28,14 @@ pub struct ReplicationArgs {
     /// figures]
     #[arg(long, value_name = "FILE")]
     rtt: Option<PathBuf>,
+    /// The format of a new cluster. An older one lets an older release run it too [default: the newest]
+    #[arg(long, value_name = "N", value_parser = parse_format)]
+    format: Option<Format>,
+}
+
+fn parse_format(text: &str) -> Result<Format, String> {
+    let format = text.parse().ok().map(Format).filter(|&format| Formats::KNOWN.contains(format));
+    format.ok_or_else(|| format!("this program knows only {}", Formats::KNOWN.in_words()))
 }
 
 fn parse_survive(word: &str) -> Result<Survive, &'static str> {
@@ -59,6 +68,7 @@ impl ReplicationArgs {
         let leaders = nodes.iter().filter(|node| node.role == Role::Leader).count();
         let cluster = ClusterSpec {
             id: format!("{:016x}", rand::random::<u64>()),
+            format: self.format.unwrap_or(Formats::KNOWN.newest),
             survive: self.survive(regions.len()),
             shards: self.shards.unwrap_or_else(|| default_shards(regions.len(), leaders)),
             copies: self.copies.into(),

@@ -6,7 +6,7 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::process::CommandExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
@@ -36,7 +36,11 @@ struct Node {
     name: String,
     role: Role,
     folder: PathBuf,
-    command: Command,
+    program: PathBuf,
+    /// The node's arguments and environment, from which each start makes its own command.
+    template: Command,
+    /// A handle to the lock of the cluster's folder, which the process holds as its standard input.
+    lock: File,
     /// The process, until it is reaped. Its pid cannot be reused before then, so it is safe to signal.
     child: Option<Child>,
     /// The process runs only while it is neither paused by the operator nor stopped by a schedule.
@@ -66,10 +70,9 @@ impl Processes {
                 cluster.changes.as_ref().is_some_and(|changes| self.nodes.len() >= changes.first_nodes);
             let node_folder = folder.node_folder(name);
             let file = if is_added { folder.updated_cluster_file() } else { folder.cluster_file() };
-            let mut command = Command::new(std::env::current_exe()?);
+            let mut command = Command::new("liana");
             command.arg("serve").arg("--cluster").arg(file).args(["--node", name]);
             command.arg("--data").arg(node_folder.join("data")).args(flags(*role));
-            command.stdin(folder.share_lock()?).process_group(self.watchdog.id() as i32);
             if let (Some(slow_disk), Role::Leader) = (&self.slow_disk, role) {
                 slow_disk.attach(&mut command, &node_folder)?;
             }
@@ -77,7 +80,9 @@ impl Processes {
                 name: name.clone(),
                 role: *role,
                 folder: node_folder,
-                command,
+                program: std::env::current_exe()?,
+                template: command,
+                lock: folder.share_lock()?,
                 child: None,
                 paused: false,
                 stalled: false,
@@ -90,11 +95,17 @@ impl Processes {
         (0..self.nodes.len()).collect()
     }
 
+    /// Chooses the program that the nodes run from their next start.
+    pub fn set_program(&mut self, target: &NodeSet, program: &Path) {
+        target.iter().for_each(|&index| self.nodes[index].program = program.into());
+    }
+
     pub fn start(&mut self, target: &NodeSet) -> Result<()> {
         for &index in target {
             let node = &mut self.nodes[index];
             if node.child.is_none() {
-                node.start().with_context(|| format!("cannot start {}", node.name))?;
+                node.start(self.watchdog.id() as i32)
+                    .with_context(|| format!("cannot start {}", node.name))?;
             }
         }
         Ok(())
@@ -196,12 +207,15 @@ impl Drop for Processes {
 }
 
 impl Node {
-    fn start(&mut self) -> io::Result<()> {
+    fn start(&mut self, process_group: i32) -> io::Result<()> {
         self.paused = false;
         self.stalled = false;
         fs::create_dir_all(self.folder.join("data"))?;
         let log = File::options().create(true).append(true).open(self.folder.join("log"))?;
-        let child = self.child.insert(self.command.stdout(log.try_clone()?).stderr(log).spawn()?);
+        let mut command = Command::new(&self.program);
+        command.args(self.template.get_args()).stdin(self.lock.try_clone()?).process_group(process_group);
+        command.envs(self.template.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        let child = self.child.insert(command.stdout(log.try_clone()?).stderr(log).spawn()?);
         // The rename makes sure that no reader sees a partly written pid.
         let temporary = self.folder.join("pid.new");
         fs::write(&temporary, format!("{}\n", child.id()))?;

@@ -63,7 +63,13 @@ impl RunningCluster<'_> {
         self.report_exits()?;
         match action {
             Action::Kill { target } => self.processes.kill(&self.target(target)?),
-            Action::Start { target } => self.processes.start(&self.target(target)?)?,
+            Action::Start { target, program } => {
+                let target = self.target(target)?;
+                if let Some(program) = program {
+                    self.processes.set_program(&target, program);
+                }
+                self.processes.start(&target)?
+            }
             Action::Pause { target } => self.processes.pause(&self.target(target)?)?,
             Action::Resume { target } => self.processes.resume(&self.target(target)?),
             Action::Isolate { target } => {

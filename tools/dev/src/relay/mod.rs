@@ -90,7 +90,7 @@ impl Relay {
         Some(())
     }
 
-    /// Returns the indexes of the two nodes that the line `LIANA/N CLUSTER FROM TO ...` names.
+    /// Returns the indexes of the two nodes that the line `LIANA/FORMATS CLUSTER FROM TO ...` names.
     fn parse_endpoints(&self, greeting: &[u8]) -> Option<(usize, usize)> {
         let line = greeting.split(|byte| *byte == b'\n').next()?;
         let index_of = |name| self.cluster.borrow().nodes.iter().position(|node| node.name == name);

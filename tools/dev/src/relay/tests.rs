@@ -29,6 +29,7 @@ impl Network {
         let node = |region, role| cluster_file::node(region, role, 1, String::new(), String::new());
         let peer_listen = Some(leader.local_addr().unwrap().to_string());
         let cluster = ClusterSpec {
+            format: Default::default(),
             changes: None,
             id: "test".into(),
             survive: Survive::Nothing,

@@ -112,7 +112,7 @@ impl Replica {
         };
         let bytes = chunks.iter().map(|rows| rows.bytes).sum();
         for rows in chunks {
-            let message = GroupMessage::Snapshot(transfer.next_chunk(rows, context.now));
+            let message = GroupMessage::Snapshot(transfer.next_chunk(rows, self.state.format(), context.now));
             context.connections.send(id.to, &Message::Group { shard: self.shard, message });
         }
         bytes

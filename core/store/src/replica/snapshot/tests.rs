@@ -46,7 +46,7 @@ impl Sender {
     fn send(&mut self, count: usize) -> Vec<SnapshotChunk> {
         let read = self.transfer.next_read(&**self.batch.engine(), LIVE, APPLIED_INDEX, count, 200);
         let chunks = read.run().unwrap().chunks.unwrap();
-        chunks.into_iter().map(|rows| self.transfer.next_chunk(rows, at(0))).collect()
+        chunks.into_iter().map(|rows| self.transfer.next_chunk(rows, Default::default(), at(0))).collect()
     }
 }
 

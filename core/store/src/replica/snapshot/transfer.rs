@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::raft::{PackedRows, SnapshotChunk, SnapshotOrder};
 
@@ -115,7 +116,7 @@ impl OutgoingSnapshot {
     }
 
     /// Numbers a chunk, and counts it as sent. The rows must start at the transfer's next key.
-    pub(super) fn next_chunk(&mut self, rows: ChunkRows, now: Now) -> SnapshotChunk {
+    pub(super) fn next_chunk(&mut self, rows: ChunkRows, format: Format, now: Now) -> SnapshotChunk {
         let number = self.chunks_acknowledged + self.chunks_in_flight();
         let first_key = std::mem::replace(&mut self.next_key, rows.next_key);
         self.in_flight.push_back(first_key.expect("nothing is read after the last chunk"));
@@ -124,6 +125,7 @@ impl OutgoingSnapshot {
         SnapshotChunk {
             transfer: self.id,
             history: self.order.history,
+            format,
             primary: self.primary,
             term: self.order.term,
             number,

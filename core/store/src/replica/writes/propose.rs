@@ -3,6 +3,7 @@
 use liana_model::Now;
 use liana_model::cluster::LogPosition;
 use liana_model::command::{Command, Outcome, Refusal};
+use liana_model::format::Format;
 
 use super::proposals::ProposalBatch;
 use crate::engine::{Result, decode};
@@ -86,10 +87,12 @@ impl Replica {
         mut batch: ProposalBatch,
         now: Now,
     ) -> std::result::Result<(), ProposalBatch> {
+        let format = self.format_for_entries();
         let Some(primary) = self.as_primary.as_mut().filter(|primary| primary.term == term) else {
             return Err(batch);
         };
         let payload = EntryPayload {
+            format,
             members: primary.next_members.take(),
             nonce: primary.nonce,
             previous_nonce: primary.previous_nonce,
@@ -116,6 +119,12 @@ impl Replica {
         self.evidence.note_proposal(position);
         self.proposals.note_appended(position, batch);
         Ok(())
+    }
+
+    /// A primary marks its entries with a new format once the operator has finalised it, and never before.
+    pub(crate) fn format_for_entries(&self) -> Format {
+        fail::fail_point!("format-begins-before-finalisation", |_| self.node.settings.formats.newest);
+        self.node.topology.format().max(self.format())
     }
 
     /// The batch never reached the log, so its senders may safely try again.

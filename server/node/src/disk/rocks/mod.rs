@@ -42,6 +42,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock, RwLockWriteGuard, Weak};
 
 use bytes::Bytes;
+use liana_model::format::Format;
 use liana_store::engine::{
     Batch, DiskError, Engine, RawKey, Read, Result, Space, StoreDamage, TableWriter, Visit,
 };
@@ -57,6 +58,7 @@ use self::keys::just_after;
 use self::online_repair::{MAX_REPAIRS, too_much_damage};
 use self::recovery::open;
 use self::snapshot::RocksSnapshot;
+use super::identity::Identity;
 use super::synced_position::SyncedPositionWriter;
 use crate::memory::StoreBudget;
 use crate::metrics::DiskMetrics;
@@ -265,6 +267,10 @@ impl Engine for RocksEngine {
             Ok(write_lock) => self.try_write_concurrently(&write_lock, batch, OnStall::GiveUp),
             Err(_) => Ok(false),
         }
+    }
+
+    fn raise_format(&self, format: Format) -> Result<()> {
+        Identity::raise_format(&self.data, format).map_err(io_failure)
     }
 
     fn table_writer(&self) -> Box<dyn TableWriter> {

@@ -18,6 +18,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 
 use bytes::Bytes;
+use liana_model::format::Format;
 use liana_store::engine::{
     Batch, DiskError, Engine, RawKey, Read, Result, Space, Table, TableFile, TableWriter, Visit,
 };
@@ -179,6 +180,10 @@ impl Engine for WriteQueue {
         state.tasks.push_back(Task::Write(batch));
         self.shared.changed.notify_all();
         Ok(())
+    }
+
+    fn raise_format(&self, format: Format) -> Result<()> {
+        self.shared.engine.raise_format(format)
     }
 
     fn table_writer(&self) -> Box<dyn TableWriter> {

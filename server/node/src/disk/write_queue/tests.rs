@@ -60,6 +60,10 @@ impl Read for StallingEngine {
 }
 
 impl Engine for StallingEngine {
+    fn raise_format(&self, _: liana_model::format::Format) -> Result<()> {
+        Ok(())
+    }
+
     fn write(&self, batch: Arc<Batch>) -> Result<()> {
         let _not_stalled = self.stall_lock.lock();
         self.engine.write(batch)

@@ -3,6 +3,7 @@
 
 use std::io;
 
+use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::buffer::discard;
 use liana_protocol::peer::{self, ConnectionEvent, Connections, Hello, Message};
@@ -19,6 +20,8 @@ pub struct Connection {
     pub peer: Option<NodeId>,
     pub dialled: bool,
     pub is_established: bool,
+    /// The newest format that both ends may speak, once the connection is established.
+    pub format: Format,
     /// The part of this end's greeting that has not been sent yet.
     pub greeting: Vec<u8>,
     pub input: Vec<u8>,
@@ -37,6 +40,7 @@ impl Connection {
             peer,
             dialled: peer.is_some(),
             is_established: false,
+            format: Format::FIRST,
             greeting: greeting.into(),
             input: Vec::new(),
             opened_at: now.steady,

@@ -81,7 +81,12 @@ impl Mesh {
         let connection = &mut self.connections[key];
         let Some(line) = connection.take_greeting() else { return Ok(()) };
         let expected = connection.peer;
-        let peer = self.hello.check(&self.topology, &line).map_err(|reason| self.refuse(reason))?;
+        if expected.is_none()
+            && let Some(refusal) = self.hello.refusal(&self.topology, &line)
+        {
+            connection.socket.write(refusal.as_bytes())?;
+        }
+        let (peer, format) = self.hello.check(&self.topology, &line).map_err(|reason| self.refuse(reason))?;
         let name = &self.topology.node(peer).name;
         if expected.is_some_and(|expected| expected != peer) {
             return Err(self.refuse(format!("{name} answered at another node's address")));
@@ -101,6 +106,7 @@ impl Mesh {
         }
         connection.peer = Some(peer);
         connection.is_established = true;
+        connection.format = format;
         connection.heard_at = now.steady;
         connection.pacer = Pacer::between(&self.topology, self.me, peer);
         self.by_peer.insert(peer, key);

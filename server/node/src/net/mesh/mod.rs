@@ -107,7 +107,18 @@ impl Mesh {
     pub fn adopt_config(&mut self, topology: &Arc<Topology>) {
         if topology.epoch() != self.topology.epoch() {
             self.topology = topology.clone();
+            self.close_outdated();
         }
+    }
+
+    /// Closes the connections to the nodes that do not know the cluster's format. There are none, unless a node was
+    /// rolled back while the upgrade was being finalised.
+    fn close_outdated(&mut self) {
+        let is_outdated =
+            |connection: &Connection| connection.is_established && connection.format < self.topology.format();
+        let outdated: Vec<_> =
+            self.by_peer.values().copied().filter(|&key| is_outdated(&self.connections[key])).collect();
+        outdated.into_iter().for_each(|key| self.close(key, "it does not know the cluster's format"));
     }
 
     pub fn established_connections(&self) -> usize {

@@ -1,0 +1,127 @@
+//! The version of everything that nodes store and send each other, which is what lets a cluster be upgraded while it
+//! serves.
+//!
+//! One number, the [`Format`], covers the data folder, the log's entries and the messages between nodes. A program
+//! knows a range of [`Formats`], and the cluster config names the one that is in use. A new program therefore goes on
+//! writing the old format, and can be rolled back, until the operator *finalises* the upgrade:
+//!
+//! 1. `liana upgrade finalize` checks that every node knows the new format, and commits a config that names it.
+//! 2. Each primary that adopts the config marks its next log entry with the format.
+//! 3. Every replica changes its behaviour when it applies that entry, so all of them change at the same index.
+//!
+//! A node records a format in its data folder before it stores anything of that format, so an older program can refuse
+//! the folder without opening it. `CONTRIBUTING.md` says how to add a format.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// The version of the data folder, the log's entries and the messages between nodes. It only ever rises in a cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Format(pub u8);
+
+impl Format {
+    /// The first format that was frozen. No release had a lower one.
+    pub const FIRST: Format = Format(8);
+    /// The change feed's rows hold versions and times as differences, which makes them shorter.
+    pub const COMPACT_FEED: Format = Format(9);
+}
+
+/// A cluster file that names no format, and a shard that has applied no entry, have the first.
+impl Default for Format {
+    fn default() -> Format {
+        Format::FIRST
+    }
+}
+
+/// A range of formats, with both of its ends. Its text is `8-9`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Formats {
+    /// The lowest format of the range.
+    pub oldest: Format,
+    /// The highest format of the range.
+    pub newest: Format,
+}
+
+impl Formats {
+    /// The formats that this program knows.
+    pub const KNOWN: Formats = if cfg!(feature = "previous-format") {
+        Formats::PREVIOUS
+    } else {
+        Formats { oldest: Format::FIRST, newest: Format::COMPACT_FEED }
+    };
+
+    /// The formats that the program knew before the newest was added. Upgrades are tested from these.
+    pub const PREVIOUS: Formats = Formats { oldest: Format::FIRST, newest: Format::FIRST };
+
+    /// Whether the format lies in the range.
+    pub const fn contains(self, format: Format) -> bool {
+        self.oldest.0 <= format.0 && format.0 <= self.newest.0
+    }
+
+    /// Fails unless a program that knows this range can use the format.
+    pub fn check(self, format: Format) -> Result<(), UnknownFormat> {
+        if self.contains(format) { Ok(()) } else { Err(UnknownFormat { format, known: self }) }
+    }
+
+    /// The part of the range that a node may still speak once its cluster uses `in_use`.
+    pub fn since(self, in_use: Format) -> Formats {
+        Formats { oldest: self.oldest.max(in_use), ..self }
+    }
+
+    /// The newest format that both ranges have.
+    pub fn agree(self, other: Formats) -> Option<Format> {
+        let newest = self.newest.min(other.newest);
+        (self.contains(newest) && other.contains(newest)).then_some(newest)
+    }
+
+    /// Parses the range's text.
+    pub fn parse(text: &str) -> Option<Formats> {
+        let (oldest, newest) = text.split_once('-')?;
+        Some(Formats { oldest: Format(oldest.parse().ok()?), newest: Format(newest.parse().ok()?) })
+    }
+
+    /// Names the range in a sentence, such as "format 8" or "formats 8 to 9".
+    pub fn in_words(self) -> String {
+        let Formats { oldest, newest } = self;
+        if oldest == newest { format!("format {newest}") } else { format!("formats {oldest} to {newest}") }
+    }
+}
+
+/// Something is in a format that the program does not know. The message lacks its subject.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("is in format {format}, and this program knows only {}", known.in_words())]
+pub struct UnknownFormat {
+    format: Format,
+    known: Formats,
+}
+
+impl fmt::Display for Format {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl fmt::Display for Formats {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}-{}", self.oldest, self.newest)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn range(text: &str) -> Formats {
+        Formats::parse(text).unwrap()
+    }
+
+    #[test]
+    fn two_nodes_agree_on_the_newest_format_that_both_may_speak() {
+        assert_eq!(range("8-9").agree(range("8-8")), Some(Format(8)));
+        assert_eq!(range("8-9").agree(range("9-10")), Some(Format(9)));
+        assert_eq!(range("8-9").since(Format(9)).agree(range("8-8")), None);
+        assert_eq!(range("8-8").since(Format(9)).agree(range("8-9")), None);
+    }
+}

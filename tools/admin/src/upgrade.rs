@@ -1,0 +1,156 @@
+//! `liana upgrade`: shows how far a rolling upgrade has come, and finalises it.
+//!
+//! Finalising is one change of the cluster config, which [`liana_model::format`] follows from there. The command keeps no
+//! state, so it may be interrupted, and running it again waits for what is left.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use liana_client::Client;
+use liana_health::UpgradeStatus;
+use liana_model::format::{Format, Formats};
+
+use crate::connect::runtime;
+use crate::poller::Poller;
+use crate::reconfigure::reconciler::Reconciler;
+use crate::table::table;
+use crate::{ConnectArgs, Nodes};
+
+/// `liana upgrade status` names this many nodes of each release, unless it is asked for all.
+const EXAMPLES: usize = 3;
+/// Each survey opens a connection to every node, and the nodes renew their reports about this often.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(400);
+
+/// The arguments of `liana upgrade`.
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    connect: ConnectArgs,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the format in use, which release each node runs, and whether a rollback is still possible
+    Status {
+        /// Print the status as JSON, which names every node
+        #[arg(long)]
+        json: bool,
+    },
+    /// Begin the newest format that this program knows, if every node knows it. This cannot be undone
+    #[command(alias = "finalise")]
+    Finalize {
+        /// Check every node, and change nothing
+        #[arg(long)]
+        dry_run: bool,
+        /// How long to wait until every node and replica has the new format
+        #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+        timeout: u64,
+    },
+}
+
+/// Prints the status, or returns once the whole cluster uses this program's newest format.
+pub fn run(Args { command, connect }: Args) -> Result<()> {
+    let format = Formats::KNOWN.newest;
+    match command {
+        Command::Status { json } => runtime()?.block_on(async {
+            let status = connect.discover_nodes().await?.status().await.upgrade;
+            println!("{}", if json { serde_json::to_string(&status)? } else { render(&status)? });
+            Ok(())
+        }),
+        Command::Finalize { dry_run, timeout } => connect.run(async |client| {
+            let Some(nodes) = commit_format(format, &client, &connect, dry_run).await? else { return Ok(()) };
+            await_format(format, &nodes, Duration::from_secs(timeout)).await
+        }),
+    }
+}
+
+/// Commits a config with the format, unless the cluster has one. Returns its nodes, or `None` after a dry run.
+async fn commit_format(
+    format: Format,
+    client: &Client,
+    connect: &ConnectArgs,
+    dry_run: bool,
+) -> Result<Option<Nodes>> {
+    let mut reconciler = Reconciler::new(client);
+    // The config is replaced by compare-and-set, so a node that is added meanwhile is checked in the next round.
+    loop {
+        let config = reconciler.fetch().await?;
+        Formats::KNOWN.check(config.format()).map_err(|unknown| anyhow::anyhow!("the cluster {unknown}"))?;
+        let nodes = connect.nodes_of(config.spec())?;
+        if config.format() == format {
+            println!("Format {format} is finalised.");
+            return Ok((!dry_run).then_some(nodes));
+        }
+        let obstacles = nodes.status().await.upgrade.obstacles(format);
+        ensure!(
+            obstacles.is_empty(),
+            "refused, and nothing has changed: {}. Run the new release on every node, or remove those that are gone",
+            obstacles.join("; ")
+        );
+        println!("All {} nodes know format {format}.", config.present_nodes().count());
+        if dry_run {
+            return Ok(None);
+        }
+        let proposed = reconciler.propose(&config.finalized(format)?).await;
+        proposed.context("the upgrade may have been finalised or not; run the command again")?;
+    }
+}
+
+async fn await_format(format: Format, nodes: &Nodes, timeout: Duration) -> Result<()> {
+    let began = Instant::now();
+    let mut poller = Poller::default();
+    loop {
+        let status = nodes.status().await;
+        let unfinished = status.upgrade.unfinished(format).join("; ");
+        if unfinished.is_empty() {
+            let (nodes, shards) = (status.nodes.len(), status.shards.len());
+            let seconds = began.elapsed().as_secs_f64();
+            println!("All {nodes} nodes and {shards} shards use format {format}, after {seconds:.1} s.");
+            return Ok(());
+        }
+        if began.elapsed() > timeout {
+            bail!("{unfinished}. They will follow by themselves once they are healthy; see liana status");
+        }
+        poller.wait(|| format!("Waiting for {unfinished}")).await;
+        tokio::time::sleep(SURVEY_INTERVAL).await;
+    }
+}
+
+fn render(status: &UpgradeStatus) -> Result<String> {
+    let format = status.format.context("no node answered over HTTP; see liana status")?;
+    let row = |version: &str, formats: String, nodes: &[String]| {
+        let mut examples = nodes[..nodes.len().min(EXAMPLES)].join(", ");
+        if nodes.len() > EXAMPLES {
+            examples += ", ...";
+        }
+        vec![version.to_owned(), formats, nodes.len().to_string(), examples]
+    };
+    let releases = status.releases.iter();
+    let releases =
+        releases.map(|release| row(&release.version, release.known_formats.to_string(), &release.nodes));
+    let unreachable =
+        (!status.unreachable.is_empty()).then(|| row("no answer", "-".into(), &status.unreachable));
+    let table = table(&["RELEASE", "FORMATS", "NODES", "NAMES"], releases.chain(unreachable));
+    Ok(format!("{table}\n\nFormat {format} is in use. {}", advice(status, format)))
+}
+
+fn advice(status: &UpgradeStatus, format: Format) -> String {
+    let newest = status.releases.iter().map(|release| release.known_formats.newest).fold(format, Format::max);
+    let rollback = format!("Any release that knows format {format} can still replace any node.");
+    if newest == format {
+        return match status.unfinished(format).join("; ") {
+            unfinished if unfinished.is_empty() => "There is nothing to finalise.".into(),
+            unfinished => format!("It is not confirmed everywhere: {unfinished}."),
+        };
+    }
+    match status.obstacles(newest).join("; ") {
+        obstacles if obstacles.is_empty() => {
+            format!(
+                "{rollback}\nEvery node knows format {newest}. To begin it, for good, run: liana upgrade finalize"
+            )
+        }
+        obstacles => format!("{rollback}\nFormat {newest} cannot be finalised yet: {obstacles}."),
+    }
+}

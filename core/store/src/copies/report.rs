@@ -79,6 +79,9 @@ pub fn unreadable_parts(rows: &ReadableRows, prefix: CopyPrefix) -> Vec<Unreadab
             parts.push(Unreadable::Bookkeeping);
         }
     }
+    if !rows.skipped_in(Space::Feed, &prefix.all()).is_empty() && !parts.contains(&Unreadable::Bookkeeping) {
+        parts.push(Unreadable::Bookkeeping);
+    }
     let lacks_applied_state = rows.is_skipped(Space::Graph, &prefix.applied_state());
     if lacks_applied_state || !rows.skipped_in(Space::Log, &prefix.all()).is_empty() {
         parts.push(Unreadable::Log);

@@ -5,24 +5,36 @@ use std::ops::Range;
 use bytes::Bytes;
 use liana_model::Map;
 
-use super::keys::{CopyPrefix, RawKey};
+use super::keys::{self, CopyPrefix, RawKey};
 
-/// One of the engine's two key spaces, which RocksDB calls column families. They are kept apart because the log is
-/// written once and soon deleted, while the graph is read for ever.
+/// One of the engine's key spaces, which RocksDB calls column families. They are kept apart because the graph is
+/// overwritten and read for ever, while the log and the feed are written once, seldom read, and dropped in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Space {
-    /// The state machines' rows: objects, lists and bookkeeping. A snapshot copies only these.
+    /// The state machines' rows: objects, lists and bookkeeping.
     Graph,
     /// The Raft logs, and the rows that describe this node's own copies.
     Log,
+    /// The entries of the change feeds. They are state like the graph, so a snapshot copies both.
+    Feed,
 }
 
 impl Space {
+    /// Every space, in the order of the numbers that they have on disk.
+    pub const ALL: [Space; 3] = [Space::Graph, Space::Log, Space::Feed];
+    /// The spaces of a state machine's rows. Within a copy, every key of the first is below every key of the second.
+    pub const STATE: [Space; 2] = [Space::Graph, Space::Feed];
+
+    /// The space that holds the state machine's row with this key.
+    pub fn of_state_key(key: &[u8]) -> Space {
+        if keys::is_feed_row(key) { Space::Feed } else { Space::Graph }
+    }
+
     /// How many bytes of a key say which shard and which table it belongs to.
     pub fn table_prefix(self) -> usize {
         match self {
             Space::Graph => CopyPrefix::LENGTH + 1,
-            Space::Log => CopyPrefix::LENGTH,
+            Space::Log | Space::Feed => CopyPrefix::LENGTH,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Every key in the engine. Numbers are big-endian, so that keys sort as the numbers do.
 //!
 //! A copy's keys all start with its [`CopyPrefix`], which is the shard's number and the copy's, so one range deletion
-//! removes a copy. In the graph space, the next byte names a table:
+//! removes a copy. In the graph space and the feed space, the next byte names a table:
 //!
 //! ```text
 //! graph space   shard copy AppliedState                          the last entry applied, and the counters
@@ -12,11 +12,12 @@
 //!               shard copy Outbox        destination sequence    an inverse write
 //!               shard copy Once          period digest           the reply to a write with a ONCE key
 //!               shard copy FeedSegments                          the change feed's closed segments
-//!               shard copy Feed          version sequence        some entries of the feed, under the last one's id
 //!               shard copy Purge         version                 a purge that has not finished
 //!               shard copy Item          id type                 an object, or a list's head
 //!               shard copy LinkRow       id1 type !time !id2     a long list's link, newest first
 //!               shard copy LinkTime      id1 type id2            that link's time and version
+//!
+//! feed space    shard copy Feed          version sequence        some entries of the feed, under the last one's id
 //!
 //! log space     shard                                            the inventory of the shard's copies
 //!               shard copy                                       the log's header
@@ -64,8 +65,8 @@ fn with_prefix(prefix: RawKey) -> Range<RawKey> {
     prefix..end
 }
 
-/// The key prefix of one copy of a shard. The copy's state lies under it in the graph space, and its log in the log
-/// space.
+/// The key prefix of one copy of a shard. The copy's state lies under it in the graph space and the feed space, and
+/// its log in the log space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CopyPrefix {
     pub(crate) shard: ShardId,
@@ -84,10 +85,10 @@ enum Table {
     Once,
     Purge,
     FeedSegments,
-    Feed,
     Item,
     LinkRow,
     LinkTime,
+    Feed,
 }
 
 impl CopyPrefix {
@@ -113,7 +114,7 @@ impl CopyPrefix {
         RawKey::from_buf_and_len(key, length)
     }
 
-    /// Every key of the copy, in either space.
+    /// Every key of the copy, in any space.
     pub fn all(self) -> Range<RawKey> {
         with_prefix(self.key(&[]))
     }
@@ -273,6 +274,10 @@ impl CopyPrefix {
     }
 }
 
+pub(super) fn is_feed_row(key: &[u8]) -> bool {
+    key.get(CopyPrefix::LENGTH) == Some(&(Table::Feed as u8))
+}
+
 /// The id2 in the key of a link time.
 pub fn id2_of_link_time(key: &[u8]) -> Id {
     key.last_chunk().map_or(0, |bytes| Id::from_be_bytes(*bytes))
@@ -306,7 +311,7 @@ pub fn parse_outbox_key(key: &[u8]) -> (ShardId, u64) {
     (ShardId::from_be_bytes([high, low]), u64::from_be_bytes(sequence))
 }
 
-/// Every key that a node has for a shard, in either space: all of its copies, and their inventory.
+/// Every key that a node has for a shard, in any space: all of its copies, and their inventory.
 pub fn replica(shard: ShardId) -> Range<RawKey> {
     with_prefix(join(&[&shard.to_be_bytes()]))
 }

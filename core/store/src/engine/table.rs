@@ -1,4 +1,4 @@
-//! Many sorted rows of the graph, prepared away from the store's thread and then given to the engine at once.
+//! Many sorted rows of a state machine, prepared away from the store's thread and then given to the engine at once.
 //!
 //! Rows that go through batches are logged, buffered, flushed and compacted, and they hold up the node's other writes.
 //! An engine can instead write them straight to a file of its own format, and later *ingest* that file. Preparing a
@@ -30,7 +30,7 @@ pub trait TableFile: Send + Sync {
     fn ingest(&self) -> Result<()>;
 }
 
-/// Builds one [`Table`] of rows for the graph space.
+/// Builds one [`Table`] of rows, which must all belong to [one space](Space::of_state_key).
 pub trait TableWriter: Send {
     /// Adds a row. The keys must come in ascending order.
     fn put(&mut self, key: RawKey, value: Bytes) -> Result<()>;
@@ -41,7 +41,7 @@ pub trait TableWriter: Send {
 
 impl TableWriter for Batch {
     fn put(&mut self, key: RawKey, value: Bytes) -> Result<()> {
-        self.values.insert((Space::Graph, key), Some(value));
+        self.values.insert((Space::of_state_key(&key), key), Some(value));
         Ok(())
     }
 

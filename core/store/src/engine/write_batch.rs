@@ -81,13 +81,11 @@ impl WriteBatch {
     }
 
     pub fn clear_copy(&mut self, prefix: CopyPrefix) {
-        self.clear(Space::Graph, prefix.all());
-        self.clear(Space::Log, prefix.all());
+        Space::ALL.into_iter().for_each(|space| self.clear(space, prefix.all()));
     }
 
     pub fn clear_shard(&mut self, shard: ShardId) {
-        self.clear(Space::Graph, keys::replica(shard));
-        self.clear(Space::Log, keys::replica(shard));
+        Space::ALL.into_iter().for_each(|space| self.clear(space, keys::replica(shard)));
     }
 
     /// Drops the pending puts and deletes in the range, so that the engine keeps what it has.

@@ -71,7 +71,7 @@ impl FeedView {
         };
         let mut decoded = Ok(());
         reader.view.scan(
-            Space::Graph,
+            Space::Feed,
             keys::borrow(&rows),
             &mut |key, row| match feed_row::decode(key, row) {
                 Ok(row) => row.into_iter().filter(|entry| follows(entry.id, after)).all(&mut take),

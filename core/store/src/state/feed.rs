@@ -1,6 +1,6 @@
 //! Writes the [change feed](liana_model::feed), and trims it.
 //!
-//! The feed is rows of the state machine, beside the graph. Its entries go into the same atomic batch as the writes
+//! The feed is rows of the state machine, in a key space of their own. Its entries go into the same atomic batch as the writes
 //! that they describe, so none can be missing or repeated after a crash, and a snapshot carries them along. All the
 //! changes of one log entry share a row, unless they are large, so a busy shard adds few keys to the engine. A row's
 //! key is the id of its last entry, so the first key above a position is the row that holds the position's successor.
@@ -119,8 +119,9 @@ impl Applier<'_> {
         let key = self.prefix.feed_row(last);
         let key_bytes = key.len();
         let format = self.feed_row_format();
-        let bytes =
-            (key_bytes + self.rows.append(key, &feed_row::encode(&mut self.feed.unsaved, format))) as u64;
+        let bytes = (key_bytes
+            + self.rows.append_to_feed(key, &feed_row::encode(&mut self.feed.unsaved, format)))
+            as u64;
         let entries = self.feed.unsaved.len() as u64;
         self.feed.unsaved.clear();
         self.feed.unsaved_bytes = 0;
@@ -178,7 +179,7 @@ impl Applier<'_> {
         if trimmed_through == trimmed_before {
             return false;
         }
-        self.rows.clear(self.prefix.feed_rows(trimmed_before, trimmed_through));
+        self.rows.trim_feed(self.prefix.feed_rows(trimmed_before, trimmed_through));
         true
     }
 }
@@ -197,6 +198,6 @@ impl StateMachine {
         self.applied.feed = FeedCounters { info, ..FeedCounters::default() };
         self.feed = FeedWriter::default();
         batch.delete(Space::Graph, self.prefix.feed_segments());
-        batch.clear(Space::Graph, self.prefix.feed_rows(FeedId::START, FeedId::END));
+        batch.clear(Space::Feed, self.prefix.all());
     }
 }

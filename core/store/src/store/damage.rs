@@ -93,7 +93,9 @@ impl Store {
 
     fn replace_damaged(&mut self, shard: ShardId, reason: &str) -> Result<()> {
         // The replica may have stopped in the middle of an entry. The copy must keep only whole entries.
-        self.batch.discard_pending(Space::Graph, &self.replicas[&shard].prefix().all());
+        for space in Space::STATE {
+            self.batch.discard_pending(space, &self.replicas[&shard].prefix().all());
+        }
         let (inventory, position) = self.close(shard);
         self.quarantine_damaged(inventory, position, reason)
     }

@@ -65,7 +65,7 @@ impl ChunkRead {
         let end = self.prefix.all().end;
         let mut chunks = Vec::new();
         let mut chunk = ChunkRows::default();
-        self.view.scan(Space::Graph, &start[..]..&end[..], &mut |full_key, value| {
+        let mut take = |full_key: &[u8], value: &[u8]| {
             let key = &full_key[CopyPrefix::LENGTH..];
             if chunk.bytes >= self.chunk_bytes {
                 chunk.next_key = Some(key.into());
@@ -77,7 +77,17 @@ impl ChunkRead {
             chunk.bytes += full_key.len() + value.len();
             PackedRows::append(&mut chunk.packed, key, value);
             true
-        })?;
+        };
+        // A snapshot's rows are in one order, because the keys of the second space follow those of the first.
+        let mut has_room = true;
+        for space in Space::STATE.into_iter().filter(|&space| space >= Space::of_state_key(&start)) {
+            if has_room {
+                self.view.scan(space, &start[..]..&end[..], &mut |key, value| {
+                    has_room = take(key, value);
+                    has_room
+                })?;
+            }
+        }
         chunks.push(chunk);
         Ok(chunks)
     }

@@ -76,6 +76,9 @@ impl ChunkWrite {
             if key <= self.table.last_key || key >= end || key.len() > keys::MAX_KEY_BYTES {
                 return Ok(false);
             }
+            if Space::of_state_key(&key) != Space::of_state_key(&self.table.last_key) {
+                finished_tables.extend(self.finish_table()?);
+            }
             self.put(key, value)?;
             if self.table.bytes >= self.table_bytes {
                 finished_tables.extend(self.finish_table()?);
@@ -99,9 +102,11 @@ impl ChunkWrite {
     fn spare_has_rows(&mut self) -> Result<bool> {
         let Some(view) = self.view.take() else { return Ok(false) };
         let mut has_rows = false;
-        let scanned = view.scan(Space::Graph, keys::borrow(&self.prefix.all()), &mut |_, _| {
-            has_rows = true;
-            false
+        let scanned = Space::STATE.into_iter().try_for_each(|space| {
+            view.scan(space, keys::borrow(&self.prefix.all()), &mut |_, _| {
+                has_rows = true;
+                false
+            })
         });
         match scanned {
             Ok(()) => Ok(has_rows),

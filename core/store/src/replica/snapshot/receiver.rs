@@ -168,7 +168,9 @@ impl Replica {
         }
         if result.spare_had_rows {
             // An inventory that was rolled back can forget a spare copy that it had begun to fill.
-            context.batch.clear(Space::Graph, self.inventory.spare().all());
+            for space in Space::STATE {
+                context.batch.clear(space, self.inventory.spare().all());
+            }
         }
         // The batch may delete the spare copy's rows, which must happen before the tables add theirs.
         context.batch.write()?;

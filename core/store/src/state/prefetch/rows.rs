@@ -159,12 +159,16 @@ impl<'a> Rows<'a> {
         self.put(key, value);
     }
 
-    /// Saves a record that no command ever reads, so that the cache need not be searched. Returns its encoded size.
-    pub fn append(&mut self, key: RawKey, value: &impl Serialize) -> usize {
+    /// Saves a row of the feed, and returns its encoded size. No command reads the feed, so the cache has none of it.
+    pub fn append_to_feed(&mut self, key: RawKey, value: &impl Serialize) -> usize {
         let value = self.batch.encode(value);
         let bytes = value.len();
-        self.batch.put(Space::Graph, key, value);
+        self.batch.put(Space::Feed, key, value);
         bytes
+    }
+
+    pub fn trim_feed(&mut self, range: Range<RawKey>) {
+        self.batch.clear(Space::Feed, range);
     }
 
     pub fn delete(&mut self, key: RawKey) {

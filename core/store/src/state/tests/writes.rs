@@ -1,7 +1,6 @@
 //! Writes that stay on one shard.
 
 use liana_model::command::{Digest, Receipt, Refusal};
-use liana_model::feed::FeedId;
 
 use super::*;
 use crate::engine::Space;
@@ -67,16 +66,13 @@ fn a_list_has_rows_for_its_links_only_while_it_is_too_long_for_its_head() {
     for id2 in 0..64 {
         shard.add_link(alice, LIKES, id2, id2);
     }
-    let rows_besides_feed = |shard: &Shard| {
-        let feed = shard.state.prefix.feed_rows(FeedId::START, FeedId::END);
-        shard.engine.keys(Space::Graph).into_iter().filter(|key| !feed.contains(key)).count()
-    };
-    let rows_of_short_list = rows_besides_feed(&shard);
+    let graph_rows = |shard: &Shard| shard.engine.keys(Space::Graph).len();
+    let rows_of_short_list = graph_rows(&shard);
 
     shard.add_link(alice, LIKES, 64, 64);
-    assert_eq!(rows_besides_feed(&shard), rows_of_short_list + 2 * 65);
+    assert_eq!(graph_rows(&shard), rows_of_short_list + 2 * 65);
 
     // The oldest link is the one that has no room in the head.
     assert_eq!(receipt(shard.edit_link(alice, LIKES, 0, LinkEdit::Delete)).result, 1);
-    assert_eq!(rows_besides_feed(&shard), rows_of_short_list);
+    assert_eq!(graph_rows(&shard), rows_of_short_list);
 }

@@ -5,7 +5,7 @@
 //! deadline, so each leader makes a *pass* at least once in each interval:
 //!
 //! 1. It flushes the memtables, which deletes the write-ahead logs, and compacts the Raft logs.
-//! 2. It compacts the graph down to the last level, one slice of keys at a time. The maintenance thread rests between
+//! 2. It compacts the graph and then the feeds down to the last level, one slice of keys at a time. The maintenance thread rests between
 //!    two slices, and RocksDB's compaction threads have a low priority, so reads do not wait for a pass.
 //! 3. It checks that no table from before the pass is left, and records when the pass began, in a file of its own.
 //!
@@ -43,7 +43,8 @@ pub struct FullCompaction {
 struct Pass {
     /// Every table from before the pass has this number or a lower one.
     last_old_table: u64,
-    /// The graph has been compacted up to this key.
+    /// The space that is being compacted, and the key up to which that is done.
+    space: Space,
     next_key: Option<Vec<u8>>,
 }
 
@@ -87,16 +88,20 @@ impl FullCompaction {
         instance.flush()?;
         let last_old_table = instance.tables()?.into_iter().map(|(number, _)| number).max().unwrap_or(0);
         instance.rewrite_tables(Space::Log, None, None);
-        self.pass = Some(Pass { last_old_table, next_key: None });
+        self.pass = Some(Pass { last_old_table, space: Space::Graph, next_key: None });
         Ok(())
     }
 
     fn continue_pass(&mut self, pass: Pass, rocks: &RocksEngine) -> Result<()> {
         let instance = &rocks.view().instance;
-        let end = instance.end_of_slice(pass.next_key.as_deref(), self.slice_bytes)?;
-        instance.rewrite_tables(Space::Graph, pass.next_key.as_deref(), end.as_deref());
+        let end = instance.end_of_slice(pass.space, pass.next_key.as_deref(), self.slice_bytes)?;
+        instance.rewrite_tables(pass.space, pass.next_key.as_deref(), end.as_deref());
         if end.is_some() {
             self.pass = Some(Pass { next_key: end, ..pass });
+            return Ok(());
+        }
+        if pass.space == Space::Graph {
+            self.pass = Some(Pass { space: Space::Feed, next_key: None, ..pass });
             return Ok(());
         }
         // A manual compaction reports no error, so its effect is checked instead.

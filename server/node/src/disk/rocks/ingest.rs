@@ -24,7 +24,7 @@ use super::RocksEngine;
 use super::database::instance::Instance;
 use super::database::tuning::LEVEL_0_TRIGGER_IN_BURST;
 use super::errors::{classify, io_failure};
-use super::keys::just_after;
+use super::keys::{UNUSED_KEY, just_after};
 use super::online_repair::{MAX_REPAIRS, too_much_damage};
 use crate::disk::scratch::ScratchFolder;
 use crate::slow_steps::SlowStepTimer;
@@ -32,8 +32,6 @@ use crate::slow_steps::SlowStepTimer;
 /// Fewer bytes than this are written as an ordinary batch, because an ingestion blocks the node's writes for three
 /// syncs.
 pub const MIN_FILE_BYTES: usize = 1 << 20;
-/// The batch that follows a table deletes this key, which nothing ever sets.
-const UNUSED_KEY: (Space, &[u8]) = (Space::Log, &[0xff; 34]);
 /// This must stay well below the ten seconds of silence after which a snapshot's sender gives up on the receiver.
 const MAX_WAIT_FOR_COMPACTION: Duration = Duration::from_secs(5);
 
@@ -73,7 +71,7 @@ impl RocksTableWriter {
         let folder = ScratchFolder::create(&rocks.data).map_err(io_failure)?;
         let first_key = self.rows[0].0.clone();
         let table = StagedTable { engine: self.engine.clone(), folder, first_key, last_key: RawKey::new() };
-        let options = rocks.view().instance.options_for_new_table(&rocks.memory)?;
+        let options = rocks.view().instance.options_for_new_table(table.space(), &rocks.memory)?;
         let file = OpenFile::new(options, |options| SstFileWriter::create(options));
         file.with_dependent(|_, writer| writer.open(table.path())).map_err(write_failure)?;
         self.file = Some((file, table));
@@ -96,7 +94,8 @@ impl TableWriter for RocksTableWriter {
 
     fn finish(self: Box<Self>) -> Result<Table> {
         let Some((mut file, table)) = self.file else {
-            let values = self.rows.into_iter().map(|(key, value)| ((Space::Graph, key), Some(value)));
+            let values =
+                self.rows.into_iter().map(|(key, value)| ((Space::of_state_key(&key), key), Some(value)));
             return Ok(Table::Rows(Arc::new(Batch { values: values.collect(), cleared: Vec::new() })));
         };
         file.with_dependent_mut(|_, writer| writer.finish()).map_err(write_failure)?;
@@ -106,6 +105,10 @@ impl TableWriter for RocksTableWriter {
 }
 
 impl StagedTable {
+    fn space(&self) -> Space {
+        Space::of_state_key(&self.first_key)
+    }
+
     fn path(&self) -> PathBuf {
         self.folder.path().join("table")
     }
@@ -146,7 +149,7 @@ impl RocksEngine {
                     // Flush outside the lock, because RocksDB would stop all writes if the ingestion did the flush.
                     // If the flush fails, the next attempt reports the error.
                     drop(write_lock);
-                    _ = view.instance.db.flush_cf(view.instance.family(Space::Graph));
+                    _ = view.instance.db.flush_cf(view.instance.family(table.space()));
                     may_flush = true;
                 }
                 Err(DiskError::Damaged(message)) if message.contains(&*table.path().to_string_lossy()) => {
@@ -173,7 +176,7 @@ fn ingest_in_order(instance: &Instance, table: &StagedTable, may_flush: bool) ->
     options.set_move_files(true);
     options.set_allow_blocking_flush(may_flush);
     match instance.db.ingest_external_file_cf_opts(
-        instance.family(Space::Graph),
+        instance.family(table.space()),
         &options,
         vec![table.path()],
     ) {

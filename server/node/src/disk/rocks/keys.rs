@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use liana_store::engine::RawKey;
+use liana_store::engine::{RawKey, Space};
+
+/// Nothing ever sets this key, so deleting it makes a write that changes no row.
+pub const UNUSED_KEY: (Space, &[u8]) = (Space::Log, &[0xff; 34]);
 
 /// Returns the least key that is greater than `key`.
 pub fn just_after(key: &[u8]) -> RawKey {

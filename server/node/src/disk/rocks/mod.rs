@@ -1,8 +1,8 @@
 //! The store's [`Engine`], implemented on RocksDB.
 //!
-//! One database holds all of a leader's replicas. It has two column families, which the store calls *spaces*: the
-//! graph and the Raft logs. They share one write-ahead log, so a batch is atomic across both, and one sync covers
-//! every shard.
+//! One database holds all of a leader's replicas. It has three column families, which the store calls *spaces*: the
+//! graph, the Raft logs and the change feeds. They share one write-ahead log, so a batch is atomic across them, and one
+//! sync covers every shard.
 //!
 //! Most of this module deals with damage, because RocksDB does not: it stops all writes when a compaction meets a bad
 //! block, and it has no way to discard that block. Our rule is that **a read returns the right row or an error, and
@@ -48,7 +48,7 @@ use liana_store::engine::{
 };
 use rocksdb::ReadOptions;
 
-use self::database::instance::{Instance, OnStall, SPACES};
+use self::database::instance::{Instance, OnStall};
 use self::database::tuning::StoreMemory;
 use self::database::unreadable::UnreadableRanges;
 use self::database::view::StoreView;
@@ -148,10 +148,10 @@ impl RocksEngine {
         }
     }
 
-    /// Compacts a range of keys in both spaces, which frees the disk space of its deleted rows.
+    /// Compacts a range of keys in every space, which frees the disk space of its deleted rows.
     pub fn compact(&self, range: Range<RawKey>) {
         let instance = &self.view().instance;
-        SPACES.into_iter().for_each(|space| instance.compact(space, &range));
+        Space::ALL.into_iter().for_each(|space| instance.compact(space, &range));
     }
 
     /// Flushes the memtables to tables. If that fails, the next write reports the error.

@@ -12,11 +12,11 @@
 
 use std::sync::Arc;
 
-use liana_store::engine::{DiskError, Result};
+use liana_store::engine::{DiskError, Result, Space};
 
 use super::RocksEngine;
 use super::database::damage_rows;
-use super::database::instance::{Instance, SPACES};
+use super::database::instance::Instance;
 use super::database::view::{ReadAttempt, StoreView};
 use super::errors::{io_failure, tables_named};
 use super::format::table::{TableFile, TableReader};
@@ -117,7 +117,7 @@ impl RocksEngine {
         if unreadable == view.unreadable {
             // The table is unknown, or a scan has met it from outside its key range. The read would meet the same
             // damage on every retry, unless all keys are marked unreadable.
-            SPACES.into_iter().for_each(|space| unreadable.add(space, all_store_keys()));
+            Space::ALL.into_iter().for_each(|space| unreadable.add(space, all_store_keys()));
         }
         damage_rows::make_reports_readable(&mut unreadable, &self.reports_at_start);
         tracing::error!(

@@ -85,9 +85,9 @@ impl Read for OverlaySnapshot {
     }
 }
 
-/// Returns whether a table with this key range could contain the key. Only the graph is ingested as tables.
+/// Returns whether a table with this key range could contain the key. The Raft logs are never ingested as tables.
 pub fn table_covers(table: &Range<RawKey>, space: Space, key: &[u8]) -> bool {
-    space == Space::Graph && (&table.start[..]..&table.end[..]).contains(&key)
+    space != Space::Log && (&table.start[..]..&table.end[..]).contains(&key)
 }
 
 /// Looks a key up in the newest batch that touches it. Returns `Some(None)` if that batch deletes the key, and `None`

@@ -53,7 +53,7 @@ pub fn draw_block(
     is_wanted: impl Fn(&RawKey) -> bool,
     random: &mut Random,
 ) -> Option<BadBlock> {
-    let space = random.pick(&[Space::Graph, Space::Graph, Space::Log]);
+    let space = random.pick(&[Space::Graph, Space::Graph, Space::Graph, Space::Log, Space::Log, Space::Feed]);
     let keys = disk.keys(space);
     let mut tables = BTreeMap::<_, Vec<usize>>::new();
     for (index, key) in keys.iter().enumerate().filter(|(_, key)| is_wanted(key)) {
@@ -80,7 +80,6 @@ pub fn is_damaged(shard: ShardId, node: NodeId, world: &World) -> bool {
     let disk = world.disk(node);
     let replica = world.store(node).and_then(|store| store.replica(shard));
     let rows = replica.map_or(keys_of_replica(shard), |replica| replica.prefix().all());
-    disk.is_damaged(Space::Graph, &rows)
-        || disk.is_damaged(Space::Log, &rows)
+    Space::ALL.into_iter().any(|space| disk.is_damaged(space, &rows))
         || disk.is_damaged(Space::Log, &keys_of_inventory(shard))
 }

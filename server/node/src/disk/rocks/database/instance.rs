@@ -27,8 +27,6 @@ use super::unreadable::{self, UnreadableRanges};
 use crate::disk::rocks::errors::{classify, io_failure, tables_named};
 use crate::disk::scratch::ScratchFolder;
 
-pub const SPACES: [Space; 2] = [Space::Graph, Space::Log];
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum OpenMode {
     Create,
@@ -72,7 +70,7 @@ impl Instance {
         let mut options = tuning::database().map_err(classify)?;
         options.create_if_missing(mode == OpenMode::Create);
         options.create_missing_column_families(mode == OpenMode::Create);
-        let families = SPACES
+        let families = Space::ALL
             .map(|space| ColumnFamilyDescriptor::new(family_name(space), tuning::family(space, memory)));
         let opened = if mode == OpenMode::ReadOnly {
             options.set_wal_recovery_mode(DBRecoveryMode::PointInTime);
@@ -96,7 +94,7 @@ impl Instance {
         &self.folder.1
     }
 
-    /// Returns the column family that holds a key space: the graph or the Raft logs.
+    /// Returns the column family that holds a key space.
     pub fn family(&self, space: Space) -> &ColumnFamily {
         self.db.cf_handle(family_name(space)).expect("it was opened")
     }
@@ -142,7 +140,7 @@ impl Instance {
         }
         let bytes = values.iter().map(|(_, key, value)| 16 + key.len() + value.map_or(0, <[u8]>::len));
         let mut write = WriteBatch::with_capacity_bytes(bytes.sum());
-        let families = SPACES.map(|space| self.family(space));
+        let families = Space::ALL.map(|space| self.family(space));
         // An empty range would take a sequence number that no table records, which would look like a lost write.
         for (space, range) in batch.cleared.iter().filter(|(_, range)| !range.is_empty()) {
             write.delete_range_cf(families[*space as usize], &range.start, &range.end);
@@ -161,7 +159,7 @@ impl Instance {
     }
 
     pub fn flush(&self) -> Result<()> {
-        SPACES.into_iter().try_for_each(|space| self.db.flush_cf(self.family(space))).map_err(classify)
+        Space::ALL.into_iter().try_for_each(|space| self.db.flush_cf(self.family(space))).map_err(classify)
     }
 
     pub fn compact(&self, space: Space, range: &Range<RawKey>) {
@@ -178,13 +176,11 @@ impl Instance {
         self.db.compact_range_cf_opt(self.family(space), first, last, &options);
     }
 
-    /// Returns a key such that the graph has about `bytes` of tables between `after` and that key, or `None` if it has
+    /// Returns a key such that the space has about `bytes` of tables between `after` and that key, or `None` if it has
     /// less than that after `after`.
-    pub fn end_of_slice(&self, after: Option<&[u8]>, bytes: usize) -> Result<Option<Vec<u8>>> {
+    pub fn end_of_slice(&self, space: Space, after: Option<&[u8]>, bytes: usize) -> Result<Option<Vec<u8>>> {
         let mut files = self.db.live_files().map_err(classify)?;
-        files.retain(|file| {
-            file.column_family_name == family_name(Space::Graph) && file.end_key.as_deref() > after
-        });
+        files.retain(|file| file.column_family_name == family_name(space) && file.end_key.as_deref() > after);
         files.sort_by(|a, b| a.end_key.cmp(&b.end_key));
         let mut total = 0;
         for file in files {
@@ -208,9 +204,10 @@ fn rename_proof_path(folder: &File) -> io::Result<PathBuf> {
     fs::metadata(&path).map_err(explain).map(|_| path.into())
 }
 
-fn family_name(space: Space) -> &'static str {
+pub fn family_name(space: Space) -> &'static str {
     match space {
         Space::Graph => "default",
         Space::Log => "log",
+        Space::Feed => "feed",
     }
 }

@@ -6,7 +6,7 @@ use rocksdb::properties::{
     ESTIMATE_NUM_KEYS, ESTIMATE_PENDING_COMPACTION_BYTES, LIVE_SST_FILES_SIZE, PropName, num_files_at_level,
 };
 
-use super::instance::{Instance, SPACES};
+use super::instance::Instance;
 use super::tuning::{self, LEVEL_0_TRIGGER, LEVEL_0_TRIGGER_IN_BURST, StoreMemory};
 use crate::disk::rocks::errors::classify;
 use crate::metrics::DiskMetrics;
@@ -18,12 +18,15 @@ impl Instance {
         self.property(Space::Graph, &num_files_at_level(0))
     }
 
-    /// Returns the options for a table of the graph that is written outside the database, in order to be ingested.
-    pub fn options_for_new_table(&self, memory: &StoreMemory) -> Result<Options> {
-        let (name, value) = self.index_layout.lock().expect("a panic ends the process").option();
-        let mut options = tuning::family(Space::Graph, memory);
+    /// Returns the options for a table that is written outside the database, in order to be ingested.
+    pub fn options_for_new_table(&self, space: Space, memory: &StoreMemory) -> Result<Options> {
+        let mut options = tuning::family(space, memory);
         // Without this, the whole file would reach the disk in one sync, and the log's syncs would wait behind it.
         options.set_bytes_per_sync(1 << 20);
+        if space != Space::Graph {
+            return Ok(options);
+        }
+        let (name, value) = self.index_layout.lock().expect("a panic ends the process").option();
         options.get_options_from_string(format!("{name}={value}")).map_err(classify)
     }
 
@@ -57,11 +60,12 @@ impl Instance {
     }
 
     pub fn report(&self, metrics: &DiskMetrics) {
-        let texts = SPACES.map(|space| self.db.property_value_cf(self.family(space), WRITE_STALLS));
+        let texts = Space::ALL.map(|space| self.db.property_value_cf(self.family(space), WRITE_STALLS));
         let stalls: u64 = texts.into_iter().flatten().flatten().map(|text| count_stalls(&text)).sum();
         let already_reported = self.reported_stalls.swap(stalls, std::sync::atomic::Ordering::Relaxed);
         metrics.write_stalls.inc_by(stalls.saturating_sub(already_reported));
-        let total = |property| SPACES.map(|space| self.property(space, property)).iter().sum::<u64>() as i64;
+        let total =
+            |property| Space::ALL.map(|space| self.property(space, property)).iter().sum::<u64>() as i64;
         metrics.table_bytes.set(total(LIVE_SST_FILES_SIZE));
         metrics.compaction_backlog.set(total(ESTIMATE_PENDING_COMPACTION_BYTES));
     }

@@ -19,6 +19,7 @@ const MAX_LOG_WRITE_BUFFER: usize = 32 << 20;
 /// applies only during a burst of writes.
 pub const LEVEL_0_TRIGGER: u64 = 8;
 pub const LEVEL_0_TRIGGER_IN_BURST: u64 = 24;
+const FEED_LEVEL_0_TRIGGER: u64 = 16;
 
 /// The memory budget and the block cache, which all instances of one store share.
 pub struct StoreMemory {
@@ -142,6 +143,19 @@ pub fn family(space: Space, memory: &StoreMemory) -> Options {
             options.set_level_zero_file_num_compaction_trigger(32);
             options.set_level_zero_slowdown_writes_trigger(256);
             options.set_level_zero_stop_writes_trigger(512);
+        }
+        Space::Feed => {
+            let buffer = (memory.budget.write_buffer / 2).min(MAX_LOG_WRITE_BUFFER);
+            options.set_write_buffer_size(buffer);
+            options.set_max_write_buffer_number(3);
+            options.set_compression_type(DBCompressionType::Lz4);
+            // No miss reads these tables, so many may collect. A compaction needs 2 MiB of memory for each.
+            options.set_level_zero_file_num_compaction_trigger(FEED_LEVEL_0_TRIGGER as i32);
+            options.set_max_bytes_for_level_base(FEED_LEVEL_0_TRIGGER * buffer as u64);
+            options.set_level_zero_slowdown_writes_trigger(128);
+            options.set_level_zero_stop_writes_trigger(256);
+            // A shard's feed changes only at its two ends. With small tables, compactions leave its middle alone.
+            options.set_target_file_size_base(8 << 20);
         }
     }
     options.set_block_based_table_factory(&table);

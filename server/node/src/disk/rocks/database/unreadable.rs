@@ -98,7 +98,7 @@ impl UnreadableRanges {
                 let length = usize::from(*bytes.split_off_first()?);
                 bytes.split_off(..length).map(RawKey::from)
             };
-            list.0.push((*[Space::Graph, Space::Log].get(usize::from(space))?, key()?..key()?));
+            list.0.push((*Space::ALL.get(usize::from(space))?, key()?..key()?));
         }
         Some(list)
     }

@@ -58,7 +58,7 @@ pub struct Manifest {
     /// The sequence numbers that [ingested](crate::disk::rocks::ingest) tables have taken. No write-ahead log has them.
     pub ingested: BTreeSet<u64>,
     /// For each space (column family), the first write-ahead log whose writes are not yet in tables.
-    log_numbers: [Option<u64>; 2],
+    log_numbers: [Option<u64>; Space::ALL.len()],
     min_log_number: u64,
     has_next_file_number: bool,
 }
@@ -76,8 +76,8 @@ impl Manifest {
             manifest.edits.push(edit);
             manifest.length = reader.position();
         }
-        // When RocksDB opens, it raises the minimum log number before it lists the second space's new table. A
-        // MANIFEST that is cut between those edits would wrongly claim that both spaces are flushed. Opening also
+        // When RocksDB opens, it raises the minimum log number before it lists the last space's new table. A
+        // MANIFEST that is cut between those edits would wrongly claim that all spaces are flushed. Opening also
         // records each space's own log number, so we rely on those instead. We trust the minimum only if a later
         // flush has raised it, which shows in a log that is newer than the MANIFEST.
         if manifest.min_log_number <= number {
@@ -87,11 +87,11 @@ impl Manifest {
         Ok(is_whole.then_some(manifest))
     }
 
-    /// Returns the numbers of the write-ahead logs that only one of the two spaces has flushed. Both spaces have
-    /// flushed all earlier logs, and neither has flushed any later log.
+    /// Returns the numbers of the write-ahead logs that only some of the spaces have flushed. Every space has
+    /// flushed all earlier logs, and none has flushed any later log.
     pub fn partly_flushed_logs(&self) -> Range<u64> {
-        let [graph, log] = self.log_numbers.map(|number| number.unwrap_or(0).max(self.min_log_number));
-        graph.min(log)..graph.max(log)
+        let [graph, log, feed] = self.log_numbers.map(|number| number.unwrap_or(0).max(self.min_log_number));
+        graph.min(log).min(feed)..graph.max(log).max(feed)
     }
 
     /// Advances `sequence` past any ingested tables that directly follow it. The next batch in the write-ahead log
@@ -155,7 +155,7 @@ impl Manifest {
                     deletes_tables = true;
                 }
                 NEW_FILE => added.push(fields.new_file()?),
-                COLUMN_FAMILY => space = *[Space::Graph, Space::Log].get(fields.number()? as usize)?,
+                COLUMN_FAMILY => space = *Space::ALL.get(fields.number()? as usize)?,
                 PREVIOUS_LOG_NUMBER | MAX_COLUMN_FAMILY => _ = fields.number()?,
                 COMPARATOR | COLUMN_FAMILY_ADD => _ = fields.string()?,
                 tag if tag & SKIPPABLE != 0 => _ = fields.string()?,

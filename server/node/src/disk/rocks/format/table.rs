@@ -81,6 +81,14 @@ impl TableReader {
         rows.status().map_err(classify)
     }
 
+    /// Returns `None` if the table has no rows.
+    pub fn first_key(&self, table: TableFile) -> Result<Option<RawKey>> {
+        let db = self.open(table, PartitionLoading::OnDemand, false)?;
+        let rows = rows_from(&db, &[]);
+        rows.status().map_err(classify)?;
+        Ok(rows.key().map(RawKey::from_slice))
+    }
+
     pub fn is_damaged(&self, table: TableFile) -> Result<bool> {
         match self.check(table, &mut |_| true) {
             Err(DiskError::Damaged(_)) => Ok(true),

@@ -64,7 +64,7 @@ impl WalChain {
         self.files.last().is_none_or(|(number, _)| *number < newest).then_some(newest)
     }
 
-    /// Returns whether replaying the chain leaves both spaces (column families) at the same batch. The spaces are
+    /// Returns whether replaying the chain leaves all spaces (column families) at the same batch. The spaces are
     /// flushed separately, so one of them may have tables that are newer than the end of a broken chain.
     pub fn brings_spaces_to_same_batch(&self, manifest: &Manifest) -> bool {
         let needed = manifest.partly_flushed_logs();

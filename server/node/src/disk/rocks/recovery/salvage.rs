@@ -14,19 +14,20 @@ use std::fs;
 use std::ops::Range;
 use std::path::Path;
 
-use liana_store::engine::{DiskError, Result, StoreDamage};
-use rocksdb::{BottommostLevelCompaction, CompactOptions, DB, WriteBatch};
+use liana_store::engine::{Batch, DiskError, Result, Space, StoreDamage};
+use rocksdb::{BottommostLevelCompaction, ColumnFamilyDescriptor, CompactOptions, DB, WriteBatch};
 
 use super::repair::{log_damage, stage_patched_table};
 use super::staging::{StagingFolder, keep_originals};
 use crate::disk::data_folder::STORE;
 use crate::disk::rocks::database::damage_rows;
-use crate::disk::rocks::database::instance::{Instance, OpenMode, SPACES};
+use crate::disk::rocks::database::instance::{Instance, OpenMode, family_name};
 use crate::disk::rocks::database::tuning::{self, StoreMemory};
 use crate::disk::rocks::errors::{classify, empty_table_named, io_failure};
 use crate::disk::rocks::format::files::{StoreFiles, if_present, table_name, wal_name};
 use crate::disk::rocks::format::records::{Record, RecordReader};
 use crate::disk::rocks::format::table::{TableFile, TableReader};
+use crate::disk::rocks::keys::UNUSED_KEY;
 use crate::disk::scratch::ScratchFolder;
 
 /// Replaces the store with a salvaged store, which it leaves closed. `reason` describes the damage for the log.
@@ -35,7 +36,8 @@ pub fn salvage(data: &Path, memory: &StoreMemory, reason: &str) -> Result<()> {
     let files = StoreFiles::list(&store).map_err(io_failure)?;
     let folder = StagingFolder::create(data).map_err(io_failure)?;
     stage_tables(data, &files, &folder)?;
-    if !StoreFiles::list(folder.path()).map_err(io_failure)?.tables.is_empty() {
+    if let Some(last_table) = StoreFiles::list(folder.path()).map_err(io_failure)?.tables.keys().max() {
+        stage_log_table(data, memory, &folder, last_table + 1)?;
         list_tables_in_a_manifest(data, &folder)?;
     }
     let instance = Instance::open(folder.path(), memory, OpenMode::Create)?;
@@ -69,6 +71,21 @@ fn stage_tables(data: &Path, files: &StoreFiles, folder: &StagingFolder) -> Resu
         }
     }
     Ok(())
+}
+
+/// Adds a table of the Raft logs' space that changes no row. The repair tool creates only the column families that have
+/// tables, and the others get the next free numbers. Without this table, the logs could be numbered after the feeds.
+fn stage_log_table(data: &Path, memory: &StoreMemory, folder: &StagingFolder, number: u64) -> Result<()> {
+    let scratch = ScratchFolder::create(data).map_err(io_failure)?;
+    let instance = Instance::open(scratch.path(), memory, OpenMode::Create)?;
+    let values = [((UNUSED_KEY.0, UNUSED_KEY.1.into()), None)].into_iter().collect();
+    instance.write(&Batch { values, cleared: Vec::new() }, None)?;
+    instance.flush()?;
+    let [(written, _)] = instance.tables()?[..] else {
+        return Err(DiskError::Failed("one row was not flushed as one table".into()));
+    };
+    fs::hard_link(scratch.path().join(table_name(written)), folder.path().join(table_name(number)))
+        .map_err(io_failure)
 }
 
 fn list_tables_in_a_manifest(data: &Path, folder: &StagingFolder) -> Result<()> {
@@ -109,25 +126,21 @@ fn run_repair_tool(folder: &StagingFolder) -> Result<()> {
 /// as older than all others. That is correct, because a snapshot's rows are the first that are written under their
 /// copy's key prefix.
 fn rewrite_ingested_table(data: &Path, table: TableFile, folder: &StagingFolder) -> Result<()> {
-    let mut has_rows = false;
-    TableReader::new(data)?.check(table, &mut |_| {
-        has_rows = true;
-        false
-    })?;
-    if !has_rows {
-        return Ok(());
-    }
+    let Some(first_key) = TableReader::new(data)?.first_key(table)? else { return Ok(()) };
     let scratch = ScratchFolder::create(data).map_err(io_failure)?;
     let name = table_name(table.number);
     let mut options = tuning::database().map_err(classify)?;
     options.create_if_missing(true);
     options.set_target_file_size_base(1 << 40);
-    let db = DB::open(&options, scratch.path()).map_err(classify)?;
+    options.create_missing_column_families(true);
+    let families = Space::ALL.map(|space| ColumnFamilyDescriptor::new(family_name(space), options.clone()));
+    let db = DB::open_cf_descriptors(&options, scratch.path(), families).map_err(classify)?;
+    let family = db.cf_handle(family_name(Space::of_state_key(&first_key))).expect("it was opened");
     let unlisted = |error| DiskError::Failed(format!("RocksDB could not list {name}: {error}"));
-    db.ingest_external_file(vec![table.folder.join(&name)]).map_err(unlisted)?;
+    db.ingest_external_file_cf(family, vec![table.folder.join(&name)]).map_err(unlisted)?;
     let mut compaction = CompactOptions::default();
     compaction.set_bottommost_level_compaction(BottommostLevelCompaction::Force);
-    db.compact_range_opt(None::<&[u8]>, None::<&[u8]>, &compaction);
+    db.compact_range_cf_opt(family, None::<&[u8]>, None::<&[u8]>, &compaction);
     let [rewritten] = &db.live_files().map_err(classify)?[..] else {
         return Err(DiskError::Failed(format!("{name} was not rewritten as one table")));
     };
@@ -140,7 +153,7 @@ fn rewrite_ingested_table(data: &Path, table: TableFile, folder: &StagingFolder)
 fn merge_tables(instance: &Instance) {
     let mut options = CompactOptions::default();
     options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
-    for space in SPACES {
+    for space in Space::ALL {
         instance.db.compact_range_cf_opt(instance.family(space), None::<&[u8]>, None::<&[u8]>, &options);
     }
 }

@@ -21,10 +21,15 @@ fn a_pass_in_many_slices_erases_deleted_rows_from_the_last_level_and_keeps_the_o
     for shard in 0..SHARDS {
         disk.ingest(&rocks, shard, 0..ROWS, 1);
     }
+    disk.write_shard(&rocks, 6, 2);
+    compact(&rocks);
     let value_of = |shard, row| value(Space::Graph, &key(shard, row), 1);
     let values = [1, 7].into_iter().map(|shard| ((Space::Graph, key(shard, 5)), None)).collect();
-    disk.write(&rocks, Batch { values, cleared: vec![(Space::Graph, keys_of(4))] });
-    let deleted = [value_of(1, 5), value_of(4, 0), value_of(7, 5)];
+    disk.write(
+        &rocks,
+        Batch { values, cleared: vec![(Space::Graph, keys_of(4)), (Space::Feed, key(6, 0)..key(6, 9))] },
+    );
+    let deleted = [value_of(1, 5), value_of(4, 0), value_of(7, 5), value(Space::Feed, &key(6, 3), 2)];
     assert!(deleted.iter().all(|value| is_on_disk(&disk, value)));
 
     // This folder has no identity file, so its age is unknown, and a pass is due.

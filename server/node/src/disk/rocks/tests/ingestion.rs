@@ -113,3 +113,20 @@ fn a_table_that_is_dropped_leaves_no_file() {
     drop(table);
     assert_eq!(entries(), before);
 }
+
+#[test]
+fn a_table_of_a_feed_is_ingested_into_the_feeds_space_and_is_salvaged_there() {
+    let disk = TestDisk::new();
+    let rocks = disk.open();
+    let keys = (0..=u8::MAX).map(|table| RawKey::from_slice(&[0, 1, 0, table, 7]));
+    let key = keys.into_iter().find(|key| Space::of_state_key(key) == Space::Feed).unwrap();
+    let mut writer = Box::new(RocksTableWriter::new(rocks.weak_self.clone(), 0));
+    writer.put(key.clone(), "entries".into()).unwrap();
+    rocks.ingest(writer.finish().unwrap()).unwrap();
+    let rows = |rocks: &RocksEngine| Space::STATE.map(|space| rocks.get(space, &key).unwrap());
+    assert_eq!(rows(&rocks), [None, Some("entries".into())]);
+
+    drop(rocks);
+    fs::remove_file(disk.newest_file("MANIFEST")).unwrap();
+    assert_eq!(rows(&disk.open()), [None, Some("entries".into())]);
+}

@@ -116,7 +116,8 @@ impl TestDisk {
     }
 
     fn write_shard(&mut self, rocks: &RocksEngine, shard: u16, version: u32) {
-        let keys = SPACES.into_iter().flat_map(|space| (0..ROWS).map(move |row| (space, key(shard, row))));
+        let keys =
+            Space::ALL.into_iter().flat_map(|space| (0..ROWS).map(move |row| (space, key(shard, row))));
         let values = keys.map(|(space, key)| ((space, key.clone()), Some(value(space, &key, version))));
         self.write(rocks, Batch { values: values.collect(), cleared: Vec::new() });
     }
@@ -166,7 +167,8 @@ impl TestDisk {
         let is_listed = |space, key: &RawKey| {
             rocks.unreadable().iter().any(|(range_space, range)| *range_space == space && range.contains(key))
         };
-        for (space, shard) in SPACES.into_iter().flat_map(|space| (0..SHARDS).map(move |it| (space, it))) {
+        for (space, shard) in Space::ALL.into_iter().flat_map(|space| (0..SHARDS).map(move |it| (space, it)))
+        {
             for key in (0..ROWS).map(|row| key(shard, row)) {
                 match rocks.get(space, &key) {
                     Err(DiskError::Damaged(_)) => assert!(is_listed(space, &key)),
@@ -217,7 +219,7 @@ fn unreadable_shards(rocks: &RocksEngine) -> Vec<(Space, u16)> {
             .iter()
             .any(|(range_space, it)| range_space == space && it.start < keys.end && keys.start < it.end)
     };
-    SPACES
+    Space::ALL
         .into_iter()
         .flat_map(|space| (0..SHARDS).map(move |shard| (space, shard)))
         .filter(touches)

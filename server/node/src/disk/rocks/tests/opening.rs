@@ -250,6 +250,22 @@ fn a_store_that_has_only_a_log_is_salvaged_too() {
 }
 
 #[test]
+fn a_store_whose_only_tables_are_the_feeds_is_salvaged_too() {
+    let mut disk = TestDisk::new();
+    let rocks = disk.open();
+    disk.write_all(&rocks, 1);
+    let instance = rocks.view().instance.clone();
+    instance.db.flush_cf(instance.family(Space::Feed)).unwrap();
+    drop((instance, rocks));
+    fs::remove_file(disk.newest_file("MANIFEST")).unwrap();
+    for _start in 0..2 {
+        let rocks = disk.open();
+        assert_eq!((reported_damage(&rocks), rocks.unreadable()), (Some(StoreDamage::Salvaged), Vec::new()));
+        disk.assert_right_or_refused(&rocks);
+    }
+}
+
+#[test]
 fn a_table_whose_only_block_is_bad_does_not_stop_a_salvage() {
     let disk = disk_with_a_log();
     let rocks = disk.open();

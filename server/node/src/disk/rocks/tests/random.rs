@@ -25,7 +25,7 @@ impl Trial {
         let random = &mut self.random;
         let mut batch = Batch::default();
         let version = random.random();
-        for space in SPACES {
+        for space in Space::ALL {
             let shard = random.random_range(0..SHARDS);
             let first = random.random_range(0..ROWS);
             if random.random_ratio(1, 5) {
@@ -59,7 +59,7 @@ impl Trial {
             match self.random.random_range(0..30) {
                 0 => compact(rocks),
                 1 => rocks.fit_to_memory(),
-                chance @ 2..8 => _ = instance.db.flush_cf(instance.family(SPACES[chance % 2])),
+                chance @ 2..8 => _ = instance.db.flush_cf(instance.family(Space::ALL[chance % 3])),
                 _ => {}
             }
         }
@@ -96,7 +96,7 @@ impl Trial {
                     earlier.expect("a rollback must end at the state after some batch").clone();
             }
             Some(StoreDamage::Salvaged) => {
-                let cleared = SPACES.map(|space| (space, all_store_keys()));
+                let cleared = Space::ALL.map(|space| (space, all_store_keys()));
                 self.disk.write(rocks, Batch { cleared: cleared.into(), ..Batch::default() });
             }
         }
@@ -130,7 +130,7 @@ impl Trial {
 /// Returns whether every readable row is as it is in `rows`.
 fn has_rows(rocks: &RocksEngine, rows: &Rows) -> bool {
     let keys = (0..SHARDS).flat_map(|shard| (0..ROWS).map(move |row| key(shard, row)));
-    keys.flat_map(|key| SPACES.map(|space| (space, key.clone())))
+    keys.flat_map(|key| Space::ALL.map(|space| (space, key.clone())))
         .all(|row| rocks.get(row.0, &row.1).map_or(true, |found| found.as_ref() == rows.get(&row)))
 }
 

@@ -24,7 +24,7 @@ fn assert_recovers(disk: &mut TestDisk, rocks: Arc<RocksEngine>) {
     compact(&rocks);
     disk.write_shard(&rocks, 1, 3);
     rocks.sync().unwrap();
-    assert!(disk.files(".sst").len() <= 2, "each space is compacted to one table");
+    assert!(disk.files(".sst").len() <= Space::ALL.len(), "each space is compacted to one table");
     drop(rocks);
 
     let rocks = disk.open();
@@ -50,7 +50,7 @@ fn a_bad_block_costs_only_its_own_rows_whoever_finds_it() {
             rocks.write(Arc::default()).unwrap();
         },
     ];
-    for (space, find) in SPACES.into_iter().flat_map(|space| finders.map(|find| (space, find))) {
+    for (space, find) in Space::ALL.into_iter().flat_map(|space| finders.map(|find| (space, find))) {
         let mut disk = TestDisk::with_two_versions();
         let original = fs::read(damage_a_block(&disk, space)).unwrap();
         let rocks = disk.open();
@@ -85,7 +85,7 @@ fn a_table_that_is_missing_truncated_or_has_a_bad_footer_costs_its_range_of_keys
         |table| open_for_writing(table).set_len(file_length(table) / 2).unwrap(),
         |table| flip_bit(table, file_length(table) - 3, 0),
     ];
-    for (space, fault) in SPACES.into_iter().flat_map(|space| faults.map(|fault| (space, fault))) {
+    for (space, fault) in Space::ALL.into_iter().flat_map(|space| faults.map(|fault| (space, fault))) {
         for is_running in [false, true] {
             let mut disk = TestDisk::with_two_versions();
             let rocks = disk.open();
@@ -158,7 +158,7 @@ fn a_snapshot_outlives_a_repair_and_its_closing_leaves_the_store_alone() {
 #[test]
 fn writes_and_syncs_that_run_during_repairs_are_all_kept() {
     let mut disk = TestDisk::with_two_versions();
-    for space in SPACES {
+    for space in Space::ALL {
         damage_a_block(&disk, space);
     }
     let rocks = disk.open();
@@ -169,7 +169,7 @@ fn writes_and_syncs_that_run_during_repairs_are_all_kept() {
             rocks.sync().unwrap();
         }
     });
-    assert_eq!(unreadable_shards(&rocks), SPACES.map(|space| (space, SHARD)));
+    assert_eq!(unreadable_shards(&rocks), Space::ALL.map(|space| (space, SHARD)));
     assert_recovers(&mut disk, rocks);
 }
 

@@ -1,10 +1,12 @@
 //! `liana backup` and `liana restore`.
 
 use std::fs;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Instant;
 
 use rustix::process::Signal;
 
-use crate::harness::{Client, DevCluster, List, Process, TestEnv, eventually, with_link_writes};
+use crate::harness::{Client, DevCluster, List, Process, TIMEOUT, TestEnv, eventually, with_link_writes};
 
 /// The largest id. A restore keeps its marker in this object, so the tests check that a user's own data there survives.
 const MARKER: u64 = i64::MAX as u64;
@@ -39,6 +41,76 @@ fn a_backup_taken_under_load_is_restored_into_a_cluster_with_another_config() {
     assert!(restored.call::<(u64, u64)>("LINK.COUNT 1 friend").1 > 0);
     let new = restored.write_all((0..2000).map(|_| "OBJ.ADD post new".into()));
     assert!(new.iter().all(|id| !posts.contains(id)));
+}
+
+/// Takes a backup, and restores it into a second server.
+fn restored_copy(env: &TestEnv, backup: &str) -> (Process, Client) {
+    let (server, address) = second_server(env);
+    env.run(&format!("restore --connect {address} {backup}"));
+    env.run(&format!("check --connect {address}"));
+    (server, Client::connect(&address))
+}
+
+fn count(db: &mut Client, id: u64, kind: &str) -> u64 {
+    db.call::<(u64, u64)>(&format!("LINK.COUNT {id} {kind}")).1
+}
+
+#[test]
+fn a_backup_holds_all_of_each_block_or_none_of_it() {
+    const READERS: u64 = 20;
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 30, "--followers 1 --threads 1");
+    dev.client("a").call::<()>("LINK.DEFINE inbox INVERSE sent-to");
+    let done = &AtomicBool::new(false);
+    let post_until_done = |mut db: Client, first_post: u64| {
+        let began = Instant::now();
+        let mut posts = Vec::new();
+        while !done.load(Relaxed) && began.elapsed() < TIMEOUT {
+            let post = first_post + posts.len() as u64;
+            let links = (1..=READERS).map(|reader| format!("LINK.ADD {reader} inbox {post}"));
+            // A slow machine may time a block out, and the backup must be whole whatever came of it.
+            _ = db.block::<redis::Value>([format!("OBJ.PUT {post} post text")].into_iter().chain(links));
+            posts.push(post);
+        }
+        posts
+    };
+    let posts: Vec<u64> = std::thread::scope(|scope| {
+        let clients = ["a", "b", "c"].repeat(3).into_iter().map(|region| dev.client(region));
+        let writers: Vec<_> =
+            (1..).zip(clients).map(|(n, db)| scope.spawn(move || post_until_done(db, n << 20))).collect();
+        eventually("some posts are saved", || count(&mut dev.client("a"), 1, "inbox") > 10);
+        env.run(&format!("backup --connect {} copy", env.address()));
+        done.store(true, Relaxed);
+        writers.into_iter().flat_map(|writer| writer.join().unwrap()).collect()
+    });
+
+    let (_server, mut restored) = restored_copy(&env, "copy");
+    assert!(count(&mut restored, 1, "inbox") > 10);
+    for post in posts {
+        let links = if restored.data(post).is_some() { READERS } else { 0 };
+        assert_eq!(count(&mut restored, post, "sent-to"), links, "post {post}");
+    }
+}
+
+#[test]
+fn a_backup_leaves_out_the_links_that_an_unfinished_purge_has_yet_to_delete() {
+    const PERSON: u64 = 50_000;
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    db.call::<()>("LINK.DEFINE saved");
+    db.write_all((30_000..70_000).map(|fan| format!("LINK.ADD {fan} follows {PERSON}")));
+    db.write_all((0..100).map(|post| format!("LINK.ADD {} saved {post}", PERSON + post % 2)));
+    db.write(&format!("OBJ.PURGE {PERSON}"));
+    db.write_all((69_990..70_000).map(|fan| format!("LINK.ADD {fan} follows {PERSON}")));
+    env.run(&format!("backup --connect {} copy", env.address()));
+
+    let (_second, mut restored) = restored_copy(&env, "copy");
+    assert_eq!(count(&mut restored, PERSON, "fans"), 10);
+    assert_eq!([PERSON, PERSON + 1].map(|id| count(&mut restored, id, "saved")), [0, 50]);
+    assert_eq!([69_989, 69_990].map(|fan| count(&mut restored, fan, "follows")), [0, 1]);
+    eventually("the purge goes on after the backup", || count(&mut db, PERSON, "fans") == 10);
 }
 
 #[test]

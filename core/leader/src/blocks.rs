@@ -15,7 +15,7 @@
 use std::collections::BTreeMap;
 
 use liana_model::block::{BlockReceipt, WriteIndex};
-use liana_model::command::Outcome;
+use liana_model::command::{Outcome, Receipt};
 use liana_model::{Map, Millis, Now, ShardId};
 use liana_store::{CommandResult, PendingBlock, ReplyAddress};
 
@@ -51,6 +51,8 @@ struct Collection {
     /// On a participant, the sequence number with which the part came.
     part_sequence: Option<u64>,
     receipt: BlockReceipt,
+    /// See [`PendingBlock::reply`].
+    reply: Option<Receipt>,
     /// The parts that this shard has sent, each with its participant and its sequence number.
     parts: Vec<(ShardId, u64)>,
     /// How many receipts of writes and of parts have yet to come.
@@ -64,7 +66,7 @@ impl BlockCollector {
         &mut self,
         (shard, reply_to): (ShardId, ReplyAddress),
         part_sequence: Option<u64>,
-        PendingBlock { writes, parts }: PendingBlock,
+        PendingBlock { writes, parts, reply }: PendingBlock,
         outbox: &mut OutboxSender,
         router: &mut Router,
         now: Now,
@@ -78,7 +80,7 @@ impl BlockCollector {
         let missing = writes.len() + parts.len();
         let receipt = BlockReceipt::default();
         let collection =
-            Collection { shard, reply_to, part_sequence, receipt, parts, missing, since: now.steady };
+            Collection { shard, reply_to, part_sequence, receipt, reply, parts, missing, since: now.steady };
         self.collections.insert(id, collection);
         for (index, result) in writes {
             match result {
@@ -136,7 +138,7 @@ impl BlockCollector {
     }
 
     fn finish(&mut self, id: CollectionId, is_complete: bool, router: &mut Router) {
-        let Collection { shard, reply_to, part_sequence, receipt, parts, .. } =
+        let Collection { shard, reply_to, part_sequence, receipt, reply, parts, .. } =
             self.collections.remove(&id).expect("the caller has found the collection");
         for (participant, sequence) in parts {
             self.awaited_parts.remove(&(shard, participant, sequence));
@@ -144,7 +146,9 @@ impl BlockCollector {
         let receipt = if is_complete { Some(receipt) } else { None };
         let outcome = match part_sequence {
             Some(sequence) => Outcome::PartApplied { sequence, receipt },
-            None => receipt.map_or(Outcome::Unknown, Outcome::BlockDone),
+            None => {
+                receipt.map_or(Outcome::Unknown, |all| reply.map_or(Outcome::BlockDone(all), Outcome::Done))
+            }
         };
         router.reply(shard, reply_to, outcome);
     }

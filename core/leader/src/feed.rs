@@ -10,7 +10,7 @@ use liana_model::feed::{FeedEntry, FeedPage, FeedQuery};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Message};
 use liana_store::engine::Result;
-use liana_store::{FeedView, Reader, Replica, Store};
+use liana_store::{FeedView, Reader, Store};
 
 use crate::damage::unless_damaged;
 
@@ -136,5 +136,5 @@ impl FeedBatch {
 
 /// The feed is withheld whenever other reads are: the replica's disk may be old, or its history may be lost.
 fn readable_feed(store: &Store, shard: ShardId, now: Now) -> Option<FeedView> {
-    store.replica(shard).filter(|replica| replica.may_answer(now)).map(Replica::feed)
+    store.replica(shard).filter(|replica| replica.may_answer(now)).map(|replica| replica.feed(now))
 }

@@ -80,7 +80,10 @@ impl Scans {
     ) {
         let is_busy = self.unfinished_pages >= MAX_UNFINISHED_PAGES || connections.is_congested(follower);
         let error = match self.read_views.get_mut(&(scan.shard, scan.read_view)) {
-            Some(_) if is_busy => ScanError::Busy,
+            Some(view) if is_busy => {
+                view.used_at = now.steady;
+                ScanError::Busy
+            }
             Some(view) => {
                 view.used_at = now.steady;
                 self.unfinished_pages += 1;
@@ -110,7 +113,8 @@ impl Scans {
 
 impl PageRead {
     pub fn run(self) -> Result<PageResult> {
-        let mut page = unless_damaged(self.contents.page(self.scan.cursor))?;
+        let read = if self.scan.purged { ShardView::purged_links } else { ShardView::page };
+        let mut page = unless_damaged(read(&self.contents, self.scan.cursor))?;
         if self.scan.digest
             && let Some(page) = &mut page
         {

@@ -79,6 +79,8 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "SHARD.ARRIVED n n",
     "SHARD.READVIEW n",
     "OUTBOX.DRAIN n n",
+    "SHARD.PAUSE n 1",
+    "SHARD.SCAN n n 0 PURGED",
     "SHARD.RESERVE n id",
     "SHARD.REPLICAS n",
     "SHARD.SCAN n view cursor",

@@ -156,9 +156,14 @@ async fn the_rust_client_logs_in_over_tls_and_tells_each_refusal_apart() {
     let reader = connect(&url(&cluster.passwords[0])).await.unwrap();
     assert!(reader.read(item::object(1)).await.unwrap().is_some());
     assert!(matches!(reader.delete_object(1).await, Err(Error::NoPermission(_))));
-    for command in
-        ["SHARD.READVIEW 0", "SHARD.SCAN 0 1 0", "SHARD.RESERVE 0 0", "OUTBOX.DRAIN 0 1", "SHARD.REPLICAS 0"]
-    {
+    for command in [
+        "SHARD.READVIEW 0",
+        "SHARD.SCAN 0 1 0",
+        "SHARD.RESERVE 0 0",
+        "OUTBOX.DRAIN 0 1",
+        "SHARD.PAUSE 0 0",
+        "SHARD.REPLICAS 0",
+    ] {
         assert_eq!(cluster.client(&cluster.passwords[1]).error_code(command), "NOPERM");
     }
 }

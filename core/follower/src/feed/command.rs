@@ -109,6 +109,13 @@ impl PendingCommand {
             )));
             return;
         }
+        if matches!(command, FeedCommand::Read { .. }) && page.is_position_lost {
+            self.trimmed = Some(Code::Trimmed.because(format!(
+                "{} has been recovered, and has no change at that position; start again from an export",
+                stream_name(stream.shard)
+            )));
+            return;
+        }
         let nameable = nameable_entries(&page.entries, &context.shared.schema().catalog);
         if nameable < page.entries.len() && (nameable == 0 || command == FeedCommand::Info) {
             return;

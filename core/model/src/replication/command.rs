@@ -125,7 +125,8 @@ pub enum Operation {
 /// What the tools that copy, check and reconfigure a cluster ask of one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AdminCommand {
-    /// Every replica keeps its state as of this entry, to be [scanned](crate::scan). The result is the read view's id.
+    /// Every replica keeps its state as of this entry, to be [scanned](crate::scan). The result is the read view's id,
+    /// and the version is that of the last change before it.
     OpenReadView,
     /// Is answered once the named shard has applied every inverse write that this shard's outbox has for it.
     DrainOutbox(ShardId),
@@ -134,6 +135,11 @@ pub enum AdminCommand {
     /// Asks whether the shard's group matches its target in the config of this epoch. If it does, the result and the
     /// version are this entry's index and term. Otherwise both are 0.
     CheckArrived(u64),
+    /// For this long, the shard refuses the writes that take effect on several shards at different moments: purges, their
+    /// steps, and blocks that reach another shard. It is answered once all that the outbox holds has been delivered. The
+    /// result counts the writes of those kinds that the shard has ever made, and the version is the number of its
+    /// unfinished purges. A duration of 0 ends the pause, and is answered at once.
+    Pause(Millis),
 }
 
 /// What a write does to an object.
@@ -226,7 +232,8 @@ pub struct Receipt {
 pub enum Refusal {
     /// The command reached no primary, or not the primary of the term that it named.
     NoPrimary,
-    /// A queue on the way to the log is full, or the shard has too many unfinished purges.
+    /// A queue on the way to the log is full, or the shard has too many unfinished purges, or a backup has
+    /// [paused](AdminCommand::Pause) writes of this kind.
     Overloaded,
     /// The write was delayed past [`Write::expires`].
     Expired,
@@ -237,6 +244,8 @@ pub enum Refusal {
 impl AdminCommand {
     /// The highest id that may be reserved. It leaves more ids for `OBJ.ADD` than any cluster can use.
     pub const MAX_RESERVED: Id = 1 << 62;
+    /// The longest pause. A tool that dies holds up blocks and purges for no longer than this.
+    pub const MAX_PAUSE: Millis = 30_000;
 }
 
 impl Operation {

@@ -120,6 +120,8 @@ pub struct FeedPage {
     pub info: FeedInfo,
     /// The replica's watermark. Any change that the replica did not yet have will get a higher version.
     pub watermark: Version,
+    /// The query's position comes from a history that a recovery has replaced, although it is not below the feed's start.
+    pub is_position_lost: bool,
 }
 
 impl FeedId {

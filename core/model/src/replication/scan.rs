@@ -34,6 +34,8 @@ pub struct Scan {
     pub cursor: Cursor,
     /// Asks for the page's checksum only, without its items.
     pub digest: bool,
+    /// Asks only for the links that the shard's unfinished purges have yet to delete, without their times and data.
+    pub purged: bool,
 }
 
 /// One page of a scan.

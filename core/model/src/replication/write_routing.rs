@@ -34,13 +34,18 @@ impl Topology {
         }
     }
 
+    /// The id whose shard orders the links with inverses between two ids, and then the other id.
+    ///
     /// The choice depends only on the unordered pair of ids. So the writes to a link and to its inverse meet in one
     /// log, and have one order. It is a hash, so that a popular id's shard does not order all of its links.
-    fn shards_for_link_with_inverse(&self, id1: Id, id2: Id) -> (ShardId, Option<ShardId>) {
+    pub fn ordering_id_first(id1: Id, id2: Id) -> (Id, Id) {
         let low = id1.min(id2);
         let high = id1.max(id2);
-        let (ordering_id, other_id) =
-            if mix64(low ^ mix64(high)) & 1 == 0 { (low, high) } else { (high, low) };
+        if mix64(low ^ mix64(high)) & 1 == 0 { (low, high) } else { (high, low) }
+    }
+
+    fn shards_for_link_with_inverse(&self, id1: Id, id2: Id) -> (ShardId, Option<ShardId>) {
+        let (ordering_id, other_id) = Topology::ordering_id_first(id1, id2);
         let ordering_shard = self.shard_of(ordering_id);
         let other_shard = self.shard_of(other_id);
         if other_shard == ordering_shard {

@@ -33,6 +33,7 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
         b"SHARD.READVIEW" => AdminCommand::OpenReadView,
         b"OUTBOX.DRAIN" => AdminCommand::DrainOutbox(shard(arguments)?),
         b"SHARD.ARRIVED" => AdminCommand::CheckArrived(arguments.number("the epoch")?),
+        b"SHARD.PAUSE" => AdminCommand::Pause(arguments.number("the milliseconds")?),
         _ => AdminCommand::ReserveIds(arguments.number("the id")?),
     };
     arguments.end().map(|()| Operation::AdminCommand { shard: target, admin_command })
@@ -59,14 +60,19 @@ pub(super) fn scan(arguments: &mut Arguments) -> Parsed<ScanRequest> {
     let cursor = cursor.ok_or_else(|| invalid("the cursor must be 0, or the one that the last page gave"))?;
     let mut replica = None;
     let mut digest = None;
+    let mut purged = None;
     while let Some(word) = arguments.next() {
         match Keyword::new(word).as_bytes() {
             b"REPLICA" => set_once(&mut replica, replica_of(shard, arguments)?, word)?,
             b"DIGEST" => set_once(&mut digest, (), word)?,
+            b"PURGED" => set_once(&mut purged, (), word)?,
             _ => return Err(unexpected(word)),
         }
     }
-    Ok(ScanRequest { scan: Scan { shard, read_view, cursor, digest: digest.is_some() }, replica })
+    Ok(ScanRequest {
+        scan: Scan { shard, read_view, cursor, digest: digest.is_some(), purged: purged.is_some() },
+        replica,
+    })
 }
 
 fn replica_of(shard: ShardId, arguments: &mut Arguments) -> Parsed<NodeId> {

@@ -53,7 +53,7 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
             kind: Some(arguments.link_type()?.id),
         }),
         b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
-        b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" => {
+        b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" | b"SHARD.PAUSE" => {
             admin::admin_command(name, arguments)?
         }
         b"CONFIG.SET" => admin::reconfigure(arguments)?,

@@ -6,7 +6,7 @@
 
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::recovery::Recovery;
-use liana_model::{NodeId, Now};
+use liana_model::{NodeId, Now, Version};
 
 use super::Inventory;
 use super::report::unapplied_entries;
@@ -29,9 +29,10 @@ pub fn promote(
     let prefix = inventory.live();
     let mut state = StateMachine::open(rows, prefix, topology)?;
     let own_version = state.latest_version(rows, is_unverified)?;
-    let version = order.above_version.max(own_version).max(now.wall_us).saturating_add(1);
+    let version = first_version(order.above_version.max(own_version), now);
     state.salvage(rows, is_unverified, version, topology, batch)?;
     apply_log_tail(rows, &mut state, topology, batch)?;
+    let version = version.max(first_version(state.watermark().version, now));
 
     let arrived_in = topology.placement(prefix.shard).arrived.term;
     let term =
@@ -48,6 +49,17 @@ pub fn promote(
     inventory.clear_spare(batch);
     inventory.overwrite(batch);
     Ok(())
+}
+
+/// Versions that are ahead of the clock rise by one with each write, in the lost history as in the new one. Without a
+/// gap, the new history would give its changes the very ids that the lost changes had.
+fn first_version(highest_known: Version, now: Now) -> Version {
+    const VERSIONS_SKIPPED: Version = 1 << 32;
+    if highest_known > now.wall_us {
+        highest_known.saturating_add(VERSIONS_SKIPPED)
+    } else {
+        now.wall_us.saturating_add(1)
+    }
 }
 
 /// The end of the log may hold acknowledged writes whose commit this copy never heard of, so it is applied too, up

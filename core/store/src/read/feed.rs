@@ -1,18 +1,30 @@
 //! Reads a shard's change feed. [`crate::state::feed`] explains its rows.
+//!
+//! # Positions from before a recovery
+//!
+//! A new history starts above every version that a survivor has seen, so most earlier positions are below its feed's
+//! start. But a fast clock may have given the lost changes higher versions than any survivor knows of. A consumer with
+//! such a position would skip the new history's changes up to it. So a shard that has been recovered accepts only a
+//! position that it can have given out: one with the version of a change, or one that is just before a change.
 
-use liana_model::Version;
+use liana_model::Watermark;
 use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery};
 
 use crate::engine::{CopyPrefix, Result, Space, keys};
 use crate::read::Reader;
 use crate::state::feed_row;
 
+/// A replica that is current has every version that is this far above both its watermark and its primary's clock.
+const MAX_LEAD_US: u64 = 10_000_000;
+
 /// A replica's feed as it was after one flush. It must be read through a [`Reader`] that was taken at the same moment.
 #[derive(Clone, Copy)]
 pub struct FeedView {
     pub(crate) prefix: CopyPrefix,
     pub(crate) info: FeedInfo,
-    pub(crate) watermark: Version,
+    pub(crate) watermark: Watermark,
+    pub(crate) was_recovered: bool,
+    pub(crate) is_current: bool,
 }
 
 impl FeedView {
@@ -24,7 +36,12 @@ impl FeedView {
             }
             FeedQuery::Ends => self.info.length == 0,
         };
-        if is_empty { Some(self.page_of(Vec::new())) } else { None }
+        if !is_empty {
+            return None;
+        }
+        let is_position_lost =
+            self.position_to_check(query).is_some_and(|after| self.is_lost_past_end(after));
+        Some(FeedPage { is_position_lost, ..self.page_of(Vec::new()) })
     }
 
     /// Answers any query, and may block.
@@ -42,11 +59,38 @@ impl FeedView {
                 ends
             }
         };
-        Ok(self.page_of(entries))
+        let is_position_lost = match self.position_to_check(query) {
+            Some(after) => !self.is_at_a_change(reader, after)?,
+            None => false,
+        };
+        Ok(FeedPage { is_position_lost, ..self.page_of(entries) })
+    }
+
+    /// The query's position, unless it is known without a read that this history has it or has trimmed it.
+    fn position_to_check(&self, query: FeedQuery) -> Option<FeedId> {
+        let FeedQuery::Range { after, .. } = query else { return None };
+        let is_known = after.version <= self.info.trimmed_through.version
+            || after.version == self.info.last.version
+            || after == FeedId::END;
+        (self.was_recovered && !is_known).then_some(after)
+    }
+
+    /// Whether a position is lost, if no kept change follows it. One that is slightly above the watermark may have come
+    /// from a replica that is ahead of this one.
+    fn is_lost_past_end(&self, position: FeedId) -> bool {
+        let Watermark { version, wall_us, .. } = self.watermark;
+        let was_passed = self.info.last < position && position.version < version;
+        let is_far_ahead = position.version > version.max(wall_us).saturating_add(MAX_LEAD_US);
+        was_passed || (is_far_ahead && self.is_current)
+    }
+
+    fn is_at_a_change(&self, reader: &Reader, position: FeedId) -> Result<bool> {
+        let next = self.range(reader, FeedId { sequence: 0, ..position }.previous(), FeedId::END, 1, 0)?;
+        Ok(next.first().is_some_and(|entry| entry.id.version - position.version <= 1))
     }
 
     fn page_of(&self, entries: Vec<FeedEntry>) -> FeedPage {
-        FeedPage { entries, info: self.info, watermark: self.watermark }
+        FeedPage { entries, info: self.info, watermark: self.watermark.version, is_position_lost: false }
     }
 
     fn range(

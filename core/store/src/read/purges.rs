@@ -44,7 +44,7 @@ impl Reader {
     }
 
     /// The type and the length of each of the target's lists that is not empty, by type.
-    fn lists_of(&self, prefix: CopyPrefix, target: PurgeTarget) -> Result<Vec<(LinkType, u64)>> {
+    pub(super) fn lists_of(&self, prefix: CopyPrefix, target: PurgeTarget) -> Result<Vec<(LinkType, u64)>> {
         let first = Key::list(target.id, target.kind.unwrap_or(1));
         let last = Key::list(target.id, target.kind.unwrap_or(TypeId::MAX));
         let mut lists = Vec::new();

@@ -3,13 +3,15 @@
 use std::fmt;
 
 use bytes::Bytes;
-use liana_model::Key;
 use liana_model::list::{Link, LinkPosition, Links, List};
+use liana_model::purge::PurgeTarget;
 use liana_model::scan::{Cursor, Page};
+use liana_model::{Id, Key};
 
 use crate::engine::{CopyPrefix, Result, Space, keys};
 use crate::read::Reader;
 use crate::state::list_rows::Head;
+use crate::state::purges::{Purges, is_newer_than_purge};
 
 /// A page ends once it has this many items and links, or this many bytes.
 const PAGE_ENTRIES: usize = 4096;
@@ -72,6 +74,36 @@ impl ShardView {
         Ok(Page::new(items, next))
     }
 
+    /// Reads one page of the links that unfinished purges have yet to delete. The cursor's id2 is the first to look at.
+    pub fn purged_links(&self, from: Cursor) -> Result<Page> {
+        let mut purges: Vec<_> =
+            Purges::read(&*self.reader.view, self.prefix)?.unfinished.into_iter().collect();
+        purges.retain(|(_, purge)| purge.target.id >= from.key.id);
+        purges.sort_by_key(|&(version, purge)| (purge.target.id, version));
+        let mut items = Vec::new();
+        let mut room = PAGE_ENTRIES;
+        for of_id in purges.chunk_by(|(_, a), (_, b)| a.target.id == b.target.id) {
+            let id = of_id[0].1.target.id;
+            for (kind, _) in self.reader.lists_of(self.prefix, PurgeTarget { id, kind: None })? {
+                let key = Key::list(id, kind.id);
+                let newest =
+                    of_id.iter().rfind(|(_, purge)| purge.target.kind.is_none_or(|it| it == kind.id));
+                let Some(&(purge, _)) = newest.filter(|_| key >= from.key) else { continue };
+                let first_id =
+                    if key == from.key && from.after != LinkPosition::TOP { from.after.id2 } else { 0 };
+                let mut links = self.reader.link_versions(self.prefix, key, first_id, room + 1)?;
+                let next = if links.len() > room { links.pop() } else { None };
+                room -= links.len();
+                links.retain(|&(_, version)| !is_newer_than_purge(version, purge));
+                items.push((key, list_of_ids(links.iter().rev().map(|&(id2, _)| id2))));
+                if let Some((id2, _)) = next {
+                    return Ok(Page::new(items, Some(Cursor { key, after: LinkPosition { time: 0, id2 } })));
+                }
+            }
+        }
+        Ok(Page::new(items, None))
+    }
+
     /// At most a page's worth of objects and list heads, and the cursor at which the rest start.
     #[allow(clippy::type_complexity)]
     fn heads(&self, from: Key) -> Result<(Vec<(Key, Bytes)>, Option<Cursor>)> {
@@ -119,6 +151,14 @@ impl ShardView {
         }
         Ok((List { held, links: Links(&bytes), ..list }.encode().into(), stopped_at))
     }
+}
+
+/// The state of a list whose links have only these ids, which must be in descending order.
+fn list_of_ids(ids: impl ExactSizeIterator<Item = Id>) -> Bytes {
+    let count = ids.len() as u64;
+    let mut bytes = Vec::new();
+    ids.for_each(|id2| Link { position: LinkPosition { time: 0, id2 }, data: &[] }.encode(&mut bytes));
+    List { version: 1, count, held: count, links: Links(&bytes) }.encode().into()
 }
 
 impl fmt::Debug for ShardView {

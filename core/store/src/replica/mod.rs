@@ -196,8 +196,14 @@ impl Replica {
     }
 
     /// The change feed, as of the last entry applied.
-    pub fn feed(&self) -> FeedView {
-        FeedView { prefix: self.prefix(), info: self.state.feed_info(), watermark: self.watermark().version }
+    pub fn feed(&self, now: Now) -> FeedView {
+        FeedView {
+            prefix: self.prefix(),
+            info: self.state.feed_info(),
+            watermark: self.watermark(),
+            was_recovered: self.state.has_had_earlier_history(),
+            is_current: self.freshness.is_current(now),
+        }
     }
 
     /// The last entry that the replica has applied.

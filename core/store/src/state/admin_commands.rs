@@ -31,7 +31,10 @@ impl Applier<'_> {
     pub fn admin_command(&mut self, admin_command: AdminCommand) -> CommandResult {
         let version = self.applied.watermark.version;
         match admin_command {
-            AdminCommand::OpenReadView => self.receipt(self.applied.index, version).into(),
+            AdminCommand::OpenReadView => {
+                self.receipt(self.applied.index, self.applied.feed.info.last.version).into()
+            }
+            AdminCommand::Pause(duration) => self.pause(duration),
             AdminCommand::CheckArrived(epoch) if self.has_arrived(epoch) => {
                 self.receipt(self.applied.index, self.applied.term).into()
             }

@@ -2,7 +2,7 @@
 
 use liana_model::ShardId;
 use liana_model::block::{self, Block, BlockPart, BlockWrite, WriteIndex};
-use liana_model::command::{Digest, OutboxPayload, Outcome};
+use liana_model::command::{Digest, OutboxPayload, Outcome, Refusal};
 
 use super::applier::Applier;
 use super::conditions::Verdict;
@@ -14,6 +14,9 @@ impl Applier<'_> {
     pub fn decide_block(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
         if !self.is_well_formed(&block) {
             return Ok(Outcome::Invalid("the block is malformed".into()).into());
+        }
+        if block.shards(self.topology).len() > 1 && !self.admit_multi_shard_write() {
+            return Ok(Outcome::Refused(Refusal::Overloaded).into());
         }
         let is_retry = match once {
             Some(digest) => self.find_once_key(digest)?.is_some(),

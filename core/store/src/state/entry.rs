@@ -85,6 +85,8 @@ pub struct PendingBlock {
     pub writes: Vec<(WriteIndex, CommandResult)>,
     /// The parts that the coordinator has put in its outbox, each with its destination and its sequence number.
     pub parts: Vec<(ShardId, u64)>,
+    /// A command that is no block may also wait for several shards. It is answered with this.
+    pub reply: Option<Receipt>,
 }
 
 /// An inverse write that has entered the outbox, and the reply that waits for it.

@@ -11,6 +11,7 @@
 //! - [`outbox`]: carries a link's inverse, or a block's part, to another shard.
 //! - [`blocks`], [`conditions`]: several writes that take effect together.
 //! - [`purges`]: deletes whole lists in the background.
+//! - [`pause`]: holds blocks and purges back while a backup opens its read views.
 //! - [`once`]: recognizes a retried write.
 //! - [`feed`]: records every change for `XREAD`, and trims the oldest. [`feed_row`] encodes its rows.
 //! - [`members`], [`admin_commands`]: the Raft group, and the operator's commands.
@@ -33,6 +34,7 @@ mod new_history;
 mod objects;
 mod once;
 mod outbox;
+mod pause;
 pub mod prefetch;
 pub(crate) mod purges;
 mod salvage;
@@ -56,6 +58,7 @@ use self::ids::UpcomingIds;
 pub use self::members::Members;
 pub use self::new_history::NewHistory;
 pub use self::outbox::{OutboxBacklog, OutboxCursor};
+use self::pause::Pause;
 pub use self::prefetch::{FetchedRows, PrefetchQueue};
 use self::prefetch::{Lookahead, Rows};
 pub use self::purges::Purges;
@@ -90,6 +93,7 @@ struct AppliedState {
     /// The highest number that any of this shard's outbox cursors has reached.
     highest_cursor: u64,
     feed: FeedCounters,
+    pause: Pause,
 }
 
 /// The state of one copy of a shard. Its fields cache the few rows that every entry needs.

@@ -26,7 +26,7 @@ pub struct Purges {
 }
 
 impl Purges {
-    pub(super) fn read(engine: &dyn Read, prefix: CopyPrefix) -> Result<Purges> {
+    pub(crate) fn read(engine: &dyn Read, prefix: CopyPrefix) -> Result<Purges> {
         let mut rows = Vec::new();
         engine.scan(Space::Graph, keys::borrow(&prefix.purges()), &mut |key, value| {
             rows.push(decode(value).map(|purge| (keys::version_of_purge(key), purge)));
@@ -45,7 +45,7 @@ impl StateMachine {
 impl Applier<'_> {
     /// Executes `LINK.CLEAR` or `OBJ.PURGE`.
     pub fn start_purge(&mut self, target: PurgeTarget) -> Result<Outcome> {
-        if self.purges.unfinished.len() >= MAX_PURGES {
+        if self.purges.unfinished.len() >= MAX_PURGES || !self.admit_multi_shard_write() {
             return Ok(Outcome::Refused(Refusal::Overloaded));
         }
         let Some(kind) = target.kind else {
@@ -81,6 +81,9 @@ impl Applier<'_> {
 
     pub fn apply_purge_steps(&mut self, steps: Vec<PurgeStep>) -> Result<()> {
         self.purges.commands_applied += 1;
+        if !self.admit_multi_shard_write() {
+            return Ok(());
+        }
         steps.into_iter().try_for_each(|step| self.apply_purge_step(step))
     }
 

@@ -141,7 +141,9 @@ impl SentFeedRead {
             let may_be_trimmed =
                 model.visible_feeds(shard).iter().any(|feed| feed.may_be_trimmed_after(position));
             text.split(' ').any(|word| word == stream_name(shard))
-                && (may_be_trimmed || model.data_loss.may_show_fork(shard))
+                && (may_be_trimmed
+                    || model.is_lost_position(shard, position)
+                    || model.data_loss.may_show_fork(shard))
         };
         check!(self.read.positions.iter().any(has_cause), Promise::Feed, "{:?} got {text}", self.read);
         Ok(())

@@ -2,7 +2,7 @@
 //! trimmed.
 
 use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedQuery, FeedRetention};
-use liana_model::{Millis, NodeId, ShardId, Version};
+use liana_model::{Millis, NodeId, Now, ShardId, Version};
 use liana_store::{Reader, Replica};
 
 use super::items::{ItemChange, Link};
@@ -86,6 +86,12 @@ impl Model {
         }
     }
 
+    /// Whether the position is the id of a change that only a former history of the shard has had.
+    pub fn is_lost_position(&self, shard: ShardId, position: FeedId) -> bool {
+        let has_position = |feed: &Feed| feed.entries.iter().any(|it| it.entry.id == position);
+        !has_position(self.feed(shard)) && self.feeds[usize::from(shard)].iter().any(has_position)
+    }
+
     /// Appends to the shard's feed what the log entry that has just been executed did to the items.
     pub(super) fn extend_feed(&mut self, shard: ShardId, retention: FeedRetention) {
         let changes = self.items.take_changes();
@@ -137,7 +143,7 @@ impl Model {
             count: u64::MAX,
             max_bytes: u32::MAX,
         };
-        let Ok(page) = replica.feed().page(reader, everything) else {
+        let Ok(page) = replica.feed(Now::default()).page(reader, everything) else {
             violated!(Promise::Feed, "{node} cannot read its feed of shard {shard}");
         };
         let feed = self.feed(shard);

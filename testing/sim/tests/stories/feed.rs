@@ -139,3 +139,53 @@ fn after_a_recovery_every_earlier_position_is_trimmed() -> Checked {
     assert_eq!(read_after(&mut cluster, HOME.follower, start)?, "1");
     cluster.audit()
 }
+
+/// Loses a change that got its version from a clock that is `skew` ahead, and returns that change's id. No survivor has
+/// seen the version. The copy that survives has had a change under a clock that was `earlier_skew` ahead.
+fn lose_change_of_fast_clock(earlier_skew: u64, skew: u64) -> Checked<(Cluster, Id, FeedId)> {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    cluster.world.set_clock(HOME.leader, earlier_skew as i64);
+    put_many(&mut cluster, id, 0..1)?;
+    let old_disk = cluster.world.back_up(HOME.leader);
+    cluster.world.set_clock(HOME.leader, skew as i64);
+    put_many(&mut cluster, id, 1..20)?;
+    let last_seen = id_of_entry(&cluster, 19);
+
+    cluster.world.set_clock(HOME.leader, 0);
+    cluster.world.lose_writes(HOME.leader, old_disk);
+    cluster.world.start(HOME.leader)?;
+    restart_followers(&mut cluster)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Rebuilding)?;
+    Ok((cluster, id, last_seen))
+}
+
+#[test]
+fn a_lost_position_from_a_fast_clock_is_trimmed_before_and_after_the_versions_pass_it() -> Checked {
+    let (mut cluster, id, last_seen) = lose_change_of_fast_clock(0, 120 * SECOND)?;
+    put_many(&mut cluster, id, 20..21)?;
+    assert!(id_of_entry(&cluster, 0) < last_seen);
+    assert_eq!(read_after(&mut cluster, HOME.follower, last_seen)?, "TRIMMED");
+
+    cluster.run_for(150 * SECOND)?;
+    assert_eq!(read_after(&mut cluster, HOME.follower, last_seen)?, "TRIMMED");
+    put_many(&mut cluster, id, 21..23)?;
+    assert_eq!(read_after(&mut cluster, HOME.follower, last_seen)?, "TRIMMED");
+
+    let change = id_of_entry(&cluster, 1);
+    assert_eq!(read_after(&mut cluster, HOME.follower, change)?, "1");
+    assert_eq!(
+        read_after(&mut cluster, HOME.follower, FeedId { version: change.version - 1, sequence: 0 })?,
+        "2"
+    );
+    Ok(())
+}
+
+/// While versions are ahead of the clock they rise by one, so a new history would hand out the lost ones again.
+#[test]
+fn a_lost_position_is_trimmed_even_if_both_histories_were_ahead_of_the_clock() -> Checked {
+    let (mut cluster, id, last_seen) = lose_change_of_fast_clock(600 * SECOND, 0)?;
+    put_many(&mut cluster, id, 20..120)?;
+    assert_eq!(read_after(&mut cluster, HOME.follower, last_seen)?, "TRIMMED");
+    Ok(())
+}

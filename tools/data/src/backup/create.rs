@@ -6,16 +6,18 @@ use std::time::UNIX_EPOCH;
 use anyhow::{Context, Result, ensure};
 use indicatif::{HumanBytes, HumanCount};
 use liana_admin::ConnectArgs;
-use liana_client::Error;
+use liana_client::{Error, Id};
+use liana_model::cluster::Topology;
 
+use super::cut::{Cut, PurgedLinks};
 use super::folder::{BackupFolder, FORMAT, Manifest};
 use super::marker;
-use crate::cluster::{Cluster, Page, Shard};
+use crate::cluster::{Cluster, Scan, ScannedList};
 use crate::files::{OutputFile, json};
 use crate::progress::Progress;
 use crate::row::Row;
 
-/// The copy of a shard starts again if no replica has kept its read view.
+/// The copy starts again if no replica of some shard has kept its read view.
 const ATTEMPTS: usize = 3;
 
 /// The arguments of `liana backup`.
@@ -61,16 +63,14 @@ async fn back_up(
     began: u64,
     progress: &Progress,
 ) -> Result<Manifest> {
-    let copy_with_retries = async |shard| {
-        for _ in 1..ATTEMPTS {
-            match copy_shard(cluster, shard, folder, progress).await {
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => {}
-                other => return other,
-            }
+    let mut attempts_left = ATTEMPTS;
+    let counts = loop {
+        attempts_left -= 1;
+        match copy_shards(cluster, folder, progress).await {
+            Err(error) if attempts_left > 0 && matches!(error.downcast_ref(), Some(Error::Invalid(_))) => {}
+            counts => break counts?,
         }
-        copy_shard(cluster, shard, folder, progress).await
     };
-    let counts = cluster.for_each_shard(cluster.shards.clone(), copy_with_retries).await?;
     // The ids and the link types are read after the rows, so that they cover everything that a row names.
     let last_ids = cluster
         .for_each_shard(cluster.shards.clone(), async |shard| cluster.reserve_ids(shard, 0).await)
@@ -90,36 +90,59 @@ async fn back_up(
     Ok(manifest)
 }
 
+/// Writes every shard's file, and returns the numbers of objects and links in each.
+async fn copy_shards(
+    cluster: &Cluster,
+    folder: &BackupFolder,
+    progress: &Progress,
+) -> Result<Vec<(u64, u64)>> {
+    let cut = Cut::open(cluster).await?;
+    progress.bar.set_position(0);
+    let copy = async {
+        let purged = cut.purged_links(cluster).await?;
+        let copy_one = async |shard| {
+            copy_shard(cluster.scan_view(cut.views[usize::from(shard)]), &purged, folder, progress).await
+        };
+        cluster.for_each_shard(cluster.shards.clone(), copy_one).await
+    };
+    tokio::select! {
+        counts = copy => counts,
+        never = cut.keep_open(cluster) => never,
+    }
+}
+
 /// Writes one shard's file, and returns the numbers of objects and links in it.
 async fn copy_shard(
-    cluster: &Cluster,
-    shard: Shard,
+    mut scan: Scan<'_>,
+    purged: &PurgedLinks,
     folder: &BackupFolder,
     progress: &Progress,
 ) -> Result<(u64, u64)> {
-    let mut output = OutputFile::create(&folder.rows_path(shard))?;
+    let mut output = OutputFile::create(&folder.rows_path(scan.read_view.shard))?;
     let mut objects = 0;
     let mut links = 0;
-    let save = |page: Page| {
+    while let Some(page) = scan.next_page().await? {
         progress.add_rows(page.rows());
         for (id, object) in page.objects {
             json::write(&mut output, Some(&object.kind), &Row::Object { id, data: object.data })?;
             objects += 1;
         }
-        for list in page.lists {
-            // The shards' read views are from different moments, so a link and its inverse may disagree. Only the side
-            // with the lower id is saved, so that all links between two ids come from one moment.
-            for link in
-                list.links.into_iter().filter(|link| list.kind.inverse.is_none() || list.id <= link.id2)
-            {
-                json::write(&mut output, Some(&list.kind.name), &Row::link(list.id, link))?;
-                links += 1;
+        for mut list in page.lists {
+            for link in std::mem::take(&mut list.links) {
+                if is_saved_side(&list, link.id2) && !purged.contains(&list, link.id2) {
+                    json::write(&mut output, Some(&list.kind.name), &Row::link(list.id, link))?;
+                    links += 1;
+                }
             }
         }
-        Ok(())
-    };
-    cluster.scan(shard, save).await?;
+    }
     OutputFile::finish(output)?;
     progress.bar.inc(1);
     Ok((objects, links))
+}
+
+/// The shards' read views are from different moments, so a link and its inverse may disagree. Only the side on the shard
+/// that orders the link is saved. That side is never behind, and all links between two ids then come from one moment.
+fn is_saved_side(list: &ScannedList, id2: Id) -> bool {
+    list.kind.inverse.is_none() || Topology::ordering_id_first(list.id, id2).0 == list.id
 }

@@ -1,6 +1,7 @@
 //! The admin commands that work on one shard, and the scan that is built on them.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::select_ok;
@@ -43,6 +44,8 @@ pub struct Scan<'c> {
     pub read_view: ReadView,
     /// The cursor of the next page, or `None` at the end of the shard.
     cursor: Option<String>,
+    /// An option of `SHARD.SCAN` that selects what the pages hold.
+    selection: Option<&'static str>,
     fallback_replica: Option<String>,
 }
 
@@ -137,8 +140,26 @@ impl Cluster {
 
     /// Opens a read view of the shard, for a caller that fetches the pages itself.
     pub async fn start_scan(&self, shard: Shard) -> Result<Scan<'_>> {
-        let read_view = self.open_read_view(shard).await?;
-        Ok(Scan { cluster: self, read_view, cursor: Some(Page::FIRST.to_owned()), fallback_replica: None })
+        Ok(self.scan_view(self.open_read_view(shard).await?))
+    }
+
+    /// Scans the objects and lists of a read view that is already open.
+    pub fn scan_view(&self, read_view: ReadView) -> Scan<'_> {
+        let cursor = Some(Page::FIRST.to_owned());
+        Scan { cluster: self, read_view, cursor, selection: None, fallback_replica: None }
+    }
+
+    /// Scans the links of a read view that unfinished purges have yet to delete.
+    pub fn scan_purged_links(&self, read_view: ReadView) -> Scan<'_> {
+        Scan { selection: Some("PURGED"), ..self.scan_view(read_view) }
+    }
+
+    /// Makes the shard refuse purges and blocks that reach other shards, and waits for its outbox to drain. Returns how
+    /// many such writes it has ever made, and how many of its purges are unfinished. No time at all ends the pause.
+    pub async fn pause(&self, shard: Shard, time: Duration) -> Result<(u64, u64)> {
+        let (writes, purges, _token): (_, _, Value) =
+            self.client.call(cmd("SHARD.PAUSE").arg(shard).arg(time.as_millis() as u64)).await?;
+        Ok((writes, purges))
     }
 
     /// Reads the page at `cursor`. The options are those of `SHARD.SCAN`.
@@ -154,9 +175,15 @@ impl Cluster {
         Ok(Page { next, checksum, objects, lists })
     }
 
-    async fn page_from_any(&self, read_view: ReadView, cursor: &str) -> Option<(String, Page)> {
+    async fn page_from_any(
+        &self,
+        read_view: ReadView,
+        cursor: &str,
+        selection: Option<&str>,
+    ) -> Option<(String, Page)> {
         let ask = async |node: String| {
-            let page = self.page(read_view, cursor, &["REPLICA", &node]).await;
+            let options: Vec<_> = ["REPLICA", &node].into_iter().chain(selection).collect();
+            let page = self.page(read_view, cursor, &options).await;
             page.map(|page| (node, page))
         };
         let replicas = self.replicas(read_view.shard).await.ok().filter(|replicas| !replicas.is_empty())?;
@@ -172,11 +199,13 @@ impl Scan<'_> {
     /// Returns `None` at the end of the shard.
     pub async fn next_page(&mut self) -> Result<Option<Page>> {
         let Some(cursor) = &self.cursor else { return Ok(None) };
-        let options: Vec<_> = self.fallback_replica.iter().flat_map(|node| ["REPLICA", node]).collect();
+        let options: Vec<_> =
+            self.fallback_replica.iter().flat_map(|node| ["REPLICA", node]).chain(self.selection).collect();
         let mut page = match self.cluster.page(self.read_view, cursor, &options).await {
             Ok(page) => page,
             Err(error) => {
-                let (node, page) = self.cluster.page_from_any(self.read_view, cursor).await.ok_or(error)?;
+                let (node, page) =
+                    self.cluster.page_from_any(self.read_view, cursor, self.selection).await.ok_or(error)?;
                 self.fallback_replica = Some(node);
                 page
             }

@@ -1,0 +1,50 @@
+//! Pauses the writes that take effect on several shards at different moments, so that a backup can find a consistent cut.
+//!
+//! Each shard opens its read view at a point of its own log. A block or a purge that is under way at that moment could
+//! be in some views and not in others. So `liana backup` first pauses those writes on every shard, and waits for the
+//! outboxes to drain. All other writes go on, and followers send the refused ones again.
+//!
+//! A pause ends by itself, in case the tool dies. The tool does not rely on its length. It compares each shard's count of
+//! such writes before and after it has opened the views.
+
+use liana_model::Millis;
+use liana_model::command::{AdminCommand, InverseWrite, Outcome};
+use serde::{Deserialize, Serialize};
+
+use super::applier::Applier;
+use super::entry::{CommandResult, PendingBlock};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Pause {
+    /// The shard's age at which the pause ends.
+    until: Millis,
+    multi_shard_writes: u64,
+}
+
+impl Applier<'_> {
+    /// Executes [`AdminCommand::Pause`].
+    pub fn pause(&mut self, duration: Millis) -> CommandResult {
+        if duration > AdminCommand::MAX_PAUSE {
+            return Outcome::Invalid("a pause lasts 30,000 ms at most".into()).into();
+        }
+        self.applied.pause.until = self.applied.watermark.age.saturating_add(duration);
+        let receipt =
+            self.receipt(self.applied.pause.multi_shard_writes, self.purges.unfinished.len() as u64);
+        if duration == 0 {
+            return receipt.into();
+        }
+        // An empty inverse write is confirmed only after all that lies before it in the outbox.
+        let destinations: Vec<_> = self.backlogs.keys().copied().collect();
+        let drains =
+            destinations.into_iter().map(|to| (0, self.add_to_outbox(to, InverseWrite::default(), receipt)));
+        let pending = PendingBlock { writes: drains.collect(), parts: Vec::new(), reply: Some(receipt) };
+        if pending.writes.is_empty() { receipt.into() } else { CommandResult::AwaitsBlock(pending) }
+    }
+
+    /// Returns false if a write that concerns several shards must be refused. Otherwise counts it.
+    pub fn admit_multi_shard_write(&mut self) -> bool {
+        let is_admitted = self.applied.watermark.age >= self.applied.pause.until;
+        self.applied.pause.multi_shard_writes += u64::from(is_admitted);
+        is_admitted
+    }
+}

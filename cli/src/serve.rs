@@ -3,12 +3,11 @@
 use std::io::IsTerminal;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use liana_node::{ClientLimits, FeedRetention, Options};
-use liana_security::{Identity, KeyFolder};
+use liana_node::{ClientLimits, FeedRetention, Options, StandalonePorts};
+use liana_security::KeyFolder;
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -32,6 +31,10 @@ pub struct Args {
     /// a restart]
     #[arg(long, value_name = "PORT", conflicts_with = "cluster")]
     cluster_port: Option<u16>,
+    /// The port at which other nodes reach this server once it grows into a cluster [default: a free port, which stays
+    /// the same after a restart]
+    #[arg(long, value_name = "PORT", conflicts_with = "cluster")]
+    peer_port: Option<u16>,
     /// Listen on this address, such as 0.0.0.0, instead of 127.0.0.1 or the node's host in the cluster file. Beyond
     /// loopback, this needs --keys or --insecure
     #[arg(long, value_name = "IP")]
@@ -168,7 +171,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         std::process::abort();
     }));
     let keys = args.keys.map(KeyFolder);
-    let identity = keys.as_ref().zip(args.node.as_ref()).map(|(keys, node)| Identity::load(keys, node));
     let memory =
         args.memory.map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?;
     let options = Options {
@@ -184,14 +186,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         snapshot_rate: args.snapshot_rate.as_u64() as usize,
         bind: args.bind,
         trust_disk: args.trust_disk,
-        identity: identity.transpose()?.map(Arc::new),
+        identity: None,
         insecure: args.insecure,
         limits: args.limits.limits(memory),
     };
     match args.cluster.zip(args.node) {
-        Some((file, node)) => liana_node::serve_node(&file, &node, options),
+        Some((file, node)) => liana_node::serve_node(&file, &node, keys.as_ref(), options),
         None => {
-            liana_node::serve_standalone(args.port, args.http_port, args.cluster_port, keys.as_ref(), options)
+            let ports = StandalonePorts {
+                client: args.port,
+                http: args.http_port,
+                cluster: args.cluster_port,
+                peer: args.peer_port,
+            };
+            liana_node::serve_standalone(ports, keys.as_ref(), options)
         }
     }
 }

@@ -19,6 +19,7 @@ mod fallback;
 mod faults;
 mod feed;
 mod follow;
+mod growth;
 mod harness;
 mod import;
 mod init;

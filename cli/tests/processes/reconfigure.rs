@@ -16,7 +16,7 @@ const SMALL: &str = "--shards 6 --follower-memory 256KiB --leader-memory 256KiB"
 
 /// Runs the task, and runs `liana verify` again and again until the task ends. A task that stops a node records that
 /// in `faults.txt`, so that the checker tolerates the resulting errors.
-fn while_verifying(env: &TestEnv, task: impl FnOnce() + Send) {
+pub fn while_verifying(env: &TestEnv, task: impl FnOnce() + Send) {
     fs::write(env.path("faults.txt"), "").unwrap();
     let verify = format!("verify --connect {} --seconds 25 --clients 1 --faults faults.txt", env.address());
     std::thread::scope(|scope| {
@@ -30,11 +30,11 @@ fn while_verifying(env: &TestEnv, task: impl FnOnce() + Send) {
     });
 }
 
-fn reconfigure(env: &TestEnv, request: &str) -> String {
+pub fn reconfigure(env: &TestEnv, request: &str) -> String {
     env.run(&format!("reconfigure {request} --connect {}", env.address()))
 }
 
-fn reconfigure_failing(env: &TestEnv, request: &str) -> String {
+pub fn reconfigure_failing(env: &TestEnv, request: &str) -> String {
     env.run_failing(&format!("reconfigure {request} --connect {}", env.address()))
 }
 
@@ -48,11 +48,11 @@ fn replicas(db: &mut Client, leader: &str) -> u64 {
     scrape(&nodes(db).into_iter().find(|node| node.0 == leader).expect(leader).1, "liana_replicas")
 }
 
-fn homes(db: &mut Client) -> Vec<String> {
+pub fn homes(db: &mut Client) -> Vec<String> {
     (0..200).map(|id| db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).1).collect()
 }
 
-fn await_health(env: &TestEnv) {
+pub fn await_health(env: &TestEnv) {
     eventually("the cluster is healthy", || {
         env.spawn(&format!("status --connect {}", env.address())).wait().success()
     });

@@ -40,4 +40,4 @@ mod slow_steps;
 pub use context::{ClientLimits, Options};
 pub use liana_model::feed::FeedRetention;
 pub use memory::{available as available_memory, client_memory};
-pub use serve::{serve_node, serve_standalone};
+pub use serve::{StandalonePorts, serve_node, serve_standalone};

@@ -42,6 +42,10 @@ impl Lifecycle {
         }
     }
 
+    pub fn config(&self) -> Arc<Topology> {
+        self.config.borrow().clone()
+    }
+
     pub fn set_leader_ready_to_stop(&self, is_ready: bool) {
         self.leader_is_busy.store(!is_ready, Relaxed);
     }
@@ -62,9 +66,9 @@ impl Lifecycle {
             if let Err(error) = folder.save_config(&config) {
                 tracing::warn!("cannot save the config: {error:#}");
             }
-            if *config.node(me) != started_as {
+            if !config.node(me).addresses().eq(started_as.addresses()) {
                 tracing::warn!(
-                    "this node has new addresses, and will not listen on them until it is restarted"
+                    "this node has new addresses, and will not listen on a new port or interface until it is restarted"
                 );
             }
             if config.is_removed(me) {

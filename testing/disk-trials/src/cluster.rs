@@ -13,9 +13,6 @@ use serde::Deserialize;
 use crate::client::Client;
 use crate::trial::{FailureKind, Trial, TrialResult};
 
-pub const SHARDS: u16 = 4;
-/// The number of the catalog shard, which holds the link types. It comes after the data shards.
-pub const CATALOG: u16 = SHARDS;
 const CLUSTER_FILE: &str = "cluster.toml";
 
 /// Which processes a trial runs.
@@ -70,6 +67,18 @@ struct ShardStatus {
 }
 
 impl Deployment {
+    pub fn shards(self) -> u16 {
+        match self {
+            Deployment::SingleServer => 20,
+            Deployment::ThreeVoters => 4,
+        }
+    }
+
+    /// The number of the catalog shard, which holds the link types. It comes after the data shards.
+    pub fn catalog(self) -> u16 {
+        self.shards()
+    }
+
     pub fn describe(self) -> &'static str {
         match self {
             Deployment::SingleServer => "single server",
@@ -91,8 +100,9 @@ impl<'a> Cluster<'a> {
             let leaders = [2, 4, 6].map(|offset| format!("--leader a=127.0.0.1:{}", trial.port + offset));
             let leaders = leaders.join(" ");
             let follower = format!("--follower a=127.0.0.1:{}", trial.port);
+            let shards = deployment.shards();
             cluster
-                .run(&format!("init --insecure --shards {SHARDS} {leaders} {follower}"))?
+                .run(&format!("init --insecure --shards {shards} {leaders} {follower}"))?
                 .require_success()?;
         }
         Ok(cluster)

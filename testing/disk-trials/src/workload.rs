@@ -8,7 +8,7 @@ use rand::{Rng, RngCore};
 use redis::{Cmd, cmd, from_redis_value};
 
 use crate::client::{Client, is_refusal};
-use crate::cluster::{Cluster, SHARDS};
+use crate::cluster::Cluster;
 use crate::ledger::{Id, Item, Ledger, Register, State, Value, Version};
 use crate::trial::{FailureKind, TrialResult};
 
@@ -186,7 +186,8 @@ impl Loader {
     /// is therefore written to each shard afterwards, and its version is an upper bound for all earlier
     /// writes to that shard.
     fn save(&mut self, cluster: &Cluster, writes: Vec<Write>) -> TrialResult {
-        let markers: Vec<_> = (0..SHARDS).map(|shard| self.writer.put(self.marker_of(shard), 8)).collect();
+        let markers: Vec<_> =
+            (0..cluster.deployment.shards()).map(|shard| self.writer.put(self.marker_of(shard), 8)).collect();
         for write in writes.iter().chain(&markers) {
             write
                 .registers

@@ -55,6 +55,6 @@ mod violation;
 
 pub use cli::{Args, run};
 pub use cluster::{Cluster, HealthProblem};
-pub use scenario::{Operator, Totals, add_node, simulate, simulate_damage};
+pub use scenario::{Operator, Stage, Totals, add_node, simulate, simulate_damage};
 pub use time::{MS, Micros, SECOND};
 pub use violation::{Checked, Promise, Violation};

@@ -126,6 +126,17 @@ pub enum Action {
         #[arg(long, value_name = "NODE")]
         replace: Option<String>,
     },
+    /// Add a region, and start its nodes. Run `liana reconfigure resume` to give it its copies and its homes
+    AddRegion {
+        /// The region's name. Its round trips are realistic ones
+        region: String,
+        /// Its leaders [default: as many as the cluster's survive and copies need]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+        leaders: Option<u8>,
+        /// Its followers
+        #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
+        followers: u8,
+    },
 }
 
 fn parse_fraction(text: &str) -> Result<f64, &'static str> {

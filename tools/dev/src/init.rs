@@ -4,14 +4,10 @@ use std::path::PathBuf;
 use std::str::FromStr;
 
 use anyhow::{Result, ensure};
-use liana_model::cluster::{ClusterSpec, NodeSpec, Role};
+use liana_model::cluster::{ClusterSpec, Machine, NodeSpec, Role};
 use liana_security::KeyFolder;
 
 use crate::cluster_file::{self, ReplicationArgs};
-
-/// A node's HTTP port is the next one after these, so that one machine can run a leader and a follower.
-const FOLLOWER_PORT: u16 = 7379;
-const LEADER_PORT: u16 = 7381;
 
 /// The arguments of `liana init`.
 #[derive(Debug, clap::Args)]
@@ -19,14 +15,18 @@ pub struct Args {
     /// The file to write
     #[arg(long, value_name = "FILE", default_value = "cluster.toml")]
     cluster: PathBuf,
-    /// A leader's machine. Other nodes connect to PORT (default 7381), and HTTP is on PORT + 1. Repeat this for each
-    /// leader
-    #[arg(long = "leader", value_name = "REGION=HOST[:PORT]", required = true)]
-    leaders: Vec<Machine>,
+    /// A leader's machine. Other nodes connect to PORT (default 7381), and HTTP is on PORT + 1. Copies of a shard go
+    /// to different hosts, and to different zones where there is a choice. Repeat this for each leader
+    #[arg(long = "leader", value_name = "REGION=HOST[:PORT][/ZONE]", required = true)]
+    leaders: Vec<MachineInRegion>,
     /// A follower's machine. Clients connect to PORT (default 7379), HTTP is on PORT + 1, and Redis Cluster clients
     /// use PORT + 4 or the next free port. Repeat this for each follower
     #[arg(long = "follower", value_name = "REGION=HOST[:PORT]", required = true)]
-    followers: Vec<Machine>,
+    followers: Vec<MachineInRegion>,
+    /// How many regions to divide the shards among, so that a region which is added later has shards of its own. An
+    /// OBJ.ADD with ONCE uses only its region's own shards [default: at least 5, unless --shards is given]
+    #[arg(long, value_name = "N")]
+    planned_regions: Option<usize>,
     /// Create no keys: the cluster will have neither TLS nor passwords
     #[arg(long)]
     insecure: bool,
@@ -34,30 +34,18 @@ pub struct Args {
     replication: ReplicationArgs,
 }
 
-#[derive(Clone, Debug, PartialEq)]
-struct Machine {
+#[derive(Clone, Debug)]
+struct MachineInRegion {
     region: String,
-    host: String,
-    port: Option<u16>,
+    machine: Machine,
 }
 
-impl FromStr for Machine {
+impl FromStr for MachineInRegion {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let (region, address) = text.split_once('=').ok_or("write it as REGION=HOST or REGION=HOST:PORT")?;
-        let (host, port) = match address.rsplit_once(':') {
-            Some((host, port)) if !address.ends_with(']') => {
-                let port = port.parse().ok().filter(|port| (1..u16::MAX).contains(port));
-                (host, Some(port.ok_or("the port must be from 1 to 65534")?))
-            }
-            _ => (address, None),
-        };
-        let bracketed = host.starts_with('[') && host.ends_with(']');
-        if host.is_empty() || host.contains(char::is_whitespace) || (host.contains(':') && !bracketed) {
-            return Err("the host must be a name, an IPv4 address, or an IPv6 address in [brackets]");
-        }
-        Ok(Machine { region: region.to_owned(), host: host.to_owned(), port })
+        let (region, machine) = text.split_once('=').ok_or("write it as REGION=HOST or REGION=HOST:PORT")?;
+        Ok(MachineInRegion { region: region.to_owned(), machine: machine.parse()? })
     }
 }
 
@@ -86,18 +74,16 @@ pub fn run(args: Args) -> Result<()> {
         println!("to every machine, and run there:\n");
         format!("--keys {folder}")
     };
-    for (machine, NodeSpec { name, .. }) in args.leaders.iter().chain(&args.followers).zip(&cluster.nodes) {
+    for node @ NodeSpec { name, .. } in &cluster.nodes {
         println!(
             "liana serve --cluster {file} --node {name} --data liana-data/{name} {security}  # on {}",
-            machine.host
+            node.host()
         );
     }
     println!("\nThe nodes then wait until you initialize the cluster, once, from this machine:\n");
     println!("liana bootstrap --cluster {file}");
     if cluster.copies == 1 {
-        println!(
-            "\nWe recommend --copies 2, which needs two leaders in each region and cannot be added later."
-        );
+        println!("\nWe recommend --copies 2, which needs two leaders in each region.");
         println!("With one copy, a leader that stalls or restarts makes its region's cache misses late.");
     }
     Ok(())
@@ -113,37 +99,25 @@ impl Args {
                 regions.push(machine.region.clone());
             }
         }
-        let leaders = nodes(&self.leaders, Role::Leader, LEADER_PORT);
-        let followers = nodes(&self.followers, Role::Follower, FOLLOWER_PORT);
+        let leaders = nodes(&self.leaders, Role::Leader);
+        let followers = nodes(&self.followers, Role::Follower);
         let mut nodes: Vec<_> = leaders.chain(followers).collect();
         for index in 0..nodes.len() {
             nodes[index].cluster_client = nodes[index].usual_cluster_client(&nodes);
         }
-        self.replication.cluster(regions, nodes, ClusterSpec::shards_for_growth)
+        let first_regions = regions.len();
+        let cluster = self.replication.cluster(regions, nodes, ClusterSpec::shards_for_growth)?;
+        let has_room = !self.replication.sets_shards() && first_regions < ClusterSpec::USUAL_PLAN;
+        let planned_regions = self.planned_regions.or(has_room.then_some(ClusterSpec::USUAL_PLAN));
+        let cluster = ClusterSpec { planned_regions, ..cluster };
+        cluster.validate()?;
+        Ok(cluster)
     }
 }
 
-fn nodes(machines: &[Machine], role: Role, default_port: u16) -> impl Iterator<Item = NodeSpec> {
-    machines.iter().enumerate().map(move |(index, Machine { region, host, port })| {
+fn nodes(machines: &[MachineInRegion], role: Role) -> impl Iterator<Item = NodeSpec> {
+    machines.iter().enumerate().map(move |(index, MachineInRegion { region, machine })| {
         let number = machines[..=index].iter().filter(|other| other.region == *region).count();
-        let port = port.unwrap_or(default_port);
-        cluster_file::node(region, role, number, format!("{host}:{port}"), format!("{host}:{}", port + 1))
+        machine.node(region, role, number)
     })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_machine_is_a_region_a_host_and_perhaps_a_port() {
-        let parse = |text: &str| text.parse().map(|Machine { host, port, .. }| (host, port));
-        assert_eq!(parse("eu=db1"), Ok(("db1".into(), None)));
-        assert_eq!(parse("eu=db1:9000"), Ok(("db1".into(), Some(9000))));
-        assert_eq!(parse("eu=[::1]"), Ok(("[::1]".into(), None)));
-        assert_eq!(parse("eu=[::1]:9000"), Ok(("[::1]".into(), Some(9000))));
-        for bad in ["db1", "eu=", "eu=:1", "eu=db1:", "eu=db1:0", "eu=db1:65535", "eu=::1", "eu=a b"] {
-            assert!(parse(bad).is_err(), "{bad}");
-        }
-    }
 }

@@ -1,6 +1,5 @@
 //! Answers the commands about the connection and the cluster, none of which needs a leader.
 
-use liana_model::cluster::Survive;
 use liana_model::{Id, ShardId};
 use liana_protocol::resp::{Code, Control, Error, Protocol, Reply};
 
@@ -67,11 +66,7 @@ fn hello(reply: &mut Reply, client: u64, protocol: Protocol, mode: &str) {
 fn info(view: &NodeView) -> String {
     let spec = view.topology().spec();
     let node = view.topology().node(view.me());
-    let survive = match spec.survive {
-        Survive::Region => "region",
-        Survive::Node => "node",
-        Survive::Nothing => "nothing",
-    };
+    let survive = spec.survive.as_str();
     let lines = [
         format!("# Server\r\nliana_version:{VERSION}\r\nloading:0"),
         format!("node:{}\r\nregion:{}", node.name, node.region),

@@ -1,5 +1,7 @@
 //! The addresses in a cluster file, which have the form `host:port`.
 
+use std::net::IpAddr;
+
 use super::spec::NodeSpec;
 
 /// The distance from a follower's client port to its cluster port. It leaves room for the follower's HTTP port, and for
@@ -10,6 +12,11 @@ const CLUSTER_PORT_OFFSET: u16 = 4;
 pub fn host_and_port(address: &str) -> (&str, u16) {
     let (host, port) = split(address).expect("addresses are validated");
     (host.trim_matches(['[', ']']), port)
+}
+
+/// Whether only processes on the same machine can reach the host.
+pub fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse().is_ok_and(|address: IpAddr| address.is_loopback())
 }
 
 pub(super) fn split(address: &str) -> Option<(&str, u16)> {
@@ -36,7 +43,8 @@ impl NodeSpec {
         (port.checked_add(CLUSTER_PORT_OFFSET)?..=u16::MAX).map(|port| format!("{host}:{port}")).find(is_free)
     }
 
-    pub(super) fn addresses(&self) -> impl Iterator<Item = &String> {
+    /// Every address that the node has.
+    pub fn addresses(&self) -> impl Iterator<Item = &String> {
         [&self.peer, &self.peer_listen, &self.client, &self.cluster_client]
             .into_iter()
             .flatten()

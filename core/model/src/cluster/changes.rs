@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::group::Group;
-use crate::{NodeId, RegionId};
+use crate::{NodeId, RegionId, ShardId};
 
 /// The desired state of a cluster, beyond what its first cluster file says.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -13,9 +13,12 @@ use crate::{NodeId, RegionId};
 pub struct ConfigChanges {
     /// Numbers the configs. The first cluster file is epoch 0, and each change adds one.
     pub epoch: u64,
-    /// How many nodes the cluster was created with. Each shard's initial group is drawn from those nodes.
+    /// How many nodes the cluster was created with.
     pub first_nodes: usize,
-    /// The leaders that are being emptied of their replicas, and will then be removed.
+    /// How many regions the cluster was created with.
+    pub first_regions: usize,
+    /// The leaders that are being emptied of their replicas, and will then be removed. A follower that shares a
+    /// process with such a leader is here too.
     pub leaving: BTreeSet<NodeId>,
     /// The nodes that no longer belong to the cluster. Other nodes refuse their connections.
     pub removed: BTreeSet<NodeId>,
@@ -24,6 +27,15 @@ pub struct ConfigChanges {
     pub follower_changes: Vec<NodeId>,
     /// The regions that should hold no primary, and should vote only where too few other regions can.
     pub drained: BTreeSet<RegionId>,
+    /// The new regions that are still being given their copies. Until they have them all, they count as drained.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub joining: BTreeSet<RegionId>,
+    /// The regions that are home to no shard, and whose nodes are all leaving or removed.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub retired: BTreeSet<RegionId>,
+    /// The [key shards](super::Topology::key_shards) of each region beyond those for which the cluster was planned.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unplanned_key_shards: Vec<Vec<ShardId>>,
     /// The placement of each of the graph's shards, and last that of the catalog.
     #[serde(rename = "shard")]
     pub shards: Vec<Placement>,
@@ -33,10 +45,13 @@ pub struct ConfigChanges {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Placement {
-    /// The region that should hold the shard's primary, unless that region is drained.
+    /// The region that should hold the shard's primary, unless that region is drained or still joining.
     pub home: RegionId,
     /// The Raft group that the shard has, or is moving to.
     pub target: Group,
+    /// The group with which the shard's log began. It is left out until the shard first moves.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first: Option<Group>,
     /// During a move, the nodes that held the shard before. They keep their replicas until the shard has arrived.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub from: Vec<NodeId>,
@@ -55,6 +70,11 @@ pub struct LogPosition {
 }
 
 impl ConfigChanges {
+    /// Whether the region may hold primaries.
+    pub fn is_active(&self, region: RegionId) -> bool {
+        [&self.drained, &self.joining, &self.retired].iter().all(|regions| !regions.contains(&region))
+    }
+
     /// Whether the node is neither leaving nor removed, so that it may be given replicas.
     pub fn is_staying(&self, node: NodeId) -> bool {
         !self.leaving.contains(&node) && !self.removed.contains(&node)
@@ -65,6 +85,13 @@ impl Placement {
     /// Whether the shard has yet to arrive at its target group.
     pub fn is_moving(&self) -> bool {
         !self.from.is_empty()
+    }
+
+    /// Gives the shard a new target. Every node that has a replica keeps it until the shard has arrived.
+    pub(super) fn begin_move(&mut self, target: Group) {
+        self.from = self.holders().collect();
+        let former = std::mem::replace(&mut self.target, target);
+        self.first.get_or_insert(former);
     }
 
     /// Removes the old replicas from the placement, now that the shard's group matches its target as of the entry

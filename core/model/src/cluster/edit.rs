@@ -3,21 +3,21 @@
 //! An operator's [`Edit`] only records a desired state. [`Topology::next_step`] then works towards that state, a few
 //! shards at a time. All progress is recorded in the config, so an interrupted reconfiguration can be resumed anywhere.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use super::balance;
-use super::changes::{ConfigChanges, LogPosition};
+use super::changes::{ConfigChanges, LogPosition, Placement};
 use super::group::Group;
-use super::spec::{ClusterSpec, NodeSpec, Role};
+use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
 use super::topology::Topology;
 use super::validation::{InvalidCluster, require};
+use super::{balance, regions};
 use crate::format::Format;
 use crate::{NodeId, RegionId, ShardId};
 
 /// One change that an operator asks for.
 #[derive(Clone, Debug)]
 pub enum Edit {
-    /// Adds a node. If the cluster already has a node of that name, this changes its addresses.
+    /// Adds a node. If the cluster already has a node of that name, this changes its addresses and its zone.
     Add(NodeSpec),
     /// Removes a follower at once, or a leader once its replicas have moved.
     Remove(NodeId),
@@ -27,45 +27,23 @@ pub enum Edit {
     Drain(RegionId),
     /// Lets a drained region have its primaries and voters back.
     Undrain(RegionId),
+    /// Adds a region, with its round trips in milliseconds to the others. The edits that follow must add its leaders.
+    AddRegion(String, Vec<(RegionId, f64)>),
+    /// Removes all of a region's nodes, and gives its shards another home.
+    RetireRegion(RegionId),
+    /// Changes the largest failure that the cluster survives, and so where the voters are.
+    Survive(Survive),
+    /// Changes how many replicas of each shard each region has.
+    Copies(usize),
 }
 
 impl Topology {
     /// Returns the next config, with the edits made. Returns `None` if this config already has them all.
     pub fn edited(&self, edits: &[Edit]) -> Result<Option<Topology>, InvalidCluster> {
-        let mut nodes = self.nodes().to_vec();
-        let mut changes = self.changes().clone();
-        for edit in edits {
-            match *edit {
-                Edit::Add(ref node) => match self.find_node(&node.name) {
-                    None => {
-                        if node.role == Role::Follower {
-                            changes.follower_changes.push(nodes.len() as NodeId);
-                        }
-                        nodes.push(node.clone());
-                    }
-                    Some(id) => {
-                        let name = &node.name;
-                        require!(
-                            changes.is_staying(id),
-                            "{name} was removed, and a name is never used twice"
-                        );
-                        nodes[usize::from(id)] = node.clone();
-                    }
-                },
-                Edit::Remove(node) if !changes.is_staying(node) => {}
-                Edit::Remove(node) if self.node(node).role == Role::Leader => {
-                    _ = changes.leaving.insert(node)
-                }
-                Edit::Remove(node) => {
-                    changes.removed.insert(node);
-                    changes.follower_changes.push(node);
-                }
-                Edit::Home(shard, region) => changes.shards[usize::from(shard)].home = region,
-                Edit::Drain(region) => _ = changes.drained.insert(region),
-                Edit::Undrain(region) => _ = changes.drained.remove(&region),
-            }
-        }
-        self.successor(nodes, changes)
+        let mut draft = Draft::of(self);
+        edits.iter().try_for_each(|edit| draft.apply(edit, self))?;
+        draft.check_shared_processes()?;
+        self.successor(draft)
     }
 
     /// Returns the next config, which finalises an upgrade to the format. The caller must have checked that every node
@@ -94,9 +72,10 @@ impl Topology {
     ///
     /// It ends the moves of the `arrivals`, which are the shards that have reported in this epoch that they have
     /// arrived. It then begins other moves until `at_once` are under way, and removes the leaving leaders that hold
-    /// nothing.
+    /// nothing. Once nothing is left to move, the joining regions have all their copies, and become active.
     pub fn next_step(&self, arrivals: &BTreeMap<ShardId, LogPosition>, at_once: usize) -> Option<Topology> {
-        let mut changes = self.changes().clone();
+        let mut draft = Draft::of(self);
+        let changes = &mut draft.changes;
         for (&shard, &arrived) in arrivals {
             changes.shards[usize::from(shard)].finish_move(arrived);
         }
@@ -110,14 +89,13 @@ impl Topology {
                 }
                 moving += 1;
             }
-            placement.from = placement.holders().collect();
-            placement.target = target;
+            placement.begin_move(target);
         }
-        let ConfigChanges { leaving, removed, shards, .. } = &mut changes;
-        let is_empty = |&node: &NodeId| shards.iter().all(|shard| shard.holders().all(|other| other != node));
-        removed.extend(leaving.iter().copied().filter(is_empty));
-        leaving.retain(|node| !removed.contains(node));
-        self.successor(self.nodes().to_vec(), changes).expect("a step keeps a config valid")
+        if moving == 0 {
+            changes.joining.clear();
+        }
+        draft.remove_emptied_nodes();
+        self.successor(draft).expect("a step keeps a config valid")
     }
 
     /// Checks that `next` can be a later config of this cluster.
@@ -127,6 +105,7 @@ impl Topology {
             "the cluster config is another cluster's"
         );
         require!(self.format() <= next.format(), "the cluster cannot go back from format {}", self.format());
+        require!(next.regions().starts_with(self.regions()), "the cluster config leaves out some regions");
         require!(self.nodes().len() <= next.nodes().len(), "the cluster config leaves out some nodes");
         for (old, new) in self.nodes().iter().zip(next.nodes()) {
             let same = (&old.name, old.role, &old.region) == (&new.name, new.role, &new.region);
@@ -135,17 +114,126 @@ impl Topology {
         Ok(())
     }
 
-    fn successor(
-        &self,
-        nodes: Vec<NodeSpec>,
-        changes: ConfigChanges,
-    ) -> Result<Option<Topology>, InvalidCluster> {
-        if nodes == self.nodes() && changes == *self.changes() {
+    fn successor(&self, Draft { spec, changes }: Draft) -> Result<Option<Topology>, InvalidCluster> {
+        if spec == *self.spec() && changes == *self.changes() {
             return Ok(None);
         }
         let changes = Some(ConfigChanges { epoch: changes.epoch + 1, ..changes });
-        let next = Topology::new(ClusterSpec { nodes, changes, ..self.spec().clone() })?;
+        let next = Topology::new(ClusterSpec { changes, ..spec })?;
         self.check_successor(&next)?;
         Ok(Some(next))
+    }
+}
+
+/// A config that is being edited, and has not been validated yet. `changes` will replace the spec's own.
+struct Draft {
+    spec: ClusterSpec,
+    changes: ConfigChanges,
+}
+
+impl Draft {
+    fn of(config: &Topology) -> Draft {
+        Draft { spec: config.spec().clone(), changes: config.changes().clone() }
+    }
+
+    fn apply(&mut self, edit: &Edit, before: &Topology) -> Result<(), InvalidCluster> {
+        match *edit {
+            Edit::Add(ref node) => self.add(node, before)?,
+            Edit::Remove(node) => self.remove(node),
+            Edit::Home(shard, region) => self.changes.shards[usize::from(shard)].home = region,
+            Edit::Drain(region) => _ = self.changes.drained.insert(region),
+            Edit::Undrain(region) => _ = self.changes.drained.remove(&region),
+            Edit::AddRegion(ref name, ref round_trips) => {
+                regions::add(&mut self.spec, &mut self.changes, name, round_trips)?
+            }
+            Edit::RetireRegion(region) => {
+                regions::retire(&self.spec, &mut self.changes, region)?;
+                for role in [Role::Follower, Role::Leader] {
+                    before.present_in(region, role).for_each(|node| self.remove(node));
+                }
+            }
+            Edit::Survive(survive) => {
+                require!(
+                    survive != Survive::Nothing || self.spec.survive == Survive::Nothing,
+                    "a cluster cannot go back to surviving 'nothing', because one old disk could then undo writes"
+                );
+                self.spec.survive = survive;
+            }
+            Edit::Copies(copies) => self.spec.copies = copies,
+        }
+        Ok(())
+    }
+
+    fn add(&mut self, node: &NodeSpec, before: &Topology) -> Result<(), InvalidCluster> {
+        if let Some(id) = before.find_node(&node.name) {
+            require!(
+                self.changes.is_staying(id),
+                "{} was removed, and a name is never used twice",
+                node.name
+            );
+            self.spec.nodes[usize::from(id)] = node.clone();
+            return Ok(());
+        }
+        // The followers with which a region begins are paired with its leaders evenly, as in a new cluster.
+        if node.role == Role::Follower && before.regions().contains(&node.region) {
+            self.changes.follower_changes.push(self.spec.nodes.len() as NodeId);
+        }
+        self.spec.nodes.push(node.clone());
+        Ok(())
+    }
+
+    fn remove(&mut self, node: NodeId) {
+        if !self.changes.is_staying(node) {
+            return;
+        }
+        if self.node(node).role == Role::Leader || self.process_partner(node).is_some() {
+            self.changes.leaving.insert(node);
+        } else {
+            self.finish_removal(node);
+        }
+    }
+
+    fn finish_removal(&mut self, node: NodeId) {
+        self.changes.leaving.remove(&node);
+        self.changes.removed.insert(node);
+        if self.node(node).role == Role::Follower {
+            self.changes.follower_changes.push(node);
+        }
+    }
+
+    /// Removes the leaving nodes whose processes hold no replica.
+    fn remove_emptied_nodes(&mut self) {
+        let holders: BTreeSet<_> = self.changes.shards.iter().flat_map(Placement::holders).collect();
+        let is_emptied = |&node: &NodeId| {
+            [node].into_iter().chain(self.process_partner(node)).all(|node| !holders.contains(&node))
+        };
+        let emptied: Vec<_> = self.changes.leaving.iter().copied().filter(is_emptied).collect();
+        emptied.into_iter().for_each(|node| self.finish_removal(node));
+    }
+
+    /// A process stops when it is removed, so its leader and its follower can only leave together.
+    fn check_shared_processes(&self) -> Result<(), InvalidCluster> {
+        for &node in &self.changes.leaving {
+            if let Some(partner) = self.process_partner(node) {
+                let (name, other) = (&self.node(node).name, &self.node(partner).name);
+                require!(
+                    !self.changes.is_staying(partner),
+                    "{name} and {other} are one process; remove both"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// The other node of the same process. Only a standalone server has one, so both are among the first nodes. A node
+    /// that was added later may have the same address only because it replaces a node that is leaving.
+    fn process_partner(&self, node: NodeId) -> Option<NodeId> {
+        let first_nodes = 0..self.changes.first_nodes as NodeId;
+        let is_partner = |&other: &NodeId| self.node(other).shares_process_with(self.node(node));
+        first_nodes.clone().find(is_partner).filter(|_| first_nodes.contains(&node))
+    }
+
+    fn node(&self, id: NodeId) -> &NodeSpec {
+        &self.spec.nodes[usize::from(id)]
     }
 }

@@ -13,25 +13,30 @@
 //! 3. When a shard's group matches its target, the shard has *arrived*. The next step records that, removes the old
 //!    replicas, and starts more moves.
 //!
-//! The number of shards never changes, and nodes are only ever appended, so an id means the same in every config.
+//! The number of shards never changes, and nodes and regions are only ever appended, so an id means the same in
+//! every config.
 
 mod addresses;
 mod balance;
 mod changes;
 mod edit;
+mod failure_domains;
 mod group;
+mod machine;
 pub mod owners;
 mod placement;
+mod regions;
 mod spec;
 #[cfg(test)]
 mod tests;
 mod topology;
 mod validation;
 
-pub use addresses::host_and_port;
+pub use addresses::{host_and_port, is_loopback};
 pub use changes::{ConfigChanges, LogPosition, Placement};
 pub use edit::Edit;
 pub use group::Group;
+pub use machine::Machine;
 pub use spec::{ClusterSpec, NodeSpec, Role, Survive};
 pub use topology::Topology;
 pub use validation::InvalidCluster;

@@ -1,6 +1,9 @@
 //! The rules for how many replicas of a shard each region has, and which of them vote.
 
+use super::changes::{ConfigChanges, LogPosition, Placement};
+use super::failure_domains::FailureDomains;
 use super::group::Group;
+use super::regions;
 use super::spec::{ClusterSpec, Survive};
 use crate::{NodeId, RegionId};
 
@@ -30,19 +33,48 @@ pub(super) fn copies_in_region(spec: &ClusterSpec, is_home: bool) -> usize {
     if is_home { spec.survive.leaders_needed(spec.copies) } else { spec.copies }
 }
 
-/// Returns the group with which a shard's log begins. `leaders` lists each region's original leaders.
+/// Places the shards of a new cluster.
 ///
-/// It is a pure function of the first cluster file, so the nodes agree on it without talking. Home regions are assigned
-/// round-robin. Each leader gets a run of adjacent shards, so that the slots of its followers form few ranges.
-pub(super) fn initial_group(spec: &ClusterSpec, leaders: &[Vec<NodeId>], shard: usize) -> Group {
-    let regions = leaders.len();
-    let home = (shard % regions) as RegionId;
-    let index_in_home = shard / regions;
-    let shards_per_home = usize::from(spec.shards).div_ceil(regions);
-    let replicas_in = |region: RegionId| {
-        let nodes = &leaders[usize::from(region)];
-        let first = index_in_home * nodes.len() / shards_per_home.max(nodes.len());
-        (0..copies_in_region(spec, region == home)).map(move |copy| nodes[(first + copy) % nodes.len()])
+/// It is a pure function of the first cluster file, so the nodes agree on it without talking. Each leader gets a run of
+/// adjacent shards, so that the slots of its followers form few ranges.
+pub(super) fn initial(spec: &ClusterSpec) -> ConfigChanges {
+    let domains = FailureDomains::new(spec);
+    let rings: Vec<_> = spec.leaders(|_| true).iter().map(|leaders| domains.interleave(leaders)).collect();
+    let first_regions = spec.regions.len();
+    let shards_per_home = usize::from(spec.shards).div_ceil(first_regions);
+    let place = |shard| {
+        let home = regions::initial_home(shard, first_regions, spec.planned_regions.unwrap_or(first_regions));
+        let replicas_in = |region: RegionId| {
+            let ring = &rings[usize::from(region)];
+            let start = usize::from(shard) / first_regions * ring.len() / shards_per_home.max(ring.len());
+            replicas_on_ring(ring, start, copies_in_region(spec, region == home), &domains)
+        };
+        let replicas = regions_by_distance(spec, home).into_iter().flat_map(replicas_in).collect();
+        let target = group_of(spec.survive, replicas);
+        Placement { home, target, first: None, from: Vec::new(), arrived: LogPosition::default() }
     };
-    group_of(spec.survive, regions_by_distance(spec, home).into_iter().flat_map(replicas_in).collect())
+    let shards = (0..=spec.shards).map(place).collect();
+    ConfigChanges { first_nodes: spec.nodes.len(), first_regions, shards, ..ConfigChanges::default() }
+}
+
+/// Walks round the ring of a region's leaders from `start`. Each copy goes to the next leader among those that have
+/// least in common with the earlier copies.
+pub(super) fn replicas_on_ring(
+    ring: &[NodeId],
+    start: usize,
+    copies: usize,
+    domains: &FailureDomains,
+) -> Vec<NodeId> {
+    let mut replicas = Vec::new();
+    let mut position = start;
+    while replicas.len() < copies
+        && let Some(least) = domains.least_overlap(ring, &replicas)
+    {
+        let leader = ring[position % ring.len()];
+        if domains.admits(leader, &replicas) && domains.overlap(leader, &replicas) == least {
+            replicas.push(leader);
+        }
+        position += 1;
+    }
+    replicas
 }

@@ -26,8 +26,12 @@ pub struct ClusterSpec {
     pub shards: u16,
     /// How many replicas of each shard each region has: 1 or 2.
     pub copies: usize,
-    /// The regions' names. A [`RegionId`](crate::RegionId) is an index into this list.
+    /// Every region that the cluster has ever had. A [`RegionId`](crate::RegionId) is an index into this list.
     pub regions: Vec<String>,
+    /// How many regions the shards are divided among, if the cluster is created with fewer. It is fixed for the
+    /// cluster's life. See [`Topology::key_shards`](super::Topology::key_shards).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub planned_regions: Option<usize>,
     /// The round-trip times between regions, in the order of `regions`. They serve only to rank regions by distance.
     pub rtt_ms: Vec<Vec<f64>>,
     /// Every node that the cluster has ever had. A [`NodeId`] is an index into this list.
@@ -70,6 +74,13 @@ pub struct NodeSpec {
     pub role: Role,
     /// The name of one of the cluster's regions.
     pub region: String,
+    /// The availability zone or rack. A region's copies of a shard go to different zones where there is a choice.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub zone: Option<String>,
+    /// The machine, if the host in `peer` does not identify it, as behind a proxy or in a container. Two copies of a
+    /// shard never share a machine.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host: Option<String>,
     /// Where other nodes reach a leader. A follower has no such address, because it opens all of its own connections.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peer: Option<String>,
@@ -95,7 +106,24 @@ impl NodeSpec {
             Role::Follower => (None, Some(service)),
         };
         let region = region.to_owned();
-        NodeSpec { name, role, region, peer, peer_listen: None, client, cluster_client: None, http }
+        NodeSpec {
+            name,
+            role,
+            region,
+            zone: None,
+            host: None,
+            peer,
+            peer_listen: None,
+            client,
+            cluster_client: None,
+            http,
+        }
+    }
+
+    /// Whether the two nodes are a leader and a follower in one process, as those of a standalone server are. They
+    /// then have the same HTTP address.
+    pub fn shares_process_with(&self, other: &NodeSpec) -> bool {
+        self.role != other.role && self.http == other.http
     }
 }
 
@@ -120,7 +148,27 @@ impl std::str::FromStr for Role {
     }
 }
 
+impl std::str::FromStr for Survive {
+    type Err = &'static str;
+
+    fn from_str(word: &str) -> Result<Survive, Self::Err> {
+        [Survive::Region, Survive::Node, Survive::Nothing]
+            .into_iter()
+            .find(|survive| survive.as_str() == word)
+            .ok_or("it must be region, node or nothing")
+    }
+}
+
 impl Survive {
+    /// The failure's name in cluster files and on the command line.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Survive::Region => "region",
+            Survive::Node => "node",
+            Survive::Nothing => "nothing",
+        }
+    }
+
     /// The fewest leaders that each region must have, to hold this many copies and to survive this failure.
     pub fn leaders_needed(self, copies: usize) -> usize {
         if self == Survive::Node { copies.max(3) } else { copies }
@@ -128,6 +176,9 @@ impl Survive {
 }
 
 impl ClusterSpec {
+    /// The number of regions for which a new cluster is planned, unless it has more or the operator says otherwise.
+    pub const USUAL_PLAN: usize = 5;
+
     /// Enough shards to spread evenly over `leaders` nodes in all, and to give each region the same number of homes.
     pub fn default_shards(regions: usize, leaders: usize) -> u16 {
         (SHARDS_PER_LEADER * leaders).next_multiple_of(regions.max(1)).min(MAX_DEFAULT_SHARDS) as u16
@@ -165,17 +216,11 @@ impl ClusterSpec {
             shards,
             copies: 1,
             regions: names,
+            planned_regions: None,
             rtt_ms,
             nodes,
             changes: None,
         }
-    }
-
-    /// Each region's leaders when the cluster was created.
-    pub(super) fn first_leaders(&self) -> Vec<Vec<NodeId>> {
-        self.leaders(|node| {
-            self.changes.as_ref().is_none_or(|changes| usize::from(node) < changes.first_nodes)
-        })
     }
 
     /// For each region, the leaders for which `is_wanted` returns true.

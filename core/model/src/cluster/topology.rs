@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::changes::{ConfigChanges, LogPosition, Placement};
+use super::changes::{ConfigChanges, Placement};
 use super::group::Group;
-use super::placement;
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::validation::InvalidCluster;
+use super::{placement, regions};
 use crate::format::Format;
 use crate::graph::hash::mix64;
 use crate::slot::{SLOTS, Slot, slot_of};
@@ -23,7 +23,7 @@ pub struct Topology {
     regions_of_nodes: Vec<RegionId>,
     /// The spec's changes, or those of epoch 0 if it has none.
     changes: ConfigChanges,
-    first_groups: Vec<Group>,
+    first_homes: Vec<RegionId>,
     /// For each region, the graph's shards whose home it is.
     homed: Vec<Vec<ShardId>>,
 }
@@ -35,23 +35,15 @@ impl Topology {
         let region = |node: &NodeSpec| spec.regions.iter().position(|name| *name == node.region);
         let regions_of_nodes =
             spec.nodes.iter().map(|node| region(node).expect("validated") as RegionId).collect();
-        let leaders = spec.first_leaders();
-        let first_groups: Vec<_> =
-            (0..=spec.shards.into()).map(|shard| placement::initial_group(&spec, &leaders, shard)).collect();
-        let initial_placement = |(shard, group): (usize, &Group)| Placement {
-            home: (shard % leaders.len()) as RegionId,
-            target: group.clone(),
-            from: Vec::new(),
-            arrived: LogPosition::default(),
-        };
-        let changes = spec.changes.clone().unwrap_or_else(|| ConfigChanges {
-            first_nodes: spec.nodes.len(),
-            shards: first_groups.iter().enumerate().map(initial_placement).collect(),
-            ..ConfigChanges::default()
-        });
+        let changes = spec.changes.clone().unwrap_or_else(|| placement::initial(&spec));
+        let planned = spec.planned_regions.unwrap_or(changes.first_regions);
+        // In a single region it does not matter how shards are grouped, so they are grouped by their future homes.
+        let homes = if changes.first_regions == 1 { planned } else { changes.first_regions };
+        let first_homes =
+            (0..=spec.shards).map(|shard| regions::initial_home(shard, homes, planned)).collect();
         let salt = xxh3_64(spec.id.as_bytes());
-        let homed = vec![Vec::new(); leaders.len()];
-        let mut topology = Topology { salt, spec, regions_of_nodes, changes, first_groups, homed };
+        let homed = vec![Vec::new(); spec.regions.len()];
+        let mut topology = Topology { salt, spec, regions_of_nodes, changes, first_homes, homed };
         for shard in 0..topology.catalog_shard() {
             let home = topology.home(shard);
             topology.homed[usize::from(home)].push(shard);
@@ -98,15 +90,22 @@ impl Topology {
     /// A hash of the first cluster file's regions, node names and placement, which is the same in all of a cluster's
     /// configs. Nodes compare it to detect files that disagree on which node is which. Addresses are left out.
     pub fn fingerprint(&self) -> u64 {
-        let mut text = self.spec.regions.join(",");
+        let regions = self.spec.regions[..self.changes.first_regions].join(",");
+        let mut text = format!("{regions} {}", self.planned_regions());
         text.extend(self.nodes()[..self.changes.first_nodes].iter().map(|node| format!(" {}", node.name)));
-        text.extend(self.first_groups.iter().map(|group| format!("{:?}{:?}", group.voters, group.learners)));
+        let groups = self.shards().map(|shard| self.first_group(shard));
+        text.extend(groups.map(|group| format!("{:?}{:?}", group.voters, group.learners)));
         xxh3_64(text.as_bytes())
     }
 
-    /// The regions' names, indexed by [`RegionId`].
+    /// The regions' names, indexed by [`RegionId`]. The retired regions are included.
     pub fn regions(&self) -> &[String] {
         &self.spec.regions
+    }
+
+    /// How many regions the shards were divided among when the cluster was created. It never changes.
+    pub fn planned_regions(&self) -> usize {
+        self.spec.planned_regions.unwrap_or(self.changes.first_regions)
     }
 
     /// The nodes that have not been removed.
@@ -140,9 +139,9 @@ impl Topology {
         self.spec.nodes.iter().position(|node| node.name == name).map(|id| id as NodeId)
     }
 
-    /// Looks a region up by its name.
+    /// Looks a region up by its name. A retired region is not found.
     pub fn find_region(&self, name: &[u8]) -> Option<RegionId> {
-        self.spec.regions.iter().position(|region| region.as_bytes() == name).map(|id| id as RegionId)
+        self.present_regions().find(|(_, region)| region.as_bytes() == name).map(|(id, _)| id)
     }
 
     /// The node's region, which never changes.
@@ -180,7 +179,8 @@ impl Topology {
 
     /// The group with which the shard's log began.
     pub fn first_group(&self, shard: ShardId) -> &Group {
-        &self.first_groups[usize::from(shard)]
+        let placement = self.placement(shard);
+        placement.first.as_ref().unwrap_or(&placement.target)
     }
 
     /// The nodes that hold the shard, nearest to `node` first. Each node breaks ties differently, to spread the load.
@@ -197,10 +197,11 @@ impl Topology {
         self.region_of(self.group(shard).voters[0])
     }
 
-    /// The shard's home when the cluster was created. It never changes, so tokens group shards by it.
+    /// The shard's home when the cluster was created. It never changes, so tokens group shards by it. It is below
+    /// [`Topology::planned_regions`]. In a cluster that began in one region, it is the home that was planned.
     #[inline]
     pub fn first_home(&self, shard: ShardId) -> RegionId {
-        (usize::from(shard) % self.spec.regions.len()) as RegionId
+        self.first_homes[usize::from(shard)]
     }
 
     /// The shard that holds the id's object and lists.
@@ -225,21 +226,12 @@ impl Topology {
     }
 
     /// Uses the number `choice` to pick one of the shards whose home is the region. If the region has none, it picks
-    /// one that the region had at first.
+    /// one of the region's key shards.
     pub fn shard_in(&self, home: RegionId, choice: u64) -> ShardId {
         let homed = &self.homed[usize::from(home)];
         if homed.is_empty() {
-            return self.shard_for_key(home, choice);
+            return self.key_shard(home, choice);
         }
         homed[(choice % homed.len() as u64) as usize]
-    }
-
-    /// Uses `choice` to pick one of the shards whose first home was the region. The result is the same in every config,
-    /// so the retry of an `OBJ.ADD` with a `ONCE` key goes to the same shard as the first attempt.
-    pub fn shard_for_key(&self, home: RegionId, choice: u64) -> ShardId {
-        let home = u64::from(home);
-        let regions = self.spec.regions.len() as u64;
-        let homed = (u64::from(self.spec.shards) - home).div_ceil(regions);
-        (home + choice % homed * regions) as ShardId
     }
 }

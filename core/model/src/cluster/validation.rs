@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::addresses;
-use super::changes::ConfigChanges;
+use super::changes::{ConfigChanges, Placement};
+use super::failure_domains::FailureDomains;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
 use crate::slot::SLOTS;
 use crate::{NodeId, RegionId, name};
@@ -37,12 +38,24 @@ impl ClusterSpec {
         require!((1..=2).contains(&self.copies), "copies must be 1 or 2, not {}", self.copies);
         self.validate_regions()?;
         self.validate_nodes()?;
-        self.validate_survival(&self.first_leaders(), &BTreeSet::new())?;
+        self.validate_plan()?;
+        let no_changes = ConfigChanges::default();
         self.changes.iter().try_for_each(|changes| self.validate_changes(changes))?;
-        let least = self.regions.len();
+        let changes = self.changes.as_ref().unwrap_or(&no_changes);
+        self.validate_hosts(changes)?;
+        self.validate_survival(changes)
+    }
+
+    fn validate_plan(&self) -> Result<(), InvalidCluster> {
+        let first_regions = self.changes.as_ref().map_or(self.regions.len(), |changes| changes.first_regions);
+        let planned = self.planned_regions.unwrap_or(first_regions);
         require!(
-            (least..=MAX_SHARDS.into()).contains(&self.shards.into()),
-            "shards must be from {least} (one for each region) to {MAX_SHARDS}, not {}",
+            (first_regions..=MAX_REGIONS).contains(&planned),
+            "the planned regions must be from {first_regions} to {MAX_REGIONS}, not {planned}"
+        );
+        require!(
+            (planned..=MAX_SHARDS.into()).contains(&self.shards.into()),
+            "shards must be from {planned} (one for each region) to {MAX_SHARDS}, not {}",
             self.shards
         );
         Ok(())
@@ -67,6 +80,13 @@ impl ClusterSpec {
             let NodeSpec { name, region, .. } = node;
             require!(self.regions.contains(region), "node {name} is in '{region}', which is not a region");
             node.validate_addresses()?;
+            if let Some(zone) = &node.zone {
+                require!(
+                    name::parse(zone.as_bytes()).is_some(),
+                    "the zone name '{zone}' must be {}",
+                    name::RULE
+                );
+            }
             if self.changes.as_ref().is_some_and(|changes| !changes.is_staying(id)) {
                 continue;
             }
@@ -75,10 +95,7 @@ impl ClusterSpec {
             for address in
                 peer.into_iter().chain(&node.client).chain(&node.cluster_client).chain([&node.http])
             {
-                // A leader and a follower in one process share their HTTP address.
-                let shared = |other: &NodeSpec| {
-                    other.role != node.role && other.http == node.http && node.http == *address
-                };
+                let shared = |other: &NodeSpec| other.shares_process_with(node) && node.http == *address;
                 require!(
                     listening.insert(address, node).is_none_or(shared),
                     "the address {address} is used twice"
@@ -89,46 +106,84 @@ impl ClusterSpec {
     }
 
     fn validate_changes(&self, changes: &ConfigChanges) -> Result<(), InvalidCluster> {
-        let ConfigChanges { removed, drained, shards, .. } = changes;
-        let is_region = |region: RegionId| usize::from(region) < self.regions.len();
-        let may_hold = |id: NodeId| {
-            !removed.contains(&id)
-                && self.nodes.get(usize::from(id)).is_some_and(|node| node.role == Role::Leader)
-        };
-        let is_consistent = (1..EPOCH_LIMIT).contains(&changes.epoch)
-            && changes.first_nodes <= self.nodes.len()
-            && changes.follower_changes.len() <= 2 * self.nodes.len()
-            && shards.len() == usize::from(self.shards) + 1
-            && shards.iter().all(|shard| {
-                let distinct = shard.holders().collect::<BTreeSet<_>>().len() == shard.holders().count();
-                is_region(shard.home)
-                    && !shard.target.voters.is_empty()
-                    && distinct
-                    && shard.holders().all(may_hold)
-            })
-            && drained.iter().copied().all(is_region);
         require!(
-            is_consistent,
+            self.is_consistent_with(changes),
             "the changes do not fit the cluster; write the file again with: liana reconfigure file"
         );
-        require!(drained.len() < self.regions.len(), "one region must be left undrained");
-        let is_staying_follower =
-            |(id, node): (NodeId, &NodeSpec)| node.role == Role::Follower && changes.is_staying(id);
-        require!((0..).zip(&self.nodes).any(is_staying_follower), "the cluster must keep a follower");
-        self.validate_survival(&self.leaders(|node| changes.is_staying(node)), drained)
+        let mut regions = 0..self.regions.len() as RegionId;
+        require!(regions.any(|region| changes.is_active(region)), "one region must be left undrained");
+        let staying =
+            || (0..).zip(&self.nodes).filter(|&(id, _)| changes.is_staying(id)).map(|(_, node)| node);
+        require!(staying().any(|node| node.role == Role::Follower), "the cluster must keep a follower");
+        for &region in &changes.retired {
+            let name = &self.regions[usize::from(region)];
+            let is_in_use = staying().any(|node| node.region == *name)
+                || changes.shards.iter().any(|shard| shard.home == region)
+                || changes.drained.contains(&region);
+            require!(
+                !is_in_use,
+                "region {name} is retired; bring it back with: liana reconfigure add-region"
+            );
+        }
+        Ok(())
     }
 
-    /// Checks that each region has enough `leaders`. A drained region may have none, if enough other regions remain.
-    fn validate_survival(
-        &self,
-        leaders: &[Vec<NodeId>],
-        drained: &BTreeSet<RegionId>,
-    ) -> Result<(), InvalidCluster> {
-        let has_enough_leaders = |(region, nodes): &(RegionId, &Vec<NodeId>)| {
-            !drained.contains(region) || nodes.len() >= self.copies
+    /// Whether every number in the changes names something that exists.
+    fn is_consistent_with(&self, changes: &ConfigChanges) -> bool {
+        let ConfigChanges { leaving, removed, drained, joining, retired, shards, .. } = changes;
+        let is_region = |&region: &RegionId| usize::from(region) < self.regions.len();
+        let is_leader =
+            |id: NodeId| self.nodes.get(usize::from(id)).is_some_and(|node| node.role == Role::Leader);
+        let is_placed = |shard: &Placement| {
+            let distinct = shard.holders().collect::<BTreeSet<_>>().len() == shard.holders().count();
+            is_region(&shard.home)
+                && !shard.target.voters.is_empty()
+                && distinct
+                && shard.holders().all(|id| is_leader(id) && !removed.contains(&id))
+                && shard.first.iter().all(|first| !first.voters.is_empty() && first.replicas().all(is_leader))
         };
+        let planned = self.planned_regions.unwrap_or(changes.first_regions);
+        let are_key_shards =
+            |shards: &Vec<u16>| !shards.is_empty() && shards.iter().all(|&shard| shard < self.shards);
+        (1..EPOCH_LIMIT).contains(&changes.epoch)
+            && changes.first_nodes <= self.nodes.len()
+            && (1..=self.regions.len()).contains(&changes.first_regions)
+            && changes.follower_changes.len() <= 2 * self.nodes.len()
+            && leaving.iter().all(|&id| usize::from(id) < self.nodes.len())
+            && changes.unplanned_key_shards.len() == self.regions.len().saturating_sub(planned)
+            && changes.unplanned_key_shards.iter().all(are_key_shards)
+            && shards.len() == usize::from(self.shards) + 1
+            && shards.iter().all(is_placed)
+            && drained.iter().chain(joining).chain(retired).all(is_region)
+    }
+
+    /// Every region has a copy of every shard, so a host with the leaders of two regions would have two copies.
+    fn validate_hosts(&self, changes: &ConfigChanges) -> Result<(), InvalidCluster> {
+        let mut first_on_host = BTreeMap::new();
+        for (id, node) in (0..).zip(&self.nodes) {
+            if node.role == Role::Leader && changes.is_staying(id) && !node.is_on_loopback() {
+                let other: &NodeSpec = first_on_host.entry(node.host()).or_insert(node);
+                require!(
+                    other.region == node.region,
+                    "{} and {} are in different regions, but both on the host {}; give each region its own hosts",
+                    other.name,
+                    node.name,
+                    node.host()
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that each region has enough leaders. A drained region may have none, if enough other regions remain.
+    fn validate_survival(&self, changes: &ConfigChanges) -> Result<(), InvalidCluster> {
+        let domains = FailureDomains::new(self);
+        let leaders = self.leaders(|node| changes.is_staying(node));
+        let hosts: Vec<_> = leaders.iter().map(|leaders| domains.capacity(leaders)).collect();
+        let is_exempt = |region| changes.drained.contains(&region) || changes.retired.contains(&region);
+        let has_copies = |&(region, &hosts): &(RegionId, &usize)| !is_exempt(region) || hosts >= self.copies;
         require!(
-            self.survive != Survive::Region || (0..).zip(leaders).filter(has_enough_leaders).count() >= 3,
+            self.survive != Survive::Region || (0..).zip(&hosts).filter(has_copies).count() >= 3,
             "surviving the loss of a region takes three regions or more; add regions, or survive 'node'"
         );
         let needed = self.survive.leaders_needed(self.copies);
@@ -136,9 +191,14 @@ impl ClusterSpec {
             Survive::Node => "to survive the loss of a node; add leaders, or survive 'nothing'",
             _ => "to hold its copies of each shard; add leaders",
         };
-        for (id, (region, leaders)) in (0..).zip(self.regions.iter().zip(leaders.iter().map(Vec::len))) {
-            let enough = leaders >= needed || drained.contains(&id);
-            require!(enough, "region {region} has {leaders} leader(s), but needs {needed} {why}");
+        for (index, region) in self.regions.iter().enumerate().filter(|&(id, _)| !is_exempt(id as RegionId)) {
+            let (leaders, hosts) = (leaders[index].len(), hosts[index]);
+            require!(leaders >= needed, "region {region} has {leaders} leader(s), but needs {needed} {why}");
+            require!(
+                hosts >= needed,
+                "the leaders of region {region} are on {hosts} host(s), but need {needed}, because two copies of a \
+                 shard never share a host"
+            );
         }
         Ok(())
     }

@@ -147,7 +147,7 @@ impl Token {
     fn fold(&mut self, topology: &Topology) {
         let mut exact: Vec<_> = self.entries.iter().copied().filter(|entry| entry.0 < FLOOR).collect();
         exact.sort_unstable_by_key(|&(_, version)| std::cmp::Reverse(version));
-        let floors = FLOOR..FLOOR + topology.regions().len() as u16;
+        let floors = FLOOR..FLOOR + topology.planned_regions() as u16;
         self.entries.retain(|entry| floors.contains(&entry.0));
         for (rank, &(shard, version)) in exact.iter().enumerate() {
             let home = topology.first_home(shard);

@@ -153,7 +153,7 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
 pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
     let word = arguments.word("the region")?;
     let topology = arguments.topology;
-    let regions = || topology.regions().join(", ");
+    let regions = || Vec::from_iter(topology.present_regions().map(|(_, name)| name)).join(", ");
     topology
         .find_region(word)
         .ok_or_else(|| invalid(format!("{} is not one of the regions: {}", quoted(word), regions())))

@@ -63,8 +63,14 @@ fn run_read(scheduler: &Scheduler, worker: usize, batch: ReadBatch) -> Result<()
 /// The sync thread, which does group commit: one sync covers all requests that arrived during the previous sync.
 fn run_syncs(scheduler: &Scheduler, requests: Receiver<SyncRequest>) -> Result<()> {
     let node = scheduler.node;
+    let mut epoch = node.context.topology.epoch();
     let mut pacer = Pacer::for_syncs(&node.context.topology, node.context.me);
     for first in &requests {
+        // A reconfiguration can make commits cross regions, or stop them from doing so.
+        let config = node.context.lifecycle.config();
+        if std::mem::replace(&mut epoch, config.epoch()) != epoch {
+            pacer = Pacer::for_syncs(&config, node.context.me);
+        }
         std::thread::sleep(Duration::from_millis(pacer.wait(clock::now().steady)));
         pacer.note(clock::now().steady);
         let covered: Vec<_> = std::iter::once(first).chain(requests.try_iter()).collect();

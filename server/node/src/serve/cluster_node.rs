@@ -1,17 +1,21 @@
-//! `liana serve --cluster`: a process that is one leader or one follower of a cluster.
+//! `liana serve --cluster`: a process that is one leader or one follower of a cluster. A standalone server that has
+//! grown into a cluster is both.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use liana_model::cluster::Topology;
+use liana_model::NodeId;
+use liana_model::cluster::{Role, Topology};
+use liana_security::{Identity, KeyFolder};
 
-use super::process::{self, Tier};
+use super::process::{self, StandaloneAddresses, Tier};
 use crate::context::Options;
 use crate::disk::DataFolder;
 use crate::net::{Ports, listen};
 
 /// Runs the node `name` of the cluster that `file` describes, until a signal stops the node or the cluster removes it.
-pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
+pub fn serve_node(file: &Path, name: &str, keys: Option<&KeyFolder>, options: Options) -> Result<()> {
     let from_file =
         read_cluster_file(file).with_context(|| format!("the cluster file {}", file.display()))?;
     let me = from_file
@@ -19,33 +23,72 @@ pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
         .with_context(|| format!("there is no node '{name}' in {}", file.display()))?;
     DataFolder::check(&options.data, &from_file, me)?;
     let topology = newest_config(from_file, &options.data);
+    serve_config(topology, me, keys, options, None)
+}
+
+/// Runs the node `me` at the addresses in the config. If `me` is a leader that shares its process with a follower, that
+/// follower runs too.
+pub(super) fn serve_config(
+    topology: Topology,
+    me: NodeId,
+    keys: Option<&KeyFolder>,
+    mut options: Options,
+    standalone: Option<StandaloneAddresses>,
+) -> Result<()> {
+    let node = topology.node(me);
     ensure!(
         !topology.is_removed(me),
-        "{name} was removed from its cluster; add a node with a new name instead"
+        "{} was removed from its cluster; add a node with a new name instead",
+        node.name
     );
+    options.identity = load_identity(keys, &node.name)?;
+    let mut tiers = vec![open_tier(&topology, me, options.identity.clone(), &options)?];
+    let mut followers = topology.present_in(topology.region_of(me), Role::Follower);
+    if let Some(follower) = followers.find(|&other| topology.node(other).shares_process_with(node)) {
+        let identity = load_identity(keys, &topology.node(follower).name)?;
+        tiers.push(open_tier(&topology, follower, identity, &options)?);
+    }
+    drop(followers);
+    let http = listen(&node.http, options.bind)?;
+    process::check_exposure(&http, &options)?;
+    options.memory /= tiers.len();
+    process::run(topology, tiers, http, options, standalone)
+}
 
-    let node = topology.node(me);
+pub(super) fn load_identity(keys: Option<&KeyFolder>, node: &str) -> Result<Option<Arc<Identity>>> {
+    let Some(keys) = keys else { return Ok(None) };
+    Ok(Some(Arc::new(Identity::load(keys, node)?)))
+}
+
+fn open_tier(
+    topology: &Topology,
+    id: NodeId,
+    identity: Option<Arc<Identity>>,
+    options: &Options,
+) -> Result<Tier> {
+    let node = topology.node(id);
     let address = node.client.as_ref().or(node.peer_listen.as_ref()).or(node.peer.as_ref());
     let main = listen(address.expect("a valid node has a client or a peer address"), options.bind)?;
-    let http = listen(&node.http, options.bind)?;
     let cluster = node.cluster_client.as_ref().map(|address| listen(address, options.bind)).transpose()?;
-    for listener in [&main, &http].into_iter().chain(&cluster) {
-        process::check_exposure(listener, &options)?;
+    for listener in [&main].into_iter().chain(&cluster) {
+        process::check_exposure(listener, options)?;
     }
-    let tier = Tier { node: me, ports: Ports { main, cluster }, identity: options.identity.clone() };
-    process::run(topology, vec![tier], http, options, None)
+    Ok(Tier { node: id, ports: Ports { main, cluster }, identity })
 }
 
 /// Prefers the config that the node saved in its data folder, if that config is a later epoch of the same cluster.
 fn newest_config(from_file: Topology, data: &Path) -> Topology {
-    if let Some(file) = DataFolder::saved_config_file(data)
-        && let Ok(saved) = read_cluster_file(&file)
+    if let Some(saved) = saved_config(data)
         && saved.epoch() > from_file.epoch()
         && from_file.check_successor(&saved).is_ok()
     {
         return saved;
     }
     from_file
+}
+
+pub(super) fn saved_config(data: &Path) -> Option<Topology> {
+    read_cluster_file(&DataFolder::saved_config_file(data)?).ok()
 }
 
 fn read_cluster_file(file: &Path) -> Result<Topology> {

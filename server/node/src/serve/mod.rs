@@ -8,4 +8,4 @@ mod process;
 mod standalone;
 
 pub use cluster_node::serve_node;
-pub use standalone::serve_standalone;
+pub use standalone::{StandalonePorts, serve_standalone};

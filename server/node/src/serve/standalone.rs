@@ -1,50 +1,85 @@
 //! `liana serve` without a cluster file: a leader and a follower in one process, which form a cluster of their own.
 //!
-//! The two tiers talk over a loopback socket, so a standalone server runs the same code as the nodes of any cluster.
+//! The two tiers talk over a socket, so a standalone server runs the same code as the nodes of any cluster, and other
+//! nodes can join it while it runs. Until one does, the flags decide where it listens. After that the others rely on
+//! its addresses, so the cluster config decides.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, TcpListener};
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use anyhow::Result;
 use liana_model::NodeId;
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role, Survive, Topology};
-use liana_model::format::Formats;
-use liana_security::{Identity, KeyFolder};
+use liana_model::format::{Format, Formats};
+use liana_security::KeyFolder;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::cluster_node::{load_identity, saved_config, serve_config};
 use super::process::{self, StandaloneAddresses, Tier};
 use crate::context::Options;
 use crate::disk::DataFolder;
 use crate::net::{Ports, listen};
 
 const REGION: &str = "local";
-const SHARDS: u16 = 4;
+/// Four for each of the regions for which a cluster is usually planned.
+const SHARDS: u16 = 20;
 const LEADER: NodeId = 0;
 const FOLLOWER: NodeId = 1;
 /// These ports lie above those that Linux gives to outgoing connections.
 const DYNAMIC_PORTS: RangeInclusive<u16> = 61_000..=65_535;
 
-/// Runs a standalone server until a signal stops it. A port of 0 means any free port.
+/// The ports that the flags ask for. A port of 0 means any free port.
+pub struct StandalonePorts {
+    /// The port for clients.
+    pub client: u16,
+    /// The port for HTTP.
+    pub http: u16,
+    /// The port for Redis Cluster clients. The default stays the same after a restart.
+    pub cluster: Option<u16>,
+    /// The leader's port for other nodes. The default stays the same after a restart.
+    pub peer: Option<u16>,
+}
+
+/// Runs a standalone server until a signal stops it.
 ///
 /// `keys` takes the place of [`Options::identity`], because each tier has its own certificate: the folder must have
 /// those of the nodes `local-leader-1` and `local-follower-1`.
-pub fn serve_standalone(
-    port: u16,
-    http_port: u16,
-    cluster_port: Option<u16>,
+pub fn serve_standalone(ports: StandalonePorts, keys: Option<&KeyFolder>, options: Options) -> Result<()> {
+    let Some(saved) = saved_config(&options.data).filter(began_standalone) else {
+        return serve_alone(ports, None, keys, options);
+    };
+    if saved.nodes().len() == 2 {
+        return serve_alone(ports, Some(saved), keys, options);
+    }
+    tracing::info!("this server has grown into a cluster, so it listens where the cluster config says");
+    let follower = saved.node(FOLLOWER);
+    let clients = follower.client.clone().expect("a valid follower has a client address");
+    let addresses = StandaloneAddresses { clients, http: follower.http.clone() };
+    serve_config(saved, LEADER, keys, options, Some(addresses))
+}
+
+fn began_standalone(config: &Topology) -> bool {
+    let first_names = config.nodes()[..config.changes().first_nodes].iter().map(|node| node.name.clone());
+    first_names.eq([Role::Leader, Role::Follower].map(node_name))
+        && config.node(FOLLOWER).role == Role::Follower
+}
+
+/// `saved` is the latest config, if the server has been reconfigured. Its addresses are replaced.
+fn serve_alone(
+    ports: StandalonePorts,
+    saved: Option<Topology>,
     keys: Option<&KeyFolder>,
     mut options: Options,
 ) -> Result<()> {
-    options.identity = load_identity(keys, Role::Leader)?;
-    let follower_identity = load_identity(keys, Role::Follower)?;
+    options.identity = load_identity(keys, &node_name(Role::Leader))?;
+    let follower_identity = load_identity(keys, &node_name(Role::Follower))?;
     let id =
         DataFolder::cluster_id(&options.data).unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
-    let client = listen_on(port, &options)?;
-    let http = listen_on(http_port, &options)?;
-    let peer = listen("127.0.0.1:0", None)?;
-    let cluster = listen_for_cluster_clients(cluster_port, &id, &options)?;
-    for listener in [&client, &http, &cluster] {
+    let client = listen_on(ports.client, &options)?;
+    let http = listen_on(ports.http, &options)?;
+    let cluster = listen_on_stable_port(ports.cluster, &id, &options)?;
+    let peer = listen_on_stable_port(ports.peer, &format!("{id} peer"), &options)?;
+    for listener in [&client, &http, &cluster, &peer] {
         process::check_exposure(listener, &options)?;
     }
 
@@ -53,16 +88,10 @@ pub fn serve_standalone(
     let leader = node(Role::Leader, address_of(&peer)?);
     let mut follower = node(Role::Follower, addresses.clients.clone());
     follower.cluster_client = Some(address_of(&cluster)?);
-    let topology = Topology::new(ClusterSpec {
-        id,
-        format: DataFolder::format(&options.data).unwrap_or(Formats::KNOWN.newest),
-        survive: Survive::Nothing,
-        shards: SHARDS,
-        copies: 1,
-        regions: vec![REGION.into()],
-        rtt_ms: vec![vec![0.0]],
-        nodes: vec![leader, follower],
-        changes: None,
+    let nodes = vec![leader, follower];
+    let topology = Topology::new(match saved {
+        Some(saved) => ClusterSpec { nodes, ..saved.spec().clone() },
+        None => first_spec(id, DataFolder::format(&options.data).unwrap_or(Formats::KNOWN.newest), nodes),
     })?;
 
     let tiers = vec![
@@ -77,27 +106,37 @@ pub fn serve_standalone(
     process::run(topology, tiers, http, options, Some(addresses))
 }
 
-fn node_name(role: Role) -> String {
-    format!("{REGION}-{}-1", role.as_str())
+fn first_spec(id: String, format: Format, nodes: Vec<NodeSpec>) -> ClusterSpec {
+    ClusterSpec {
+        id,
+        format,
+        survive: Survive::Nothing,
+        shards: SHARDS,
+        copies: 1,
+        regions: vec![REGION.into()],
+        planned_regions: Some(ClusterSpec::USUAL_PLAN),
+        rtt_ms: vec![vec![0.0]],
+        nodes,
+        changes: None,
+    }
 }
 
-fn load_identity(keys: Option<&KeyFolder>, role: Role) -> Result<Option<Arc<Identity>>> {
-    let Some(keys) = keys else { return Ok(None) };
-    Ok(Some(Arc::new(Identity::load(keys, &node_name(role))?)))
+fn node_name(role: Role) -> String {
+    format!("{REGION}-{}-1", role.as_str())
 }
 
 fn listen_on(port: u16, options: &Options) -> Result<TcpListener> {
     listen(&format!("127.0.0.1:{port}"), options.bind)
 }
 
-/// Redis Cluster clients remember this port, so it should be the same after a restart. A port next to the client port
-/// may be meant for another program, so by default the cluster's id picks one of the dynamic ports. If that port is
-/// taken, any free port will do.
-fn listen_for_cluster_clients(port: Option<u16>, id: &str, options: &Options) -> Result<TcpListener> {
+/// Redis Cluster clients and firewalls remember a port, so it should be the same after a restart. A port next to the
+/// client port may be meant for another program, so by default a hash of the `seed` picks one of the dynamic ports. If
+/// that port is taken, any free port will do.
+fn listen_on_stable_port(port: Option<u16>, seed: &str, options: &Options) -> Result<TcpListener> {
     if let Some(port) = port {
         return listen_on(port, options);
     }
-    let default_port = DYNAMIC_PORTS.start() + xxh3_64(id.as_bytes()) as u16 % DYNAMIC_PORTS.len() as u16;
+    let default_port = DYNAMIC_PORTS.start() + xxh3_64(seed.as_bytes()) as u16 % DYNAMIC_PORTS.len() as u16;
     listen_on(default_port, options).or_else(|_| listen_on(0, options))
 }
 

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use crate::cluster::{CATALOG, Cluster, Status};
+use crate::cluster::{Cluster, Status};
 use crate::ledger::{Audit, Difference, Item};
 use crate::trial::{FailureKind, TrialResult};
 use crate::workload::Loader;
@@ -93,7 +93,7 @@ impl Checker<'_> {
         if !may_refuse
             || self.lost.is_empty()
             || self.lost != was_lost
-            || !self.losses_explain_refusals(&audit)
+            || !self.losses_explain_refusals(&audit, cluster)
         {
             return Ok(None);
         }
@@ -122,10 +122,10 @@ impl Checker<'_> {
     }
 
     /// Whether every refused item is on a lost shard, or is a list while the catalog is lost.
-    fn losses_explain_refusals(&self, audit: &Audit) -> bool {
+    fn losses_explain_refusals(&self, audit: &Audit, cluster: &Cluster) -> bool {
         audit.refused.keys().all(|item| {
             self.lost.contains(&self.loader.shard_of(item.id()))
-                || (matches!(item, Item::List(..)) && self.lost.contains(&CATALOG))
+                || (matches!(item, Item::List(..)) && self.lost.contains(&cluster.deployment.catalog()))
         })
     }
 

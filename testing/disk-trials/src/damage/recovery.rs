@@ -6,7 +6,7 @@
 
 use serde::Deserialize;
 
-use crate::cluster::{CATALOG, Cluster};
+use crate::cluster::Cluster;
 use crate::ledger::{Difference, Id, Item, Version};
 use crate::trial::{FailureKind, TrialResult};
 use crate::workload::{Loader, define_types, inverse_of};
@@ -118,7 +118,7 @@ pub fn recover(cluster: &Cluster, loader: &mut Loader) -> TrialResult<RecoveryOu
         loader.allow_loss(copy.shard, |item| copy.surviving_version(item));
     }
     // The link types may be among the losses.
-    if steps.iter().any(|step| step.copy.shard == CATALOG) {
+    if steps.iter().any(|step| step.copy.shard == cluster.deployment.catalog()) {
         succeeded_unless_lost(define_types(cluster))?;
     }
     Ok(if steps.iter().any(|step| step.copy.is_empty()) {

@@ -57,7 +57,7 @@ impl DiskRollbacks {
         let is_safe = |shard| {
             let rolled_back =
                 voters(shard).iter().filter(|&&voter| voter == node || self.rolled_back.contains(&voter));
-            2 * rolled_back.count() < topology.group(shard).voters.len()
+            2 * rolled_back.count() < world.fewest_voters[usize::from(shard)]
         };
         self.backups.contains_key(&node) && topology.shards().all(is_safe)
     }

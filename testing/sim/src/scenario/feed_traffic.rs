@@ -22,6 +22,10 @@ impl FeedTraffic {
         FeedTraffic { random, connections }
     }
 
+    pub fn use_followers(&mut self, followers: &[NodeId]) {
+        self.connections = followers.iter().map(|&follower| (follower, 0)).collect();
+    }
+
     /// Sends a read in one of a few calls.
     pub fn sometimes_read(&mut self, cluster: &mut Cluster) {
         if !self.random.one_in(4) {

@@ -13,6 +13,7 @@
 //! | `partition_after_faults` | A trial in which a region is cut off before it has caught up |
 //! | `reconfiguration` | A trial in which the `operator` changes the cluster config |
 //! | `upgrade` | A trial in which nodes change their release, and an operator finalises a new format |
+//! | `growth` | A second run for some seeds, in which a small cluster goes through `stages` of growth |
 //! | `damage` | The trials of `liana-sim --damage` |
 
 mod commands;
@@ -21,12 +22,14 @@ mod disk_rollbacks;
 mod failover;
 mod faults;
 mod feed_traffic;
+mod growth;
 mod operator;
 mod partition_after_faults;
 mod random_faults;
 mod reconfiguration;
 mod run;
 mod setup;
+mod stages;
 mod state;
 mod totals;
 mod traffic;
@@ -35,4 +38,5 @@ mod upgrade;
 pub use damage::simulate_damage;
 pub use operator::{Operator, add_node};
 pub use run::simulate;
+pub use stages::Stage;
 pub use totals::Totals;

@@ -7,13 +7,14 @@
 //! The operator is deliberately less careful than the real command: it makes edits while shards are moving,
 //! and it removes old replicas as soon as their shard has arrived.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use liana_follower::ClientId;
 use liana_model::cluster::{Edit, LogPosition, NodeSpec, Role, Topology};
 use liana_model::{NodeId, RegionId, ShardId};
 
+use super::stages::Stage;
 use crate::clients::{CommandId, Reply};
 use crate::cluster::Cluster;
 use crate::random::Random;
@@ -24,6 +25,8 @@ use crate::violation::Checked;
 pub struct Operator {
     /// The edits that must be made.
     pub edits: Vec<Edit>,
+    /// The stages of growth that are still to come, in order. Each is begun as soon as the config accepts it.
+    pub stages: VecDeque<Stage>,
     /// How many further edits are to be drawn at random.
     pub random_edits: u64,
     random: Random,
@@ -48,6 +51,7 @@ impl Operator {
         let mut random = Random::new(seed);
         Operator {
             edits: Vec::new(),
+            stages: VecDeque::new(),
             random_edits: 0,
             max_concurrent_moves: random.pick(&[1, 2, 99]),
             random,
@@ -61,6 +65,7 @@ impl Operator {
     pub fn is_done(&self, config: &Topology) -> bool {
         let has_made_edits = config.edited(&self.edits).is_ok_and(|next| next.is_none());
         has_made_edits
+            && self.stages.is_empty()
             && self.random_edits == 0
             && config.moving().count() == 0
             && config.next_step(&BTreeMap::new(), 1).is_none()
@@ -122,6 +127,7 @@ impl Operator {
         if random_edit.is_some() && edited.is_some() {
             self.random_edits -= 1;
         }
+        let edited = edited.or_else(|| self.next_stage(config));
         if let Some(next) = edited.or_else(|| config.next_step(&arrivals, self.max_concurrent_moves)) {
             cluster.clients.admin_command(
                 arrival_check.client,
@@ -129,6 +135,20 @@ impl Operator {
                 &mut cluster.world,
             );
         }
+    }
+
+    /// Returns the config that begins the next stage. Mostly it waits for the last stage's moves, but not always.
+    fn next_stage(&mut self, config: &Topology) -> Option<Topology> {
+        let stage = self.stages.front()?;
+        if stage.has_begun(config) {
+            self.stages.pop_front();
+            return None;
+        }
+        let is_settled = config.moving().count() == 0 && config.next_step(&BTreeMap::new(), 1).is_none();
+        if !is_settled && !self.random.one_in(8) {
+            return None;
+        }
+        config.edited(&stage.edits(config)).ok().flatten()
     }
 
     /// Draws an edit, which the config may well refuse.

@@ -2,13 +2,13 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use liana_model::cluster::Role;
+use liana_model::cluster::{ClusterSpec, Role};
 use liana_model::format::Formats;
 
 use super::state::Scenario;
 use super::totals::Totals;
 use super::traffic::Traffic;
-use super::{failover, partition_after_faults, random_faults, reconfiguration, setup, upgrade};
+use super::{failover, growth, partition_after_faults, random_faults, reconfiguration, setup, upgrade};
 use crate::clients::{Expectations, Read};
 use crate::cluster::{Cluster, REPLY_TIMEOUT};
 use crate::random::Random;
@@ -19,17 +19,29 @@ use crate::world::World;
 /// Promise 4: this long after the last fault ends, every follower is current.
 const CONVERGE_WITHIN: Micros = 5 * SECOND;
 
+/// One seed in this many goes on to a run of [`growth`].
+const GROWTH_ONE_IN: u64 = 10;
+
 /// Runs one seed of `liana-sim`. The same seed always gives the same run. With `trace`, every message,
 /// command and fault is printed.
 pub fn simulate(seed: u64, trace: bool) -> Checked<Totals> {
-    run_scenario(seed, trace, Scenario::run_trials)
+    let mut totals = run_scenario(seed, trace, setup::spec, Scenario::run_trials)?;
+    if seed % GROWTH_ONE_IN == GROWTH_ONE_IN - 1 {
+        totals.add(Totals { runs: 0, ..run_scenario(seed, trace, growth::spec, growth::run)? });
+    }
+    Ok(totals)
 }
 
 /// Draws a cluster and its traffic from the seed, and gives them to `trials`. A panic is reported as a
 /// violation.
-pub(super) fn run_scenario(seed: u64, trace: bool, trials: fn(&mut Scenario) -> Checked) -> Checked<Totals> {
+pub(super) fn run_scenario(
+    seed: u64,
+    trace: bool,
+    spec: fn(&mut Random) -> ClusterSpec,
+    trials: fn(&mut Scenario) -> Checked,
+) -> Checked<Totals> {
     let mut random = Random::new(seed);
-    let mut world = World::new(setup::draw(&mut random), random.in_range(..));
+    let mut world = World::new(setup::draw(&mut random, spec), random.in_range(..));
     if trace {
         println!("{:?}", world.setup());
         world.start_tracing();

@@ -9,7 +9,7 @@ use crate::random::Random;
 use crate::time::MS;
 use crate::world::{Latencies, Setup};
 
-pub fn draw(random: &mut Random) -> Setup {
+pub fn draw(random: &mut Random, spec: fn(&mut Random) -> ClusterSpec) -> Setup {
     let mut setup = Setup { spec: spec(random), ..Setup::standard(1, Survive::Nothing) };
     let mut size = |sizes: &[usize]| random.pick(sizes);
     setup.follower_cache_bytes = size(&[1 << 10, 4 << 10, 32 << 10, 4 << 20]);
@@ -59,7 +59,7 @@ fn unsubscribe_policy(random: &mut Random) -> UnsubscribePolicy {
     UnsubscribePolicy { items_per_slot, grace, few_followers: random.pick(&[0, 4]) }
 }
 
-fn spec(random: &mut Random) -> ClusterSpec {
+pub fn spec(random: &mut Random) -> ClusterSpec {
     let (survive, regions) = match random.in_range(..16) {
         0 => (Survive::Nothing, random.pick(&[1, 2])),
         1..=5 => (Survive::Node, random.pick(&[1, 1, 1, 2, 2, 3])),

@@ -63,6 +63,14 @@ impl Traffic {
         }
     }
 
+    /// Sends all further commands to these followers, on new connections.
+    pub fn use_followers(&mut self, followers: &[NodeId]) {
+        let followers_repeated = followers.repeat(CONNECTIONS_PER_FOLLOWER);
+        self.connections = followers_repeated.into_iter().map(|follower| (follower, 0)).collect();
+        self.surge_connection = 0;
+        self.feed.use_followers(followers);
+    }
+
     /// Sends the writes that create the long list.
     pub fn load(&mut self, cluster: &mut Cluster) {
         let client = cluster.connect(self.connections[0].0);

@@ -27,6 +27,8 @@ pub struct World {
     pub(super) machines: Vec<Machine>,
     /// For each shard, every node that has been one of its voters in any cluster config.
     pub voters_ever: Vec<BTreeSet<NodeId>>,
+    /// For each shard, the fewest voters that it has had in a config with which some leader might still start.
+    pub fewest_voters: Vec<usize>,
     /// The lowest and the highest offset that any wall clock has had, in microseconds.
     pub(super) skew_range: (i64, i64),
     /// The newest format that an operator has asked for.
@@ -46,6 +48,7 @@ impl World {
             environment: Environment::new(topology.clone(), Random::new(seed)),
             machines: Vec::new(),
             voters_ever: vec![BTreeSet::new(); topology.shards().len()],
+            fewest_voters: vec![usize::MAX; topology.shards().len()],
             skew_range: (0, 0),
             allowed_format: topology.format(),
             fingerprint: 0,
@@ -62,7 +65,21 @@ impl World {
         for (shard, voters) in topology.shards().zip(&mut self.voters_ever) {
             voters.extend(&topology.group(shard).voters);
         }
+        for (shard, fewest) in topology.shards().zip(&mut self.fewest_voters) {
+            *fewest = topology.group(shard).voters.len().min(*fewest);
+        }
         self.environment.topology = topology;
+    }
+
+    /// Gives every leader the newest config as its cluster file, as the runbook asks once a cluster that survived
+    /// nothing has gained voters. No shard may be moving.
+    pub fn renew_cluster_files(&mut self) {
+        let config = self.topology().clone();
+        assert_eq!(config.moving().count(), 0, "a moving shard may still have its former voters");
+        for node in self.tier(Role::Leader) {
+            self.machines[usize::from(node)].config_file = config.clone();
+        }
+        self.fewest_voters = config.shards().map(|shard| config.group(shard).voters.len()).collect();
     }
 
     /// Runs until some node has run an iteration, and returns that node. Returns `None` once the clock is at

@@ -13,6 +13,7 @@ mod elections;
 mod fallback;
 mod feed;
 mod fixtures;
+mod growth;
 mod hedging;
 mod idle;
 mod logs;

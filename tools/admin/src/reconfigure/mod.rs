@@ -10,8 +10,11 @@
 //!
 //! `liana reconfigure resume` runs only the second phase.
 
+mod new_region;
 pub(crate) mod reconciler;
 mod request;
+mod standalone;
+mod summary;
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -54,11 +57,6 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
         print!("{}", toml::to_string(current.spec())?);
         return Ok(());
     }
-    let is_standalone = matches!(current.nodes(), [leader, follower] if leader.http == follower.http);
-    ensure!(
-        !is_standalone,
-        "a standalone `liana serve` cannot be reconfigured; restore a backup of it into a cluster"
-    );
     reconciler.probe(current.catalog_shard(), &current).await?;
 
     let edits = args.request.edits(&current)?;
@@ -69,8 +67,8 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
         "refused: this would remove the last follower of the region that this command is connected to; \
          --connect to a follower in another region"
     );
-    print_node_changes(&current, desired);
-    print_shard_moves(desired);
+    standalone::check_reachable(desired)?;
+    summary::print(&current, desired);
     // Nothing is recorded unless every shard that must move has a working majority.
     let probes = stream::iter(desired.wanted_moves()).map(|(shard, _)| reconciler.probe(shard, &current));
     probes.buffer_unordered(CONCURRENT_PROBES).try_for_each(async |_| Ok(())).await?;
@@ -96,35 +94,6 @@ async fn connected_region(client: &Client) -> Result<String> {
 
 fn keeps_a_follower(config: &Topology, region: &str) -> bool {
     let mut nodes = (0..).zip(config.nodes());
-    nodes.any(|(id, node)| node.role == Role::Follower && node.region == region && !config.is_removed(id))
-}
-
-fn print_node_changes(current: &Topology, desired: &Topology) {
-    for (id, node) in (0..).zip(desired.nodes()) {
-        let is_leaving = !desired.changes().is_staying(id) && !current.is_removed(id);
-        match current.nodes().get(usize::from(id)) {
-            None => println!("{} will join {}, as a {}.", node.name, node.region, node.role.as_str()),
-            Some(_) if is_leaving => println!("{} will be removed permanently.", node.name),
-            Some(old) if old != node => println!("{} will have new addresses.", node.name),
-            Some(_) => {}
-        }
-    }
-}
-
-fn print_shard_moves(config: &Topology) {
-    let moves = config.wanted_moves();
-    for (id, node) in (0..).zip(config.nodes()) {
-        let gains = moves.iter().filter(|(shard, to)| !config.group(*shard).has(id) && to.has(id)).count();
-        let losses = moves.iter().filter(|(shard, to)| config.group(*shard).has(id) && !to.has(id)).count();
-        if gains > 0 || losses > 0 {
-            println!("{} will gain {gains} replicas, and give up {losses}.", node.name);
-        }
-    }
-    let rehomed =
-        moves.iter().filter(|(shard, to)| config.region_of(to.voters[0]) != config.home(*shard)).count();
-    println!(
-        "{} shards are to move, {rehomed} of them to another home region; {} are already moving.",
-        moves.len(),
-        config.moving().count()
-    );
+    let is_staying = |id| config.changes().is_staying(id);
+    nodes.any(|(id, node)| node.role == Role::Follower && node.region == region && is_staying(id))
 }

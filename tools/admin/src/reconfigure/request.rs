@@ -3,8 +3,11 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use liana_model::cluster::{Edit, NodeSpec, Role, Topology};
-use liana_model::{RegionId, ShardId};
+use liana_model::cluster::{Edit, NodeSpec, Role, Survive, Topology};
+use liana_model::{NodeId, RegionId, ShardId};
+
+use super::new_region::NewRegion;
+use super::standalone;
 
 #[derive(clap::Subcommand)]
 pub enum Request {
@@ -25,6 +28,28 @@ pub enum Request {
     Drain { region: String },
     /// Move primaries and voters back to a drained region
     Undrain { region: String },
+    /// Add a region with its nodes, copy every shard to it, and make it home to its share of the shards
+    AddRegion(NewRegion),
+    /// Move a region's homes and voters to other regions, and remove all of its nodes. They need not be running
+    RetireRegion { region: String },
+    /// Change the largest failure that the cluster survives and still takes writes
+    Survive {
+        #[arg(value_name = "region|node")]
+        failure: Survive,
+    },
+    /// Change the number of copies of each shard in each region
+    Copies {
+        #[arg(value_name = "1|2")]
+        copies: usize,
+    },
+    /// Say which zone these leaders are in, and move apart the copies that share a zone
+    Zone {
+        zone: String,
+        #[arg(required = true)]
+        nodes: Vec<String>,
+    },
+    /// Give a standalone server the address at which other machines reach it, so that they can join it
+    Advertise { host: String },
     /// Finish a change that was interrupted, or recorded with --no-wait
     Resume,
     /// Print the current cluster config, as a cluster file
@@ -53,6 +78,12 @@ pub struct NewNode {
     /// The address on which a leader listens, if it is behind a proxy or NAT
     #[arg(long, value_name = "HOST:PORT")]
     listen: Option<String>,
+    /// A leader's availability zone or rack. Copies of a shard go to different zones where there is a choice
+    #[arg(long)]
+    zone: Option<String>,
+    /// A leader's machine, if --address does not identify it. Copies of a shard never share a machine
+    #[arg(long, value_name = "NAME")]
+    host: Option<String>,
     /// Remove this node in the same step. It need not be running
     #[arg(long, value_name = "NODE")]
     replace: Option<String>,
@@ -63,9 +94,7 @@ pub struct NewNode {
 
 impl Request {
     pub fn edits(&self, config: &Topology) -> Result<Vec<Edit>> {
-        let remove = |name: &String| {
-            config.find_node(name).map(Edit::Remove).with_context(|| format!("there is no node '{name}'"))
-        };
+        let remove = |name: &String| find_node(name, config).map(Edit::Remove);
         match self {
             Request::Add(new) => {
                 let is_new_name = new.replace.as_ref() != Some(&new.name);
@@ -85,30 +114,57 @@ impl Request {
             }
             Request::Drain { region } => Ok(vec![Edit::Drain(find_region(region, config)?)]),
             Request::Undrain { region } => Ok(vec![Edit::Undrain(find_region(region, config)?)]),
+            Request::AddRegion(new) => new.edits(config),
+            Request::RetireRegion { region } => {
+                // A region that is already retired is found too, so that the command can be run again.
+                let known = config.regions().iter().position(|name| name == region);
+                let region = known.map_or_else(|| find_region(region, config), |id| Ok(id as RegionId))?;
+                Ok(vec![Edit::RetireRegion(region)])
+            }
+            Request::Survive { failure } => Ok(vec![Edit::Survive(*failure)]),
+            Request::Copies { copies } => Ok(vec![Edit::Copies(*copies)]),
+            Request::Zone { zone, nodes } => {
+                let in_zone =
+                    |id| Edit::Add(NodeSpec { zone: Some(zone.clone()), ..config.node(id).clone() });
+                nodes.iter().map(|name| find_node(name, config).map(in_zone)).collect()
+            }
+            Request::Advertise { host } => standalone::advertise(host, config),
             Request::Resume | Request::File => Ok(Vec::new()),
         }
     }
 
-    /// Writes a cluster file for a node that has been added, since a node cannot start from a file that lacks it.
+    /// Writes a cluster file for the nodes that have been added, since a node cannot start from a file that lacks it.
     pub fn write_cluster_file(&self, config: &Topology) -> Result<()> {
-        let Request::Add(NewNode { name, write, .. }) = self else { return Ok(()) };
+        let (name, write, nodes) = match self {
+            Request::Add(NewNode { name, write, .. }) => (name, write, vec![name]),
+            Request::AddRegion(NewRegion { name, write, .. }) => {
+                let nodes = config.present_nodes().filter(|node| node.region == *name);
+                (name, write, nodes.map(|node| &node.name).collect())
+            }
+            _ => return Ok(()),
+        };
         let path = write.clone().unwrap_or_else(|| format!("{name}.toml").into());
         std::fs::write(&path, toml::to_string(config.spec())?)
             .with_context(|| format!("cannot write {}", path.display()))?;
         let file = path.display();
-        println!(
-            "Start or restart it with: liana serve --cluster {file} --node {name} --data DIR --keys KEYS"
-        );
-        println!(
-            "If the cluster has keys, a new node or host first needs: liana keys node {name} --cluster {file}"
-        );
+        for name in nodes {
+            println!(
+                "Start or restart {name} with: liana serve --cluster {file} --node {name} --data DIR --keys KEYS"
+            );
+            println!(
+                "If the cluster has keys, a new node or host first needs: liana keys node {name} --cluster {file}"
+            );
+        }
         Ok(())
     }
 }
 
 impl NewNode {
     fn spec(&self, config: &Topology) -> NodeSpec {
+        let old = config.find_node(&self.name).map(|id| config.node(id));
         let node = NodeSpec {
+            zone: self.zone.clone().or_else(|| old?.zone.clone()),
+            host: self.host.clone(),
             peer_listen: self.listen.clone(),
             ..NodeSpec::new(
                 self.name.clone(),
@@ -124,8 +180,13 @@ impl NewNode {
     }
 }
 
-fn find_region(name: &str, config: &Topology) -> Result<RegionId> {
-    config
-        .find_region(name.as_bytes())
-        .with_context(|| format!("'{name}' is not one of the regions: {}", config.regions().join(", ")))
+fn find_node(name: &str, config: &Topology) -> Result<NodeId> {
+    config.find_node(name).with_context(|| format!("there is no node '{name}'"))
+}
+
+pub fn find_region(name: &str, config: &Topology) -> Result<RegionId> {
+    config.find_region(name.as_bytes()).with_context(|| {
+        let regions: Vec<_> = config.present_regions().map(|(_, name)| name).collect();
+        format!("'{name}' is not one of the regions: {}", regions.join(", "))
+    })
 }

@@ -1,6 +1,6 @@
 //! The flags that `liana init` and `liana dev` share, and the cluster file that results from them.
 
-mod round_trips;
+pub mod round_trips;
 
 use std::fs::File;
 use std::io::Write;
@@ -15,7 +15,7 @@ use liana_model::format::{Format, Formats};
 pub struct ReplicationArgs {
     /// The largest failure that the cluster survives and still takes writes [default: region with three regions or
     /// more, else node]
-    #[arg(long, value_name = "region|node|nothing", value_parser = parse_survive)]
+    #[arg(long, value_name = "region|node|nothing")]
     survive: Option<Survive>,
     /// Copies of each shard in each region
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
@@ -38,19 +38,14 @@ fn parse_format(text: &str) -> Result<Format, String> {
     format.ok_or_else(|| format!("this program knows only {}", Formats::KNOWN.in_words()))
 }
 
-fn parse_survive(word: &str) -> Result<Survive, &'static str> {
-    match word {
-        "region" => Ok(Survive::Region),
-        "node" => Ok(Survive::Node),
-        "nothing" => Ok(Survive::Nothing),
-        _ => Err("it must be region, node or nothing"),
-    }
-}
-
 impl ReplicationArgs {
     /// The fewest leaders that each of that many regions must have.
     pub fn leaders_needed(&self, regions: usize) -> usize {
         self.survive(regions).leaders_needed(self.copies.into())
+    }
+
+    pub fn sets_shards(&self) -> bool {
+        self.shards.is_some()
     }
 
     fn survive(&self, regions: usize) -> Survive {
@@ -77,6 +72,7 @@ impl ReplicationArgs {
                 None => round_trips::realistic(&regions),
             },
             regions,
+            planned_regions: None,
             nodes,
             changes: None,
         };

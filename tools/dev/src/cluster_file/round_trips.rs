@@ -20,13 +20,16 @@ const BETWEEN_PLACES_MS: [[f64; 5]; 5] = [
 const ELSEWHERE_MS: f64 = 80.0;
 
 pub fn realistic(regions: &[String]) -> Vec<Vec<f64>> {
+    regions.iter().map(|a| regions.iter().map(|b| between(a, b)).collect()).collect()
+}
+
+pub fn between(a: &str, b: &str) -> f64 {
     let place = |region: &str| PLACES.iter().position(|place| *place == region);
-    let between = |a: &str, b: &str| match (place(a), place(b)) {
+    match (place(a), place(b)) {
         _ if a == b => 0.0,
         (Some(a), Some(b)) => BETWEEN_PLACES_MS[a][b],
         _ => ELSEWHERE_MS,
-    };
-    regions.iter().map(|a| regions.iter().map(|b| between(a, b)).collect()).collect()
+    }
 }
 
 pub fn read(file: &Path) -> Result<Vec<Vec<f64>>> {

@@ -130,6 +130,11 @@ impl DevFolder {
         self.path.join("grown.toml")
     }
 
+    /// The nodes of the region that `liana fault add-region` added last.
+    pub fn new_nodes_file(&self) -> PathBuf {
+        self.path.join("new-nodes.toml")
+    }
+
     pub fn client_env_file(&self) -> PathBuf {
         self.path.join("client.env")
     }

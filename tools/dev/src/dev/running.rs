@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::iter::repeat_n;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use liana_model::cluster::{ClusterSpec, Role};
+use liana_model::cluster::{ClusterSpec, NodeSpec, Role};
 
 use super::add_node;
 use super::folder::DevFolder;
@@ -101,6 +102,9 @@ impl RunningCluster<'_> {
                 self.processes.restore_disks()?;
             }
             Action::Add { region, role, replace } => self.add(region, *role, replace.as_deref())?,
+            Action::AddRegion { region, leaders, followers } => {
+                self.add_region(region, *leaders, *followers)?
+            }
         }
         Ok(())
     }
@@ -137,13 +141,30 @@ impl RunningCluster<'_> {
     fn add(&mut self, region: &str, role: Role, replace: Option<&str>) -> Result<()> {
         let node = self.plan.next_node(&self.folder.latest_config()?, region, role)?;
         add_node::record(&node, replace, &self.cluster, self.folder)?;
+        self.start_new_nodes(&[node])
+    }
+
+    fn add_region(&mut self, region: &str, leaders: Option<u8>, followers: u8) -> Result<()> {
+        let current = self.folder.latest_config()?;
+        ensure!(current.nodes.iter().all(|node| node.name != region), "'{region}' already names a node");
+        let leaders = leaders.map_or(current.survive.leaders_needed(current.copies), usize::from);
+        let mut grown = current.clone();
+        for role in repeat_n(Role::Follower, followers.into()).chain(repeat_n(Role::Leader, leaders)) {
+            grown.nodes.push(self.plan.next_node(&grown, region, role)?);
+        }
+        let nodes = &grown.nodes[current.nodes.len()..];
+        add_node::record_region(region, nodes, &current, self.folder)?;
+        self.start_new_nodes(nodes)
+    }
+
+    fn start_new_nodes(&mut self, nodes: &[NodeSpec]) -> Result<()> {
         self.cluster = self.folder.latest_config()?;
         if let Some(keys) = self.keys {
-            keys.certify(&self.cluster, &node)?;
+            nodes.iter().try_for_each(|node| keys.certify(&self.cluster, node))?;
         }
         self.relay.set_cluster(self.cluster.clone());
         self.processes.register_new_nodes(self.folder, &self.cluster, self.flags)?;
-        self.processes.start(&self.target(&node.name)?)
+        nodes.iter().try_for_each(|node| self.processes.start(&self.target(&node.name)?))
     }
 
     /// The nodes that a node's or a region's name stands for.

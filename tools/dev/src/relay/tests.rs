@@ -31,6 +31,7 @@ impl Network {
         let cluster = ClusterSpec {
             format: Default::default(),
             changes: None,
+            planned_regions: None,
             id: "test".into(),
             survive: Survive::Nothing,
             shards: 2,

@@ -7,7 +7,8 @@
 //!   again.
 //! - It has reached the position that it had last reported before the restart. A follower of its region remembers that
 //!   position and sends it back as a *reminder*. This lets a region that is cut off survive a restart of its leader.
-//! - It is the shard's only voter, so no other disk can hold more.
+//! - It is the shard's only voter, so no other disk can hold more. A disk from before the shard gained other voters
+//!   says the same, so the replica must also have applied the last move that the cluster config records.
 //!
 //! The second proof works only if a replica never reports more than its disk would keep through a power cut. Raft
 //! applies only entries that are synced, but it installs a snapshot first and syncs it afterwards, so the replica waits
@@ -99,8 +100,13 @@ impl Replica {
 
     fn knows_disk_is_not_old(&self) -> bool {
         fail::fail_point!("answer-before-catching-up", |_| true);
-        let is_majority_alone = || self.members().is_quorum(|voter| voter == self.node.id);
-        !self.recovering || self.holds_what_it_reported() || is_majority_alone()
+        !self.recovering || self.holds_what_it_reported() || self.is_still_majority_alone()
+    }
+
+    fn is_still_majority_alone(&self) -> bool {
+        let is_majority_alone = self.members().is_quorum(|voter| voter == self.node.id);
+        fail::fail_point!("former-sole-voter-answers", |_| is_majority_alone);
+        is_majority_alone && self.includes_last_move(self.applied())
     }
 
     fn holds_what_it_reported(&self) -> bool {

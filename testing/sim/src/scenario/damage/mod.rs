@@ -23,7 +23,7 @@ use crate::violation::Checked;
 /// Runs one seed of `liana-sim --damage`. The same seed always gives the same run. With `trace`, every
 /// message, command and fault is printed.
 pub fn simulate_damage(seed: u64, trace: bool) -> Checked<Totals> {
-    run_scenario(seed, trace, run_trials)
+    run_scenario(seed, trace, super::setup::spec, run_trials)
 }
 
 fn run_trials(scenario: &mut Scenario) -> Checked {

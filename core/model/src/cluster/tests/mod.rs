@@ -1,3 +1,5 @@
+mod growth;
+
 use std::collections::BTreeMap;
 
 use super::*;
@@ -40,20 +42,7 @@ fn a_shard_chosen_for_a_home_has_that_home_and_is_not_the_catalog() {
 }
 
 fn add_leader(name: &str, region: &str) -> Edit {
-    let peer = Some(format!("{name}:1"));
-    let http = format!("{name}:2");
-    let name = name.into();
-    let region = region.into();
-    Edit::Add(NodeSpec {
-        name,
-        role: Role::Leader,
-        region,
-        peer,
-        peer_listen: None,
-        client: None,
-        cluster_client: None,
-        http,
-    })
+    Edit::Add(NodeSpec::new(name.into(), Role::Leader, region, format!("{name}:1"), format!("{name}:2")))
 }
 
 /// Makes the edits, and takes steps until none is left. Returns the last config, and how many moves were made.

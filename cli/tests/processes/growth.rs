@@ -1,0 +1,91 @@
+//! A standalone server grows into a cluster of several regions, as the runbook describes.
+
+use rustix::process::Signal;
+
+use crate::harness::{Client, DevCluster, Process, TestEnv, eventually};
+use crate::reconfigure::{await_health, homes, reconfigure, reconfigure_failing, while_verifying};
+
+const SMALL: &str = "--threads 1 --memory 32MiB";
+
+/// The client port of the follower of the region with this number. The region's other ports follow it.
+fn port_of(env: &TestEnv, number: u16) -> u16 {
+    env.port + 10 * number
+}
+
+/// Records the region `rNUMBER`, and starts its leader and its follower.
+fn add_region(env: &TestEnv, number: u16) -> [Process; 2] {
+    let port = port_of(env, number);
+    let nodes = format!("--follower 127.0.0.1:{port} --leader 127.0.0.1:{}", port + 2);
+    let round_trips: String = (1..number).map(|other| format!(",r{other}=5")).collect();
+    reconfigure(env, &format!("add-region r{number} {nodes} --rtt local=2{round_trips} --no-wait"));
+    ["leader", "follower"].map(|role| {
+        let node = format!("r{number}-{role}-1");
+        env.spawn(&format!("serve --cluster r{number}.toml --node {node} --data {node} {SMALL}"))
+    })
+}
+
+fn home_of(db: &mut Client, id: u64) -> String {
+    db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).1
+}
+
+#[test]
+fn a_standalone_server_grows_to_four_regions_without_a_restart_and_is_then_retired() {
+    let env = TestEnv::new();
+    let mut server = env.serve(SMALL);
+    let mut db = Client::connect(&env.address());
+    let add = |db: &mut Client| {
+        Vec::from_iter((0..12).map(|key| db.write(&format!("OBJ.ADD note x ONCE {key}")).0))
+    };
+    let first_ids = add(&mut db);
+    let token = db.write("OBJ.PUT 1 note first").2;
+    assert!(reconfigure_failing(&env, "survive region").contains("three regions"));
+    assert!(reconfigure_failing(&env, "copies 2").contains("needs 2"));
+    let remote = "add-region far --leader 10.0.0.1 --follower 10.0.0.2 --rtt local=50";
+    assert!(reconfigure_failing(&env, remote).contains("liana reconfigure advertise"));
+    assert!(reconfigure_failing(&env, "advertise 127.0.0.2").contains("nothing answers"));
+
+    let mut nodes = Vec::new();
+    while_verifying(&env, || {
+        nodes.extend((1..=3).flat_map(|number| add_region(&env, number)));
+        reconfigure(&env, "resume");
+        reconfigure(&env, "survive region");
+    });
+    assert_eq!(add(&mut db), first_ids);
+    assert!(first_ids.iter().all(|&id| home_of(&mut db, id) == "local"));
+    assert!(server.stop(Signal::TERM).success());
+    let mut server = env.serve(SMALL);
+    await_health(&env);
+
+    let address = format!("127.0.0.1:{}", port_of(&env, 3));
+    let mut db = Client::connect(&address);
+    let id = db.write("OBJ.ADD note x ONCE here").0;
+    assert_eq!(home_of(&mut db, id), "r3");
+    assert!(reconfigure_failing(&env, "retire-region local").contains("another region"));
+    env.run(&format!("reconfigure retire-region local --connect {address}"));
+    assert!(server.wait().success());
+    assert!(!homes(&mut db).contains(&"local".into()));
+    assert_eq!(db.data(format!("1 SESSION {token}")).as_deref(), Some("first"));
+    assert_eq!(db.error_code("OBJ.ADD note x HOME local"), "ERR");
+    eventually("the cluster is healthy", || {
+        env.spawn(&format!("status --connect {address}")).wait().success()
+    });
+}
+
+#[test]
+fn a_cluster_gains_a_region_and_a_second_copy_and_resumes_with_both() {
+    let env = TestEnv::new();
+    let flags = "--survive nothing --shards 4 --leaders 2 --followers 1 --threads 1";
+    let mut dev = DevCluster::start(&env, &["a"], 0, flags);
+    dev.client("a").write_all((0..40).map(|id| format!("OBJ.PUT {id} note kept")));
+    dev.fault("add-region b --leaders 2 --followers 1");
+    reconfigure(&env, "zone east a-leader-1 b-leader-1 --no-wait");
+    reconfigure(&env, "copies 2");
+    assert!(dev.process.stop(Signal::TERM).success());
+
+    let dev = DevCluster::start(&env, &["a"], 0, flags);
+    await_health(&env);
+    let mut db = dev.client("a");
+    assert!(homes(&mut db).contains(&"b".into()));
+    assert_eq!(db.call::<Vec<String>>("SHARD.REPLICAS 0").len(), 4);
+    assert!((0..40).all(|id| db.data(format!("{id} FRESH")).as_deref() == Some("kept")));
+}

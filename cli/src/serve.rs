@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use liana_node::{ClientLimits, FeedRetention, Options, StandalonePorts};
+use liana_node::{ClientLimits, FeedRetention, Options, SlowLogThresholds, StandalonePorts};
 use liana_security::KeyFolder;
 use tracing_subscriber::EnvFilter;
 
@@ -85,6 +85,12 @@ pub struct Args {
     /// access
     #[arg(long, conflicts_with = "keys")]
     insecure: bool,
+    /// A read that takes this long enters a follower's SLOWLOG
+    #[arg(long, value_name = "MS", default_value_t = SlowLogThresholds::default().read, env = "LIANA_SLOW_READ")]
+    slow_read: u64,
+    /// A write, or any other command that needs a leader, enters the SLOWLOG if it takes this long
+    #[arg(long, value_name = "MS", default_value_t = SlowLogThresholds::default().write, env = "LIANA_SLOW_WRITE")]
+    slow_write: u64,
     #[command(flatten)]
     limits: LimitArgs,
 }
@@ -189,6 +195,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         identity: None,
         insecure: args.insecure,
         limits: args.limits.limits(memory),
+        slow_log: SlowLogThresholds { read: args.slow_read, write: args.slow_write },
     };
     match args.cluster.zip(args.node) {
         Some((file, node)) => liana_node::serve_node(&file, &node, keys.as_ref(), options),

@@ -4,6 +4,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use liana_health::LagMeter;
 use liana_model::cluster::{Role, Topology};
 use liana_model::command::Command;
 use liana_model::{Key, NodeId, Now, ShardId, Version};
@@ -11,7 +12,7 @@ use liana_protocol::peer::{Connections, Message, Proposal};
 
 use crate::admission::{Admission, LARGE_ANSWER};
 use crate::job::{Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob};
-use crate::monitoring::Activity;
+use crate::monitoring::{Activity, Trace};
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
 use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion, SeenVersions};
 use crate::source::{HeartbeatRequests, Outage, Source};
@@ -64,6 +65,8 @@ pub struct PartitionContext {
     pub answer_bytes: usize,
     pub hit_counts: HitCounts,
     pub activity: Activity,
+    /// Indexed by shard.
+    pub lag_meters: Vec<LagMeter>,
     /// The time of the latest call into the partition.
     pub now: Now,
     /// The numbers of all the requests that this partition has made since the process started.
@@ -99,6 +102,7 @@ impl PartitionContext {
             answer_bytes: 0,
             hit_counts: HitCounts::default(),
             activity: Activity::default(),
+            lag_meters: vec![LagMeter::default(); topology.shards().len()],
             now,
             requests: PartitionLayout::first_requests(partition, nonce),
             usage: Usage::default(),
@@ -236,7 +240,15 @@ impl PartitionContext {
         if let AnswerContent::Read(_, bytes) = &content {
             self.answer_bytes += bytes.len();
         }
-        self.answers.push(Answer { client, content });
+        self.answers.push(Answer { client, content, trace: Trace::default() });
+    }
+
+    /// Attaches a job's trace to the answer that was queued last, which must be that job's.
+    #[inline]
+    pub fn trace_last_answer(&mut self, trace: Trace) {
+        if let Some(answer) = self.answers.last_mut() {
+            answer.trace = trace;
+        }
     }
 
     /// Tells the client's session to add the version to its seen versions, unless the version is stable. Call

@@ -50,7 +50,7 @@
 //! | `job` | The messages between sessions and partitions. |
 //! | `source` | How a shard's source is chosen, and how a fallback keeps each connection from going back. |
 //! | `subscriptions` | Which shards have a stream, and when a subscription is dropped. |
-//! | `monitoring` | Counters and status. |
+//! | `monitoring` | Counters, status, the slow log and the list of clients. |
 //! | `timeouts` | The timeouts, with the reason for the length of each. |
 
 mod admission;
@@ -71,7 +71,9 @@ mod timeouts;
 mod writes;
 
 pub use job::{Answer, ClientId, HitCounts, PartitionJob};
-pub use monitoring::{Activity, HedgeCounts, Status};
+pub use monitoring::{
+    Activity, CommandCounters, CommandCounts, Diagnostics, HedgeCounts, ShedCounts, SlowLogThresholds, Status,
+};
 pub use partition::{Dispatcher, Input, Output, Partition, input_size};
 pub use session::{Micros, PipelineLimits, Session, SessionConfig, SizeLimits, ThreadState, TimeSlice};
 pub use shared::{NodeView, PartitionLayout, Settings, Shared};

@@ -25,7 +25,7 @@ pub struct Figures {
     pub write_p50_ms: Option<f64>,
     /// The 99th percentile of the latency of writes.
     pub write_p99_ms: Option<f64>,
-    /// The age of the oldest watermark on any of the nodes.
+    /// The worst [replication lag](crate::LagMeter) on any of the nodes.
     pub lag_ms: Option<Millis>,
     /// CPU seconds used each second.
     pub cores: f64,

@@ -12,6 +12,7 @@ pub mod admin;
 
 mod figures;
 mod hot;
+mod lag;
 mod latencies;
 mod problems;
 mod report;
@@ -19,9 +20,11 @@ mod shards;
 mod status;
 mod traffic;
 mod upgrade;
+mod waits;
 
 pub use figures::Figures;
 pub use hot::{HotItem, ReadSamples};
+pub use lag::LagMeter;
 pub use latencies::Latencies;
 pub use problems::{explain_loss, name_shards};
 pub use report::{Condition, DamageReport, FollowerReport, Member, PurgeReport, ReplicaReport, Report};
@@ -29,6 +32,7 @@ pub use shards::{ShardState, ShardStatus};
 pub use status::{NodeStatus, RegionStatus, Status};
 pub use traffic::{Totals, Traffic};
 pub use upgrade::{Release, UpgradeStatus};
+pub use waits::{ByReadStage, LATE_AFTER, Stage, Waits};
 
 #[cfg(test)]
 mod tests;

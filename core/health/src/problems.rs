@@ -3,8 +3,9 @@
 use liana_model::recovery::Loss;
 use liana_model::{Millis, ShardId};
 
-use crate::report::{Condition, Report};
+use crate::report::{Condition, Member, Report};
 use crate::shards::{ShardState, ShardStatus};
+use crate::waits::Stage;
 
 /// With no fault, writes are seen everywhere within a second. After two seconds, followers look for another source.
 const TOO_FAR_BEHIND: Millis = 2000;
@@ -35,7 +36,26 @@ pub fn of_node(report: &Report) -> Option<String> {
         (follower.remote > 0, "cache misses go to another region"),
         (report.traffic.failures > 0.0, "requests are failing"),
     ];
-    problems.into_iter().find(|&(is_present, _)| is_present).map(|(_, problem)| problem.into())
+    let worst = problems.into_iter().find(|&(is_present, _)| is_present).map(|(_, problem)| problem.into());
+    worst.or_else(|| late_reads(report))
+}
+
+fn late_reads(report: &Report) -> Option<String> {
+    let waiting_for = match report.traffic.cause_of_late_reads(|stage| !stage.is_for_consistency())? {
+        Stage::Leader => "a leader",
+        Stage::Admission => "their connection's earlier misses",
+        _ => "the follower's threads",
+    };
+    Some(format!("reads are late, waiting for {waiting_for}"))
+}
+
+/// Explains a high latency that is no fault of the cluster's, because the clients have asked for it.
+pub fn note_on_consistent_reads(reports: &[(&Member, &Report)]) -> Option<String> {
+    let is_slow = |report: &Report| report.traffic.cause_of_late_reads(Stage::is_for_consistency).is_some();
+    let nodes = reports.iter().filter(|(_, report)| is_slow(report)).map(|(member, _)| member.name.clone());
+    let note =
+        "reads are slow because they ask for FRESH, MAXAGE or SESSION, or follow their connection's writes";
+    line(note, "node", &nodes.collect::<Vec<_>>())
 }
 
 /// Returns a few lines, however many nodes there are. `unhealthy_nodes` has each such node's name and problem.

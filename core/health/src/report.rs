@@ -82,7 +82,7 @@ pub struct DamageReport {
 /// The part of a report that only a follower has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FollowerReport {
-    /// For each home region, the age of the follower's oldest watermark among its shards.
+    /// For each home region, the follower's worst [lag](crate::LagMeter) among its shards.
     pub lag_ms: BTreeMap<String, Millis>,
     /// How many shards have no stream.
     pub unreadable: usize,
@@ -113,7 +113,7 @@ pub struct ReplicaReport {
     pub primary_term: Option<u64>,
     /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
     pub awaits_voters: bool,
-    /// The age of the replica's watermark.
+    /// The replica's [lag](crate::LagMeter).
     pub lag_ms: Millis,
     /// Present if the replica is the primary, and the shard has unfinished purges.
     pub purges: Option<PurgeReport>,
@@ -167,7 +167,7 @@ impl DamageReport {
 }
 
 impl Report {
-    /// The age of each of the node's watermarks, with the home region of its shards. A region may appear more than
+    /// Each lag of the node, with the home region of its shards. A region may appear more than
     /// once.
     pub fn lags(&self) -> impl Iterator<Item = (&str, Millis)> {
         let of_follower = self.follower.iter().flat_map(|follower| &follower.lag_ms);
@@ -175,7 +175,7 @@ impl Report {
         of_follower.chain(of_replicas).map(|(home, &lag)| (home.as_str(), lag))
     }
 
-    /// The age of the node's oldest watermark.
+    /// The node's worst lag.
     pub fn lag_ms(&self) -> Option<Millis> {
         self.lags().map(|(_, lag)| lag).max()
     }

@@ -19,6 +19,8 @@ const MAX_HOT_ITEMS: usize = 10;
 pub struct Status {
     /// The problems in words, worst first. The cluster is healthy if there are none.
     pub problems: Vec<String>,
+    /// What an operator should know, although the cluster is healthy in spite of it.
+    pub notes: Vec<String>,
     /// Whether some leaders answered and no node has any history, as before `liana bootstrap`.
     pub awaits_bootstrap: bool,
     /// Whether every replica is current, and every follower that answers can read and write every shard.
@@ -96,6 +98,7 @@ impl Status {
         Status {
             problems,
             upgrade,
+            notes: problems::note_on_consistent_reads(&reports).into_iter().collect(),
             awaits_bootstrap,
             takes_writes: takes_writes(&shards, &reports),
             damage: nodes.iter().fold(DamageReport::default(), |sum, node| sum.plus(node.damage)),

@@ -129,6 +129,30 @@ fn one_slow_read_in_fifty_shows_at_p99_and_not_at_the_median() {
     assert!((50.0..=100.0).contains(&latencies.quantile_ms(0.99).unwrap()));
 }
 
+/// The status of a cluster in which one node has had this many reads, some of which were late in that stage.
+fn with_late_reads(reads: u64, late: u64, stage: Stage) -> Status {
+    let mut cluster = cluster();
+    let traffic = &mut report(&mut cluster[0]).traffic;
+    traffic.read_latencies.record(80, reads - late);
+    traffic.read_latencies.record(300_000, late);
+    traffic.late_reads[stage as usize] = late;
+    Status::new(&cluster)
+}
+
+#[test]
+fn late_reads_are_a_problem_once_they_reach_the_99th_percentile() {
+    assert_eq!(with_late_reads(1000, 10, Stage::Leader).problems, [""; 0]);
+    assert_eq!(with_late_reads(1, 1, Stage::Leader).problems, [""; 0]);
+    let problems = with_late_reads(1000, 11, Stage::Leader).problems;
+    assert_eq!(problems, ["node east-leader: reads are late, waiting for a leader"]);
+}
+
+#[test]
+fn reads_that_wait_for_the_freshness_that_they_asked_for_are_noted_and_are_no_problem() {
+    let status = with_late_reads(1000, 500, Stage::Freshness);
+    assert!(status.problems.is_empty() && status.notes[0].contains("FRESH"));
+}
+
 #[test]
 fn an_item_is_hot_when_it_is_seen_again_and_again_and_cools_when_it_is_not() {
     let mut samples = ReadSamples::default();

@@ -3,6 +3,12 @@
 use serde::{Deserialize, Serialize};
 
 use crate::latencies::Latencies;
+use crate::waits::{ByReadStage, Stage};
+
+/// Reads are late if more than this fraction of them are, which puts their 99th percentile over the limit.
+const MAX_LATE_FRACTION: f64 = 0.01;
+/// On a quiet node, one late read would be a large fraction, and says little.
+const MIN_LATE_READS: u64 = 2;
 
 /// A node's counters since its process started.
 #[derive(Clone, Copy, Debug, Default)]
@@ -19,6 +25,8 @@ pub struct Totals {
     pub failed_reads: u64,
     /// Writes that failed through no fault of the client.
     pub failed_writes: u64,
+    /// Items that were late, by the stage that took longest.
+    pub late_reads: ByReadStage<u64>,
     /// The latencies of reads.
     pub reads: Latencies,
     /// The latencies of writes, including those that failed.
@@ -38,6 +46,9 @@ pub struct Traffic {
     pub writes: f64,
     /// Commands each second that failed through no fault of the client.
     pub failures: f64,
+    /// How many reads of the period were late, by the stage that took longest.
+    #[serde(default)]
+    pub late_reads: ByReadStage<u64>,
     /// The latencies of all the reads in the period.
     pub read_latencies: Latencies,
     /// The latencies of all the writes in the period.
@@ -56,6 +67,7 @@ impl Totals {
             misses: rate(self.misses, earlier.misses),
             writes: (rate(self.writes.count(), earlier.writes.count()) - failed_writes).max(0.0),
             failures: rate(self.failed_reads, earlier.failed_reads) + failed_writes,
+            late_reads: std::array::from_fn(|stage| self.late_reads[stage] - earlier.late_reads[stage]),
             read_latencies: self.reads.since(&earlier.reads),
             write_latencies: self.writes.since(&earlier.writes),
         }
@@ -70,8 +82,19 @@ impl Traffic {
         self.misses += other.misses;
         self.writes += other.writes;
         self.failures += other.failures;
+        self.late_reads.iter_mut().zip(other.late_reads).for_each(|(late, more)| *late += more);
         self.read_latencies.add(&other.read_latencies);
         self.write_latencies.add(&other.write_latencies);
         self
+    }
+
+    /// If too many reads were late in the stages that `counts` picks, returns the stage with most of them.
+    pub(crate) fn cause_of_late_reads(&self, counts: impl Fn(Stage) -> bool) -> Option<Stage> {
+        let stages = Stage::OF_READS.into_iter().zip(self.late_reads).filter(|&(stage, _)| counts(stage));
+        let late: u64 = stages.clone().map(|(_, late)| late).sum();
+        if late < MIN_LATE_READS || late as f64 <= MAX_LATE_FRACTION * self.read_latencies.count() as f64 {
+            return None;
+        }
+        stages.max_by_key(|&(_, late)| late).map(|(stage, _)| stage)
     }
 }

@@ -1,6 +1,6 @@
 //! What a leader reports of itself and of its replicas, for metrics and `liana status`.
 
-use liana_health::{Condition, PurgeReport, ReplicaReport};
+use liana_health::{Condition, LagMeter, PurgeReport, ReplicaReport};
 use liana_model::Now;
 use liana_model::cluster::Topology;
 use liana_protocol::peer::Health;
@@ -98,7 +98,7 @@ impl std::iter::Sum for Stats {
     }
 }
 
-pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaReport {
+pub fn of_replica(replica: &Replica, lag_meter: &LagMeter, topology: &Topology, now: Now) -> ReplicaReport {
     let shard = replica.shard();
     let primary_term = match replica.primary() {
         Some(primary) if replica.is_primary() => Some(primary.term),
@@ -118,7 +118,7 @@ pub fn of_replica(replica: &Replica, topology: &Topology, now: Now) -> ReplicaRe
         may_answer: replica.may_answer(now),
         primary_term,
         awaits_voters: replica.members().awaits_voters,
-        lag_ms: replica.watermark().lag(now),
+        lag_ms: lag_meter.lag(&replica.watermark(), now),
         purges: if replica.is_primary() { purges_of(replica) } else { None },
     }
 }

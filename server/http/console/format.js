@@ -15,6 +15,9 @@ export const time = known((ms) => {
   return ms < 172800e3 ? `${Math.round(ms / 3600e3)} h` : `${Math.round(ms / 86400e3)} days`;
 });
 
+/** Lag is counted in whole milliseconds. */
+export const lag = known((ms) => (ms < 10 ? `${ms} ms` : time(ms)));
+
 export const bytes = known((size) => {
   const power = Math.min(4, Math.floor(Math.log2(Math.max(1, size)) / 10));
   return `${Number((size / 1024 ** power).toPrecision(3))} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;

@@ -3,7 +3,7 @@
 import * as explorer from "./explorer.js";
 import { plural } from "./format.js";
 import { hotItems, showNodes, showRegions, showTiles } from "./overview.js";
-import { fetchJson, byId, h, show } from "./page.js";
+import { fetchJson, byId, h, note, show } from "./page.js";
 import { showLag, showShards } from "./placement.js";
 
 const REFRESH_MS = 1000;
@@ -31,11 +31,13 @@ function showHealth(tone, text) {
 }
 
 function showCluster() {
-  const { problems, regions, nodes, shards } = status;
+  const { problems, notes, regions, nodes, shards } = status;
   showHealth(problems.length > 0 ? "bad" : "good", problems.length > 0 ? plural(problems.length, "problem") : "The cluster is healthy");
   byId("summary").textContent = [plural(regions.length, "region"), plural(nodes.length, "node"), plural(shards.length, "shard")].join(" · ");
   byId("problems").hidden = problems.length === 0;
   show(byId("problems"), problems.map((problem) => h("li", {}, problem)));
+  byId("notes").hidden = notes.length === 0;
+  show(byId("notes"), notes.map((text) => note(`Note: ${text}.`)));
   show(byId("hot"), hotItems(status));
   for (const part of [showTiles, showRegions, showLag, showShards, showNodes, suggest]) part(status);
 }

@@ -1,29 +1,30 @@
 // The cluster's metrics: in total, by region and by node, and the hottest items.
 
-import { bytes, count, percent, plural, time } from "./format.js";
+import { bytes, count, lag, percent, plural, time } from "./format.js";
 import { byId, h, itemLink, note, pill, show, table } from "./page.js";
 import { regionName } from "./placement.js";
 
 const HISTORY = 60;
 const MAX_NODES = 40;
 const READS_PER_RENDER = 10;
+const LATE_MS = 100;
 
 const TILES = [
   ["reads", "Reads a second", count, (total) => `equal to ${count(total.reads / READS_PER_RENDER)} feed renders`],
   ["hit_rate", "Hit rate", percent, (total) => `${bytes(total.cache_bytes)} cached`],
   ["read_p99_ms", "Read latency, p99", time, (total) => `median ${time(total.read_p50_ms)}`],
   ["writes", "Writes a second", count, (total) => `median ${time(total.write_p50_ms)}`],
-  ["lag_ms", "Worst lag", time, () => "of any copy"],
+  ["lag_ms", "Worst lag", lag, (total) => (total.lag_ms === 0 ? "no write is on its way" : "of any copy")],
 ];
 
 const COLUMNS = {
   "Reads/s": (figures) => count(figures.reads),
   Hits: (figures) => percent(figures.hit_rate),
-  "Read p99": (figures) => time(figures.read_p99_ms),
+  "Read p99": (figures) => (figures.read_p99_ms > LATE_MS ? pill("bad", time(figures.read_p99_ms)) : time(figures.read_p99_ms)),
   "Writes/s": (figures) => count(figures.writes),
   "Write p99": (figures) => time(figures.write_p99_ms),
   "Failed/s": (figures) => (figures.failures > 0 ? pill("bad", count(figures.failures)) : count(figures.failures)),
-  Lag: (figures) => time(figures.lag_ms),
+  Lag: (figures) => lag(figures.lag_ms),
   Cores: (figures) => figures.cores?.toFixed(2) ?? "–",
   Memory: (figures) => bytes(figures.memory_bytes),
 };

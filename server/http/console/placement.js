@@ -1,6 +1,6 @@
 // The views that compare regions: replication lag, and where the shards' primaries are.
 
-import { plural, time } from "./format.js";
+import { lag, plural } from "./format.js";
 import { byId, h, note, show, table } from "./page.js";
 
 /** Beyond this many shards, each is drawn as a dot. */
@@ -20,14 +20,14 @@ export function showLag(status) {
   const homes = status.regions.map(({ name }) => name);
   const tone = (ms) => (ms == null ? "" : ms < 1000 ? "good" : ms < 2000 ? "warn" : "bad");
   const cell = (region, home) =>
-    h("td", { class: `heat ${tone(region.lag_ms[home])}`, title: `How far ${region.name} lags on the shards whose home is ${home}` }, time(region.lag_ms[home]));
+    h("td", { class: `heat ${tone(region.lag_ms[home])}`, title: `How far ${region.name} lags on the shards whose home is ${home}` }, lag(region.lag_ms[home]));
   const rows = status.regions.map((region) => [regionName(status, region.name), ...homes.map((home) => cell(region, home))]);
   show(byId("lag"), table(["in \\ from", ...homes], rows));
 }
 
 export function showShards(status) {
-  const mark = ({ shard, state, home, leader, current, replicas }) => {
-    const title = `Shard ${shard}: ${STATES[state]}\nHome: ${home ?? "unknown"}\nPrimary: ${leader ?? "none"}\n${current} of ${replicas} replicas current`;
+  const mark = ({ shard, state, home, primary, current, replicas }) => {
+    const title = `Shard ${shard}: ${STATES[state]}\nHome: ${home ?? "unknown"}\nPrimary: ${primary ?? "none"}\n${current} of ${replicas} replicas current`;
     return h("span", { class: `shard ${state}`, style: colour(status, home), title });
   };
   const lost = status.shards.filter((shard) => shard.state === "lost");

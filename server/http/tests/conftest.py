@@ -1,17 +1,22 @@
 """Servers for the tests. LIANA names the program, and PORT the first of the ports that they may use."""
 
 import contextlib
+import itertools
 import os
 import re
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 import pytest
+import redis
 import requests
 
 LIANA = os.environ["LIANA"]
 PORT = int(os.environ["PORT"])
+NUMBERS = itertools.count(1_000_000)
 
 
 @dataclass
@@ -23,13 +28,47 @@ class Server:
     def __call__(self, method, path, body=None, **query):
         return requests.request(method, self.url + path, json=body, params=query, timeout=10)
 
+    def redis(self, **options):
+        """One connection of a stock client to the first follower."""
+        return redis.Redis.from_url(f"redis://{self.clients}", decode_responses=True, single_connection_client=True, **options)
+
+    def status(self, *flags):
+        return liana("status", "--connect", self.clients, *flags)
+
+    def node_url(self, name):
+        return "http://" + next(node["http"] for node in self("GET", "/v1/topology").json()["nodes"] if node["name"] == name)
+
+    def metric(self, node, series):
+        """A series that has not appeared yet counts as zero."""
+        found = re.search(f"^{re.escape(series)} (.*)", requests.get(self.node_url(node) + "/metrics", timeout=10).text, re.M)
+        return float(found[1]) if found else 0
+
     @contextlib.contextmanager
-    def with_fault(self, fault, target):
-        liana("fault", "--dir", self.folder, fault, target).check_returncode()
+    def with_fault(self, fault, target, *flags):
+        liana("fault", "--dir", self.folder, fault, target, *flags).check_returncode()
         try:
             yield
         finally:
-            liana("fault", "--dir", self.folder, *(["start", target] if fault == "kill" else ["heal"]))
+            undo = {"kill": ["start", target], "pause": ["resume", target]}
+            liana("fault", "--dir", self.folder, *undo.get(fault, ["heal"]))
+
+
+@contextlib.contextmanager
+def repeating(action):
+    """Calls the action again and again on another thread, with a number that is new each time."""
+    is_over = threading.Event()
+
+    def repeat():
+        while not is_over.wait(0.01):
+            action(next(NUMBERS))
+
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(repeat)
+        try:
+            yield
+        finally:
+            is_over.set()
+        running.result()
 
 
 def eventually(holds):

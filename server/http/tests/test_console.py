@@ -4,7 +4,7 @@ import os
 import shutil
 
 import pytest
-from conftest import eventually
+from conftest import eventually, repeating
 from playwright.sync_api import expect, sync_playwright
 
 # JavaScript would round these.
@@ -74,6 +74,15 @@ def test_a_region_that_is_cut_off_is_seen_to_fall_behind_and_to_catch_up(page, c
         expect(page.locator("#lag td.bad")).to_have_count(3)
         expect(page.locator("#shards tr", has_text="south").locator(".shard")).to_have_count(0)
     expect(south).to_contain_text("newest")
+    expect(page.locator("#health")).to_have_text("The cluster is healthy")
+
+
+def test_late_reads_are_a_problem_for_as_long_as_they_last(page, cluster):
+    db = cluster.redis()
+    with cluster.with_fault("stall", "east-follower-1", "--ms", "400", "--every-ms", "600"):
+        with repeating(lambda _: db.execute_command("LINK.COUNT", 1, "likes")):
+            expect(page.locator("#problems")).to_contain_text("node east-follower-1: reads are late")
+            expect(page.locator("#regions tr", has_text="east").locator(".pill.bad")).to_contain_text("ms")
     expect(page.locator("#health")).to_have_text("The cluster is healthy")
 
 

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 import requests
-from conftest import LIANA, PORT, eventually, liana
+from conftest import LIANA, PORT, eventually, liana, repeating
 
 HERE = Path(__file__).parent
 needs_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")
@@ -66,7 +66,10 @@ def test_writes_errors_and_audits_are_counted(cluster):
 
 def test_every_metric_that_an_alert_or_the_manual_names_exists(cluster):
     texts = (HERE.parents[2] / name for name in ["deploy/alerts.yml", "docs/monitoring.md"])
-    served = get(cluster, "east-follower-1", "/metrics").text
+    assert cluster("GET", "/v1/lists/1/likes/count").ok
+    scrape = lambda: "".join(get(cluster, node, "/metrics").text for node in ["east-follower-1", "east-leader-1"])
+    eventually(lambda: 'command="link.count"' in scrape())
+    served = scrape()
     for name in re.findall(r"liana_\w+", "".join(text.read_text() for text in texts)):
         assert re.search(rf"\b{name}\b", served), name
 
@@ -84,3 +87,19 @@ def test_the_log_can_be_json(tmp_path):
         line = node.stderr.readline()
         node.terminate()
     assert {"timestamp", "level", "message"} <= json.loads(line).keys()
+
+
+def test_the_first_line_of_a_log_says_what_runs_and_where(cluster):
+    version = liana("--version").stdout.split()[1]
+    for node in cluster("GET", "/v1/topology").json()["nodes"]:
+        fields = dict(re.findall(r"(\w+)=(\S+)", Path(cluster.folder, node["name"], "log").read_text().splitlines()[0]))
+        assert (fields["version"], fields["node"], fields["http"]) == (version, node["name"], node["http"])
+        assert fields["clients"] == node["client"] if node["role"] == "follower" else "peers" in fields
+
+
+def test_a_quiet_cluster_has_no_lag_and_a_write_shows_its_way_to_another_region(cluster):
+    lag = lambda: json.loads(status(cluster, "--json").stdout)["total"]["lag_ms"]
+    eventually(lambda: lag() == 0)
+    with repeating(lambda id: cluster("PUT", f"/v1/objects/{id}", {"type": "post", "data": ""})):
+        eventually(lambda: 10 < lag() < 1000)
+    eventually(lambda: lag() == 0)

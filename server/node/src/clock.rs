@@ -45,6 +45,11 @@ impl Ticker {
         due
     }
 
+    /// Returns how long ago the next tick was due, which is zero if it is not due yet or is the first.
+    pub fn overdue(&self, now: Now) -> Millis {
+        if self.next == 0 { 0 } else { now.since(self.next) }
+    }
+
     /// Returns how long an event loop may sleep before the next tick. A loop that is `busy` must not sleep.
     pub fn timeout(&self, busy: bool) -> Duration {
         Duration::from_millis(if busy { 0 } else { self.next.saturating_sub(now().steady) })

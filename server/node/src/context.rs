@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use liana_follower::SlowLogThresholds;
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
 use liana_model::feed::FeedRetention;
@@ -50,6 +51,8 @@ pub struct Options {
     pub insecure: bool,
     /// The limits on a follower's clients.
     pub limits: ClientLimits,
+    /// How long a command may take before it enters a follower's slow log.
+    pub slow_log: SlowLogThresholds,
 }
 
 /// Bounds the connections and the memory that clients can take from a follower.

@@ -66,6 +66,7 @@ impl Reporter {
             misses: misses.get(),
             failed_reads,
             failed_writes,
+            late_reads: requests.late_reads(),
             reads: requests.reads.get(),
             writes: requests.writes.get(),
         }

@@ -3,14 +3,16 @@
 
 mod reply_bytes;
 
+use liana_health::{Stage, Waits};
 use liana_model::block::BlockReceipt;
 use liana_model::command::Receipt;
 use liana_model::query::Query;
-use liana_model::{Key, Millis, NodeId, ShardId, Version, Watermark};
+use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::resp::{Code, Error, FeedRequest, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
 pub(crate) use self::reply_bytes::ReplyBytes;
+use crate::monitoring::Trace;
 use crate::source::seen_versions::SeenVersion;
 use crate::timeouts::READ_TIMEOUT;
 
@@ -89,6 +91,7 @@ pub(crate) struct ReadJob {
     pub admitted_to: Option<NodeId>,
     /// When the read began to wait for admission, if it had to wait.
     pub queued_at: Option<Millis>,
+    pub waits: Waits,
 }
 
 impl ReadJob {
@@ -114,7 +117,14 @@ impl ReadJob {
             is_hedged: false,
             admitted_to: None,
             queued_at: None,
+            waits: Waits::default(),
         }
+    }
+
+    /// Notes that the read now begins to wait for something else.
+    #[inline]
+    pub fn enter(&mut self, stage: Stage, now: Now) {
+        self.waits.enter(stage, now.since(self.arrived_at()));
     }
 
     pub fn queries(&self) -> Vec<Query> {
@@ -225,6 +235,8 @@ pub struct Answer {
     /// The session to deliver the answer to.
     pub client: ClientId,
     pub(crate) content: AnswerContent,
+    /// Where the job's time went, if this is its last answer.
+    pub(crate) trace: Trace,
 }
 
 impl Answer {

@@ -32,6 +32,11 @@ impl ReplyBytes {
         }
     }
 
+    #[inline]
+    pub fn is_error(&self) -> bool {
+        self.pieces().first().is_some_and(|piece| piece.starts_with(b"-"))
+    }
+
     /// The reply's bytes, in order. No piece is empty.
     #[inline]
     pub fn pieces(&self) -> &[Vec<u8>] {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use liana_health::Latencies;
+use liana_health::{ByReadStage, LATE_AFTER, Latencies, Waits};
 use liana_model::Millis;
 use liana_protocol::resp::Code;
 
@@ -11,6 +11,12 @@ use liana_protocol::resp::Code;
 pub struct Activity {
     /// The latency of each item that was not answered as an immediate hit.
     pub reads: Latencies,
+    /// How many of those items were late, by the stage in which they spent most of their time.
+    pub late_reads: ByReadStage<u64>,
+    /// The commands that entered the slow log.
+    pub slow_commands: u64,
+    /// The load that was shed.
+    pub shed: ShedCounts,
     /// The latency of each write.
     pub writes: Latencies,
     /// The items whose reads failed, by error code.
@@ -33,6 +39,21 @@ pub struct Activity {
     pub slow_leaders: u64,
 }
 
+/// Counts the items and the writes that were refused in order to shed load, by the reason.
+#[derive(Debug, Default)]
+pub struct ShedCounts {
+    /// The items that were refused without a look in the cache, because the thread was saturated.
+    pub saturated: u64,
+    /// The items of reads that were refused because they needed a leader, while misses were waiting too long.
+    pub misses: u64,
+    /// The items that were refused because a queue of the follower was full.
+    pub queue_full: u64,
+    /// The writes that were refused while reads were being refused.
+    pub writes: u64,
+    /// The misses that a leader refused. The follower sends these again.
+    pub by_leader: u64,
+}
+
 /// Counts the misses that were sent to the region's second copy, or would have been.
 #[derive(Debug, Default)]
 pub struct HedgeCounts {
@@ -49,8 +70,11 @@ pub struct HedgeCounts {
 }
 
 impl Activity {
-    pub(crate) fn read(&mut self, items: usize, waited: Millis, error: Option<Code>) {
-        self.reads.record(micros(waited), items as u64);
+    pub(crate) fn read(&mut self, items: usize, waits: &Waits, error: Option<Code>) {
+        self.reads.record(micros(waits.total()), items as u64);
+        if waits.total() > LATE_AFTER {
+            self.late_reads[waits.longest() as usize] += items as u64;
+        }
         if let Some(code) = error {
             *self.read_errors.entry(code.as_str()).or_default() += items as u64;
         }
@@ -65,6 +89,6 @@ impl Activity {
 }
 
 /// The clock counts whole milliseconds, so a wait of zero is counted as half a millisecond.
-fn micros(waited: Millis) -> u64 {
+pub(crate) fn micros(waited: Millis) -> u64 {
     (waited * 1000).max(500)
 }

@@ -15,7 +15,7 @@ pub fn status_of_shards(context: &PartitionContext, view: &PartitionView, now: N
     let mut lags = vec![None; topology.regions().len()];
     for (shard, source) in context.active_shards.expected(now).map(|shard| (shard, context.source(shard))) {
         let worst = &mut lags[usize::from(topology.home(shard))];
-        *worst = Some(view.watermark(shard).lag(now)).max(*worst);
+        *worst = Some(context.lag_meters[usize::from(shard)].lag(&view.watermark(shard), now)).max(*worst);
         match source.node() {
             None => report.unreadable += 1,
             Some(node) if topology.distance(view.me, node) > 0 => report.remote += 1,

@@ -10,6 +10,7 @@
 //! minutes ahead of the new history's versions. So a read that has waited long for its token's version asks
 //! for a barrier too.
 
+use liana_health::Stage;
 use liana_model::command::Command;
 use liana_model::{Millis, Now, ShardId, Version, Watermark};
 use liana_protocol::resp::Code;
@@ -33,7 +34,8 @@ impl FreshnessQueue {
         self.waiting.len()
     }
 
-    pub fn hold(&mut self, read: ReadJob, context: &PartitionContext) {
+    pub fn hold(&mut self, mut read: ReadJob, context: &PartitionContext) {
+        read.enter(Stage::Freshness, context.now);
         self.waiting.push((context.requests.end, read));
     }
 

@@ -10,6 +10,7 @@
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
 
+use liana_health::Stage;
 use liana_model::list::List;
 use liana_model::{Key, Map, Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::peer::Message;
@@ -75,7 +76,8 @@ impl Misses {
     }
 
     /// Answers the read from the cache, or requests what it needs. Its freshness must have been checked.
-    pub fn read(&mut self, read: ReadJob, view: &PartitionView, context: &mut PartitionContext) {
+    pub fn read(&mut self, mut read: ReadJob, view: &PartitionView, context: &mut PartitionContext) {
+        read.enter(Stage::Leader, context.now);
         let shard = view.shard(read.shard);
         if shard.reads_held.contains(&context.now.steady) {
             if self.deferred.len() + context.usage.others(Gauge::Deferred) < MAX_HELD {
@@ -205,6 +207,7 @@ impl Misses {
         context: &mut PartitionContext,
     ) {
         if context.should_defer(state.bytes.len() * read.parts.len()) {
+            read.enter(Stage::Follower, context.now);
             return self.deferred.push(read);
         }
         let origin = if fetched.is_some() { Origin::Stream } else { Origin::Cache };

@@ -8,6 +8,7 @@ use super::pages::{Pages, Paging};
 use crate::admission::LARGE_ANSWER;
 use crate::context::PartitionContext;
 use crate::job::{AnswerContent, ReadJob, ReplyBytes, error_reply};
+use crate::monitoring::Trace;
 use crate::shared::ItemState;
 use crate::source::seen_versions::SeenVersion;
 
@@ -116,10 +117,10 @@ impl ReadJob {
             context.answer(self.client, AnswerContent::Catalog(Err(error.clone())));
         }
         context.hit_counts.misses += self.parts.len() as u64;
-        self.finish(Err(error.code), context);
         for (reply_id, _) in &self.parts {
             context.answer(self.client, AnswerContent::Read(*reply_id, error_reply(error).into()))
         }
+        self.finish(Err(error.code), context);
     }
 
     /// Answers each part with `reply_to`, or refuses the read if `state` is older than what its connection
@@ -163,11 +164,14 @@ impl ReadJob {
         true
     }
 
-    /// Releases the read's place in the admission window, and counts it. A read that was answered reports its
-    /// cost in bytes.
+    /// Releases the read's place in the admission window, and counts it. Its answers must just have been queued.
+    /// A read that was answered reports its cost in bytes.
     fn finish(&self, result: Result<usize, Code>, context: &mut PartitionContext) {
         context.admission.release(self, result.ok());
-        context.activity.read(self.parts.len(), context.now.since(self.arrived_at()), result.err());
+        let waits = self.waits.until(context.now.since(self.arrived_at()));
+        context.activity.read(self.parts.len(), &waits, result.err());
+        let node = context.source(self.shard).node();
+        context.trace_last_answer(Trace { waits, id: Some(self.key.id), shard: Some(self.shard), node });
     }
 }
 

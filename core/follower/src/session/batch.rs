@@ -4,11 +4,13 @@
 //! bucket as its item is parsed, then the start of every entry, and then the rest of each entry while the few
 //! before it are being answered.
 
+use std::ops::Range;
+
 use liana_cache::Hint;
 use liana_model::ShardId;
 use liana_model::query::Query;
 use liana_model::slot::{Slot as HashSlot, slot_of};
-use liana_protocol::resp::ReadRequest;
+use liana_protocol::resp::{CommandId, ReadRequest};
 use smallvec::SmallVec;
 
 use crate::shared::{NodeView, PartitionView, ShardFreshness};
@@ -21,8 +23,9 @@ const PREFETCH_BYTES: u16 = 1024;
 /// Reads that have been parsed and not yet answered.
 #[derive(Default)]
 pub(super) struct Batch {
-    /// The first `len` are in use. The rest are kept so that their allocations can be reused.
-    reads: Vec<ReadRequest>,
+    /// The first `len` are in use. The rest are kept so that their allocations can be reused. Each comes with its place
+    /// in the input.
+    reads: Vec<(ReadRequest, Range<usize>)>,
     len: usize,
     items: usize,
     /// The shard and hash slot of each item.
@@ -44,6 +47,8 @@ pub(super) struct PrefetchedItem<'a> {
 #[derive(Clone, Copy)]
 pub(super) struct BatchedRead<'a> {
     pub request: &'a ReadRequest,
+    /// The command's place in the input.
+    pub span: &'a Range<usize>,
     /// The items of this read, followed by those of the later reads.
     prefetched: &'a [PrefetchedItem<'a>],
 }
@@ -53,15 +58,16 @@ impl Batch {
     #[inline]
     pub fn next_request_buffer(&mut self) -> &mut ReadRequest {
         if self.len == self.reads.len() {
-            self.reads.push(ReadRequest::default());
+            self.reads.push(Default::default());
         }
-        &mut self.reads[self.len]
+        &mut self.reads[self.len].0
     }
 
     /// Adds the read that was parsed into [`Batch::next_request_buffer`] to the batch.
     #[inline]
-    pub fn keep(&mut self, view: &NodeView) {
-        let items = &self.reads[self.len].items;
+    pub fn keep(&mut self, span: Range<usize>, view: &NodeView) {
+        self.reads[self.len].1 = span;
+        let items = &self.reads[self.len].0.items;
         for &(key, _) in items {
             let hash_slot = slot_of(key.id);
             let shard = view.topology().shard_of_slot(hash_slot);
@@ -77,9 +83,16 @@ impl Batch {
     /// Adds a read that has been shed, as a read of no items, so that its error keeps its place among the
     /// replies.
     pub fn keep_shed(&mut self) {
-        self.reads[self.len].items.clear();
+        self.reads[self.len].0.items.clear();
         self.len += 1;
         self.items += 1;
+    }
+
+    /// The number of reads, and the last of them with its place in the input.
+    #[inline]
+    pub fn last(&self) -> Option<(usize, CommandId, Range<usize>)> {
+        let (request, span) = self.reads[..self.len].last()?;
+        Some((self.len, request.command, span.clone()))
     }
 
     pub fn items(&self) -> usize {
@@ -97,7 +110,7 @@ impl Batch {
         let mut shards = self.shards.drain(..);
         self.len = 0;
         self.items = 0;
-        for read in reads {
+        for (read, _) in reads {
             prefetched.extend(read.items.iter().zip(&mut shards).map(
                 |((key, query), (shard, hash_slot))| PrefetchedItem {
                     found: view.of(shard).and_then(|view| Some((view, view.cache.prefetch_start(*key)?))),
@@ -109,8 +122,8 @@ impl Batch {
         }
         let mut prefetched: &'a [PrefetchedItem<'a>] = &prefetched[..];
         prefetched.iter().take(PREFETCH_DISTANCE).for_each(PrefetchedItem::fetch);
-        reads.iter().map(move |request| {
-            let read = BatchedRead { request, prefetched };
+        reads.iter().map(move |(request, span)| {
+            let read = BatchedRead { request, span, prefetched };
             prefetched = &prefetched[request.items.len()..];
             read
         })

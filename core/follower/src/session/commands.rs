@@ -1,11 +1,18 @@
 //! Runs a session's commands in order, and takes their answers as they arrive.
 
+use std::ops::Range;
+
+use liana_health::{Stage, Waits};
 use liana_protocol::resp::{Access, Code, Control, ParseError, ReadRequest, Request, ScanRequest};
 
+use super::accounting::RawCommand;
 use super::reads::{not_reading, too_busy};
 use super::state::{CatalogCheck, FEW_COMMANDS, Session};
 use super::thread_state::ThreadState;
-use crate::job::{Answer, AnswerContent, JobKind, PartitionJob, ScanJob, error_reply};
+use crate::job::{
+    Answer, AnswerContent, JobKind, PartitionJob, ReadJob, ReplyBytes, ReplyId, ScanJob, error_reply,
+};
+use crate::monitoring::Trace;
 use crate::shared::NodeView;
 use crate::timeouts::READ_TIMEOUT;
 
@@ -23,10 +30,12 @@ impl Session {
             AnswerContent::Read(reply_id, bytes)
                 if self.output.bytes() + bytes.len() > self.size_limits.replies =>
             {
-                self.output.fill(reply_id, error_reply(&not_reading()).into())
+                self.fill_reply(reply_id, error_reply(&not_reading()).into(), &answer.trace, thread)
             }
-            AnswerContent::Read(reply_id, bytes) => self.output.fill(reply_id, bytes),
-            AnswerContent::Write(reply_id, bytes) => self.finish_write(reply_id, bytes, thread),
+            AnswerContent::Read(reply_id, bytes) => self.fill_reply(reply_id, bytes, &answer.trace, thread),
+            AnswerContent::Write(reply_id, bytes) => {
+                self.finish_write(reply_id, bytes, &answer.trace, thread)
+            }
             AnswerContent::Seen(key, seen) => self.seen_versions.note(key, seen),
             AnswerContent::Queued(wait) => self.load.note_queued(wait, thread.now),
             AnswerContent::Catalog(_) if matches!(self.catalog_check, CatalogCheck::Outdated) => {
@@ -36,15 +45,27 @@ impl Session {
         }
     }
 
+    #[inline]
+    pub(super) fn fill_reply(
+        &mut self,
+        reply_id: ReplyId,
+        bytes: ReplyBytes,
+        trace: &Trace,
+        thread: &mut ThreadState,
+    ) {
+        self.account_for_reply(reply_id, bytes.is_error(), trace, thread);
+        self.output.fill(reply_id, bytes);
+    }
+
     /// Turns into jobs the blocked reads that no longer have an unanswered write before them.
     pub(super) fn release_blocked_reads(&mut self, thread: &mut ThreadState) {
         let oldest = self.own_writes.first().copied();
-        while self
-            .blocked_reads
-            .front()
-            .is_some_and(|read| oldest.is_none_or(|write| read.parts[0].0 < write))
+        let is_free = |read: &ReadJob| oldest.is_none_or(|write| read.parts[0].0 < write);
+        while self.blocked_reads.front().is_some_and(is_free)
+            && let Some(mut read) = self.blocked_reads.pop_front()
         {
-            thread.jobs.extend(self.blocked_reads.pop_front().map(|read| self.job_for(read)));
+            read.enter(Stage::Follower, thread.now);
+            thread.jobs.push(self.job_for(read));
         }
     }
 
@@ -52,17 +73,17 @@ impl Session {
     #[inline]
     pub(super) fn take_command(
         &mut self,
-        words: &[&[u8]],
+        command: &RawCommand,
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> bool {
-        if !self.may_take_command(words[0], thread) && !self.multi.forbids_pause {
+        if !self.may_take_command(command.words[0], thread) && !self.multi.forbids_pause {
             return false;
         }
         if self.multi.is_open() {
-            return self.take_command_in_block(words, view, thread);
+            return self.take_command_in_block(command, view, thread);
         }
-        self.run_command(words, view, thread)
+        self.run_command(command, view, thread)
     }
 
     /// Applies the session's limits. If one has been reached, notes how the session should pause.
@@ -97,25 +118,41 @@ impl Session {
 
     /// Returns false if the command must wait for a refresh of the catalog, or for earlier writes.
     #[inline]
-    fn run_command(&mut self, words: &[&[u8]], view: &mut NodeView, thread: &mut ThreadState) -> bool {
-        let mut request = self.parse(words, view, thread.batch.next_request_buffer());
+    fn run_command(&mut self, command: &RawCommand, view: &mut NodeView, thread: &mut ThreadState) -> bool {
+        let mut request = self.parse(command.words, view, thread.batch.next_request_buffer());
         if matches!(request, Ok(Request::Read))
             && let Some(moved) = self.redirect(thread.batch.next_request_buffer(), view, thread.now)
         {
             request = Err(ParseError::Invalid(moved));
         }
         if matches!(request, Ok(Request::Read)) {
-            self.admit_read(view, thread);
+            self.admit_read(command.span.clone(), view, thread);
             if thread.batch.items() < self.batch_items {
                 return true;
             }
         }
-        self.answer_batch(view, thread);
+        self.answer_batch(command.input, view, thread);
         thread.time_slice.look_at_clock();
+        if matches!(request, Ok(Request::Read)) {
+            return true;
+        }
+        let is_taken = self.run_other_than_read(request, view, thread);
+        if is_taken {
+            self.account_for(command, thread);
+        }
+        is_taken
+    }
+
+    fn run_other_than_read(
+        &mut self,
+        request: Result<Request, ParseError>,
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) -> bool {
         self.output.begin();
         let may_shed = request.as_ref().is_ok_and(|request| request.access() == Access::Write);
         match request {
-            Ok(Request::Read) => {}
+            Ok(Request::Read) => unreachable!("a read is answered with its batch"),
             Ok(Request::Write(request)) if may_shed && self.sheds_write(&request, thread) => {
                 _ = self.reply().error(&too_busy())
             }
@@ -138,14 +175,15 @@ impl Session {
     /// Puts the read that has just been parsed into the batch, even if it is shed. Refusing it here would end
     /// the batch early, and make hits more expensive just when there is no time to spare.
     #[inline]
-    fn admit_read(&mut self, view: &NodeView, thread: &mut ThreadState) {
-        let ThreadState { now, overload, refusals, batch, .. } = thread;
+    fn admit_read(&mut self, span: Range<usize>, view: &NodeView, thread: &mut ThreadState) {
+        let ThreadState { now, overload, activity, batch, .. } = thread;
         let ReadRequest { priority, ref items, .. } = *batch.next_request_buffer();
         if overload.refuses_hit(priority, &self.load, *now) {
-            refusals.read(items.len(), 0, Some(Code::Overloaded));
+            activity.read(items.len(), &Waits::default(), Some(Code::Overloaded));
+            activity.shed.saturated += items.len() as u64;
             batch.keep_shed();
         } else {
-            batch.keep(view);
+            batch.keep(span, view);
         }
     }
 

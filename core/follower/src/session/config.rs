@@ -2,6 +2,8 @@
 
 use liana_protocol::resp::Users;
 
+use crate::monitoring::Diagnostics;
+
 /// Depends on the node's options and on the port through which the client connected.
 #[derive(Clone, Debug, Default)]
 pub struct SessionConfig {
@@ -14,6 +16,8 @@ pub struct SessionConfig {
     pub sees_all_writes: bool,
     /// The client connected to the cluster port, so it understands `MOVED`.
     pub is_cluster_port: bool,
+    /// The follower's slow log and list of clients.
+    pub diagnostics: Diagnostics,
 }
 
 /// Limits on one session's input and output, in bytes.

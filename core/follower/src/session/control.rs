@@ -1,7 +1,7 @@
 //! Answers the commands about the connection and the cluster, none of which needs a leader.
 
 use liana_model::{Id, ShardId};
-use liana_protocol::resp::{Code, Control, Error, Protocol, Reply};
+use liana_protocol::resp::{ClientAttribute, Code, Control, Error, Protocol, Reply};
 
 use super::cluster;
 use super::state::Session;
@@ -27,6 +27,8 @@ impl Session {
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
             Control::Command(request) => cluster::answer_command(reply, request),
             Control::Hello(..) => hello(reply, client, protocol, mode),
+            Control::Client(request) => self.answer_client(request),
+            Control::SlowLog(request) => self.answer_slow_log(request, view.topology()),
             Control::Info => _ = reply.bulk(info(view)),
             Control::LinkTypes => link_types(reply, view),
             Control::Topology => topology(reply, view),
@@ -43,7 +45,7 @@ impl Session {
         let mut protocol = self.protocol;
         let mut tickets = self.output.gives_tickets;
         match *control {
-            Control::Hello(Some(wanted), _) => protocol = wanted,
+            Control::Hello(Some(wanted), ..) => protocol = wanted,
             Control::Tickets => tickets = true,
             Control::Quit => self.ended = true,
             _ => {}
@@ -53,6 +55,9 @@ impl Session {
         }
         self.protocol = protocol;
         self.output.gives_tickets = tickets;
+        if let Control::Hello(_, _, Some(name)) = *control {
+            self.set_attribute(ClientAttribute::Name, name);
+        }
         Ok(())
     }
 }

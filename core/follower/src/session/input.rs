@@ -4,6 +4,7 @@ use liana_model::Millis;
 use liana_protocol::buffer::discard;
 use liana_protocol::resp::{Code, Frame, Framing};
 
+use super::accounting::RawCommand;
 use super::read_ahead::ReadAheadBuffer;
 use super::state::{CatalogCheck, FEW_COMMANDS, Session};
 use super::thread_state::ThreadState;
@@ -82,7 +83,7 @@ impl Session {
         self.hit_bytes_limit =
             self.output.text_bytes() + COMMAND_BYTES.min(self.size_limits.replies.saturating_sub(unsent));
         let taken = self.parse_commands(input, view, thread);
-        self.answer_batch(view, thread);
+        self.answer_batch(input, view, thread);
         taken
     }
 
@@ -104,6 +105,7 @@ impl Session {
                 Ok(length) | Err(Framing::Incomplete(length)) if length > self.size_limits.request => {
                     self.close_with_protocol_error(
                         &format!("a command may be at most {} bytes", self.size_limits.request),
+                        input,
                         view,
                         thread,
                     );
@@ -115,11 +117,12 @@ impl Session {
                     return taken;
                 }
                 Err(Framing::Broken(reason)) => {
-                    self.close_with_protocol_error(reason, view, thread);
+                    self.close_with_protocol_error(reason, input, view, thread);
                     return input.len();
                 }
             };
-            if !frame.is_empty() && !self.take_command(&frame, view, thread) {
+            let command = RawCommand { words: &frame, input, span: taken..taken + length };
+            if !frame.is_empty() && !self.take_command(&command, view, thread) {
                 self.paused = true;
                 return taken;
             }
@@ -131,8 +134,14 @@ impl Session {
     }
 
     #[cold]
-    fn close_with_protocol_error(&mut self, reason: &str, view: &mut NodeView, thread: &mut ThreadState) {
-        self.answer_batch(view, thread);
+    fn close_with_protocol_error(
+        &mut self,
+        reason: &str,
+        input: &[u8],
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) {
+        self.answer_batch(input, view, thread);
         self.output.begin();
         self.reply().error(&Code::Err.because(format!("Protocol error: {reason}")));
         self.ended = true;

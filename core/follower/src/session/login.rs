@@ -55,7 +55,7 @@ impl Session {
     #[inline]
     fn check_allowed(&mut self, request: &Request) -> Result<(), Error> {
         match *request {
-            Request::Control(Control::Auth(login) | Control::Hello(_, Some(login))) => self.log_in(login),
+            Request::Control(Control::Auth(login) | Control::Hello(_, Some(login), _)) => self.log_in(login),
             Request::Control(Control::Quit) => Ok(()),
             _ => self.access.ok_or_else(no_auth)?.allows(request.access()),
         }
@@ -65,6 +65,9 @@ impl Session {
         let access =
             self.config.users.as_ref().map_or(Ok(Access::Admin), |users| users.authenticate(login))?;
         self.access = Some(access);
+        if self.config.users.is_some() {
+            self.set_user(access.as_str());
+        }
         self.size_limits = self.config.size_limits;
         Ok(())
     }

@@ -17,11 +17,14 @@
 //!
 //! **Blocks.** Between `MULTI` and `EXEC`, commands are only queued. See [`multi`] and [`block_order`].
 //!
+//! **Diagnostics.** [`accounting`] counts and times the commands, and [`diagnostics`] answers `SLOWLOG` and `CLIENT`.
+//!
 //! **Backpressure.** A session *pauses* when it has too many pending replies or unsent bytes, when it needs a
 //! fresh catalog, or when it has used up its share of the iteration. It then takes only a bounded amount of
 //! input, and TCP holds the client back. The caller must call [`Session::resume`] until the session is no
 //! longer paused.
 
+mod accounting;
 mod batch;
 mod block_order;
 mod catalog;
@@ -29,6 +32,7 @@ mod cluster;
 mod commands;
 mod config;
 mod control;
+mod diagnostics;
 mod feed;
 mod input;
 mod login;
@@ -41,6 +45,7 @@ mod sampler;
 mod state;
 mod thread_state;
 mod time_slice;
+mod unanswered;
 mod writes;
 
 pub use config::{SessionConfig, SizeLimits};

@@ -12,6 +12,7 @@ use liana_protocol::resp::{
     BlockBuilder, Code, CommandBuilder, Control, Error, InvalidBlock, ParseError, ReadRequest, Request,
 };
 
+use super::accounting::RawCommand;
 use super::reads::too_busy;
 use super::state::Session;
 use super::thread_state::ThreadState;
@@ -110,12 +111,13 @@ impl QueuedBlock {
 
 /// Whether the command may be in a block of reads.
 fn is_read_only(request: &Request, has_tickets: bool) -> bool {
-    use Control::{Cluster, Command, Echo, Info, LinkTypes, Locate, NoOp, Ping, Topology};
+    use Control::{Client, Cluster, Command, Echo, Info, LinkTypes, Locate, NoOp, Ping, SlowLog, Topology};
     match request {
         Request::Read => true,
         Request::Control(Ping | Echo(_) | NoOp | Command(_) | Info | Topology | Cluster(_) | Locate(_)) => {
             true
         }
+        Request::Control(Client(_) | SlowLog(_)) => true,
         // These commands may have to pause, for the catalog or for the connection's earlier writes.
         Request::Control(LinkTypes) | Request::Feed(_) => !has_tickets,
         _ => false,
@@ -127,18 +129,20 @@ impl Session {
     #[cold]
     pub(super) fn take_command_in_block(
         &mut self,
-        words: &[&[u8]],
+        command: &RawCommand,
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> bool {
+        let words = command.words;
         let mut block = self.multi.queued.take().expect("the caller has seen an open block");
         let mut read = ReadRequest::default();
         thread.time_slice.look_at_clock();
         self.output.begin();
         match self.parse_without_logging_in(words, view, &mut read) {
-            Ok(Request::Control(Control::Exec)) => return self.execute_block(block, view, thread),
+            Ok(Request::Control(Control::Exec)) => return self.execute_block(block, command, view, thread),
             Ok(Request::Control(Control::Discard)) => {
                 self.reply().status("OK");
+                self.account_for(command, thread);
                 return true;
             }
             Ok(Request::Control(Control::Quit)) => self.control(Control::Quit, view),
@@ -170,16 +174,23 @@ impl Session {
     fn execute_block(
         &mut self,
         block: Box<QueuedBlock>,
+        exec: &RawCommand,
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> bool {
         if let Some(reason) = block.failure {
             self.abort_block(reason);
         } else if block.writes.is_empty() {
+            // The reads are counted and timed one by one, so the `EXEC` is accounted for before they reserve replies.
+            if block.answered_bytes.is_none() {
+                self.reply().array(block.read_commands);
+                self.account_for(exec, thread);
+            }
             return self.answer_reads(block, view, thread);
         } else {
             self.submit_block(block.writes, view, thread);
         }
+        self.account_for(exec, thread);
         true
     }
 
@@ -199,15 +210,12 @@ impl Session {
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> bool {
-        if block.answered_bytes.is_none() {
-            self.reply().array(block.read_commands);
-        }
         let start = block.answered_bytes.unwrap_or(0);
         // A client cannot follow a `MOVED` that is inside a block.
         let may_redirect_at = std::mem::replace(&mut self.may_redirect_at, Millis::MAX);
         self.multi.forbids_pause = self.output.gives_tickets;
         let end = start + self.parse_commands(&block.reads[start..], view, thread);
-        self.answer_batch(view, thread);
+        self.answer_batch(&block.reads[start..], view, thread);
         self.multi.forbids_pause = false;
         self.may_redirect_at = may_redirect_at;
         if end == block.reads.len() {

@@ -11,6 +11,7 @@
 //! (locked for a change), or if the connection has an unanswered write. The partition may well answer it from
 //! the cache a moment later. See [`crate::reads`].
 
+use liana_health::{Stage, Waits};
 use liana_model::token::Token;
 use liana_model::{Key, Now, ShardId, Version};
 use liana_protocol::resp::{Code, Error, Freshness, ReadRequest};
@@ -33,16 +34,24 @@ const LARGE_ITEM: usize = 64 << 10;
 type Deferred = SmallVec<[ReadJob; 4]>;
 
 impl Session {
-    /// Answers or defers every read of the thread's batch, and empties the batch.
-    pub(super) fn answer_batch(&mut self, view: &mut NodeView, thread: &mut ThreadState) {
+    /// Answers or defers every read of the thread's batch, and empties the batch. The reads were parsed from
+    /// `input`.
+    pub(super) fn answer_batch(&mut self, input: &[u8], view: &mut NodeView, thread: &mut ThreadState) {
         view.renew();
-        let ThreadState { now, jobs, hit_counts, sampler, batch, overload, refusals, .. } = thread;
+        let Some((reads, last_command, last_span)) = thread.batch.last() else { return };
+        self.account.note_taken(reads, last_command);
+        let ThreadState {
+            now, jobs, hit_counts, sampler, batch, overload, activity, commands, stall, ..
+        } = thread;
+        let mut has_only_hits = true;
         let items = batch.items();
         let before = self.output.bytes();
         let mut prefetched = PrefetchedItems::new();
         for read in batch.take(view, &mut prefetched) {
             if read.is_shed() {
                 self.reply().error(&too_busy());
+                commands.count(read.request.command, true, None);
+                has_only_hits = false;
                 continue;
             }
             sampler.observe(read.request);
@@ -51,22 +60,30 @@ impl Session {
             let is_blocked = self.read(read, &mut deferred, view, *now);
             if deferred.is_empty() {
                 hit_counts.hits += request.items.len() as u64;
-            } else if overload.refuses_miss(request.priority, &self.load, *now) {
+                commands.count_immediate_read(request.command);
+                continue;
+            }
+            has_only_hits = false;
+            if overload.refuses_miss(request.priority, &self.load, *now) {
                 self.output.rewind();
                 self.reply().error(&too_busy());
-                refusals.read(request.items.len(), 0, Some(Code::Overloaded));
+                activity.read(request.items.len(), &Waits::default(), Some(Code::Overloaded));
+                activity.shed.misses += request.items.len() as u64;
+                commands.count(request.command, true, None);
             } else {
                 let missed: usize = deferred.iter().map(|read| read.parts.len()).sum();
                 hit_counts.hits += (request.items.len() - missed) as u64;
-                self.pass_on(deferred, is_blocked, jobs);
+                self.await_replies(request.command, &input[read.span.clone()], *stall);
+                self.pass_on(deferred, is_blocked, jobs, *now);
             }
         }
-        if items > 0 {
-            let bytes = self.output.bytes() - before;
-            self.batch_items = if bytes < items * LARGE_ITEM { BATCH_ITEMS } else { 1 };
-            if self.batch_items == 1 {
-                self.note_reply_size(bytes / items);
-            }
+        let bytes = self.output.bytes() - before;
+        self.batch_items = if bytes < items * LARGE_ITEM { BATCH_ITEMS } else { 1 };
+        if self.batch_items == 1 {
+            self.note_reply_size(bytes / items);
+        }
+        if has_only_hits {
+            self.log_hit_if_slow(&input[last_span], thread);
         }
     }
 
@@ -96,10 +113,13 @@ impl Session {
         is_blocked
     }
 
-    fn pass_on(&mut self, deferred: Deferred, is_blocked: bool, jobs: &mut Vec<PartitionJob>) {
+    fn pass_on(&mut self, deferred: Deferred, is_blocked: bool, jobs: &mut Vec<PartitionJob>, now: Now) {
         let reads = deferred.into_iter().filter(|read| !read.parts.is_empty());
         if is_blocked {
-            self.blocked_reads.extend(reads);
+            for mut read in reads {
+                read.enter(Stage::OwnWrites, now);
+                self.blocked_reads.push_back(read);
+            }
         } else {
             jobs.extend(reads.map(|read| self.job_for(read)));
         }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use liana_model::Millis;
 use liana_protocol::resp::{Access, Error, Protocol, Reply};
 
+use super::accounting::Account;
 use super::block_order::BlockOrder;
 use super::config::{SessionConfig, SizeLimits};
 use super::multi::MultiBlock;
@@ -102,6 +103,7 @@ pub struct Session {
     pub(super) block_order: BlockOrder,
     /// When a read may next be answered with `MOVED`. On the client port, that time never comes.
     pub(super) may_redirect_at: Millis,
+    pub(super) account: Account,
 }
 
 impl Session {
@@ -147,6 +149,7 @@ impl Session {
             catalog_check: CatalogCheck::None,
             multi: MultiBlock::default(),
             block_order: BlockOrder::default(),
+            account: Account::default(),
         }
     }
 
@@ -211,6 +214,7 @@ impl Session {
             + self.read_ahead_buffer.bytes()
             + self.seen_versions.bytes()
             + self.multi.bytes()
+            + self.account.unanswered.bytes()
             + self.output.kept_bytes()
             + self.output.pending_replies() * size_of::<ReadJob>()
     }
@@ -218,7 +222,9 @@ impl Session {
     /// The unused capacity that the session's buffers keep for later commands.
     #[inline]
     pub fn spare_bytes(&self) -> usize {
-        self.input.capacity().saturating_sub(2 * self.input.len()) + self.output.spare_bytes()
+        self.input.capacity().saturating_sub(2 * self.input.len())
+            + self.output.spare_bytes()
+            + self.account.unanswered.spare_bytes()
     }
 
     /// Shrinks the buffers, to free what [`Session::spare_bytes`] counts.
@@ -226,6 +232,7 @@ impl Session {
         self.input.shrink_to(2 * self.input.len());
         self.blocked_reads.shrink_to_fit();
         self.output.free_spare_bytes();
+        self.account.unanswered.free_spare_bytes();
     }
 
     /// How many bytes of replies the session has encoded by itself since it began.
@@ -253,6 +260,7 @@ impl Session {
 
     /// Notes that the first `count` sendable bytes have been sent.
     pub fn consume(&mut self, count: usize) {
+        self.account.has_changed = true;
         self.output.consume(count);
     }
 

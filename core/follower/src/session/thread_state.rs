@@ -7,7 +7,7 @@ use super::pipeline_limits::PipelineLimits;
 use super::sampler::Sampler;
 use super::time_slice::TimeSlice;
 use crate::job::{HitCounts, PartitionJob};
-use crate::monitoring::Activity;
+use crate::monitoring::{Activity, CommandCounters};
 use crate::overload::Overload;
 use crate::shared::Shared;
 
@@ -23,8 +23,12 @@ pub struct ThreadState {
     pub hit_counts: HitCounts,
     /// Samples of the items that are read, from which hot items are reported.
     pub sampler: Sampler,
-    /// The commands that were shed before they became jobs.
-    pub refusals: Activity,
+    /// The commands that sessions have shed or have found slow.
+    pub activity: Activity,
+    /// The answered commands of each kind.
+    pub commands: CommandCounters,
+    /// How long the thread was kept from its sockets before the present iteration. New input may have waited that long.
+    pub stall: Millis,
     /// Spreads new objects over the shards of their home region. It should start at a random value.
     pub placement_counter: u64,
     pub(super) batch: Batch,

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use liana_health::Stage;
 use liana_model::ShardId;
 use liana_model::command::{Digest, Operation};
 use liana_protocol::resp::{Code, ObjectPlacement, WriteRequest};
@@ -9,6 +10,7 @@ use liana_protocol::resp::{Code, ObjectPlacement, WriteRequest};
 use super::state::Session;
 use super::thread_state::ThreadState;
 use crate::job::{JobKind, PartitionJob, ReplyId, WriteJob, error_reply};
+use crate::monitoring::Trace;
 use crate::shared::NodeView;
 use crate::timeouts::{TIME_TO_COMMIT, WRITE_TIMEOUT};
 
@@ -19,7 +21,8 @@ impl Session {
     pub(super) fn sheds_write(&mut self, write: &WriteRequest, thread: &mut ThreadState) -> bool {
         let is_shed = thread.overload.refuses_write(write.priority, &self.load, thread.now);
         if is_shed {
-            thread.refusals.wrote(0, Some(Code::Overloaded));
+            thread.activity.wrote(0, Some(Code::Overloaded));
+            thread.activity.shed.writes += 1;
         }
         is_shed
     }
@@ -63,8 +66,14 @@ impl Session {
     }
 
     /// Takes a write's reply, and starts the writes and the reads that were waiting for it.
-    pub(super) fn finish_write(&mut self, reply_id: ReplyId, reply: Vec<u8>, thread: &mut ThreadState) {
-        let mut released = VecDeque::from(self.fill_write_reply(reply_id, reply));
+    pub(super) fn finish_write(
+        &mut self,
+        reply_id: ReplyId,
+        reply: Vec<u8>,
+        trace: &Trace,
+        thread: &mut ThreadState,
+    ) {
+        let mut released = VecDeque::from(self.fill_write_reply(reply_id, reply, trace, thread));
         while let Some(job) = released.pop_front() {
             if job.deadline > thread.now.steady + TIME_TO_COMMIT {
                 thread.jobs.push(PartitionJob(JobKind::Write(job)));
@@ -72,15 +81,23 @@ impl Session {
             }
             // A partition would refuse this write only on its next tick, so a long chain of them would be answered late.
             let reason = "the write waited too long for this connection's earlier writes to the same items";
-            thread.refusals.wrote(0, Some(Code::Unavailable));
-            released
-                .extend(self.fill_write_reply(job.reply_id, error_reply(&Code::Unavailable.because(reason))));
+            thread.activity.wrote(0, Some(Code::Unavailable));
+            let mut trace = Trace { shard: Some(job.shard), ..Trace::default() };
+            trace.waits.enter(Stage::WriteQueue, 0);
+            let reply = error_reply(&Code::Unavailable.because(reason));
+            released.extend(self.fill_write_reply(job.reply_id, reply, &trace, thread));
         }
         self.release_blocked_reads(thread);
     }
 
-    fn fill_write_reply(&mut self, reply_id: ReplyId, reply: Vec<u8>) -> Vec<WriteJob> {
-        self.output.fill(reply_id, reply.into());
+    fn fill_write_reply(
+        &mut self,
+        reply_id: ReplyId,
+        reply: Vec<u8>,
+        trace: &Trace,
+        thread: &mut ThreadState,
+    ) -> Vec<WriteJob> {
+        self.fill_reply(reply_id, reply.into(), trace, thread);
         self.defines.remove(&reply_id);
         self.own_writes.remove(&reply_id);
         self.block_order.finish(reply_id)

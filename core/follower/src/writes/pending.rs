@@ -1,8 +1,9 @@
 //! One write, and the ways in which it can end.
 
+use liana_health::{Stage, Waits};
 use liana_model::cluster::Topology;
 use liana_model::command::{self, Command, LinkEdit, ObjectEdit, Operation, Receipt};
-use liana_model::{Id, Key, Millis, ShardId, Version, Watermark};
+use liana_model::{Id, Key, Millis, Now, ShardId, Version, Watermark};
 use liana_protocol::resp::{Code, Error, Protocol, Reply};
 use smallvec::{SmallVec, smallvec};
 
@@ -10,6 +11,7 @@ use crate::context::PartitionContext;
 use crate::job::{
     AnswerContent, ClientId, JobKind, PartitionJob, PendingWrite, ReplyId, WriteJob, error_reply,
 };
+use crate::monitoring::Trace;
 use crate::source::seen_versions::SeenVersion;
 use crate::timeouts::{WRITE_EXPIRY, WRITE_TIMEOUT};
 
@@ -174,8 +176,21 @@ impl PendingWrite {
     }
 
     fn end(self, reply: Vec<u8>, error: Option<Code>, context: &mut PartitionContext) {
-        context.activity.wrote(context.now.since(self.write.deadline.saturating_sub(WRITE_TIMEOUT)), error);
+        let waits = self.waits(context.now);
+        context.activity.wrote(waits.total(), error);
         context.answer(self.write.client, AnswerContent::Write(self.write.reply_id, reply));
+        let node = context.route_status(self.shard).primary.map(|primary| primary.node);
+        context.trace_last_answer(Trace { waits, id: None, shard: Some(self.shard), node });
+    }
+
+    fn waits(&self, now: Now) -> Waits {
+        let arrived_at = self.write.deadline.saturating_sub(WRITE_TIMEOUT);
+        let mut waits = Waits::default();
+        waits.enter(Stage::WriteQueue, 0);
+        if self.sent_at > 0 {
+            waits.enter(Stage::Commit, self.sent_at.saturating_sub(arrived_at));
+        }
+        waits.until(now.since(arrived_at))
     }
 
     pub fn fail_as_unknown(self, context: &mut PartitionContext) {

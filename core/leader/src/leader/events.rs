@@ -77,6 +77,7 @@ impl Leader {
             self.fills.apply(shard, change);
         }
         let replica = self.router.store.replica(shard).expect("the replica has just applied these changes");
+        self.lag_meters[usize::from(shard)].note_changes(&changes, &replica.watermark(), now);
         let context =
             &mut SendContext { connections: &mut self.router.connections, cache: &self.fills.cache };
         self.streams.advance(replica, changes, context, now);

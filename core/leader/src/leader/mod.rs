@@ -7,6 +7,7 @@ mod status;
 
 use std::sync::Arc;
 
+use liana_health::LagMeter;
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{ConnectionEvent, Connections, Message};
@@ -49,6 +50,8 @@ pub struct Leader {
     /// The next flush must delete a replica that the cluster config has moved to another node.
     is_deletion_due: bool,
     snapshots_installed: u64,
+    /// Indexed by shard.
+    lag_meters: Vec<LagMeter>,
 }
 
 impl Leader {
@@ -76,6 +79,7 @@ impl Leader {
             feed_reads: FeedReads::default(),
             shutdown: Shutdown::NotRequested,
             router: Router::new(me, topology.clone(), store),
+            lag_meters: vec![LagMeter::default(); topology.shards().len()],
             topology,
             committed_config: None,
             chunks_read: None,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use liana_health::ReplicaReport;
 use liana_model::Now;
 use liana_model::cluster::Topology;
-use liana_store::Store;
+use liana_store::{Replica, Store};
 
 use super::Leader;
 use crate::report::{self, Stats};
@@ -56,6 +56,9 @@ impl Leader {
 
     /// The condition of each of the worker's replicas, for `liana status` and the console.
     pub fn report(&self, now: Now) -> Vec<ReplicaReport> {
-        self.store().replicas().map(|replica| report::of_replica(replica, &self.topology, now)).collect()
+        let report = |replica: &Replica| {
+            report::of_replica(replica, &self.lag_meters[usize::from(replica.shard())], &self.topology, now)
+        };
+        self.store().replicas().map(report).collect()
     }
 }

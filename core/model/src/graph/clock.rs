@@ -41,7 +41,7 @@ pub struct Watermark {
 impl Watermark {
     /// How stale the copy may be, give or take clock skew. An empty copy has been stale for as long as its node has
     /// run.
-    pub fn lag(&self, now: Now) -> Millis {
+    pub fn staleness(&self, now: Now) -> Millis {
         if self.version == 0 { now.steady } else { now.wall_us.saturating_sub(self.wall_us) / 1000 }
     }
 }

@@ -60,7 +60,7 @@ const ADMIN: &[&str] = &["admin"];
 const OTHER: &[&str] = &["fast"];
 
 /// Every command. `OBJ.ADD` and `LINK.DEFINE` name no id, but are listed with a key, because some clients refuse a
-/// write that has none.
+/// write that has none. The reads must stay first, and in this order, for [`CommandId`](super::CommandId).
 pub static COMMANDS: &[CommandInfo] = &[
     command("read", 3, READ, 2),
     command("obj.get", 2, READ, 1),
@@ -96,6 +96,7 @@ pub static COMMANDS: &[CommandInfo] = &[
     command("shard.replicas", 2, ADMIN, 0),
     command("shard.reserve", 3, ADMIN, 0),
     command("shard.scan", 4, ADMIN, 0),
+    command("slowlog", 2, ADMIN, 0),
     command("auth", 2, OTHER, 0),
     command("client", 2, OTHER, 0),
     command("cluster", 2, OTHER, 0),

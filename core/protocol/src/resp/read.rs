@@ -6,6 +6,7 @@ use liana_model::token::Token;
 use liana_model::{Key, Millis};
 
 use super::arguments::{Arguments, Keyword, Parsed, Priority, set_once, unexpected};
+use super::command_id::CommandId;
 use super::error::invalid;
 
 const MAX_ITEMS: usize = 1000;
@@ -13,6 +14,8 @@ const MAX_ITEMS: usize = 1000;
 /// A parsed read command. One value is reused for command after command, so that a read allocates nothing.
 #[derive(Debug, Default)]
 pub struct ReadRequest {
+    /// Which of the read commands this is.
+    pub command: CommandId,
     /// Each item to read, with what to read of it.
     pub items: Vec<(Key, Query)>,
     /// Whether the reply is an array of answers. That of `READ` is, even for one item.
@@ -34,7 +37,7 @@ pub struct Freshness {
     pub fresh: bool,
 }
 
-/// A read command, or one item of a `READ`, which is the `Batch`.
+/// A read command, or one item of a `READ`, which is the `Batch`. The commands are in the order of their ids.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum ReadKind {
     Batch,
@@ -43,8 +46,8 @@ pub(super) enum ReadKind {
     Range,
     TimeRange,
     Page,
-    OneLink,
     ManyLinks,
+    OneLink,
 }
 
 impl ReadKind {
@@ -60,6 +63,11 @@ impl ReadKind {
             b"LINK.GET" => ReadKind::ManyLinks,
             _ => return None,
         })
+    }
+
+    #[inline]
+    pub fn command(self) -> CommandId {
+        CommandId(self as u8)
     }
 
     #[inline]
@@ -80,6 +88,7 @@ impl ReadKind {
 impl ReadRequest {
     #[inline]
     pub(super) fn parse(&mut self, kind: ReadKind, arguments: &mut Arguments) -> Parsed<()> {
+        self.command = kind.command();
         self.items.clear();
         self.as_array = kind == ReadKind::Batch;
         if self.as_array {

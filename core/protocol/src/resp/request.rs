@@ -10,6 +10,7 @@ use super::access::{Access, Login};
 use super::admin::{self, ScanRequest};
 use super::arguments::{Arguments, Keyword, Parsed, unexpected};
 use super::cluster::{self, ClusterRequest, CommandRequest};
+use super::diagnostics::{self, ClientRequest, SlowLogRequest};
 use super::error::{Code, ParseError, invalid, quoted};
 use super::feed::{self, FeedRequest};
 use super::read::{ReadKind, ReadRequest};
@@ -38,14 +39,18 @@ pub enum Control<'w> {
     Ping,
     /// `ECHO`, or `PING` with a message.
     Echo(&'w [u8]),
-    /// `HELLO`, which may switch the protocol and log in.
-    Hello(Option<Protocol>, Option<Login<'w>>),
+    /// `HELLO`, which may switch the protocol, log in, and name the connection.
+    Hello(Option<Protocol>, Option<Login<'w>>, Option<&'w [u8]>),
     /// `AUTH`, which logs in.
     Auth(Login<'w>),
     /// A command that stock clients send, such as `SELECT 0`, and that needs only the reply `OK`.
     NoOp,
     /// `CLIENT TICKETS`: from now on, a command that must wait is answered with a ticket.
     Tickets,
+    /// The other subcommands of `CLIENT`.
+    Client(ClientRequest<'w>),
+    /// `SLOWLOG`: the follower's recent slow commands.
+    SlowLog(SlowLogRequest),
     /// `COMMAND`, which describes the commands.
     Command(CommandRequest),
     /// `INFO`, whose arguments are ignored.
@@ -116,6 +121,7 @@ impl<'w> Request<'w> {
             }
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
             Request::Control(Multi | Exec | Discard | MergeTokens(_)) => Access::Read,
+            Request::Control(Client(request)) if !matches!(request, ClientRequest::List(_)) => Access::Read,
             Request::Write(write)
                 if matches!(write.operation, Add { .. } | NewId | Object { .. } | Link { .. } | Purge(_)) =>
             {
@@ -136,6 +142,7 @@ fn control<'w>(name: &[u8], arguments: &mut Arguments<'_, 'w>) -> Parsed<Option<
             Control::Auth(Login { user, password: arguments.word("the password")? })
         }
         b"CLIENT" => client(arguments)?,
+        b"SLOWLOG" => Control::SlowLog(diagnostics::slow_log(arguments)?),
         b"SELECT" if arguments.number("the database")? == 0 => Control::NoOp,
         b"SELECT" => return Err(invalid("there is only database 0")),
         b"COMMAND" => Control::Command(cluster::command_request(arguments)?),
@@ -178,6 +185,7 @@ fn hello<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
         }
     };
     let mut login = None;
+    let mut name = None;
     while let Some(word) = arguments.next() {
         match Keyword::new(word).as_bytes() {
             b"AUTH" => {
@@ -186,20 +194,17 @@ fn hello<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
                     password: arguments.word("the password")?,
                 })
             }
-            b"SETNAME" => _ = arguments.word("the name")?,
+            b"SETNAME" => name = Some(arguments.word("the name")?),
             _ => return Err(unexpected(word)),
         }
     }
-    Ok(Control::Hello(protocol, login))
+    Ok(Control::Hello(protocol, login, name))
 }
 
 fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
     let word = arguments.word("the subcommand")?;
     match Keyword::new(word).as_bytes() {
-        b"TICKETS" => return Ok(Control::Tickets),
-        b"SETNAME" => arguments.word("the name")?,
-        b"SETINFO" => arguments.word("the attribute").and_then(|_| arguments.word("the value"))?,
-        _ => return Err(invalid(format!("unknown subcommand {} of CLIENT", quoted(word)))),
-    };
-    Ok(Control::NoOp)
+        b"TICKETS" => Ok(Control::Tickets),
+        _ => diagnostics::client(word, arguments).map(Control::Client),
+    }
 }

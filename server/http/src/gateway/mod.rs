@@ -9,6 +9,7 @@ mod command;
 mod reply;
 
 use std::io;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use axum::extract::FromRequestParts;
@@ -28,8 +29,8 @@ pub use reply::{Reply, unexpected_reply};
 /// With this many requests unanswered, further ones are shed.
 const MAX_IN_FLIGHT: usize = 1024;
 
-/// Opens a connection to the follower of this process.
-pub type FollowerConnector = Box<dyn Fn() -> io::Result<UnixStream> + Send + Sync>;
+/// Opens a connection to the follower of this process, on behalf of the HTTP client at that address.
+pub type FollowerConnector = Box<dyn Fn(SocketAddr) -> io::Result<UnixStream> + Send + Sync>;
 
 /// What all HTTP connections share in order to reach the follower.
 pub struct Gateway {
@@ -41,8 +42,11 @@ pub struct Gateway {
 
 /// One HTTP connection's own connection to the follower. The server must put a clone of the same session in the
 /// extensions of every request on that HTTP connection.
-#[derive(Clone, Default)]
-pub struct FollowerSession(Arc<Mutex<SessionState>>);
+#[derive(Clone)]
+pub struct FollowerSession {
+    state: Arc<Mutex<SessionState>>,
+    client: SocketAddr,
+}
 
 #[derive(Default)]
 enum SessionState {
@@ -66,7 +70,7 @@ impl Gateway {
 
     /// Sends a command on a new connection. This is for the console's own queries, which belong to no session.
     pub async fn send(&self, command: Command) -> Result<Reply> {
-        self.send_for(&FollowerSession::default(), command, None).await
+        self.send_for(&FollowerSession::new((Ipv4Addr::UNSPECIFIED, 0).into()), command, None).await
     }
 
     async fn send_for(
@@ -78,11 +82,11 @@ impl Gateway {
         let _permit = self.in_flight.try_acquire().map_err(|_| {
             ApiError::new("OVERLOADED", "this follower has too many HTTP requests waiting; try again later")
         })?;
-        let mut state = session.0.lock().await;
+        let mut state = session.state.lock().await;
         // If this request is cancelled half-way, the state stays `Broken`, so that no later request receives its
         // reply.
         let connection = match std::mem::replace(&mut *state, SessionState::Broken) {
-            SessionState::Unopened => (self.connect)().map(BufReader::new),
+            SessionState::Unopened => (self.connect)(session.client).map(BufReader::new),
             SessionState::Open(connection) if is_open(connection.get_ref()) => Ok(connection),
             _ => Err(io::Error::other("it has closed this connection; try again on a new one")),
         };
@@ -98,9 +102,14 @@ impl Gateway {
 }
 
 impl FollowerSession {
+    /// Creates the session of the HTTP client at that address, by which `CLIENT LIST` and the slow log name it.
+    pub fn new(client: SocketAddr) -> FollowerSession {
+        FollowerSession { state: Arc::default(), client }
+    }
+
     /// Whether the session can send no more commands. The server should then close the HTTP connection.
     pub async fn is_broken(&self) -> bool {
-        matches!(*self.0.lock().await, SessionState::Broken)
+        matches!(*self.state.lock().await, SessionState::Broken)
     }
 }
 

@@ -1,6 +1,7 @@
 //! Accepts connections from inside the process. The HTTP server uses it to become an ordinary client of the follower.
 
 use std::io;
+use std::net::SocketAddr;
 use std::os::fd::OwnedFd;
 use std::sync::{Arc, OnceLock};
 
@@ -20,13 +21,13 @@ impl LocalAcceptor {
     }
 
     /// Opens a socket pair, and hands one end to a worker. The worker only reads and writes its end, so it can treat
-    /// that end as a TCP stream.
-    pub fn connect(&self) -> io::Result<UnixStream> {
+    /// that end as a TCP stream. `address` is that of the HTTP client.
+    pub fn connect(&self, address: SocketAddr) -> io::Result<UnixStream> {
         let (worker, metrics) = self.0.get().ok_or_else(|| io::Error::other("it is still starting"))?;
         let (ours, theirs) = UnixStream::pair()?;
         let theirs = TcpStream::from_std(OwnedFd::from(theirs.into_std()?).into());
         metrics.client_connections.inc();
-        worker.send_client(NewClient { stream: theirs, origin: Origin::InProcess });
+        worker.send_client(NewClient { stream: theirs, origin: Origin::InProcess, address });
         Ok(ours)
     }
 }

@@ -2,6 +2,7 @@
 //! seldom.
 
 use std::io;
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -58,6 +59,8 @@ impl<T> Queue<T> {
 pub struct NewClient {
     pub stream: TcpStream,
     pub origin: Origin,
+    /// The client's own address.
+    pub address: SocketAddr,
 }
 
 /// How a client has reached the follower.

@@ -55,7 +55,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
-use liana_follower::{HitCounts, PartitionLayout, Settings, Shared, StreamPolicy};
+use liana_follower::{Diagnostics, HitCounts, PartitionLayout, Settings, Shared, StreamPolicy};
 use mio::Poll;
 
 use self::interrupt_moderation::InterruptModeration;
@@ -86,6 +86,7 @@ struct FollowerNode<'a> {
     /// The bytes of memory that the clients of all workers hold.
     client_bytes: AtomicUsize,
     interrupt_moderation: InterruptModeration,
+    diagnostics: Diagnostics,
 }
 
 impl<'a> FollowerNode<'a> {
@@ -113,6 +114,7 @@ impl<'a> FollowerNode<'a> {
             mailboxes,
             client_bytes: AtomicUsize::new(0),
             interrupt_moderation: InterruptModeration::default(),
+            diagnostics: Diagnostics::new(context.options.slow_log),
         })
     }
 

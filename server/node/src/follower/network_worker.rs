@@ -121,8 +121,8 @@ impl<'a> NetworkWorker<'a> {
 
     /// Accepts all waiting clients, and assigns them to the workers round-robin.
     fn accept(&mut self) {
-        let accept = |(listener, origin): &(TcpListener, Origin)| Some((listener.accept().ok()?.0, *origin));
-        while let Some((mut stream, origin)) = self.listeners.iter().find_map(accept) {
+        let accept = |(listener, origin): &(TcpListener, Origin)| Some((listener.accept().ok()?, *origin));
+        while let Some(((mut stream, address), origin)) = self.listeners.iter().find_map(accept) {
             let connections = &self.context.metrics.client_connections;
             if self.context.lifecycle.is_leaving() {
                 continue;
@@ -134,7 +134,7 @@ impl<'a> NetworkWorker<'a> {
             connections.inc();
             let serving = &self.node.serving;
             let worker = &self.node.mailboxes[serving.start + self.accepted % serving.len()];
-            worker.send_client(NewClient { stream, origin });
+            worker.send_client(NewClient { stream, origin, address });
             self.accepted += 1;
         }
     }

@@ -71,7 +71,12 @@ impl<'a> Scheduler<'a> {
             let polled = poll.poll(&mut events, Some(if sleeps { timeout } else { Duration::ZERO }));
             mailbox.wake_up();
             match polled {
-                Err(error) if error.kind() == ErrorKind::Interrupted => events.clear(),
+                // After the process has been paused, the input that has waited must come in the same iteration as the
+                // late tick that shows the wait.
+                Err(error) if error.kind() == ErrorKind::Interrupted => {
+                    timeout = Duration::ZERO;
+                    continue;
+                }
                 other => other?,
             }
             let began = Instant::now();

@@ -10,6 +10,9 @@ use liana_model::Millis;
 /// A connection that has not logged in within this time is closed, even if it keeps sending commands.
 pub const LOG_IN_WITHIN: Millis = 10_000;
 
+/// A tick that is this late shows that its thread was stalled. Timers and ordinary iterations explain a shorter delay.
+pub const MIN_STALL: Millis = 10;
+
 /// While a partition's input queue is full, the network worker checks this often whether it may read from the leaders
 /// again.
 pub const FULL_QUEUE_POLL_INTERVAL: Duration = Duration::from_millis(1);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use liana_follower::{
     Answer, NodeView, PipelineLimits, Session, SessionConfig, SizeLimits, TICK, ThreadState,
 };
-use liana_health::Latencies;
-use liana_model::Now;
+use liana_health::{LATE_AFTER, Latencies, Stage};
+use liana_model::{Millis, Now};
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Events, Registry, Token};
@@ -21,6 +21,7 @@ use super::mailbox::{Mailbox, NewClient, Origin};
 use super::memory_budget::MemoryBudget;
 use super::partitions::PartitionRunner;
 use super::quota::Quota;
+use super::timeouts::MIN_STALL;
 use crate::clock::{self, Ticker};
 use crate::context::NodeContext;
 use crate::net::{READ_BUFFER_BYTES, Socket, Tls};
@@ -75,7 +76,12 @@ impl<'a> Worker<'a> {
             ticker: Ticker::new(TICK),
             clients: Slab::new(),
             admitted: 0,
-            session_config: Arc::new(SessionConfig { users, size_limits, ..SessionConfig::default() }),
+            session_config: Arc::new(SessionConfig {
+                users,
+                size_limits,
+                diagnostics: node.diagnostics.clone(),
+                ..SessionConfig::default()
+            }),
             memory_budget: MemoryBudget::new(limits.memory, node.serving.len(), &node.client_bytes),
             quota: Quota::default(),
             ready_clients: Vec::new(),
@@ -112,11 +118,24 @@ impl<'a> Worker<'a> {
             }
         }
         self.mailbox.clients.take_all(&mut Vec::new()).for_each(|client| self.admit(client, registry));
+        let overdue = self.ticker.overdue(self.thread_state.now);
         let is_tick = self.ticker.fires(self.thread_state.now);
         if is_tick {
+            self.note_tick_delay(overdue);
             self.tick();
         }
         is_tick
+    }
+
+    /// The wait in a socket cannot be measured. But a tick that is late shows how long the thread has not looked at its
+    /// sockets, as when it had no CPU, and that is how long the commands of this iteration may have waited.
+    fn note_tick_delay(&mut self, overdue: Millis) {
+        let mut delay = Latencies::default();
+        delay.record(overdue * 1000, 1);
+        self.context.metrics.requests.stalls.add(&delay);
+        if overdue >= MIN_STALL {
+            self.thread_state.stall = overdue;
+        }
     }
 
     /// Reports metrics, enforces the limits on memory and idle time, and retries paused sessions.
@@ -128,6 +147,7 @@ impl<'a> Worker<'a> {
             if client.has_timed_out(self.context.options.limits.idle, self.thread_state.now) {
                 client.disconnect();
             }
+            client.session.update_client_list(client.input.bytes());
             if is_leaving {
                 client.session.end_input();
             }
@@ -137,8 +157,9 @@ impl<'a> Worker<'a> {
         }
     }
 
-    fn admit(&mut self, NewClient { stream, origin }: NewClient, registry: &Registry) {
+    fn admit(&mut self, NewClient { stream, origin, address }: NewClient, registry: &Registry) {
         limit_unsent_bytes(&stream);
+        let local_address = stream.local_addr().map_or_else(|_| "http:0".into(), |local| local.to_string());
         let entry = self.clients.vacant_entry();
         let tls = match &self.context.options.identity {
             Some(identity) if origin != Origin::InProcess => Tls::accept_client(identity).map(Some),
@@ -156,11 +177,15 @@ impl<'a> Worker<'a> {
             Origin::ClusterPort => {
                 SessionConfig { is_cluster_port: true, ..SessionConfig::clone(&self.session_config) }.into()
             }
-            Origin::InProcess => {
-                SessionConfig { users: None, sees_all_writes: true, ..*self.session_config }.into()
+            Origin::InProcess => SessionConfig {
+                users: None,
+                sees_all_writes: true,
+                ..SessionConfig::clone(&self.session_config)
             }
+            .into(),
         };
-        let session = Session::with_config(id, session_config);
+        let mut session = Session::with_config(id, session_config);
+        session.enter_client_list(address.to_string(), local_address, self.thread_state.now);
         let client = entry.insert(Client::new(id, socket, session, self.thread_state.now));
         client.is_in_process = origin == Origin::InProcess;
     }
@@ -269,18 +294,28 @@ impl<'a> Worker<'a> {
         });
         let ended = clock::now();
         self.thread_state.note_iteration(ended.since(self.thread_state.now.steady), &self.node.shared);
+        let stall = std::mem::take(&mut self.thread_state.stall);
         if hit_counts.hits > 0 {
-            // Every hit arrived at the start of the iteration and has been sent by now, so one clock reading times
-            // them all.
-            self.latencies
-                .record(ended.wall_us.saturating_sub(self.thread_state.now.wall_us), hit_counts.hits);
+            let took_us = ended.wall_us.saturating_sub(self.thread_state.now.wall_us);
+            self.time_hits(hit_counts.hits, took_us + stall * 1000);
+        }
+    }
+
+    /// Every hit had arrived at the start of the iteration and has been sent by its end, so one latency serves for all.
+    #[inline]
+    fn time_hits(&mut self, hits: u64, took_us: u64) {
+        self.latencies.record(took_us, hits);
+        self.thread_state.commands.end_iteration(took_us);
+        if took_us > LATE_AFTER * 1000 {
+            self.thread_state.activity.late_reads[Stage::Follower as usize] += hits;
         }
     }
 
     fn report(&mut self) {
         let requests = &self.context.metrics.requests;
         requests.reads.add(&std::mem::take(&mut self.latencies));
-        requests.add(&std::mem::take(&mut self.thread_state.refusals));
+        requests.add(&std::mem::take(&mut self.thread_state.activity));
+        self.context.metrics.commands.add(&self.thread_state.commands.take());
         // If a health report holds the lock, the samples wait for the next tick.
         if let Ok(mut samples) = requests.read_samples.try_lock() {
             self.thread_state

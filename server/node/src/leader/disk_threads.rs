@@ -50,7 +50,8 @@ fn run_read(scheduler: &Scheduler, worker: usize, batch: ReadBatch) -> Result<()
     let timer = (!batch.is_slow()).then(|| SlowStepTimer::for_reads("a read of the store"));
     let is_small = batch.is_small();
     let mailbox = &scheduler.node.mailboxes[worker];
-    let results = batch.run()?;
+    let operation = if batch.is_slow() { "long_read" } else { "read" };
+    let results = scheduler.node.context.metrics.disk.durations.time(operation, || batch.run())?;
     drop(timer);
     mailbox.put_read(results);
     if is_small {

@@ -1,11 +1,19 @@
-//! Metrics about RocksDB's compactions, the scrub and repairs.
+//! Metrics about the disk's speed and space, RocksDB's compactions, the scrub and repairs.
+
+use std::path::Path;
 
 use prometheus::{IntCounter, IntGauge, Registry};
 
+use super::histogram::Histogram;
 use super::register;
 
 #[derive(Clone)]
 pub struct DiskMetrics {
+    pub durations: Histogram,
+    pub free_bytes: IntGauge,
+    pub size_bytes: IntGauge,
+    read_bytes: IntCounter,
+    written_bytes: IntCounter,
     pub table_bytes: IntGauge,
     pub compaction_backlog: IntGauge,
     pub write_stalls: IntCounter,
@@ -20,7 +28,23 @@ impl DiskMetrics {
     pub fn new(registry: &Registry) -> DiskMetrics {
         let counter = |name: &str, help: &str| register(registry, IntCounter::new(name, help));
         let gauge = |name: &str, help: &str| register(registry, IntGauge::new(name, help));
+        let durations = Histogram::with_label(
+            "liana_store_operation_duration_seconds",
+            "How long the store took over each batch of reads, each write and each sync",
+            "operation",
+        );
         DiskMetrics {
+            durations: register(registry, durations),
+            free_bytes: gauge(
+                "liana_disk_free_bytes",
+                "Bytes available on the file system of a leader's data folder",
+            ),
+            size_bytes: gauge("liana_disk_size_bytes", "Size of that file system in bytes"),
+            read_bytes: counter("liana_disk_read_bytes_total", "Bytes that the process has read from disks"),
+            written_bytes: counter(
+                "liana_disk_written_bytes_total",
+                "Bytes that the process has written to disks",
+            ),
             table_bytes: gauge("liana_store_bytes", "Total size of the store's table files in bytes"),
             compaction_backlog: gauge(
                 "liana_store_compaction_backlog_bytes",
@@ -50,6 +74,23 @@ impl DiskMetrics {
                 "liana_store_repairs_total",
                 "Times that damaged files of the store were replaced",
             ),
+        }
+    }
+
+    /// Measures the file system that holds the folder.
+    pub fn refresh_space(&self, folder: &Path) {
+        if let Ok(disk) = rustix::fs::statvfs(folder) {
+            self.free_bytes.set((disk.f_bavail * disk.f_frsize) as i64);
+            self.size_bytes.set((disk.f_blocks * disk.f_frsize) as i64);
+        }
+    }
+
+    /// Copies the kernel's counts of the bytes that have reached a disk, or come from one. Only Linux has them.
+    pub(super) fn refresh_io(&self) {
+        let counts = std::fs::read_to_string("/proc/self/io").unwrap_or_default();
+        for (field, counter) in [("read_bytes: ", &self.read_bytes), ("write_bytes: ", &self.written_bytes)] {
+            let bytes = counts.lines().find_map(|line| line.strip_prefix(field)?.parse::<u64>().ok());
+            counter.inc_by(bytes.unwrap_or(0).saturating_sub(counter.get()));
         }
     }
 }

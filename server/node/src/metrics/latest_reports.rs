@@ -27,8 +27,7 @@ pub struct LatestReports {
 
 impl LatestReports {
     pub fn new(registry: &Registry) -> LatestReports {
-        let lag =
-            Opts::new("liana_lag_seconds", "Age of the oldest watermark among the shards of one home region");
+        let lag = Opts::new("liana_lag_seconds", "Worst replication lag among the shards of one home region");
         let degraded_shards = Opts::new(
             "liana_degraded_shards",
             "Shards that this follower cannot read, cannot write, or reads from another region",

@@ -3,6 +3,7 @@
 //! The logic in `core/` keeps plain counters, which cost nothing to update. Each tier's event loop copies them here
 //! periodically, and `/metrics` renders them.
 
+mod commands;
 mod damage;
 mod disk;
 mod histogram;
@@ -11,11 +12,12 @@ mod requests;
 
 use std::sync::{Mutex, MutexGuard};
 
-use liana_model::cluster::Role;
+use liana_model::cluster::{NodeSpec, Role};
 use prometheus::core::Collector;
 use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder};
 use rustix::time::{ClockId, clock_gettime};
 
+use self::commands::CommandMetrics;
 use self::damage::DamageMetrics;
 use self::latest_reports::LatestReports;
 use self::requests::RequestMetrics;
@@ -43,6 +45,7 @@ pub struct Metrics {
     pub purges: IntGauge,
     pub purge_links_left: IntGauge,
     pub purge_deletes: IntCounter,
+    pub commands: CommandMetrics,
     pub damage: DamageMetrics,
     pub disk: DiskMetrics,
     pub requests: RequestMetrics,
@@ -136,6 +139,7 @@ impl Metrics {
                 "liana_purge_deletes_total",
                 "Deletes of links that this leader's purges have begun",
             ),
+            commands: CommandMetrics::new(&registry),
             damage: DamageMetrics::new(&registry),
             disk: DiskMetrics::new(&registry),
             requests: RequestMetrics::new(&registry),
@@ -143,6 +147,16 @@ impl Metrics {
             tiers: TierMetrics::for_roles(roles, &registry),
             registry,
         }
+    }
+
+    /// Adds a series that names the node, so that a dashboard can show names and regions in place of addresses.
+    pub fn name_node(&self, node: &NodeSpec) {
+        let info = Opts::new("liana_node_info", "Always 1. The labels describe the node")
+            .const_label("node", &node.name)
+            .const_label("role", node.role.as_str())
+            .const_label("region", &node.region)
+            .const_label("version", env!("CARGO_PKG_VERSION"));
+        register(&self.registry, IntGauge::with_opts(info)).set(1);
     }
 
     pub fn tier(&self, role: Role) -> &TierMetrics {
@@ -158,6 +172,7 @@ impl Metrics {
         self.cpu.inc_by((cpu_seconds() - self.cpu.get()).max(0.0));
         self.resident.set(resident_bytes() as i64);
         self.reports.refresh();
+        self.disk.refresh_io();
         TextEncoder::new().encode_to_string(&self.registry.gather()).expect("the metrics are valid")
     }
 }

@@ -2,8 +2,8 @@
 
 use std::sync::Mutex;
 
-use liana_follower::{Activity, HedgeCounts};
-use liana_health::ReadSamples;
+use liana_follower::{Activity, HedgeCounts, ShedCounts};
+use liana_health::{ByReadStage, ReadSamples, Stage};
 use liana_model::catalog::Catalog;
 use liana_protocol::resp::Code;
 use prometheus::{IntCounter, IntCounterVec, Opts, Registry};
@@ -18,6 +18,10 @@ const SERVER_ERRORS: [Code; 3] = [Code::Unavailable, Code::Overloaded, Code::Unk
 pub struct RequestMetrics {
     pub reads: Histogram,
     pub writes: Histogram,
+    pub stalls: Histogram,
+    late_reads: ByReadStage<IntCounter>,
+    slow_commands: IntCounter,
+    shed: IntCounterVec,
     writes_answered: IntCounter,
     errors: IntCounterVec,
     changes: IntCounter,
@@ -42,9 +46,22 @@ impl RequestMetrics {
             "liana_hedged_misses_total",
             "Events in the hedging of cache misses to a second leader",
         );
+        let late_reads = Opts::new(
+            "liana_late_reads_total",
+            "Items whose reads took over 100 ms, by the stage that took longest",
+        );
+        let late_reads = register(registry, IntCounterVec::new(late_reads, &["stage"]));
+        let shed = Opts::new("liana_shed_total", "Items and writes that were refused in order to shed load");
         let requests = RequestMetrics {
             reads: histogram("liana_read_duration_seconds", "How long each item read spent in the follower"),
             writes: histogram("liana_write_duration_seconds", "How long each write took to answer"),
+            stalls: histogram(
+                "liana_event_loop_delay_seconds",
+                "How late the follower's threads ran their periodic ticks",
+            ),
+            late_reads: Stage::OF_READS.map(|stage| late_reads.with_label_values(&[stage.as_str()])),
+            slow_commands: counter("liana_slow_commands_total", "Commands that entered the slow log"),
+            shed: register(registry, IntCounterVec::new(shed, &["reason"])),
             writes_answered: counter("liana_writes_total", "Writes answered, including those that failed"),
             errors: register(registry, IntCounterVec::new(errors, &["operation", "code"])),
             changes: counter(
@@ -98,7 +115,26 @@ impl RequestMetrics {
         self.mismatches.inc_by(activity.mismatches);
         self.fallbacks.inc_by(activity.fallbacks);
         self.slow_leaders.inc_by(activity.slow_leaders);
-        let HedgeCounts { sent, diverted, over_budget, won, unusable } = activity.hedges;
+        self.slow_commands.inc_by(activity.slow_commands);
+        self.late_reads.iter().zip(activity.late_reads).for_each(|(counter, late)| counter.inc_by(late));
+        self.add_hedges(&activity.hedges);
+        self.add_shed(&activity.shed);
+    }
+
+    fn add_shed(&self, &ShedCounts { saturated, misses, queue_full, writes, by_leader }: &ShedCounts) {
+        let reasons = [
+            ("saturated", saturated),
+            ("misses", misses),
+            ("queue_full", queue_full),
+            ("writes", writes),
+            ("by_leader", by_leader),
+        ];
+        for (reason, count) in reasons {
+            self.shed.with_label_values(&[reason]).inc_by(count);
+        }
+    }
+
+    fn add_hedges(&self, &HedgeCounts { sent, diverted, over_budget, won, unusable }: &HedgeCounts) {
         let events = [
             ("sent", sent),
             ("diverted", diverted),
@@ -116,6 +152,11 @@ impl RequestMetrics {
         let mut known = lock(&self.link_types);
         let count = known.len();
         known.extend(catalog.names().skip(count).map(|(name, _)| name.to_owned()));
+    }
+
+    /// Returns how many reads have been late, by the stage that took longest.
+    pub fn late_reads(&self) -> ByReadStage<u64> {
+        self.late_reads.each_ref().map(IntCounter::get)
     }
 
     /// Returns how many reads, and how many writes, have failed through the server's fault.

@@ -40,13 +40,14 @@ pub async fn serve_http(
     let io_timeout = options.limits.idle.min(HTTP_TIMEOUT);
     let router = liana_http::limit_memory(router, options.limits.memory, io_timeout);
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, address)) = listener.accept().await else {
             // The process has most likely run out of file descriptors. Some will be freed soon.
             sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
         let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
-        let connection = handshake_and_serve(stream, tls.clone(), router.clone(), io_timeout);
+        let session = FollowerSession::new(address);
+        let connection = handshake_and_serve(stream, tls.clone(), router.clone(), session, io_timeout);
         tokio::spawn(async move { (connection.await, permit) });
     }
 }
@@ -56,10 +57,11 @@ async fn handshake_and_serve(
     stream: TcpStream,
     tls: Option<TlsAcceptor>,
     router: Router,
+    session: FollowerSession,
     io_timeout: Duration,
 ) {
     _ = stream.set_nodelay(true);
-    let Some(tls) = tls else { return serve_requests(stream, router, io_timeout).await };
+    let Some(tls) = tls else { return serve_requests(stream, router, session, io_timeout).await };
     let Ok(Ok(stream)) = timeout(io_timeout, tls.accept(stream)).await else { return };
     let router = match stream.get_ref().1.peer_certificates().and_then(<[_]>::first) {
         Some(certificate) if liana_security::is_operator(certificate) => {
@@ -68,14 +70,18 @@ async fn handshake_and_serve(
         Some(_) => router.layer(Extension(CertificateRole(Access::Read))),
         None => router,
     };
-    serve_requests(stream, router, io_timeout).await;
+    serve_requests(stream, router, session, io_timeout).await;
 }
 
-async fn serve_requests(stream: impl AsyncRead + AsyncWrite + Unpin, router: Router, io_timeout: Duration) {
+async fn serve_requests(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    router: Router,
+    session: FollowerSession,
+    io_timeout: Duration,
+) {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(io_timeout).max_buf_size(MAX_BUFFER_BYTES);
     let router = TowerToHyperService::new(router);
-    let session = FollowerSession::default();
     let service = service_fn(|request| handle_request(request, &router, &session));
     let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
     if timeout(HTTP_CONNECTION_LIFETIME, connection.as_mut()).await.is_err() {

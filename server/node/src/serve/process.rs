@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use liana_model::NodeId;
-use liana_model::cluster::{Role, Topology};
+use liana_model::cluster::{NodeSpec, Role, Topology};
 use liana_security::Identity;
 use tokio::task::JoinSet;
+use tracing::field::display;
 
 use crate::admin::{self, AdminChannel};
 use crate::context::{NodeContext, Options};
@@ -66,9 +67,11 @@ pub fn run(
     let me = tiers[0].node;
     let is_standalone = standalone.is_some();
     let folder = Arc::new(DataFolder::claim(&options.data, &topology, me, is_standalone)?);
-    tracing::info!(threads = options.threads, memory_mib = (options.memory * tiers.len()) >> 20, "starting");
+    log_start(&topology, &tiers, &http, &options);
     connection_limits.log_if_fewer_than(options.limits.clients);
 
+    let metrics = Metrics::new(&roles);
+    metrics.name_node(named_node(&topology, &tiers));
     let topology = Arc::new(topology);
     let context = NodeContext {
         topology: topology.clone(),
@@ -76,13 +79,40 @@ pub fn run(
         is_standalone,
         options,
         connection_limits,
-        metrics: Arc::new(Metrics::new(&roles)),
+        metrics: Arc::new(metrics),
         stop: Arc::new(AtomicBool::new(false)),
         lifecycle: Arc::new(Lifecycle::new(topology)),
         admin: Arc::new(AdminChannel::new()),
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(supervise(&context, tiers, &folder, http, standalone))
+}
+
+/// The node by which the process is known. That of a standalone server is its follower, which clients see.
+fn named_node<'a>(topology: &'a Topology, tiers: &[Tier]) -> &'a NodeSpec {
+    topology.node(tiers.last().expect("a process has a tier").node)
+}
+
+/// Writes the log's first line, which says what is running and where it listens.
+fn log_start(topology: &Topology, tiers: &[Tier], http: &TcpListener, options: &Options) {
+    let node = named_node(topology, tiers);
+    let ports =
+        |role| tiers.iter().find(|tier| topology.node(tier.node).role == role).map(|tier| &tier.ports);
+    let address = |listener: Option<&TcpListener>| listener?.local_addr().ok().map(display);
+    tracing::info!(
+        version = %env!("CARGO_PKG_VERSION"),
+        node = %node.name,
+        region = %node.region,
+        cluster = %topology.spec().id,
+        clients = address(ports(Role::Follower).map(|ports| &ports.main)),
+        cluster_clients = address(ports(Role::Follower).and_then(|ports| ports.cluster.as_ref())),
+        peers = address(ports(Role::Leader).map(|ports| &ports.main)),
+        http = address(Some(http)),
+        data = %options.data.display(),
+        threads = options.threads,
+        memory_mib = (options.memory * tiers.len()) >> 20,
+        "starting"
+    );
 }
 
 /// Starts the tiers, and stops them all as soon as the node has left, HTTP has failed, or any tier has ended.

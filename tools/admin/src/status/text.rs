@@ -26,6 +26,7 @@ pub fn render(status: &Status, every_node: bool) -> String {
     sections.extend(purges(status));
     sections.extend(shards(status));
     sections.extend(status.upgrade.summary());
+    sections.extend(status.notes.iter().map(|note| format!("Note: {note}.")));
     if status.problems.is_empty() {
         sections.push("The cluster is healthy.".into());
     } else {

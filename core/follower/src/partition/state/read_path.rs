@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 
+use liana_health::Stage;
 use liana_model::list::List;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::resp::Code;
@@ -59,6 +60,7 @@ impl PartitionState {
     }
 
     fn shed(&mut self, read: &ReadJob) {
+        self.context.activity.shed.queue_full += read.parts.len() as u64;
         read.fail(
             &Code::Overloaded.because("this follower has too many reads waiting; try again later"),
             &mut self.context,
@@ -146,7 +148,8 @@ impl PartitionState {
         }
     }
 
-    fn queue(&mut self, read: ReadJob, leader: NodeId, round_trip: impl Fn() -> Millis) {
+    fn queue(&mut self, mut read: ReadJob, leader: NodeId, round_trip: impl Fn() -> Millis) {
+        read.enter(Stage::Admission, self.context.now);
         let has_few = self.context.admission.queued_for(read.client, leader) < FEW_QUEUED;
         if self.has_queued(if has_few { 2 * MAX_QUEUED } else { MAX_QUEUED }) {
             self.shed(&read)
@@ -162,6 +165,7 @@ impl PartitionState {
         }
         self.context.admission.release(&read, None);
         read.admitted_to = None;
+        read.enter(Stage::Follower, self.context.now);
         self.large_hits.push(read);
     }
 

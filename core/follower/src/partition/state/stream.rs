@@ -79,7 +79,10 @@ impl PartitionState {
                 self.note_miss_wait(from, asked_at, view, now);
             }
             StreamEvent::SubscriptionDropped(subscription) => view.drop_subscription(shard, subscription),
-            StreamEvent::Busy { key, request } => self.misses.shed(key, request),
+            StreamEvent::Busy { key, request } => {
+                self.context.activity.shed.by_leader += 1;
+                self.misses.shed(key, request)
+            }
         }
     }
 
@@ -166,6 +169,7 @@ impl PartitionState {
     ) {
         self.context.activity.changes += changes.len() as u64;
         self.context.activity.watermarks += 1;
+        self.context.lag_meters[usize::from(shard)].note_changes(changes, &watermark, now);
         if let Some(change) = changes.last() {
             self.auditor.saw_change(change.key);
         }

@@ -131,6 +131,7 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
         deadline: READ_TIMEOUT,
         admitted_to: None,
         queued_at: None,
+        waits: Default::default(),
     };
     follower.submit(PartitionJob(JobKind::Read(read)), view, now);
 

@@ -20,6 +20,7 @@ mod tests;
 mod tickets;
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use liana_protocol::buffer::discard;
 use liana_protocol::resp::{Protocol, Reply};
@@ -111,6 +112,17 @@ impl ReplyBuffer {
             return reply_id;
         }
         self.add_pending(written)
+    }
+
+    /// The ids of the replies that the present command has reserved.
+    #[inline]
+    pub fn reserved_by_command(&self) -> Range<ReplyId> {
+        if self.gives_tickets { self.tickets.of_command() } else { self.command.1..self.next_reply_id() }
+    }
+
+    /// Whether the present command's reply is an error.
+    pub fn command_has_failed(&self) -> bool {
+        self.open.get(self.command.0 - self.base) == Some(&b'-')
     }
 
     /// Supplies a reserved reply. Must not be called in the middle of a command's reply.

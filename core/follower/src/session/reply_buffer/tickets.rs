@@ -4,6 +4,7 @@
 //! as a RESP3 push.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crate::job::{ReplyId, TICKET_BIT};
 
@@ -36,6 +37,12 @@ impl Tickets {
             self.writes.insert(self.given, written);
         }
         (self.given, TICKET_BIT | self.given)
+    }
+
+    /// The ids of the present command's tickets.
+    #[inline]
+    pub fn of_command(&self) -> Range<ReplyId> {
+        TICKET_BIT + self.earlier + 1..TICKET_BIT + self.given + 1
     }
 
     /// If the id is a ticket's, returns the ticket's number and the size of its write.

@@ -133,6 +133,7 @@ impl RocksEngine {
     /// Updates the metrics from RocksDB's properties. Call this every few seconds.
     pub fn report(&self) {
         self.view().instance.report(&self.metrics);
+        self.metrics.refresh_space(&self.data);
     }
 
     /// Adapts compaction to the rate of writes. Call this every few seconds.
@@ -168,8 +169,10 @@ impl RocksEngine {
             .ok_or_else(|| DiskError::Failed("the store is read-only".into()))?;
         let instance = &self.view().instance;
         let sequence = instance.db.latest_sequence_number();
-        instance.sync()?;
-        synced_position.advance(sequence).map_err(io_failure)
+        self.metrics.durations.time("sync", || {
+            instance.sync()?;
+            synced_position.advance(sequence).map_err(io_failure)
+        })
     }
 
     fn view(&self) -> Arc<StoreView> {
@@ -206,7 +209,7 @@ impl RocksEngine {
         if view.unreadable.after_clearing(&batch.cleared).is_some() {
             return Ok(false);
         }
-        match view.instance.write_unless(on_stall, batch, None) {
+        match self.metrics.durations.time("write", || view.instance.write_unless(on_stall, batch, None)) {
             Err(DiskError::Damaged(_)) => Ok(false),
             result => result,
         }

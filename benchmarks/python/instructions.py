@@ -1,0 +1,66 @@
+"""Counts the instructions that a follower's thread spends on a read, with Valgrind. Unlike a time, the count hardly
+depends on what else the machine is doing.
+
+Usage: instructions.py LIANA PORT
+"""
+
+import re
+import socket
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+liana, port = sys.argv[1], int(sys.argv[2])
+IDS = 1000
+
+
+def encode(text):
+    return b"*%d\r\n" % len(text.split()) + b"".join(b"$%d\r\n%s\r\n" % (len(word), word) for word in text.encode().split())
+
+
+def send(commands, depth):
+    for first in range(0, len(commands), depth):
+        connection.sendall(b"".join(map(encode, commands[first : first + depth] + ["ECHO done"])))
+        replies = b""
+        while not replies.endswith(b"done\r\n"):
+            replies += connection.recv(1 << 20)
+        assert b"\n-" not in b"\n" + replies, replies
+
+
+def measure(title, commands, depth):
+    control = lambda flag: subprocess.run(["callgrind_control", flag, str(server.pid)], check=True, capture_output=True)
+    control("--zero")
+    send(commands, depth)
+    control("--dump")
+    dumps = list(folder.glob("out.*-*"))
+    texts = [dump.read_text() for dump in dumps]
+    count = sum(int(re.search(r"totals: (\d+)", text)[1]) for text in texts if "follower::worker::Worker" in text)
+    for dump in dumps:
+        dump.unlink()
+    print(f"{count / len(commands):8.0f} instructions for {title}", flush=True)
+
+
+def render(id):
+    return f"READ {f'OBJ {id} ' * 5} {f'RANGE {id} likes 0 10 ' * 2} {f'COUNT {id} likes ' * 3}"
+
+
+with tempfile.TemporaryDirectory() as name:
+    folder = Path(name)
+    valgrind = ["valgrind", "-q", "--tool=callgrind", "--separate-threads=yes", f"--callgrind-out-file={folder}/out"]
+    flags = ["--data", folder / "data", "--port", str(port), "--threads", "1", "--memory", "512MiB"]
+    with subprocess.Popen([*valgrind, liana, "serve", *flags], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as server:
+        try:
+            while not server.stdout.readline().startswith(b"ready"):
+                assert server.poll() is None, "the server has ended"
+            connection = socket.create_connection(("127.0.0.1", port))
+            send(["LINK.DEFINE likes"], 1)
+            send([f"OBJ.PUT {id} post {'x' * 200}" for id in range(IDS)], 100)
+            send([f"LINK.ADD {id} likes {id2}" for id in range(IDS) for id2 in range(10)], 100)
+            send([render(id) for id in range(IDS)], 16)
+            measure("a hit of OBJ.GET, in pipelines of 160", [f"OBJ.GET {id % IDS}" for id in range(320_000)], 160)
+            measure("a READ of ten hits, in pipelines of 16", [render(id % IDS) for id in range(32_000)], 16)
+            measure("a READ of ten hits and an ECHO, by themselves", [render(id % IDS) for id in range(10_000)], 1)
+            measure("a miss of OBJ.GET, in pipelines of 32", [f"OBJ.GET {IDS + id}" for id in range(32_000)], 32)
+        finally:
+            server.kill()

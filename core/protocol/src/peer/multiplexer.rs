@@ -11,7 +11,7 @@ use liana_model::NodeId;
 use liana_model::cluster::Topology;
 
 use super::connections::{ConnectionEvent, Connections, Outgoing};
-use super::gossip;
+use super::gossip::Gossip;
 use super::message::Message;
 
 /// What a worker is told about its node's connections.
@@ -29,6 +29,7 @@ pub enum ConnectionInput {
 pub struct Multiplexer<Input> {
     topology: Arc<Topology>,
     connections: Connections,
+    gossip: Gossip,
     /// The peers whose connections the workers have been told are congested.
     congested: BTreeSet<NodeId>,
     /// The inputs that each worker has yet to be given.
@@ -40,7 +41,7 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
     pub fn new(topology: Arc<Topology>, workers: usize) -> Self {
         let connections = Connections::new(topology.nodes().len());
         let inputs = (0..workers).map(|_| Vec::new()).collect();
-        Multiplexer { topology, connections, congested: BTreeSet::new(), inputs }
+        Multiplexer { topology, connections, gossip: Gossip::default(), congested: BTreeSet::new(), inputs }
     }
 
     /// The buffers from which the driver sends.
@@ -86,7 +87,7 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
     pub fn connection_changed(&mut self, peer: NodeId, up: bool) {
         self.connections.set_connected(peer, up);
         self.congested.remove(&peer);
-        gossip::announce_epoch(peer, &self.topology, &mut self.connections);
+        self.gossip.connection_changed(peer, &self.topology, &mut self.connections);
         self.tell_all(|| {
             ConnectionInput::Connection(peer, if up { ConnectionEvent::Up } else { ConnectionEvent::Down })
         });
@@ -94,14 +95,14 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
 
     /// Handles a message about cluster configs, and ignores any other.
     pub fn handle_gossip(&mut self, from: NodeId, message: &Message) {
-        if let Some(next) = gossip::handle(from, message, &self.topology, &mut self.connections) {
+        if let Some(next) = self.gossip.handle(from, message, &self.topology, &mut self.connections) {
             self.adopt(Arc::new(next));
         }
     }
 
     /// Switches to a later cluster config, and tells the peers and the workers.
     pub fn adopt(&mut self, topology: Arc<Topology>) {
-        gossip::announce_to_all(&topology, &mut self.connections);
+        self.gossip.adopted(&topology, &mut self.connections);
         self.tell_all(|| ConnectionInput::ClusterConfig(topology.clone()));
         self.topology = topology;
     }

@@ -10,7 +10,7 @@ SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests::
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo help lint check test test-cluster-clients planted-defects fuzz disk-trials model-check
+.PHONY: build demo help lint check test test-cluster-clients planted-defects upgrade-trial fuzz disk-trials model-check
 .PHONY: bench bench-disk bench-stalls
 
 ##@ Build and try
@@ -59,6 +59,10 @@ test-cluster-clients: build ## Test all five Redis Cluster clients, including th
 
 planted-defects: ## Show that the simulator catches each planted defect
 	@scripts/test/planted-defects.sh
+
+upgrade-trial: build ## Upgrade a cluster from the previous format's build, and roll it back, under load
+	@scripts/build-previous.sh
+	@scripts/test/upgrade.sh
 
 fuzz: build ## Send random tokens, client commands and peer messages
 	for target in tokens clients peers; do target/release/liana-fuzz $$target || exit; done

@@ -7,7 +7,7 @@
 #   PORT         the first of a thousand ports      8000
 #   RATE         renders a second                   3000
 #   DEV_FLAGS    more flags for `liana dev`         three regions, each with two copies and two followers
-#   SECONDS_OF_LOAD  must outlast the steps         150
+#   SECONDS_OF_LOAD  must outlast the steps         120
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 . scripts/lib/server.sh
@@ -82,7 +82,7 @@ liana=$old start_server dev --dir "$dev" --port "${follower#*:}" --threads 1 \
 upgrade status
 old_format=$(sed -n 's/^format = //p' "$dev/cluster.toml")
 : >"$scratch/faults"
-seconds=${SECONDS_OF_LOAD:-150}
+seconds=${SECONDS_OF_LOAD:-120}
 "$new" bench run "${graph[@]}" --route --no-metrics --rate "${RATE:-3000}" --seconds "$seconds" >"$scratch/bench" 2>&1 &
 bench=$!
 "$new" verify --connect "$follower" --seconds "$seconds" --clients 1 --history "$scratch/history.jsonl" \

@@ -62,10 +62,11 @@ impl UpgradeStatus {
 
     /// The reasons why a finalisation of the format is not yet known to have reached every node and replica.
     pub fn unfinished(&self, format: Format) -> Vec<String> {
+        let mut behind = self.behind.clone();
         if self.format < Some(format) {
-            return vec![format!("no node has reported format {format} yet")];
+            behind = self.releases.iter().flat_map(|release| release.nodes.iter().cloned()).collect();
         }
-        let behind = problems::line(&format!("not yet at format {format}"), "node", &self.behind);
+        let behind = problems::line(&format!("not yet at format {format}"), "node", &behind);
         behind.into_iter().chain(self.obstacles(format)).collect()
     }
 
@@ -96,7 +97,8 @@ impl UpgradeStatus {
         problems::line(&problem, "node", &self.ignorant_of(format))
     }
 
-    fn ignorant_of(&self, format: Format) -> Vec<String> {
+    /// The nodes whose release does not know the format.
+    pub fn ignorant_of(&self, format: Format) -> Vec<String> {
         let releases = self.releases.iter().filter(|release| !release.known_formats.contains(format));
         releases.flat_map(|release| release.nodes.iter().cloned()).collect()
     }

@@ -71,6 +71,11 @@ impl Nodes {
         Nodes { members, node_client: NodeClient::new(credentials) }
     }
 
+    /// Leaves the other nodes out of all further surveys.
+    pub(crate) fn keep_only(&mut self, names: &[String]) {
+        self.members.retain(|member| names.contains(&member.name));
+    }
+
     /// Fetches every node's health report, and combines the reports.
     pub async fn status(&self) -> Status {
         survey::status(self.members.clone(), &self.node_client).await

@@ -5,10 +5,12 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use liana_client::Client;
 use liana_health::UpgradeStatus;
+use liana_model::cluster::Topology;
 use liana_model::format::{Format, Formats};
+use tokio::time::sleep;
 
 use crate::connect::runtime;
 use crate::poller::Poller;
@@ -18,6 +20,8 @@ use crate::{ConnectArgs, Nodes};
 
 /// `liana upgrade status` names this many nodes of each release, unless it is asked for all.
 const EXAMPLES: usize = 3;
+/// A node that does not answer is asked this many times, before it stands in the way of finalising.
+const MAX_ATTEMPTS: usize = 4;
 /// Each survey opens a connection to every node, and the nodes renew their reports about this often.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(400);
 
@@ -60,61 +64,85 @@ pub fn run(Args { command, connect }: Args) -> Result<()> {
             Ok(())
         }),
         Command::Finalize { dry_run, timeout } => connect.run(async |client| {
-            let Some(nodes) = commit_format(format, &client, &connect, dry_run).await? else { return Ok(()) };
-            await_format(format, &nodes, Duration::from_secs(timeout)).await
+            let config = commit_format(format, &client, &connect, dry_run).await?;
+            if dry_run {
+                return Ok(());
+            }
+            let began = Instant::now();
+            await_format(format, connect.nodes_of(config.spec())?, Duration::from_secs(timeout)).await?;
+            let (nodes, shards) = (config.present_nodes().count(), config.shards().len());
+            let seconds = began.elapsed().as_secs_f64();
+            println!("All {nodes} nodes and {shards} shards use format {format}, after {seconds:.1} s.");
+            Ok(())
         }),
     }
 }
 
-/// Commits a config with the format, unless the cluster has one. Returns its nodes, or `None` after a dry run.
+/// Commits a config with the format, unless the cluster has one, and returns the cluster's config.
 async fn commit_format(
     format: Format,
     client: &Client,
     connect: &ConnectArgs,
     dry_run: bool,
-) -> Result<Option<Nodes>> {
+) -> Result<Topology> {
     let mut reconciler = Reconciler::new(client);
     // The config is replaced by compare-and-set, so a node that is added meanwhile is checked in the next round.
     loop {
         let config = reconciler.fetch().await?;
-        Formats::KNOWN.check(config.format()).map_err(|unknown| anyhow::anyhow!("the cluster {unknown}"))?;
-        let nodes = connect.nodes_of(config.spec())?;
+        Formats::KNOWN.check(config.format()).map_err(|unknown| anyhow!("the cluster {unknown}"))?;
         if config.format() == format {
             println!("Format {format} is finalised.");
-            return Ok((!dry_run).then_some(nodes));
+            return Ok(config);
         }
-        let obstacles = nodes.status().await.upgrade.obstacles(format);
-        ensure!(
-            obstacles.is_empty(),
-            "refused, and nothing has changed: {}. Run the new release on every node, or remove those that are gone",
-            obstacles.join("; ")
-        );
+        check_nodes(format, connect.nodes_of(config.spec())?).await?;
         println!("All {} nodes know format {format}.", config.present_nodes().count());
         if dry_run {
-            return Ok(None);
+            return Ok(config);
         }
         let proposed = reconciler.propose(&config.finalized(format)?).await;
         proposed.context("the upgrade may have been finalised or not; run the command again")?;
     }
 }
 
-async fn await_format(format: Format, nodes: &Nodes, timeout: Duration) -> Result<()> {
+/// Fails unless every node says that it knows the format. Among a thousand nodes, one is often slow to answer, so those
+/// that did not answer are asked again.
+async fn check_nodes(format: Format, mut nodes: Nodes) -> Result<()> {
+    let mut status = nodes.status().await.upgrade;
+    for _ in 1..MAX_ATTEMPTS {
+        if status.unreachable.is_empty() || !status.ignorant_of(format).is_empty() {
+            break;
+        }
+        nodes.keep_only(&status.unreachable);
+        sleep(SURVEY_INTERVAL).await;
+        status = nodes.status().await.upgrade;
+    }
+    let obstacles = status.obstacles(format).join("; ");
+    ensure!(
+        obstacles.is_empty(),
+        "refused, and nothing has changed: {obstacles}. Run the new release on every node, or remove those that are gone"
+    );
+    Ok(())
+}
+
+/// Returns once each node has reported that its config and all of its replicas have the format.
+async fn await_format(format: Format, mut nodes: Nodes, timeout: Duration) -> Result<()> {
     let began = Instant::now();
     let mut poller = Poller::default();
     loop {
-        let status = nodes.status().await;
-        let unfinished = status.upgrade.unfinished(format).join("; ");
+        sleep(SURVEY_INTERVAL).await;
+        let status = nodes.status().await.upgrade;
+        let unfinished = status.unfinished(format).join("; ");
         if unfinished.is_empty() {
-            let (nodes, shards) = (status.nodes.len(), status.shards.len());
-            let seconds = began.elapsed().as_secs_f64();
-            println!("All {nodes} nodes and {shards} shards use format {format}, after {seconds:.1} s.");
             return Ok(());
         }
-        if began.elapsed() > timeout {
-            bail!("{unfinished}. They will follow by themselves once they are healthy; see liana status");
+        ensure!(
+            began.elapsed() < timeout,
+            "{unfinished}. They follow by themselves once they are healthy; see liana status"
+        );
+        if status.format == Some(format) {
+            nodes.keep_only(&[status.behind, status.unreachable].concat());
         }
-        poller.wait(|| format!("Waiting for {unfinished}")).await;
-        tokio::time::sleep(SURVEY_INTERVAL).await;
+        poller.wait(|| format!("Waiting: {unfinished}.")).await;
     }
 }
 

@@ -41,7 +41,15 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} serves data that is {{ $value | humanizeDuration }} old."
-          action: The console's lag table shows which home region's data is late. If nothing else is wrong, check the clocks.
+          action: The console's lag table shows which home region's data is late.
+
+      - alert: LianaClockWrong
+        expr: abs(liana_clock_offset_seconds) > 0.5
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from most other nodes' by {{ $value | humanizeDuration }}."
+          action: Fix NTP on that machine. The node uses the other nodes' time meanwhile, and needs no restart.
 
       - alert: LianaUnderReplicated
         expr: liana_replicas - liana_replicas_current > 0

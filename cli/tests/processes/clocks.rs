@@ -1,6 +1,6 @@
 //! Wall clocks that are wrong, and that jump.
 
-use crate::harness::{DevCluster, TestEnv, shift_clock};
+use crate::harness::{Client, DevCluster, List, TestEnv, eventually, shift_clock};
 
 const YEAR: i64 = 365 * 24 * 3600;
 
@@ -40,11 +40,43 @@ fn versions_rise_and_sessions_retries_and_failover_work_whatever_the_clocks_say(
         );
     }
 
-    // This shows that the clocks really were shifted, since a link's default time is its primary's clock.
-    shift_clock(&dev.data_folder("b-leader-1"), YEAR);
-    shift_clock(&dev.data_folder("c-leader-1"), YEAR);
+    // This shows that the clocks really were shifted, since a link's default time is what most clocks say.
+    dev.cluster.nodes.iter().for_each(|node| shift_clock(&dev.data_folder(&node.name), YEAR));
     dbs[1].call::<()>("LINK.DEFINE likes");
-    dbs[1].write_with_retries(&format!("LINK.ADD {post} likes 1"));
-    let (_, _, links): crate::harness::List = dbs[1].call(&format!("LINK.RANGE {post} likes 0 1"));
-    assert!(links[0].1 as i64 / 1000 > std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64 + YEAR / 2);
+    eventually("links are dated a year ahead", || error_of_a_new_links_time(&mut dbs[1], post) > YEAR / 2);
+}
+
+/// Adds a link, and returns by how many seconds its default time is ahead of the true time.
+fn error_of_a_new_links_time(db: &mut Client, id: u64) -> i64 {
+    db.write_with_retries(&format!("LINK.ADD {id} likes {id}"));
+    let (_, _, links): List = db.call(&format!("LINK.GET {id} likes {id}"));
+    links[0].1 as i64 / 1000 - std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() as i64
+}
+
+#[test]
+fn one_wrong_clock_is_reported_and_dates_no_link() {
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 10, "--followers 1");
+    let mut db = dev.client("a");
+    db.call::<()>("LINK.DEFINE likes");
+    let (post, _, _) = db.write("OBJ.ADD post 0 HOME a");
+    let status = || {
+        let mut status = env.spawn(&format!("status --connect {}", env.address()));
+        (status.wait().success(), status.output())
+    };
+
+    for (offset, direction) in [(YEAR, "ahead of"), (-YEAR, "behind")] {
+        shift_clock(&dev.data_folder("a-leader-1"), offset);
+        let problem = format!("a-leader-1: its clock is {direction}");
+        eventually(
+            "the status names the node",
+            || matches!(status(), (false, text) if text.contains(&problem)),
+        );
+        eventually("the node logs it", || {
+            dev.log("a-leader-1").contains(&format!("s {direction} the other nodes"))
+        });
+        assert!(error_of_a_new_links_time(&mut db, post).abs() < 3600);
+    }
+    shift_clock(&dev.data_folder("a-leader-1"), 0);
+    eventually("the status passes again", || status().0);
 }

@@ -36,5 +36,6 @@ mod rust_client_writes;
 mod security;
 mod standalone;
 mod tickets;
+mod tokens;
 mod tools_under_faults;
 mod upgrade;

@@ -21,6 +21,8 @@ pub const NO_HISTORY: &str = "no node has a history, so no shard serves: run `li
 pub fn of_node(report: &Report) -> Option<String> {
     let any = |condition| report.replicas.iter().any(|replica| replica.condition == condition);
     let follower = report.follower.clone().unwrap_or_default();
+    let wrong_clock =
+        format!("its clock is {} the other nodes' clocks", report.clock_error().unwrap_or_default());
     let problems = [
         (report.is_stuck(), "stuck"),
         (any(Condition::ReadOnly), "cannot write to disk"),
@@ -34,6 +36,7 @@ pub fn of_node(report: &Report) -> Option<String> {
         (any(Condition::CatchingUp), "some replicas are not current"),
         (report.lag_ms() > Some(TOO_FAR_BEHIND), "over 2 s behind"),
         (follower.remote > 0, "cache misses go to another region"),
+        (report.clock_error().is_some(), &wrong_clock),
         (report.traffic.failures > 0.0, "requests are failing"),
     ];
     let worst = problems.into_iter().find(|&(is_present, _)| is_present).map(|(_, problem)| problem.into());

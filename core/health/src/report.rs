@@ -47,6 +47,8 @@ pub struct Report {
     /// How long ago the node's event loop made this report. The HTTP thread can still serve it while that loop is
     /// stuck.
     pub age_ms: Millis,
+    /// How far the machine's clock is at least ahead of most other nodes' clocks. It is negative if the clock is behind.
+    pub clock_offset_ms: i64,
     /// The process's resident memory.
     pub memory_bytes: u64,
     /// The part of that memory that the node's cache uses.
@@ -167,6 +169,12 @@ impl DamageReport {
 }
 
 impl Report {
+    /// "ahead of" or "behind", if the machine's clock is so far off that the node uses the other nodes' time instead.
+    pub fn clock_error(&self) -> Option<&'static str> {
+        let is_wrong = self.clock_offset_ms.unsigned_abs() > liana_model::ClockBounds::TOLERANCE;
+        is_wrong.then_some(if self.clock_offset_ms > 0 { "ahead of" } else { "behind" })
+    }
+
     /// Each lag of the node, with the home region of its shards. A region may appear more than
     /// once.
     pub fn lags(&self) -> impl Iterator<Item = (&str, Millis)> {

@@ -45,10 +45,10 @@ mod graph;
 mod replication;
 
 pub use cluster::owners;
-pub use graph::clock::{Millis, Now, Version, Watermark};
+pub use graph::clock::{ClockBounds, Millis, Now, Version, Watermark};
+pub use graph::hash::{Map, SeededState, seed_hash_tables};
 pub use graph::key::{Id, Key, MAX_NUMBER, NodeId, RegionId, ShardId, TypeId};
 pub use graph::{bloom, catalog, change, json, list, name, object, query, slot};
-pub use replication::{block, command, feed, history, purge, recovery, scan, subscriptions, token};
-
-/// A hash map that iterates in the same order in every run, so that a simulation replays exactly.
-pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+pub use replication::{
+    block, command, feed, history, purge, recovery, scan, subscriptions, token, token_keys,
+};

@@ -31,6 +31,17 @@ tests:
         eval_time: 2h
         exp_samples: [{labels: '{alertname="LianaDamageUnrepaired", instance="stuck"}', value: 1}]
 
+  - name: a clock that is ahead or behind makes a ticket, and ordinary skew does not
+    interval: 15s
+    input_series:
+      - {series: 'liana_clock_offset_seconds{instance="ahead"}', values: 600x20}
+      - {series: 'liana_clock_offset_seconds{instance="behind"}', values: -2x20}
+      - {series: 'liana_clock_offset_seconds{instance="right"}', values: 0.05x20}
+    promql_expr_test:
+      - expr: 'count by (alertname) (ALERTS{alertstate="firing"})'
+        eval_time: 3m
+        exp_samples: [{labels: '{alertname="LianaClockWrong"}', value: 2}]
+
   - name: a scrub that rests for a day is fine, and one that has stopped is not
     interval: 1m
     input_series:

@@ -1,23 +1,49 @@
 //! The machine's steady clock and wall clock. The logic in `core/` never reads a clock, and is given the time instead.
 
 use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
-use liana_model::{Millis, Now};
+use liana_model::{ClockBounds, Millis, Now};
 
 /// The longest sleep of an event loop that has deferred some work, such as sending a hot item's changes.
 pub const DEFERRED_WORK_DELAY: Duration = Duration::from_millis(5);
 
 static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+/// The process's [`ClockBounds`]. Each bound holds by itself, so the two need not change together.
+static EARLIEST_US: AtomicU64 = AtomicU64::new(ClockBounds::NONE.earliest_us);
+static LATEST_US: AtomicU64 = AtomicU64::new(ClockBounds::NONE.latest_us);
 
 /// The steady clock, in microseconds.
 pub fn micros() -> u64 {
     START.elapsed().as_micros() as u64
 }
 
+/// Both clocks. If the machine's wall clock is wrong, the other nodes' time takes its place.
 pub fn now() -> Now {
+    bounds().correct(uncorrected())
+}
+
+/// By how many milliseconds the machine's wall clock is at least ahead of the other nodes'.
+pub fn offset_ms() -> i64 {
+    bounds().offset_ms(uncorrected())
+}
+
+/// Corrects all later readings by what the node has learned of its peers' clocks.
+pub fn set_bounds(bounds: ClockBounds) {
+    EARLIEST_US.store(bounds.earliest_us, Relaxed);
+    LATEST_US.store(bounds.latest_us, Relaxed);
+}
+
+fn bounds() -> ClockBounds {
+    ClockBounds { earliest_us: EARLIEST_US.load(Relaxed), latest_us: LATEST_US.load(Relaxed) }
+}
+
+/// Both clocks, as the machine has them.
+pub fn uncorrected() -> Now {
+    let steady = START.elapsed().as_millis() as Millis;
     let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
-    Now { steady: START.elapsed().as_millis() as Millis, wall_us: wall.as_micros() as u64 }
+    Now { steady, wall_us: wall.as_micros() as u64 }
 }
 
 /// Returns the time on the steady clock at which a sleep that begins now would end.

@@ -2,6 +2,7 @@
 
 use liana_model::cluster::{Edit, NodeSpec, Topology};
 use liana_model::token::Token;
+use liana_model::token_keys::TokenKey;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -149,7 +150,7 @@ fn word(random: &mut SmallRng, part: &str, topology: &Topology) -> Vec<u8> {
         "position" | "bound" if random.random() => pick(random, &["0", "$", "-", "+", "(0"]).into(),
         "position" => format!("{}-{}", number(random), number(random)),
         "bound" => format!("{}{}", pick(random, &["", "("]), number(random)),
-        "token" => forged_token(random).encode(topology),
+        "token" => forged_token(random).encode(topology, &TokenKey::FOR_TESTS),
         "data" => match random.random_range(0..200) {
             0 => "x".repeat(pick(random, &[65_536, 65_537, 300_000])),
             1 => r#"{"a":"#.repeat(70) + "1" + &"}".repeat(70),
@@ -186,8 +187,8 @@ fn next_config(random: &mut SmallRng, topology: &Topology) -> Vec<u8> {
     config
 }
 
-/// Draws a token for shards and versions that may never have existed. Anyone can give a token the right
-/// checksum.
+/// Draws a token for shards and versions that may never have existed. Whoever has stolen the key can sign such
+/// a token.
 pub fn forged_token(random: &mut SmallRng) -> Token {
     let mut token = Token::default();
     let most = pick(random, &[3, 3, 3, 80]);

@@ -10,6 +10,7 @@ use liana_leader::{Dispatcher, Leader, Settings, operator};
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
 use liana_model::feed::FeedRetention;
 use liana_model::history::HistoryId;
+use liana_model::token_keys::TokenKey;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::{self, ConnectionEvent, Connections, Message};
 use liana_store::WorkerAssignment;
@@ -239,7 +240,13 @@ fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
         let nonce = nonce.wrapping_add((shards.worker() as u64) << 32);
         workers.push(Leader::open(disk.clone(), topology.clone(), (me, shards), nonce, settings).unwrap());
     }
-    LeaderNode { dispatcher: Dispatcher::new(me, topology.clone(), assignment), workers, disk }
+    let dispatcher = Dispatcher::new(
+        me,
+        topology.clone(),
+        assignment,
+        Arc::new([TokenKey::FOR_TESTS].into_iter().collect()),
+    );
+    LeaderNode { dispatcher, workers, disk }
 }
 
 /// Returns whether the leader has more to do.
@@ -247,6 +254,7 @@ fn iterate_leader(
     LeaderNode { dispatcher, workers, disk }: &mut LeaderNode,
     now: Now,
 ) -> engine::Result<bool> {
+    dispatcher.mux.exchange(now.steady, || now);
     for (number, worker) in workers.iter_mut().enumerate() {
         dispatcher.mux.take_inputs(number).into_iter().try_for_each(|input| worker.handle(input, now))?;
         for batch in worker.flush(now)? {

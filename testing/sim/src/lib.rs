@@ -56,5 +56,5 @@ mod violation;
 pub use cli::{Args, run};
 pub use cluster::{Cluster, HealthProblem};
 pub use scenario::{Operator, Stage, Totals, add_node, simulate, simulate_damage};
-pub use time::{MS, Micros, SECOND};
+pub use time::{EPOCH, MS, Micros, SECOND, YEAR};
 pub use violation::{Checked, Promise, Violation};

@@ -7,3 +7,7 @@ pub type Micros = u64;
 pub const MS: Micros = 1000;
 /// One second.
 pub const SECOND: Micros = 1000 * MS;
+/// The largest error that a wall clock is given.
+pub const YEAR: Micros = 365 * 86_400 * SECOND;
+/// The true wall time at which every run starts.
+pub const EPOCH: Micros = 1_800_000_000_000_000;

@@ -32,6 +32,8 @@ pub enum Promise {
     Fresh,
     /// A `MAXAGE` read sees every write that was acknowledged longer ago than that age.
     MaxAge,
+    /// One wrong clock does not set the time of any log entry, and so of no version and no link.
+    OneWrongClock,
     /// A write with a `ONCE` key takes effect once, however often it is sent.
     Once,
     /// A link and its inverse agree.

@@ -23,7 +23,12 @@ impl Dispatcher {
     pub fn new(shared: &Shared) -> Dispatcher {
         let layout = shared.layout.clone();
         Dispatcher {
-            mux: Multiplexer::new(shared.schema().topology.clone(), layout.partitions()),
+            mux: Multiplexer::new(
+                shared.me,
+                shared.schema().topology.clone(),
+                layout.partitions(),
+                shared.token_keys.clone(),
+            ),
             layout,
             directory: shared.directory.clone(),
         }

@@ -34,6 +34,7 @@ mod hedges;
 mod leader_health;
 mod misses;
 mod pages;
+mod recent_floors;
 mod replies;
 mod request;
 mod scans;
@@ -41,4 +42,5 @@ mod uncached_queries;
 
 pub(crate) use freshness::FreshnessQueue;
 pub(crate) use misses::Misses;
+pub(crate) use recent_floors::RecentFloors;
 pub(crate) use scans::Scans;

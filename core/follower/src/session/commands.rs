@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use liana_health::{Stage, Waits};
+use liana_model::token::InvalidToken;
 use liana_protocol::resp::{Access, Code, Control, ParseError, ReadRequest, Request, ScanRequest};
 
 use super::accounting::RawCommand;
@@ -167,8 +168,22 @@ impl Session {
             }
             Ok(Request::Control(control)) => self.control(control, view),
             Err(ParseError::Invalid(error)) => _ = self.reply().error(&error),
+            Err(ParseError::NoTokenKey) => return self.no_token_key(thread),
             Err(ParseError::UndefinedType(name)) => return self.undefined_type(&name, view, thread),
         }
+        true
+    }
+
+    /// A follower that has just started cannot check a token until a leader has sent it the key. Returns false while the
+    /// command should wait for that.
+    #[cold]
+    pub(super) fn no_token_key(&mut self, thread: &ThreadState) -> bool {
+        if thread.now.since(self.arrived_at) < READ_TIMEOUT {
+            // A command's deadline starts only once it has left the socket, so the session keeps taking input.
+            self.read_ahead_limit = thread.pipeline_limits.read_ahead_limit.max(FEW_COMMANDS);
+            return false;
+        }
+        self.reply().error(&Code::Unavailable.because(InvalidToken::NoKey.to_string()));
         true
     }
 

@@ -35,7 +35,7 @@ impl Session {
             Control::Cluster(request) => self.answer_cluster(request, view),
             Control::ClusterConfig => _ = reply.bulk(view.topology().encode()),
             Control::Locate(id) => locate(reply, id, view),
-            Control::MergeTokens(token) => _ = reply.bulk(token.encode(view.topology())),
+            Control::MergeTokens(token) => _ = reply.bulk(view.sign(*token)),
             Control::Replicas(shard) => replicas(reply, shard, view),
         }
     }

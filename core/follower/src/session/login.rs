@@ -20,7 +20,7 @@ impl Session {
         read: &mut ReadRequest,
     ) -> Result<Request<'w>, ParseError> {
         self.check_authenticated(words[0]).map_err(ParseError::Invalid)?;
-        let request = Request::parse(words, view.catalog(), view.topology(), read)?;
+        let request = Request::parse(words, view.catalog(), view.topology(), view.token_keys(), read)?;
         self.check_allowed(&request).map_err(ParseError::Invalid)?;
         Ok(request)
     }
@@ -32,7 +32,7 @@ impl Session {
         view: &NodeView,
         read: &mut ReadRequest,
     ) -> Result<Request<'w>, ParseError> {
-        let request = Request::parse(words, view.catalog(), view.topology(), read)?;
+        let request = Request::parse(words, view.catalog(), view.topology(), view.token_keys(), read)?;
         let is_allowed = self.access.ok_or_else(no_auth).and_then(|access| access.allows(request.access()));
         is_allowed.map_err(ParseError::Invalid)?;
         Ok(request)

@@ -159,6 +159,13 @@ impl Session {
                 self.reply().error(&error);
                 block.fail(InvalidBlock::BadCommand);
             }
+            Err(ParseError::NoTokenKey) => {
+                if !self.no_token_key(thread) {
+                    self.multi.queued = Some(block);
+                    return false;
+                }
+                block.fail(InvalidBlock::BadCommand);
+            }
             Err(ParseError::UndefinedType(name)) => {
                 if !self.undefined_type(&name, view, thread) {
                     self.multi.queued = Some(block);

@@ -12,12 +12,14 @@ mod partition_view;
 mod usage;
 mod write_window;
 
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, RwLock};
 
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
 use liana_model::owners::SlotOwners;
+use liana_model::token::Token;
+use liana_model::token_keys::TokenKeys;
 use liana_model::{Millis, NodeId, RegionId, ShardId, Version};
 use liana_protocol::peer::Primary;
 
@@ -76,6 +78,10 @@ pub struct Shared {
     /// Indexed by partition.
     pub(crate) views: BigReaderLocks<PartitionView>,
     schema: RwLock<Arc<Schema>>,
+    /// Empty until a leader has sent them. The follower takes no writes, and checks no tokens, before that.
+    pub(crate) token_keys: Arc<TokenKeys>,
+    /// The highest floor in any token that the follower has signed.
+    pub(crate) highest_floor: AtomicU64,
     pub(crate) directory: Arc<Mutex<FollowerDirectory>>,
     /// Indexed by shard.
     route_statuses: Box<[Mutex<RouteStatus>]>,
@@ -142,6 +148,8 @@ impl Shared {
             route_statuses: topology.shards().map(|_| Mutex::default()).collect(),
             statuses: (0..layout.partitions()).map(|_| Mutex::default()).collect(),
             schema: RwLock::new(Schema::new(topology, Catalog::default())),
+            token_keys: Arc::default(),
+            highest_floor: AtomicU64::new(0),
             directory: Arc::default(),
             totals: Totals::default(),
             write_window: WriteWindow::default(),
@@ -182,6 +190,20 @@ impl Shared {
         *self.schema.write().expect("a panic ends the process") = schema;
     }
 
+    /// Returns the token's signed text. A follower without a key sends no write and accepts no token, so it can be asked
+    /// only for the empty token.
+    pub(crate) fn sign(&self, mut token: Token, topology: &Topology) -> String {
+        let Some(key) = self.token_keys.newest() else {
+            assert_eq!(token, Token::default(), "a token needs a key");
+            return String::new();
+        };
+        let text = token.encode(topology, key);
+        if token.highest_floor() > self.highest_floor.load(Relaxed) {
+            self.highest_floor.fetch_max(token.highest_floor(), Relaxed);
+        }
+        text
+    }
+
     pub(crate) fn route_status(&self, shard: ShardId) -> RouteStatus {
         *lock(&self.route_statuses[usize::from(shard)])
     }
@@ -197,7 +219,7 @@ impl Shared {
 
     /// Whether every active shard streams from its nearest replica, and has its primary in its home region.
     pub fn is_ready(&self) -> bool {
-        self.statuses.iter().all(|status| lock(status).is_ready)
+        !self.token_keys.is_empty() && self.statuses.iter().all(|status| lock(status).is_ready)
     }
 
     /// The status of the whole node, as of each partition's last tick.

@@ -6,6 +6,8 @@ use std::sync::Arc;
 use liana_model::catalog::Catalog;
 use liana_model::cluster::{NodeSpec, Topology};
 use liana_model::owners::SlotOwners;
+use liana_model::token::Token;
+use liana_model::token_keys::TokenKeys;
 use liana_model::{NodeId, RegionId, ShardId, Version};
 
 use super::lock::ReadGuards;
@@ -62,6 +64,15 @@ impl<'a> NodeView<'a> {
     #[inline]
     pub fn catalog(&self) -> &Catalog {
         &self.schema.catalog
+    }
+
+    #[inline]
+    pub(crate) fn token_keys(&self) -> &TokenKeys {
+        &self.shared.token_keys
+    }
+
+    pub(crate) fn sign(&self, token: Token) -> String {
+        self.shared.sign(token, self.topology())
     }
 
     pub(crate) fn owners(&self, region: RegionId) -> &SlotOwners {

@@ -101,7 +101,7 @@ impl CommittedBlock {
         for (shard, version) in self.watermarks_for_token() {
             token.cover(shard, version);
         }
-        let token = token.encode(topology);
+        let token = context.shared.sign(token, topology);
         let mut bytes = Vec::new();
         let mut reply = Reply::new(&mut bytes, Protocol::Resp2);
         reply.array(self.receipt.replies.len());

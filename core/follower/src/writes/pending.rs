@@ -145,7 +145,11 @@ impl PendingWrite {
             for (shard, version) in self.watermarks(receipt) {
                 token.cover(shard, version);
             }
-            reply.array(3).integer(receipt.result).integer(receipt.version).bulk(token.encode(topology));
+            reply
+                .array(3)
+                .integer(receipt.result)
+                .integer(receipt.version)
+                .bulk(context.shared.sign(token, topology));
         }
         self.succeed(bytes, context);
     }

@@ -73,7 +73,7 @@ impl WriteQueue {
 
     /// Sends queued writes until `window` of them are in flight. During a long outage, refuses them instead.
     pub fn send(&mut self, window: usize, view: &PartitionView, context: &mut PartitionContext, now: Now) {
-        let Some(route) = context.source(self.shard).route(now) else {
+        let Some(route) = self.route(context, now) else {
             let source = context.source(self.shard);
             if source.outage(now) > LONG_OUTAGE || source.is_lost() {
                 for write in self.queue.drain(..) {
@@ -91,6 +91,11 @@ impl WriteQueue {
             let Some(write) = self.queue.pop_front() else { break };
             self.send_or_hold(write, route, view, context, now);
         }
+    }
+
+    /// A write's reply must carry a signed token, so a follower that has no key yet has no route either.
+    fn route(&self, context: &PartitionContext, now: Now) -> Option<Route> {
+        context.source(self.shard).route(now).filter(|_| !context.shared.token_keys.is_empty())
     }
 
     fn send_or_hold(
@@ -203,7 +208,7 @@ impl WriteQueue {
             late.extend(queue.extract_if(.., |write| too_late(write)));
             self.queue = queue.into();
         }
-        let route = context.source(self.shard).route(now);
+        let route = self.route(context, now);
         let is_routed = route.is_some_and(|route| self.in_flight.values().all(|(taken, _)| *taken == route));
         for write in late {
             let error = if is_routed { too_busy(self.shard) } else { no_primary(self.shard, view, context) };

@@ -85,6 +85,9 @@ impl Leader {
             // The dispatcher never passes these messages to a worker.
             Message::Ping
             | Message::Epoch(_)
+            | Message::TokenKeys(_)
+            | Message::ClockRequest { .. }
+            | Message::ClockReading { .. }
             | Message::ClusterConfig(_)
             | Message::Followers(_)
             | Message::Heartbeat { .. }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
+use liana_model::token_keys::TokenKeys;
 use liana_model::{Millis, NodeId, ShardId};
 use liana_protocol::peer::raft::SharedHeartbeat;
 use liana_protocol::peer::{ConnectionEvent, Message, Multiplexer};
@@ -22,8 +23,14 @@ pub struct Dispatcher {
 
 impl Dispatcher {
     /// Creates the dispatcher of the node `me`. `topology` is the cluster config with which the workers have opened.
-    pub fn new(me: NodeId, topology: Arc<Topology>, assignment: WorkerAssignment) -> Dispatcher {
-        Dispatcher { mux: Multiplexer::new(topology, assignment.workers()), me, assignment }
+    /// The caller fills `token_keys` from its disk, and saves those that the dispatcher adds.
+    pub fn new(
+        me: NodeId,
+        topology: Arc<Topology>,
+        assignment: WorkerAssignment,
+        token_keys: Arc<TokenKeys>,
+    ) -> Dispatcher {
+        Dispatcher { mux: Multiplexer::new(me, topology, assignment.workers(), token_keys), me, assignment }
     }
 
     /// Turns an event on the connection to `peer` into inputs for the workers that it concerns.
@@ -115,6 +122,9 @@ impl Dispatcher {
             | Message::HeartbeatRequest { .. }
             | Message::SharedHeartbeat(_)
             | Message::Epoch(_)
+            | Message::TokenKeys(_)
+            | Message::ClockRequest { .. }
+            | Message::ClockReading { .. }
             | Message::ClusterConfig(_)
             | Message::Followers(_)
             | Message::Heartbeat { .. }
@@ -140,7 +150,8 @@ mod tests {
     /// Returns a dispatcher that is connected to a follower, and the connections of a worker that knows so.
     fn connected() -> (Dispatcher, Connections) {
         let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap());
-        let mut dispatcher = Dispatcher::new(0, topology, WorkerAssignment::from_table(&[0, 1]));
+        let mut dispatcher =
+            Dispatcher::new(0, topology, WorkerAssignment::from_table(&[0, 1]), Arc::default());
         let mut connections = Connections::new(2);
         dispatcher.handle(FOLLOWER, ConnectionEvent::Up);
         connections.set_connected(FOLLOWER, true);

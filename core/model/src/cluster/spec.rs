@@ -15,7 +15,7 @@ const SHARDS_FOR_GROWTH: usize = 256;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ClusterSpec {
-    /// A random name that keeps this cluster's nodes, disks and tokens apart from any other's.
+    /// A random name that keeps this cluster's nodes and disks apart from any other's.
     pub id: String,
     /// The format that the nodes write and speak. Only `liana upgrade finalize` should change it.
     #[serde(default)]

@@ -82,7 +82,7 @@ impl Topology {
         &self.spec
     }
 
-    /// A hash of the cluster's id. It is mixed into checksums, so that one cluster refuses another's tokens.
+    /// A hash of the cluster's id. It is no secret.
     pub fn salt(&self) -> u64 {
         self.salt
     }

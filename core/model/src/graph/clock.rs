@@ -14,7 +14,8 @@ pub type Millis = u64;
 pub struct Now {
     /// The monotonic clock, which every timeout uses. Its readings mean nothing on another node.
     pub steady: Millis,
-    /// The Unix time in microseconds. It may be wrong, and may jump either way.
+    /// The Unix time in microseconds. The driver [corrects](ClockBounds::correct) it where it can, but it may still be
+    /// wrong, and may jump either way.
     pub wall_us: u64,
 }
 
@@ -25,13 +26,50 @@ impl Now {
     }
 }
 
+/// What a majority of the cluster's clocks say that the Unix time is, as two offsets from this node's steady clock.
+///
+/// A jump of the node's wall clock does not move its steady clock, so the bounds expose the jump at once.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockBounds {
+    /// The earliest that the Unix time, in microseconds, can have been when the steady clock read 0.
+    pub earliest_us: u64,
+    /// The latest that it can have been.
+    pub latest_us: u64,
+}
+
+impl ClockBounds {
+    /// The bounds of a node that has heard from too few others.
+    pub const NONE: ClockBounds = ClockBounds { earliest_us: 0, latest_us: u64::MAX };
+    /// A wall clock that is further out of bounds than this is *wrong*. Smaller errors do no lasting harm.
+    pub const TOLERANCE: Millis = 500;
+
+    /// Replaces the reading of a wrong wall clock by the nearest time that is within the bounds.
+    #[inline]
+    pub fn correct(self, own: Now) -> Now {
+        let nearest = self.nearest_to(own);
+        let is_wrong = nearest.abs_diff(own.wall_us) > Self::TOLERANCE * 1000;
+        if is_wrong { Now { wall_us: nearest, ..own } } else { own }
+    }
+
+    /// By how many milliseconds the wall clock is at least ahead. It is negative if the clock is behind.
+    pub fn offset_ms(self, own: Now) -> i64 {
+        (own.wall_us / 1000) as i64 - (self.nearest_to(own) / 1000) as i64
+    }
+
+    #[inline]
+    fn nearest_to(self, own: Now) -> u64 {
+        let elapsed = own.steady * 1000;
+        own.wall_us.max(self.earliest_us.saturating_add(elapsed)).min(self.latest_us.saturating_add(elapsed))
+    }
+}
+
 /// How far a replica or a cache has applied a shard's log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
     /// Every write up to this version has been applied.
     pub version: Version,
     /// The Unix time at which the last entry was proposed, or the idle shard was last confirmed to be current. It is
-    /// separate from the version, because one bad clock can push the version far ahead for good.
+    /// separate from the version, because bad clocks can push the version far ahead for good.
     pub wall_us: u64,
     /// The steady time that the shard's primaries have seen pass. It does not count the time during a failover, and
     /// never runs fast, so it can prove that at least some duration has gone by.

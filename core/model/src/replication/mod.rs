@@ -9,6 +9,7 @@ pub mod recovery;
 pub mod scan;
 pub mod subscriptions;
 pub mod token;
+pub mod token_keys;
 
 mod outbox;
 mod write_routing;

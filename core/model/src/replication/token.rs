@@ -23,21 +23,21 @@
 //! ```
 //!
 //! A floor is at least as high as each entry that it replaces, so a read may wait longer, but never misses a write. It
-//! is nearly free, because versions are close to the time, so healthy copies passed an old version long ago. But the
-//! floor may come from a shard whose clock ran ahead, and another shard's watermark need not reach it soon. The
-//! follower then commits a [barrier](crate::command::Command::Barrier), which covers every acknowledged write whatever
-//! the clocks say.
+//! is nearly free, because versions are close to the time, so healthy copies passed an old version long ago. But a
+//! session that writes to many shards at once has a recent floor, which an idle shard has not reached. The floor may also
+//! come from a shard whose clock ran ahead. The follower then commits a [barrier](crate::command::Command::Barrier),
+//! which covers every acknowledged write whatever the clocks say.
 //!
 //! # The text
 //!
-//! A token's text is `base64url(checksum, entries)`. The checksum is salted with the cluster's id, so a garbled or
-//! foreign token is refused, and does not make a read wait for a version that will never come. Clients merge tokens by
-//! joining them with dots.
+//! A token's text is `base64url(signature, entries)`. Tokens live in cookies, where users can edit them, so they are
+//! signed with the cluster's [secret key](crate::token_keys). A garbled, forged or foreign token is refused, and does
+//! not make a read wait for a version that will never come. Clients merge tokens by joining them with dots.
 
 use base64_simd::{AsOut, URL_SAFE_NO_PAD};
 use smallvec::SmallVec;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::token_keys::{Signature, TokenKey, TokenKeys};
 use crate::cluster::Topology;
 use crate::{RegionId, ShardId, Version};
 
@@ -50,7 +50,7 @@ const MAX_EXACT: usize = 24;
 /// homes are not compared: another home's clock may be minutes ahead, and a fresh write that became a floor would send
 /// its reads to another region.
 const FOLD_AFTER_US: u64 = 60_000_000;
-const CHECKSUM_BYTES: usize = 6;
+const SIGNATURE_BYTES: usize = size_of::<Signature>();
 const ENTRY_BYTES: usize = 10;
 /// Added to a region's number to make the key of its floor. Shards are numbered far below it.
 const FLOOR: u16 = 0x8000;
@@ -58,12 +58,15 @@ const FLOOR: u16 = 0x8000;
 /// Why a token was refused. The messages are shown to clients.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidToken {
-    /// The text is malformed, or its checksum is wrong.
+    /// The text is malformed, or its signature is wrong.
     #[error("the session token is garbled, or is another cluster's")]
     Garbled,
     /// Too many tokens were joined.
     #[error("joined session tokens take at most 16 KiB; pass them to a write to get a short one")]
     TooLong,
+    /// The follower has just started, or reaches no leader, so it cannot check any signature yet.
+    #[error("this follower has not reached a leader yet, so it cannot check session tokens; try again")]
+    NoKey,
 }
 
 /// A parsed token. The default token covers no write.
@@ -75,30 +78,35 @@ pub struct Token {
 
 impl Token {
     /// Parses one token, or merges several that are joined with dots.
-    pub fn parse(text: &[u8], topology: &Topology) -> Result<Token, InvalidToken> {
+    pub fn parse(text: &[u8], keys: &TokenKeys) -> Result<Token, InvalidToken> {
         if text.len() > MAX_JOINED {
             return Err(InvalidToken::TooLong);
         }
         let mut token = Token::default();
         // Nearly every token is a single one, and searching it for dots would cost as much as decoding it.
-        if token.merge_text(text, topology).is_some() {
+        if text.is_empty() || token.merge_text(text, keys).is_some() {
             return Ok(token);
         }
+        if keys.is_empty() {
+            return Err(InvalidToken::NoKey);
+        }
         for part in text.split(|&byte| byte == b'.').filter(|part| !part.is_empty()) {
-            token.merge_text(part, topology).ok_or(InvalidToken::Garbled)?;
+            token.merge_text(part, keys).ok_or(InvalidToken::Garbled)?;
         }
         Ok(token)
     }
 
     /// Merges one token's text into this token. Returns `None` if the text is invalid.
-    fn merge_text(&mut self, part: &[u8], topology: &Topology) -> Option<()> {
+    fn merge_text(&mut self, part: &[u8], keys: &TokenKeys) -> Option<()> {
         let mut buffer = [0; MAX_TEXT / 4 * 3];
         if part.len() > MAX_TEXT {
             return None;
         }
-        let (sum, body) = URL_SAFE_NO_PAD.decode(part, buffer[..].as_out()).ok()?.split_first_chunk()?;
+        let (signature, body) =
+            URL_SAFE_NO_PAD.decode(part, buffer[..].as_out()).ok()?.split_first_chunk()?;
         let (entries, []) = body.as_chunks::<ENTRY_BYTES>() else { return None };
-        if *sum != checksum(body, topology) {
+        // Signatures are compared as numbers, which takes the same time wherever they differ.
+        if !keys.iter().any(|key| u64::from_le_bytes(key.sign(body)) == u64::from_le_bytes(*signature)) {
             return None;
         }
         self.entries.reserve(entries.len());
@@ -130,16 +138,21 @@ impl Token {
         self.version_at(FLOOR + u16::from(home))
     }
 
-    /// Folds the old entries, and returns the token's text.
-    pub fn encode(mut self, topology: &Topology) -> String {
+    /// The highest of the token's floors, or 0.
+    pub fn highest_floor(&self) -> Version {
+        self.entries.iter().filter(|entry| entry.0 >= FLOOR).map(|entry| entry.1).max().unwrap_or(0)
+    }
+
+    /// Folds the old entries, and returns the token's text, signed with the key.
+    pub fn encode(&mut self, topology: &Topology, key: &TokenKey) -> String {
         self.fold(topology);
-        let mut bytes = vec![0; CHECKSUM_BYTES];
-        for (key, version) in self.entries {
+        let mut bytes = vec![0; SIGNATURE_BYTES];
+        for (key, version) in &self.entries {
             bytes.extend_from_slice(&key.to_le_bytes());
             bytes.extend_from_slice(&version.to_le_bytes());
         }
-        let sum = checksum(&bytes[CHECKSUM_BYTES..], topology);
-        bytes[..CHECKSUM_BYTES].copy_from_slice(&sum);
+        let signature = key.sign(&bytes[SIGNATURE_BYTES..]);
+        bytes[..SIGNATURE_BYTES].copy_from_slice(&signature);
         URL_SAFE_NO_PAD.encode_to_string(bytes)
     }
 
@@ -179,11 +192,6 @@ impl Token {
     }
 }
 
-fn checksum(body: &[u8], topology: &Topology) -> [u8; CHECKSUM_BYTES] {
-    let [sum @ .., _, _] = xxh3_64_with_seed(body, topology.salt()).to_le_bytes();
-    sum
-}
-
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -196,13 +204,35 @@ mod tests {
         Topology::new(ClusterSpec { id: id.into(), shards: 4096, ..spec }).unwrap()
     }
 
-    #[test]
-    fn another_clusters_token_is_refused() {
+    const KEY: &TokenKey = &TokenKey::FOR_TESTS;
+
+    fn parse(text: &str) -> Result<Token, InvalidToken> {
+        Token::parse(text.as_bytes(), &TokenKeys::from_iter([*KEY]))
+    }
+
+    fn signed_by(key: &TokenKey) -> String {
         let mut token = Token::default();
         token.cover(3, 70);
-        let text = token.encode(&cluster("ours"));
-        assert_eq!(Token::parse(text.as_bytes(), &cluster("ours")).unwrap().exact(3), 70);
-        assert_eq!(Token::parse(text.as_bytes(), &cluster("theirs")), Err(InvalidToken::Garbled));
+        token.encode(&cluster("ours"), key)
+    }
+
+    #[test]
+    fn a_token_is_refused_unless_one_of_the_clusters_keys_has_signed_it() {
+        let other = TokenKey { created_us: 1, secret: [8; 16] };
+        assert_eq!(parse(&signed_by(KEY)).unwrap().exact(3), 70);
+        assert_eq!(parse(&signed_by(&other)), Err(InvalidToken::Garbled));
+
+        let both = TokenKeys::from_iter([other, *KEY, other]);
+        let joined = format!("{}.{}", signed_by(KEY), signed_by(&other));
+        assert_eq!(Token::parse(joined.as_bytes(), &both).unwrap().exact(3), 70);
+        assert_eq!((both.iter().count(), both.newest()), (2, Some(&other)));
+    }
+
+    #[test]
+    fn a_follower_without_a_key_can_judge_only_the_empty_token() {
+        let none = TokenKeys::default();
+        assert_eq!(Token::parse(signed_by(KEY).as_bytes(), &none), Err(InvalidToken::NoKey));
+        assert_eq!(Token::parse(b"", &none), Ok(Token::default()));
     }
 
     #[test]
@@ -212,7 +242,7 @@ mod tests {
         let homed = |home| (0..4096).filter(move |&shard| topology.first_home(shard) == home);
         homed(0).take(3).for_each(|shard| token.cover(shard, 5 * FOLD_AFTER_US));
         homed(1).take(3).for_each(|shard| token.cover(shard, 7));
-        assert_eq!(Token::parse(token.encode(topology).as_bytes(), topology).unwrap().floor(1), 0);
+        assert_eq!(parse(&token.encode(topology, KEY)).unwrap().floor(1), 0);
     }
 
     proptest! {
@@ -224,12 +254,12 @@ mod tests {
     let topology = cluster("ours");
     let mut text = String::new();
                 for &(shard, version) in &writes {
-                    let mut token = Token::parse(text.as_bytes(), &topology).unwrap();
+                    let mut token = parse(&text).unwrap();
                     token.cover(shard, version);
-                    text = token.encode(&topology);
+                    text = token.encode(&topology, KEY);
                     prop_assert!(text.len() <= 1024);
                 }
-                let token = Token::parse(text.as_bytes(), &topology).unwrap();
+                let token = parse(&text).unwrap();
                 for (shard, version) in writes {
                     prop_assert!(token.exact(shard).max(token.floor(topology.first_home(shard))) >= version);
                 }

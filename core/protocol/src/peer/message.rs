@@ -13,8 +13,8 @@
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage` |
 //!
-//! Leaders send each other `Group`, `SharedHeartbeat`, `Propose` and `Outcome`. Any node may send `Ping`, `Epoch` and
-//! `ClusterConfig`.
+//! Leaders send each other `Group`, `SharedHeartbeat`, `Propose` and `Outcome`. They send `TokenKeys` to every
+//! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
 
 use bytes::Bytes;
 use liana_model::command::{Command, Outcome};
@@ -23,6 +23,7 @@ use liana_model::history::ShardPosition;
 use liana_model::query::Query;
 use liana_model::scan::{Page, Scan, ScanError};
 use liana_model::subscriptions::{Subscription, Subscriptions};
+use liana_model::token_keys::TokenKey;
 use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
@@ -201,6 +202,29 @@ pub enum Message {
         /// The page, or `None` if the replica is too busy, or may not answer reads yet.
         page: Option<FeedPage>,
     },
+
+    /// A leader's keys for signing tokens. They are sent first on each connection, and again whenever they change.
+    TokenKeys(Vec<TokenKey>),
+
+    /// A node asks a peer for the time.
+    ClockRequest {
+        /// A timestamp from the sender's steady clock, which the reply echoes.
+        stamp: Millis,
+    },
+    /// The reply to a `ClockRequest`.
+    ClockReading {
+        /// The request's stamp.
+        stamp: Millis,
+        /// The sender's Unix time, in microseconds.
+        wall_us: u64,
+    },
+}
+
+impl Message {
+    /// Whether the message is sent on every open connection, and so does not show that the connection is needed.
+    pub fn is_periodic(&self) -> bool {
+        matches!(self, Message::Ping | Message::ClockRequest { .. } | Message::ClockReading { .. })
+    }
 }
 
 /// A second request for an item that the follower's source has been slow to supply.

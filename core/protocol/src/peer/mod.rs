@@ -10,6 +10,7 @@
 //!  worker --> Connections --+--> Multiplexer --> Connections --> sockets, or the simulator's network
 //! ```
 
+mod clock_exchange;
 mod codec;
 mod connections;
 mod gossip;

@@ -2,14 +2,17 @@
 //!
 //! Every worker is told of every connection that comes up or goes down, and has a [`Connections`] of its own. Both sides
 //! count those events, so whatever a slow worker wrote for an earlier connection is [dropped](Connections::forward).
-//! Only the multiplexer gossips. Each tier has a dispatcher, which decides which worker a message concerns.
+//! The multiplexer itself handles what concerns the whole node: cluster configs, the keys that sign tokens, and clocks.
+//! Each tier has a dispatcher, which decides which worker any other message concerns.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use liana_model::NodeId;
-use liana_model::cluster::Topology;
+use liana_model::cluster::{Role, Topology};
+use liana_model::token_keys::TokenKeys;
+use liana_model::{ClockBounds, Millis, NodeId, Now};
 
+use super::clock_exchange::ClockExchange;
 use super::connections::{ConnectionEvent, Connections, Outgoing};
 use super::gossip::Gossip;
 use super::message::Message;
@@ -34,14 +37,68 @@ pub struct Multiplexer<Input> {
     congested: BTreeSet<NodeId>,
     /// The inputs that each worker has yet to be given.
     inputs: Vec<Vec<Input>>,
+    me: NodeId,
+    token_keys: Arc<TokenKeys>,
+    /// How many of the keys the connected peers have been sent.
+    keys_announced: usize,
+    clocks: ClockExchange,
 }
 
 impl<Input: From<ConnectionInput>> Multiplexer<Input> {
-    /// Creates a multiplexer for workers that have opened with the cluster config `topology`.
-    pub fn new(topology: Arc<Topology>, workers: usize) -> Self {
+    /// Creates the multiplexer of the node `me`, whose workers have opened with the cluster config `topology`. It adds
+    /// the keys that it learns to `token_keys`.
+    pub fn new(me: NodeId, topology: Arc<Topology>, workers: usize, token_keys: Arc<TokenKeys>) -> Self {
         let connections = Connections::new(topology.nodes().len());
         let inputs = (0..workers).map(|_| Vec::new()).collect();
-        Multiplexer { topology, connections, gossip: Gossip::default(), congested: BTreeSet::new(), inputs }
+        Multiplexer {
+            topology,
+            connections,
+            gossip: Gossip::default(),
+            congested: BTreeSet::new(),
+            inputs,
+            me,
+            token_keys,
+            keys_announced: 0,
+            clocks: ClockExchange::new(me),
+        }
+    }
+
+    /// The bounds by which the driver must [correct](ClockBounds::correct) every time that it gives to the logic.
+    pub fn clock_bounds(&self) -> ClockBounds {
+        self.clocks.bounds()
+    }
+
+    /// Announces new keys, and compares clocks. The driver must call it in every iteration, after it has handled the
+    /// connections' events. `read_clocks` must return a new, uncorrected reading, since the iteration may have been
+    /// paused after `steady` was read. Returns whether the clock bounds may have changed.
+    #[inline]
+    pub fn exchange(&mut self, steady: Millis, read_clocks: impl FnOnce() -> Now) -> bool {
+        self.announce_new_keys();
+        let is_due = self.clocks.is_due(steady);
+        if is_due {
+            self.clocks.run(read_clocks(), &self.topology, &mut self.connections);
+        }
+        is_due
+    }
+
+    #[inline]
+    fn announce_new_keys(&mut self) {
+        let keys = self.token_keys.iter().count();
+        if keys > self.keys_announced {
+            self.keys_announced = keys;
+            (0..self.topology.nodes().len() as NodeId).for_each(|peer| self.send_keys(peer));
+        }
+    }
+
+    /// The keys go out before anything else, so a node that has been sent any data has the keys too.
+    fn send_keys(&mut self, peer: NodeId) {
+        if self.is_leader(self.me) && self.connections.is_up(peer) && !self.token_keys.is_empty() {
+            self.connections.send(peer, &Message::TokenKeys(self.token_keys.iter().copied().collect()));
+        }
+    }
+
+    fn is_leader(&self, node: NodeId) -> bool {
+        self.topology.node(node).role == Role::Leader
     }
 
     /// The buffers from which the driver sends.
@@ -87,14 +144,23 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
     pub fn connection_changed(&mut self, peer: NodeId, up: bool) {
         self.connections.set_connected(peer, up);
         self.congested.remove(&peer);
+        self.send_keys(peer);
+        self.clocks.connection_changed(peer, up);
         self.gossip.connection_changed(peer, &self.topology, &mut self.connections);
         self.tell_all(|| {
             ConnectionInput::Connection(peer, if up { ConnectionEvent::Up } else { ConnectionEvent::Down })
         });
     }
 
-    /// Handles a message about cluster configs, and ignores any other.
+    /// Handles a message about cluster configs, keys or clocks, and ignores any other.
     pub fn handle_gossip(&mut self, from: NodeId, message: &Message) {
+        self.clocks.receive(from, message);
+        if let Message::TokenKeys(keys) = message
+            && self.is_leader(from)
+        {
+            keys.iter().for_each(|&key| self.token_keys.insert(key));
+            self.announce_new_keys();
+        }
         if let Some(next) = self.gossip.handle(from, message, &self.topology, &mut self.connections) {
             self.adopt(Arc::new(next));
         }

@@ -4,7 +4,8 @@ use bytes::Bytes;
 use liana_model::catalog::{Catalog, LinkType};
 use liana_model::cluster::Topology;
 use liana_model::query::MAX_LIMIT;
-use liana_model::token::Token;
+use liana_model::token::{InvalidToken, Token};
+use liana_model::token_keys::TokenKeys;
 use liana_model::{MAX_NUMBER, name};
 
 use super::decimal;
@@ -23,6 +24,7 @@ pub struct Arguments<'a, 'w> {
     pub words: &'a [&'w [u8]],
     pub catalog: &'a Catalog,
     pub topology: &'a Topology,
+    pub token_keys: &'a TokenKeys,
 }
 
 /// A word in upper case, to match on. A word that is longer than any keyword becomes empty, and so matches none.
@@ -108,7 +110,10 @@ impl<'w> Arguments<'_, 'w> {
     }
 
     pub fn token(&mut self) -> Parsed<Token> {
-        Token::parse(self.word("the token")?, self.topology).map_err(|error| invalid(error.to_string()))
+        Token::parse(self.word("the token")?, self.token_keys).map_err(|error| match error {
+            InvalidToken::NoKey => ParseError::NoTokenKey,
+            _ => invalid(error.to_string()),
+        })
     }
 }
 

@@ -164,6 +164,7 @@ mod tests {
                 &[name.as_bytes()],
                 &Catalog::default(),
                 &topology,
+                &Default::default(),
                 &mut ReadRequest::default(),
             ) {
                 Err(ParseError::Invalid(error)) => {

@@ -49,6 +49,8 @@ pub enum ParseError {
     Invalid(Error),
     /// This link type is not in the follower's copy of the catalog. That is an error only if the copy is fresh enough.
     UndefinedType(String),
+    /// The command has a token, and the follower has yet to learn the key with which to check it.
+    NoTokenKey,
 }
 
 impl Code {

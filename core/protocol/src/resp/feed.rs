@@ -175,8 +175,12 @@ mod tests {
     fn parsed(command: &str) -> Option<FeedRequest> {
         let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
         let words: Vec<_> = command.split(' ').map(str::as_bytes).collect();
-        let mut arguments =
-            Arguments { words: &words[1..], catalog: &Catalog::default(), topology: &topology };
+        let mut arguments = Arguments {
+            words: &words[1..],
+            catalog: &Catalog::default(),
+            topology: &topology,
+            token_keys: &Default::default(),
+        };
         parse(words[0], &mut arguments).ok().flatten()
     }
 

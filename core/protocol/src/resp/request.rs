@@ -4,6 +4,7 @@ use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
 use liana_model::token::Token;
+use liana_model::token_keys::TokenKeys;
 use liana_model::{Id, ShardId};
 
 use super::access::{Access, Login};
@@ -86,9 +87,10 @@ impl<'w> Request<'w> {
         words: &[&'w [u8]],
         catalog: &Catalog,
         topology: &Topology,
+        token_keys: &TokenKeys,
         read: &mut ReadRequest,
     ) -> Result<Request<'w>, ParseError> {
-        let mut arguments = Arguments { words, catalog, topology };
+        let mut arguments = Arguments { words, catalog, topology, token_keys };
         let name = arguments.word("the command")?;
         let keyword = Keyword::new(name);
         if let Some(kind) = ReadKind::of_command(keyword.as_bytes()) {

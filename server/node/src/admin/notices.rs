@@ -1,4 +1,4 @@
-//! Logs what the node needs an operator to do: bootstrap the cluster, or recover lost shards.
+//! Logs what the node needs an operator to do: bootstrap the cluster, recover lost shards, or set the clock.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,9 +25,13 @@ enum Need {
 /// give the exact command, and need not mention voters.
 pub async fn log_needed_actions(metrics: Arc<Metrics>, standalone_address: Option<String>) {
     let (mut announced, mut previous) = (Need::Nothing, Need::Nothing);
+    let mut clock_error = None;
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let Some((role, report)) = metrics.reports.latest().next() else { continue };
+        if std::mem::replace(&mut clock_error, report.clock_error()) != report.clock_error() {
+            announce_clock(&report);
+        }
         let need = need_of(role, &report, standalone_address.is_some());
         // A report may be older than the last order, so a need counts once two reports in a row show it.
         if need == previous && need != announced {
@@ -36,6 +40,16 @@ pub async fn log_needed_actions(metrics: Arc<Metrics>, standalone_address: Optio
         }
         previous = need;
     }
+}
+
+fn announce_clock(report: &Report) {
+    let Some(direction) = report.clock_error() else {
+        return tracing::info!("this machine's clock agrees with the other nodes' clocks again");
+    };
+    let seconds = report.clock_offset_ms.abs() as f64 / 1e3;
+    tracing::warn!(
+        "this machine's clock is {seconds:.1} s {direction} the other nodes' clocks, so the node uses their time; check NTP"
+    );
 }
 
 fn need_of(role: Role, report: &Report, is_standalone: bool) -> Need {

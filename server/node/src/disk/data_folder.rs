@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::identity::{self, Identity};
 use super::scratch::ScratchFolder;
 use super::synced_position::{self, SyncedPosition};
+use super::token_keys;
 
 pub(super) const STORE: &str = "store";
 /// The name of a repaired store, for the moment before it replaces the original.
@@ -212,10 +213,14 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
             WRITE_PROBE,
             LOST_AND_FOUND,
         ];
-        let ours =
-            files.iter().chain(&identity::FILES).chain(&synced_position::FILES).any(|ours| *ours == name)
-                || name.starts_with(DAMAGED_PREFIX)
-                || ScratchFolder::is_name(&name);
+        let ours = files
+            .iter()
+            .chain(&identity::FILES)
+            .chain(&synced_position::FILES)
+            .chain(&token_keys::FILES)
+            .any(|ours| *ours == name)
+            || name.starts_with(DAMAGED_PREFIX)
+            || ScratchFolder::is_name(&name);
         ensure!(ours, "{shown} is not a Liana data folder, and is not empty; choose another --data");
     }
     Ok(())

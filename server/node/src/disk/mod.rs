@@ -5,6 +5,7 @@
 //!   identity.toml, identity-copy.toml   the folder's node, cluster and format           identity
 //!   shape.toml                          the newest cluster config that the node knows   data_folder
 //!   synced-1, synced-2                  how far the store has been synced               synced_position
+//!   token-keys-1, token-keys-2          the secret keys that sign session tokens        token_keys
 //!   compacted                           when the last full compaction began             rocks::full_compaction
 //!   store/                              RocksDB, with all of a leader's replicas        rocks
 //!   store.next/                         a repaired store, just before it is swapped in  rocks::recovery
@@ -22,10 +23,12 @@ mod reader_pool;
 mod rocks;
 mod scratch;
 mod synced_position;
+mod token_keys;
 mod write_queue;
 
 pub use data_folder::DataFolder;
 pub use reader_count::reader_count;
 pub use reader_pool::ReaderPool;
 pub use rocks::{FullCompaction, RocksEngine, Scrub};
+pub use token_keys::TokenKeyFiles;
 pub use write_queue::WriteQueue;

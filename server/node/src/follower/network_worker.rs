@@ -19,7 +19,7 @@ use super::scheduler::EventLoop;
 use super::timeouts::FULL_QUEUE_POLL_INTERVAL;
 use super::worker::Worker;
 use super::{FollowerNode, NETWORK_WORKER};
-use crate::clock::Ticker;
+use crate::clock::{self, Ticker};
 use crate::context::NodeContext;
 use crate::metrics::REPORT_INTERVAL;
 use crate::net::{Mesh, Ports};
@@ -82,6 +82,10 @@ impl<'a> EventLoop<'a> for NetworkWorker<'a> {
     fn finish_iteration(&mut self, is_tick: bool) {
         let now = self.worker.thread_state.now;
         self.dispatch();
+        // A process that has both tiers has one clock, which its leader corrects.
+        if self.dispatcher.mux.exchange(now.steady, clock::uncorrected) && !self.context.is_standalone {
+            clock::set_bounds(self.dispatcher.mux.clock_bounds());
+        }
         self.worker.work(is_tick);
         self.send(now);
         if is_tick {

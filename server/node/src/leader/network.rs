@@ -57,6 +57,9 @@ impl<'a> Network<'a> {
             self.report();
         }
         self.dispatch();
+        if self.dispatcher.mux.exchange(now.steady, clock::uncorrected) {
+            clock::set_bounds(self.dispatcher.mux.clock_bounds());
+        }
         let worker_timeout = self.deliver_inputs(is_tick, workers)?;
         self.send(workers, now);
         let network_timeout = if may_read || self.dispatcher.mux.has_inputs() {

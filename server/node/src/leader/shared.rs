@@ -7,6 +7,7 @@ use std::thread::Scope;
 use crossbeam_utils::sync::Parker;
 use liana_leader::{Leader, Settings};
 use liana_model::cluster::Topology;
+use liana_model::token_keys::TokenKeys;
 use liana_store::WorkerAssignment;
 use liana_store::engine::DiskError;
 use mio::{Poll, Token, Waker};
@@ -44,6 +45,8 @@ pub struct LeaderNode<'a> {
     pub leaders: Vec<Mutex<Leader>>,
     pub write_queues: Vec<Arc<WriteQueue>>,
     pub mailboxes: Vec<Mailbox>,
+    /// The network thread learns these from peers, and the supervisor saves them.
+    pub token_keys: Arc<TokenKeys>,
     network_waker: Arc<Waker>,
     /// The memory for all workers' item caches together, before the store borrows any of it.
     cache_bytes: usize,
@@ -90,6 +93,7 @@ impl<'a> LeaderNode<'a> {
             leaders,
             write_queues,
             mailboxes,
+            token_keys: Arc::default(),
             network_waker,
             cache_bytes: settings.cache_bytes,
             outcome: OnceLock::new(),

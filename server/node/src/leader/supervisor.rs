@@ -10,13 +10,13 @@ use liana_leader::Stats;
 use liana_model::cluster::Role;
 use liana_model::history::HistoryId;
 use liana_model::{Millis, Now};
-use liana_store::TICK;
+use liana_store::{Replica, TICK};
 
 use super::disk_queues::{DiskSenders, MaintenanceTask};
 use super::orders::OrderHandler;
 use super::shared::{Failure, LeaderNode};
 use crate::clock::{self, Ticker};
-use crate::disk::DataFolder;
+use crate::disk::{DataFolder, TokenKeyFiles};
 use crate::metrics::REPORT_INTERVAL;
 
 /// How often a read-only leader tests whether its disk accepts writes again.
@@ -25,6 +25,7 @@ const DISK_PROBE_INTERVAL: Millis = 3000;
 pub struct Supervisor<'a> {
     node: &'a LeaderNode<'a>,
     folder: &'a DataFolder,
+    key_files: TokenKeyFiles,
     disk: DiskSenders,
     is_stopping: bool,
     report_ticker: Ticker,
@@ -33,10 +34,16 @@ pub struct Supervisor<'a> {
 }
 
 impl<'a> Supervisor<'a> {
-    pub fn new(node: &'a LeaderNode, folder: &'a DataFolder, disk: DiskSenders) -> Self {
+    pub fn new(
+        node: &'a LeaderNode,
+        folder: &'a DataFolder,
+        key_files: TokenKeyFiles,
+        disk: DiskSenders,
+    ) -> Self {
         Supervisor {
             node,
             folder,
+            key_files,
             disk,
             is_stopping: false,
             report_ticker: Ticker::new(REPORT_INTERVAL),
@@ -52,6 +59,7 @@ impl<'a> Supervisor<'a> {
         disk_probe.fires(clock::now());
         while self.node.is_running() {
             self.update_lifecycle();
+            self.maintain_token_keys();
             self.report(clock::now());
             if read_only && disk_probe.fires(clock::now()) && self.folder.accepts_writes() {
                 tracing::info!("the disk works again");
@@ -62,6 +70,28 @@ impl<'a> Supervisor<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Saves the keys that peers have sent, or creates the cluster's first key. The catalog's primary has heard from a
+    /// majority of its voters, so if it knows no key, there is none. A disk that fails is tried again at the next call.
+    fn maintain_token_keys(&mut self) {
+        let keys = &self.node.token_keys;
+        if !keys.is_empty() {
+            _ = self.key_files.save(keys);
+        } else if (self.node.context.is_standalone || self.has_catalog_primary())
+            && self.key_files.create_key(keys, clock::now()).is_ok()
+        {
+            tracing::info!("created the key that signs session tokens");
+            self.node.wake_network();
+        }
+    }
+
+    fn has_catalog_primary(&self) -> bool {
+        let catalog = self.node.context.topology.catalog_shard();
+        self.node
+            .leaders
+            .iter()
+            .any(|leader| leader.lock().store().replica(catalog).is_some_and(Replica::is_primary))
     }
 
     /// Begins the handover of primaries if the node is leaving, and tells the main thread how far that has got.

@@ -9,7 +9,7 @@ use liana_model::cluster::{Role, Topology};
 use liana_model::format::Formats;
 use liana_model::{Millis, NodeId};
 use liana_protocol::peer::Connections;
-use prometheus::{GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry};
+use prometheus::{Gauge, GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry};
 
 use super::{lock, register};
 use crate::clock;
@@ -21,6 +21,7 @@ pub struct LatestReports {
     /// The last report of each tier, by the name of its role, with the time at which it was published.
     reports: Mutex<BTreeMap<&'static str, (Millis, Report)>>,
     lag: GaugeVec,
+    clock_offset: Gauge,
     degraded_shards: IntGaugeVec,
     sent: IntCounterVec,
 }
@@ -36,6 +37,13 @@ impl LatestReports {
         LatestReports {
             reports: Mutex::default(),
             lag: register(registry, GaugeVec::new(lag, &["tier", "home"])),
+            clock_offset: register(
+                registry,
+                Gauge::new(
+                    "liana_clock_offset_seconds",
+                    "How far this machine's clock is at least ahead of most other nodes' clocks, or behind if negative",
+                ),
+            ),
             degraded_shards: register(registry, IntGaugeVec::new(degraded_shards, &["reason"])),
             sent: register(registry, IntCounterVec::new(sent, &["to_region"])),
         }
@@ -61,6 +69,7 @@ impl LatestReports {
             shards: topology.shards().len(),
             format: topology.format(),
             known_formats: Formats::KNOWN,
+            clock_offset_ms: clock::offset_ms(),
             ..report
         };
         lock(&self.reports).insert(node.role.as_str(), (clock::now().steady, report));
@@ -77,6 +86,7 @@ impl LatestReports {
     /// Sets the gauges from the reports. The lag includes the age of an overdue report, so that it goes on rising
     /// while an event loop is stuck.
     pub fn refresh(&self) {
+        self.clock_offset.set(clock::offset_ms() as f64 / 1e3);
         self.lag.reset();
         for (role, report) in self.latest() {
             let stalled = report.age_ms.saturating_sub(REPORT_INTERVAL);

@@ -57,6 +57,7 @@ pub fn run(
     standalone: Option<StandaloneAddresses>,
 ) -> Result<()> {
     let roles: Vec<_> = tiers.iter().map(|tier| topology.node(tier.node).role).collect();
+    liana_model::seed_hash_tables(rand::random());
     descriptors::raise_file_limit();
     memory::choose_page_size(roles == [Role::Follower], options.memory);
     options.threads = options.threads.min(descriptors::max_threads());

@@ -13,7 +13,7 @@ use liana_store::{Reader, Replica, Store};
 
 use super::items::Value;
 use super::model::Model;
-use crate::time::Micros;
+use crate::time::{EPOCH, Micros, YEAR};
 use crate::violation::{Checked, Promise, check, violated};
 
 /// An entry of a true history: its term, the shard's version and nonce after it, and when it was first
@@ -165,6 +165,14 @@ impl ReplicaChecker {
             };
             let nonce = entry.as_ref().map_or(log[log.len() - 1].nonce, |entry| entry.nonce);
             if let Some(entry) = entry {
+                // A sole voter, which every recovery begins with, may have nobody to outvote its clock.
+                let has_had_sole_voter =
+                    !self.former.is_empty() || model.topology.group(shard).voters.len() == 1;
+                check!(
+                    entry.wall_us < EPOCH + now + YEAR / 2 || has_had_sole_voter,
+                    Promise::OneWrongClock,
+                    "entry {index} of shard {shard} has the time of the one clock that is a year ahead"
+                );
                 model.apply(shard, entry, now)?;
             }
             log.push(CommittedEntry {

@@ -29,6 +29,8 @@ pub enum Fault {
     Congestion,
     PacketLoss,
     ClockJump,
+    /// One node's clock jumps a year ahead. It is the same node throughout a run, so the others can outvote it.
+    ClockYearAhead,
     /// A primary is paused and replaced. It then resumes among voters whose disks have gone back to before
     /// its successor's election, so that they know of no later term.
     StalePrimary,
@@ -91,6 +93,10 @@ impl Injection {
                 victims
                     .for_each(|node| world.set_clock(node, random.in_range(..2 * most) as i64 - most as i64));
             }
+            Fault::ClockYearAhead => {
+                self.victims.truncate(1);
+                self.victims.iter_mut().for_each(|node| *node = world.put_one_clock_a_year_ahead(*node));
+            }
             Fault::StalePrimary => {
                 self.victims = isolate_stale_primary(rollbacks, scenario)?;
                 self.others = scenario.cluster.world.others(&self.victims);
@@ -120,10 +126,10 @@ impl Injection {
             }
             Fault::Congestion => victims.for_each(|node| world.congest(node, None)),
             Fault::PacketLoss => world.set_network_conditions(NetworkConditions::default()),
-            Fault::ClockJump if scenario.random.one_in(2) => {
+            Fault::ClockJump | Fault::ClockYearAhead if scenario.random.one_in(2) => {
                 victims.for_each(|node| world.set_clock(node, 0))
             }
-            Fault::ClockJump | Fault::BrokenConnections | Fault::PauseAll => {}
+            Fault::ClockJump | Fault::ClockYearAhead | Fault::BrokenConnections | Fault::PauseAll => {}
         }
         Ok(())
     }

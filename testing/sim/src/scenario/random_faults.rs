@@ -26,6 +26,7 @@ pub const NON_DESTRUCTIVE_FAULTS: &[Fault] = &[
 const FAULTS: &[Fault] = &[
     Kill, PowerCut, TotalPowerCut, OldDisk, OldDisk, EmptyDisk, FullDisk, SlowDisk, SlowNode, Pause, PauseAll,
     Partition, Partition, Partition, OneWayPartition, BrokenConnections, Congestion, PacketLoss, ClockJump, StalePrimary,
+    ClockYearAhead,
 ];
 /// How long [`FaultSchedule::await_transition`] waits.
 const TRANSITION_WAIT: Micros = 2 * SECOND;

@@ -86,6 +86,13 @@ impl World {
         self.skew_range = (self.skew_range.0.min(skew), self.skew_range.1.max(skew));
     }
 
+    /// Puts a clock a year ahead, and returns its node. That is the node of the run's first call.
+    pub fn put_one_clock_a_year_ahead(&mut self, node: NodeId) -> NodeId {
+        let node = *self.node_with_bad_clock.get_or_insert(node);
+        self.set_clock(node, crate::time::YEAR as i64);
+        node
+    }
+
     /// Copies the synced contents of the node's disk, as a volume snapshot would.
     pub fn back_up(&self, node: NodeId) -> MemoryEngine {
         self.machine(node).disk.after_power_cut()

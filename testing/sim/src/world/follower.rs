@@ -104,7 +104,7 @@ impl FollowerProcess {
     pub fn iterate(
         &mut self,
         is_tick: bool,
-        now: Now,
+        (now, uncorrected): (Now, Now),
         transport: &mut Transport,
         environment: &mut Environment,
     ) -> bool {
@@ -114,6 +114,7 @@ impl FollowerProcess {
             transport.tick(self.dispatcher.mux.connections(), environment);
         }
         transport.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
+        self.dispatcher.mux.exchange(now.steady, || uncorrected);
         self.update_views(is_tick, now);
         let jobs = std::mem::take(&mut self.jobs_in_transit);
         for answer in std::mem::take(&mut self.answers_in_transit) {

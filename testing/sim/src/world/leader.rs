@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use liana_leader::{Dispatcher, Input, Leader, Output, ReadResults, Settings};
 use liana_model::cluster::Topology;
+use liana_model::token_keys::TokenKey;
 use liana_model::{NodeId, Now, ShardId};
 use liana_store::engine::{MemoryEngine, Result};
 use liana_store::{Replica, Store, WorkerAssignment};
@@ -76,7 +77,9 @@ impl LeaderProcess {
                 settings,
             )?));
         }
-        let dispatcher = Dispatcher::new(me, workers[0].leader.topology().clone(), assignment);
+        // The server keeps the keys in files of its own, outside the store.
+        let token_keys = Arc::new([TokenKey::FOR_TESTS].into_iter().collect());
+        let dispatcher = Dispatcher::new(me, workers[0].leader.topology().clone(), assignment, token_keys);
         Ok(LeaderProcess { dispatcher, workers, syncing: false, random })
     }
 
@@ -103,7 +106,7 @@ impl LeaderProcess {
     pub fn iterate(
         &mut self,
         is_tick: bool,
-        now: Now,
+        (now, uncorrected): (Now, Now),
         transport: &mut Transport,
         disk: &MemoryEngine,
         environment: &mut Environment,
@@ -113,6 +116,7 @@ impl LeaderProcess {
             transport.tick(self.dispatcher.mux.connections(), environment);
         }
         transport.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
+        self.dispatcher.mux.exchange(now.steady, || uncorrected);
         let mut work = self.run_workers(is_tick, now)?;
         work.extend(self.begin_sync(disk));
         transport.send(self.dispatcher.mux.connections(), environment);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use liana_leader::Leader;
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::Formats;
-use liana_model::{NodeId, Now};
+use liana_model::{ClockBounds, NodeId, Now};
 use liana_store::StartMode;
 use liana_store::engine::{DiskError, MemoryEngine};
 
@@ -14,11 +14,9 @@ use super::follower::FollowerProcess;
 use super::leader::LeaderProcess;
 use super::setup::{Latencies, Setup};
 use super::transport::Transport;
-use crate::time::{MS, Micros};
+use crate::time::{EPOCH, MS, Micros};
 use crate::violation::{Checked, Promise, violated};
 
-/// The true wall time at which every run starts.
-const EPOCH: Micros = 1_800_000_000_000_000;
 /// How soon a leader with deferred work runs another iteration, if no event wakes it.
 const DEFERRED_WORK_DELAY: Micros = 5 * MS;
 
@@ -95,7 +93,17 @@ impl Machine {
         })
     }
 
+    /// The clocks as the process's logic sees them, corrected by what it knows of its peers' clocks.
     pub fn clocks(&self, now: Micros) -> Now {
+        let bounds = match &self.process {
+            Some(Process::Leader(process)) => process.dispatcher.mux.clock_bounds(),
+            Some(Process::Follower(process)) => process.dispatcher.mux.clock_bounds(),
+            None => ClockBounds::NONE,
+        };
+        bounds.correct(self.uncorrected_clocks(now))
+    }
+
+    fn uncorrected_clocks(&self, now: Micros) -> Now {
         Now { steady: (now - self.started_at) / MS, wall_us: (EPOCH + now).saturating_add_signed(self.skew) }
     }
 
@@ -197,6 +205,7 @@ impl Machine {
             return Ok(false);
         }
         let now = self.clocks(environment.now());
+        let own = self.uncorrected_clocks(environment.now());
         let Some(process) = &mut self.process else { return Ok(false) };
         let is_tick = std::mem::take(&mut self.tick_due);
         let (tick_period, is_busy) = match process {
@@ -207,10 +216,10 @@ impl Machine {
             }
             Process::Follower(process) => {
                 self.config_file = process.dispatcher.mux.topology().clone();
-                (liana_follower::TICK, process.iterate(is_tick, now, &mut self.transport, environment))
+                (liana_follower::TICK, process.iterate(is_tick, (now, own), &mut self.transport, environment))
             }
             Process::Leader(process) => {
-                match process.iterate(is_tick, now, &mut self.transport, &self.disk, environment) {
+                match process.iterate(is_tick, (now, own), &mut self.transport, &self.disk, environment) {
                     Ok(work) => {
                         let is_busy = process.is_busy();
                         let has_deferred_work = process.leaders().any(Leader::has_deferred_work);

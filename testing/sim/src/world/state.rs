@@ -33,6 +33,8 @@ pub struct World {
     pub(super) skew_range: (i64, i64),
     /// The newest format that an operator has asked for.
     pub(super) allowed_format: Format,
+    /// The only node whose clock may be a year ahead.
+    pub(super) node_with_bad_clock: Option<NodeId>,
     /// A hash of every packet's bytes and time of arrival. Two runs that differ at all differ in this hash.
     pub fingerprint: u64,
     /// How many iterations the nodes have run.
@@ -51,6 +53,7 @@ impl World {
             fewest_voters: vec![usize::MAX; topology.shards().len()],
             skew_range: (0, 0),
             allowed_format: topology.format(),
+            node_with_bad_clock: None,
             fingerprint: 0,
             iterations: 0,
         };

@@ -178,7 +178,7 @@ fn a_follower_exposes_voters_that_have_all_gone_back_to_old_disks() -> Checked {
 fn a_follower_exposes_old_disks_even_if_the_lost_writes_were_made_with_fast_clocks() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     let old_disks = back_up(&cluster, &VOTERS);
-    VOTERS.into_iter().for_each(|node| cluster.world.set_clock(node, 600 * SECOND as i64));
+    set_all_clocks(&mut cluster, 600 * SECOND as i64)?;
     for _ in 0..3 {
         cluster.world.kill(HOME.leader);
         cluster.run_for(5 * SECOND)?;
@@ -187,7 +187,7 @@ fn a_follower_exposes_old_disks_even_if_the_lost_writes_were_made_with_fast_cloc
     }
     save(&mut cluster, HOME.follower, put(id, "lost"))?;
 
-    VOTERS.into_iter().for_each(|node| cluster.world.set_clock(node, 0));
+    set_all_clocks(&mut cluster, 0)?;
     restore_old_disks(&mut cluster, old_disks)?;
     assert_refuses(&mut cluster, id)
 }

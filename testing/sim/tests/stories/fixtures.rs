@@ -6,7 +6,7 @@ use liana_model::command::{ObjectEdit, Operation};
 use liana_model::{Id, Key, NodeId, ShardId};
 use liana_sim::clients::{Options, Read, Reply};
 use liana_sim::world::Setup;
-use liana_sim::{Checked, Cluster, MS, Micros, Operator};
+use liana_sim::{Checked, Cluster, EPOCH, MS, Micros, Operator, SECOND};
 
 #[derive(Clone, Copy)]
 pub struct Region {
@@ -75,5 +75,14 @@ pub fn reconfigure(cluster: &mut Cluster, edits: &[Edit], time: Micros) -> Check
         operator.act(cluster)?;
         cluster.run_for(10 * MS)?;
     }
+    Ok(())
+}
+
+/// Puts every clock this many microseconds ahead, and waits until no node corrects its clock any more.
+pub fn set_all_clocks(cluster: &mut Cluster, skew: i64) -> Checked {
+    cluster.world.nodes().into_iter().for_each(|node| cluster.world.set_clock(node, skew));
+    cluster.run_for(11 * SECOND)?;
+    let expected = (EPOCH + cluster.world.now()).saturating_add_signed(skew);
+    assert!(cluster.world.nodes().into_iter().all(|node| cluster.world.clocks(node).wall_us == expected));
     Ok(())
 }

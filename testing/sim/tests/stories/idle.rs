@@ -74,3 +74,26 @@ fn a_primary_that_is_paused_during_a_heartbeat_round_does_not_take_the_late_resp
     assert_eq!(data_or_error(cluster.read(HOME.follower, get_recent(id, 2000))?), "UNAVAILABLE");
     Ok(())
 }
+
+/// A token has room for 24 shards, so the other shards must pass its floor.
+#[test]
+fn idle_shards_pass_a_recent_floor_before_any_read_asks_for_it() -> Checked {
+    let mut setup = three_regions();
+    setup.spec.shards = 36;
+    let mut cluster = Cluster::ready(setup)?;
+    let ids: Vec<_> =
+        (0..36).map(|shard| cluster.ids_on(shard).next().expect("ids do not run out")).collect();
+    for &id in &ids[3..] {
+        let write = cluster.model.registry.register(put(id, "new"), false).expect("the write is new");
+        cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(0)))?;
+    }
+    cluster.run_for(2 * SECOND)?;
+
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&FAR.nodes());
+    for id in ids {
+        let with_token = Read { options: Options { session: Some(0), ..Options::default() }, ..get(id) };
+        assert_eq!(cluster.read(FAR.follower, with_token)?.code(), None);
+    }
+    Ok(())
+}

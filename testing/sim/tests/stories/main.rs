@@ -6,6 +6,7 @@
 
 mod blocks;
 mod caches;
+mod clocks;
 mod damage;
 mod damage_fixtures;
 mod disks;

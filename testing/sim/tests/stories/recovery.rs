@@ -54,11 +54,11 @@ fn a_token_for_a_lost_write_works_even_if_a_fast_clock_gave_its_version() -> Che
     let (mut cluster, id) = start_cluster(single_server())?;
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
     let old_disk = cluster.world.back_up(HOME.leader);
-    cluster.world.set_clock(HOME.leader, 600 * SECOND as i64);
+    set_all_clocks(&mut cluster, 600 * SECOND as i64)?;
     let write = cluster.model.registry.register(put(id, "lost"), false).expect("the write is new");
     cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(0)))?;
 
-    cluster.world.set_clock(HOME.leader, 0);
+    set_all_clocks(&mut cluster, 0)?;
     cluster.world.lose_writes(HOME.leader, old_disk);
     cluster.world.start(HOME.leader)?;
     restart_followers(&mut cluster)?;
@@ -170,7 +170,7 @@ fn new_versions_are_above_the_surviving_items_even_if_only_those_items_remember_
     let old_version = cluster.model.items.latest(Key::object(id)).version;
     let progress = rows(&cluster, HOME.leader, SHARD, Space::Graph).remove(0);
 
-    cluster.world.set_clock(HOME.leader, -600 * SECOND as i64);
+    set_all_clocks(&mut cluster, -600 * SECOND as i64)?;
     flip_bit(&mut cluster, HOME.leader, Space::Graph, &progress);
     restart_followers(&mut cluster)?;
     assert_refuses(&mut cluster, id)?;

@@ -26,7 +26,7 @@ use crate::monitoring::{Activity, Status};
 use crate::overload::MissWait;
 use crate::partition::Input;
 use crate::partition::report::status_of_shards;
-use crate::reads::{FreshnessQueue, Misses, Scans};
+use crate::reads::{FreshnessQueue, Misses, RecentFloors, Scans};
 use crate::shared::{Gauge, PartitionView, Shared, Usage};
 use crate::subscriptions::Unsubscriber;
 use crate::writes::Writes;
@@ -39,6 +39,7 @@ pub struct PartitionState {
     freshness_queues: Vec<FreshnessQueue>,
     /// The shards whose freshness queues the next flush must check.
     shards_to_check: BTreeSet<ShardId>,
+    recent_floors: RecentFloors,
     misses: Misses,
     large_hits: LargeHits,
     /// Queued reads that have passed their deadline, and have not been failed yet.
@@ -73,6 +74,7 @@ impl PartitionState {
             auditor: Auditor::new(nonce, now),
             freshness_queues,
             shards_to_check: BTreeSet::new(),
+            recent_floors: RecentFloors::default(),
             misses: Misses::default(),
             large_hits: LargeHits::default(),
             overdue: VecDeque::new(),
@@ -174,6 +176,7 @@ impl PartitionState {
             self.freshness_queues[usize::from(shard)].expire(&mut self.context, now);
         }
         self.fetch_catalog(view);
+        self.recent_floors.tick(view, &mut self.context, now);
         self.review_queued(view, now);
         self.misses.tick(view, &mut self.context, now);
         self.writes.tick(view, &mut self.context, now);

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use super::*;
 use crate::owners::SlotOwners;
 use crate::token::Token;
+use crate::token_keys::{TokenKey, TokenKeys};
 
 fn standalone() -> Topology {
     let mut spec = ClusterSpec::uniform(1, 1, 1, Survive::Nothing);
@@ -85,8 +86,10 @@ fn a_token_that_was_folded_before_the_regions_changed_covers_the_same_writes_aft
     let mut token = Token::default();
     (0..20).for_each(|shard| token.cover(shard, u64::from(shard + 1) * 100_000_000));
     let (retired, _) = carry_out(&five_regions(), &[Edit::RetireRegion(0)]);
-    let text = Token::parse(token.encode(&standalone()).as_bytes(), &retired).unwrap().encode(&retired);
-    let token = Token::parse(text.as_bytes(), &retired).unwrap();
+    let key = &TokenKey::FOR_TESTS;
+    let keys = &TokenKeys::from_iter([*key]);
+    let text = Token::parse(token.encode(&standalone(), key).as_bytes(), keys).unwrap().encode(&retired, key);
+    let token = Token::parse(text.as_bytes(), keys).unwrap();
     let covered = |shard| token.exact(shard).max(token.floor(retired.first_home(shard)));
     assert!((0..20).all(|shard| covered(shard) >= u64::from(shard + 1) * 100_000_000));
 }

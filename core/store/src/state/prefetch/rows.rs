@@ -5,8 +5,8 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 
 use bytes::Bytes;
-use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+use liana_model::SeededState;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slab::Slab;
@@ -47,7 +47,7 @@ impl Row {
 }
 
 fn hash_of(key: &RawKey) -> u64 {
-    FixedState::default().hash_one(&key[..])
+    SeededState::default().hash_one(&key[..])
 }
 
 impl RowCache {

@@ -6,7 +6,7 @@ use std::io;
 use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::buffer::discard;
-use liana_protocol::peer::{self, ConnectionEvent, Connections, Hello, Message};
+use liana_protocol::peer::{self, ConnectionEvent, Connections, Hello};
 
 use crate::net::socket::Socket;
 use crate::pacing::Pacer;
@@ -72,7 +72,7 @@ impl Connection {
         let Some(peer) = self.established_peer() else { return Ok(()) };
         let mut rest = &self.input[..];
         while let Some(message) = peer::decode(&mut rest).map_err(io::Error::other)? {
-            if !matches!(message, Message::Ping) {
+            if !message.is_periodic() {
                 self.used_at = now.steady;
             }
             events.push((peer, ConnectionEvent::Message(message)));

@@ -66,29 +66,36 @@ impl Identity {
         })
     }
 
-    /// Durably records the format in both files, unless they record a newer one.
+    /// Durably records the format in both files, unless they record a newer one. If both are damaged, the next start
+    /// writes them again, and takes the format from the store.
     pub fn raise_format(folder: &Path, format: Format) -> io::Result<()> {
         let _guard = lock(&RAISING_FORMAT);
-        let found =
-            Identity::read(folder).ok_or_else(|| io::Error::other("both identity files are damaged"))?;
-        if format > found.format {
-            tracing::info!(%format, "the data folder has a new format, so older releases will refuse it");
-        }
-        let raised = found.clone().with_format(format.max(found.format));
-        FILES.into_iter().try_for_each(|name| raised.save_as(folder, name))
+        let Some(older) = Identity::read(folder).filter(|found| found.format < format) else { return Ok(()) };
+        let raised = older.with_format(format);
+        FILES.into_iter().try_for_each(|name| raised.save_as(folder, name))?;
+        tracing::info!(%format, "the data folder has a new format, so older releases will refuse it");
+        Ok(())
     }
 
-    /// Writes one of the files durably, unless it already has this identity.
+    /// Writes one of the files durably, unless it already has this identity. An existing file is overwritten in place,
+    /// which takes one sync and no free space.
     pub fn save_as(&self, folder: &Path, name: &str) -> io::Result<()> {
-        if Identity::read_file(&folder.join(name)).as_ref() == Some(self) {
+        let path = folder.join(name);
+        let present = Identity::read_file(&path);
+        if present.as_ref() == Some(self) {
             return Ok(());
         }
-        let mut file = File::create(folder.join(name))?;
-        file.write_all(toml::to_string(self).map_err(io::Error::other)?.as_bytes())?;
+        let text = toml::to_string(self).map_err(io::Error::other)?;
+        let mut file = File::options().write(true).create(true).truncate(false).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.set_len(text.len() as u64)?;
         file.sync_all()?;
-        File::open(folder)?.sync_all()?;
-        // The folder itself may be new.
-        File::open(folder.join(".."))?.sync_all()
+        if present.is_none() {
+            // The file may be new, and so may the folder itself.
+            File::open(folder)?.sync_all()?;
+            File::open(folder.join(".."))?.sync_all()?;
+        }
+        Ok(())
     }
 
     /// Fails unless this identity, which was found in the folder, is the node's own.

@@ -157,7 +157,17 @@ pub(crate) struct WriteJob {
     /// The connection has few bytes of unanswered writes, so this write may use the memory that is reserved
     /// for such connections.
     pub has_few_pending_writes: bool,
+    /// The write spent most of the time in which it could be sent waiting for its connection's earlier writes.
+    pub has_waited_long: bool,
     pub deadline: Millis,
+}
+
+impl WriteJob {
+    /// The refusal of a write whose time was used up by its connection's earlier writes.
+    pub fn waited_too_long() -> Error {
+        Code::Unavailable
+            .because("the write waited too long for this connection's earlier writes to the same items")
+    }
 }
 
 /// A write that a partition has accepted, and has not yet answered.

@@ -267,6 +267,7 @@ mod tests {
             inverse_shard: None,
             block_shards,
             has_few_pending_writes: true,
+            has_waited_long: false,
             deadline: 0,
         };
         order.admit(job).is_some()

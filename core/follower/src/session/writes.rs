@@ -58,6 +58,7 @@ impl Session {
             block_shards,
             chain: reply_id,
             has_few_pending_writes: self.output.unanswered_writes() <= FEW_PENDING_BYTES,
+            has_waited_long: false,
             deadline: self.arrived_at + WRITE_TIMEOUT,
         };
         if let Some(job) = self.block_order.admit(job) {
@@ -74,17 +75,18 @@ impl Session {
         thread: &mut ThreadState,
     ) {
         let mut released = VecDeque::from(self.fill_write_reply(reply_id, reply, trace, thread));
-        while let Some(job) = released.pop_front() {
-            if job.deadline > thread.now.steady + TIME_TO_COMMIT {
+        while let Some(mut job) = released.pop_front() {
+            let time_to_send = job.deadline.saturating_sub(thread.now.steady + TIME_TO_COMMIT);
+            if time_to_send > 0 {
+                job.has_waited_long = time_to_send < (WRITE_TIMEOUT - TIME_TO_COMMIT) / 2;
                 thread.jobs.push(PartitionJob(JobKind::Write(job)));
                 continue;
             }
             // A partition would refuse this write only on its next tick, so a long chain of them would be answered late.
-            let reason = "the write waited too long for this connection's earlier writes to the same items";
             thread.activity.wrote(0, Some(Code::Unavailable));
             let mut trace = Trace { shard: Some(job.shard), ..Trace::default() };
             trace.waits.enter(Stage::WriteQueue, 0);
-            let reply = error_reply(&Code::Unavailable.because(reason));
+            let reply = error_reply(&WriteJob::waited_too_long());
             released.extend(self.fill_write_reply(job.reply_id, reply, &trace, thread));
         }
         self.release_blocked_reads(thread);

@@ -13,7 +13,7 @@ use liana_protocol::resp::{Code, Error};
 use super::order::WriteOrder;
 use super::throttle::Throttle;
 use crate::context::PartitionContext;
-use crate::job::{CommittedBlock, PendingWrite};
+use crate::job::{CommittedBlock, PendingWrite, WriteJob};
 use crate::shared::{PartitionView, RouteStatus};
 use crate::source::{Outage, Route};
 use crate::timeouts::{LONG_OUTAGE, TIME_TO_COMMIT};
@@ -211,7 +211,14 @@ impl WriteQueue {
         let route = self.route(context, now);
         let is_routed = route.is_some_and(|route| self.in_flight.values().all(|(taken, _)| *taken == route));
         for write in late {
-            let error = if is_routed { too_busy(self.shard) } else { no_primary(self.shard, view, context) };
+            let error = if !is_routed {
+                no_primary(self.shard, view, context)
+            } else if write.write.has_waited_long {
+                // The shard has had too little time for the refusal to show that it is overloaded.
+                WriteJob::waited_too_long()
+            } else {
+                too_busy(self.shard)
+            };
             write.fail(&error, context);
         }
     }

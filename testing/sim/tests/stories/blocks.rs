@@ -111,3 +111,27 @@ fn a_pipeline_of_blocks_with_one_coordinator_takes_about_as_long_as_one_block() 
     assert!(cluster.world.now() - began < SECOND && cluster.clients.counts.failed == 0);
     Ok(())
 }
+
+/// Each block has another coordinator than the one before, so it waits for that block's answer. One of them is released
+/// with little time left, and then meets a handover.
+#[test]
+fn a_block_that_used_up_its_time_behind_others_does_not_call_its_shard_overloaded() -> Checked {
+    for delay in (2000..2800).step_by(100) {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        let [home, near, _] = ids_in_each_region(&cluster);
+        let client = cluster.connect(FAR.follower);
+        let mut commands = Vec::new();
+        for (number, ids) in (0..20).zip([[home, near], [near, home]].into_iter().cycle()) {
+            let write = cluster.model.registry.register(block(ids.map(|id| put(id, number))), false).unwrap();
+            let command = cluster.send_write(client, write, None);
+            commands.push(cluster.keep_reply(command));
+        }
+        cluster.run_for(delay * MS)?;
+        cluster.world.begin_shutdown(HOME.leader);
+        cluster.world.begin_shutdown(NEAR.leader);
+        for command in commands {
+            assert_ne!(cluster.reply(command)?.code(), Some("OVERLOADED"), "after {delay} ms");
+        }
+    }
+    Ok(())
+}

@@ -121,9 +121,14 @@ fn read_whole_feed(db: &mut Client) -> redis::RedisResult<()> {
 /// Damages the disk of one voter of three, after the log has been truncated. In the end that voter alone
 /// must be able to answer for every write, and its log file must contain `expected`.
 fn a_voter_is_rebuilt_by_snapshot(expected: &str, damage: impl Fn(&DevCluster, &Path)) {
+    a_voter_is_rebuilt(true, expected, damage);
+}
+
+fn a_voter_is_rebuilt(has_feed: bool, expected: &str, damage: impl Fn(&DevCluster, &Path)) {
     let env = TestEnv::new();
     let mut writes = RecordedWrites::default();
-    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --shards 1");
+    let environment: &[_] = if has_feed { &[] } else { &[("LIANA_FEED_SIZE", "0")] };
+    let dev = DevCluster::start_with(&env, &["a"], 0, "--followers 1 --shards 1", environment);
     let mut db = dev.client("a");
     let victim = "a-leader-1";
     let megabyte = "x".repeat(1 << 20);
@@ -144,7 +149,8 @@ fn a_voter_is_rebuilt_by_snapshot(expected: &str, damage: impl Fn(&DevCluster, &
             dev.fault(action);
         }
         let mut db = dev.client("a");
-        let has_everything = writes.verify(&mut db).is_ok() && read_whole_feed(&mut db).is_ok();
+        let has_everything =
+            writes.verify(&mut db).is_ok() && (!has_feed || read_whole_feed(&mut db).is_ok());
         dev.fault("resume a");
         has_everything
     };
@@ -192,12 +198,21 @@ fn damage_in_the_middle_of_the_write_ahead_log_is_noticed_and_rebuilt() {
     a_voter_is_rebuilt_by_snapshot("the store is damaged", |_, data| corrupt(data, "log"));
 }
 
+/// The restart moves the voter's writes from its write-ahead log into a table.
+fn restart_and_corrupt_tables(dev: &DevCluster, data: &Path) {
+    dev.fault("start a-leader-1");
+    dev.await_ready("a-leader-1");
+    dev.fault("kill a-leader-1");
+    corrupt(data, "sst");
+}
+
+/// With no feed, the damage is among the objects, and a read of an object must find it.
 #[test]
 fn damage_in_a_table_is_noticed_and_rebuilt() {
-    a_voter_is_rebuilt_by_snapshot("the store is damaged", |dev, data| {
-        dev.fault("start a-leader-1");
-        dev.await_ready("a-leader-1");
-        dev.fault("kill a-leader-1");
-        corrupt(data, "sst");
-    });
+    a_voter_is_rebuilt(false, "the store is damaged", restart_and_corrupt_tables);
+}
+
+#[test]
+fn damage_in_a_table_that_holds_a_feed_is_noticed_and_rebuilt() {
+    a_voter_is_rebuilt(true, "the store is damaged", restart_and_corrupt_tables);
 }

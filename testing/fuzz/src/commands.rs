@@ -196,8 +196,12 @@ pub fn forged_token(random: &mut SmallRng) -> Token {
     token
 }
 
-/// Drops, swaps, repeats or replaces words, or mutates the bytes of one word.
+/// Drops, swaps, repeats or replaces words, or mutates the bytes of one word. It may leave no word at all.
 pub fn mutate_command(random: &mut SmallRng, words: &mut Words, topology: &Topology) {
+    if words.is_empty() || random.random_ratio(1, 50) {
+        words.clear();
+        return;
+    }
     let at = random.random_range(0..words.len());
     let other = random.random_range(0..words.len());
     match random.random_range(0..6) {
@@ -207,10 +211,6 @@ pub fn mutate_command(random: &mut SmallRng, words: &mut Words, topology: &Topol
         3 => words.insert(at, words[other].clone()),
         4 => _ = words.splice(at..=at, command(random, GRAPH_COMMANDS, topology).into_iter().skip(1)),
         _ => mutate_bytes(random, &mut words[at]),
-    }
-    // An empty array is not a command, and gets no reply.
-    if words.is_empty() {
-        words.push(Vec::new());
     }
 }
 

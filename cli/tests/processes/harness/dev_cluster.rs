@@ -25,6 +25,17 @@ impl<'a> DevCluster<'a> {
     /// Starts, or resumes, regions that are all `rtt_ms` apart, and waits until they are ready.
     #[track_caller]
     pub fn start(env: &'a TestEnv, regions: &[&str], rtt_ms: u32, flags: &str) -> DevCluster<'a> {
+        Self::start_with(env, regions, rtt_ms, flags, &[])
+    }
+
+    /// Like [`DevCluster::start`], with environment variables that every node inherits.
+    pub fn start_with(
+        env: &'a TestEnv,
+        regions: &[&str],
+        rtt_ms: u32,
+        flags: &str,
+        environment: &[(&str, &str)],
+    ) -> DevCluster<'a> {
         let row = |a| regions.iter().map(|b| if a == b { 0 } else { rtt_ms }).collect::<Vec<_>>();
         fs::write(env.path("rtt.json"), format!("{:?}", regions.iter().map(row).collect::<Vec<_>>()))
             .unwrap();
@@ -32,7 +43,7 @@ impl<'a> DevCluster<'a> {
         let port = env.port;
         let regions = regions.join(",");
         let command = format!("dev --dir {dir} --port {port} --regions {regions} --rtt rtt.json {flags}");
-        let process = env.spawn(&command).await_ready();
+        let process = env.spawn_with(&command, environment).await_ready();
         let cluster = toml::from_str(&fs::read_to_string(env.path(dir).join("cluster.toml")).unwrap());
         DevCluster { process, cluster: cluster.unwrap(), env }
     }

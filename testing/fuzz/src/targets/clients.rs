@@ -1,5 +1,5 @@
 //! Sends mutated commands through a session, a follower and a leader. Every command must get one well-formed
-//! reply.
+//! reply. An empty array is not a command, and must get none.
 
 use liana_follower::SessionConfig;
 use liana_model::cluster::Survive;
@@ -7,7 +7,7 @@ use liana_protocol::resp::{Access, User, Users};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
-use crate::commands::{GRAPH_COMMANDS, OTHER_COMMANDS, block, command, frame, mutate_command};
+use crate::commands::{GRAPH_COMMANDS, OTHER_COMMANDS, Words, block, command, frame, mutate_command};
 use crate::harness::Harness;
 use crate::mutation::{mutate_bytes, pick};
 use crate::runner::Round;
@@ -24,29 +24,33 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
         // Send some well-framed commands, and then perhaps a badly framed one, which may end the connection.
         let well_framed = random.random_range(0..12);
         let mut sent = 0;
+        let mut feed_reads = 0;
         while sent < well_framed && !round.is_over() {
             let is_block = random.random_ratio(1, 6) && !harness.session.is_unauthenticated();
-            let (bytes, commands) = if is_block {
+            let commands = if is_block {
                 mutated_block(random, &harness)
             } else {
-                (mutated_command(random, &harness), 1)
+                vec![mutated_command(random, &harness)]
             };
+            let bytes: Vec<u8> = commands.iter().flat_map(frame).collect();
             let is_last = harness.session.is_unauthenticated() && bytes.len() > UNAUTHENTICATED_LIMIT;
             round.input(|| send_input(random, &mut harness, &bytes));
-            sent += commands;
+            feed_reads += count_feed_reads(&bytes);
+            sent += commands.iter().filter(|words| !words.is_empty()).count();
             if is_last {
                 break;
             }
         }
         let broken = random.random() && !round.is_over();
         if broken {
-            let mut bytes = mutated_command(random, &harness);
+            let mut bytes = frame(&mutated_command(random, &harness));
             // As a connection's first command, it loses its framing altogether and so is read as inline commands.
             bytes.retain(|&byte| well_framed != 0 || !b"*$\r".contains(&byte));
             (0..random.random_range(1..4)).for_each(|_| mutate_bytes(random, &mut bytes));
             round.input(|| send_input(random, &mut harness, &bytes));
+            feed_reads += count_feed_reads(&bytes);
         }
-        let replies = disconnect(&mut harness);
+        let replies = disconnect(&mut harness, feed_reads);
         assert!(replies == sent || (broken && replies > sent), "{sent} commands got {replies} replies");
         harness.reconnect(if random.random_ratio(1, 5) {
             with_passwords()
@@ -63,21 +67,21 @@ fn with_passwords() -> SessionConfig {
     SessionConfig { users: Some(Users { all }), ..SessionConfig::default() }
 }
 
-fn mutated_command(random: &mut SmallRng, harness: &Harness) -> Vec<u8> {
+fn mutated_command(random: &mut SmallRng, harness: &Harness) -> Words {
     let templates = pick(random, &[GRAPH_COMMANDS, GRAPH_COMMANDS, GRAPH_COMMANDS, OTHER_COMMANDS]);
     let mut words = command(random, templates, &harness.topology);
     (0..pick(random, &[0, 0, 1, 1, 3])).for_each(|_| mutate_command(random, &mut words, &harness.topology));
-    frame(&words)
+    words
 }
 
-/// Returns a block, in which one command may be mutated, and the number of its commands.
-fn mutated_block(random: &mut SmallRng, harness: &Harness) -> (Vec<u8>, usize) {
+/// Returns a block, in which one command may be mutated.
+fn mutated_block(random: &mut SmallRng, harness: &Harness) -> Vec<Words> {
     let mut commands = block(random, &harness.topology);
     if random.random_ratio(1, 3) {
         let at = random.random_range(0..commands.len());
         mutate_command(random, &mut commands[at], &harness.topology);
     }
-    (commands.iter().flat_map(frame).collect(), commands.len())
+    commands
 }
 
 /// Sends the bytes in two pieces. Returns false if they were answered at once with `ERR`.
@@ -89,8 +93,15 @@ fn send_input(random: &mut SmallRng, harness: &mut Harness, bytes: &[u8]) -> boo
     !harness.replies[before..].starts_with(b"-ERR")
 }
 
+/// An upper bound on the `XREAD` and `XRANGE` commands in the input, whatever its framing.
+fn count_feed_reads(bytes: &[u8]) -> usize {
+    let count =
+        |name: &[u8]| bytes.windows(name.len()).filter(|word| word.eq_ignore_ascii_case(name)).count();
+    count(b"XREAD") + count(b"XRANGE")
+}
+
 /// Ends the client's input, and returns how many replies it got. Each reply must be well formed.
-fn disconnect(harness: &mut Harness) -> usize {
+fn disconnect(harness: &mut Harness, mut feed_reads: usize) -> usize {
     harness.session.end_input();
     for _ in 0..TICKS_TO_ANSWER {
         if !harness.session.is_finished() {
@@ -105,20 +116,26 @@ fn disconnect(harness: &mut Harness) -> usize {
         if !rest.starts_with(b">") {
             count += 1;
         }
-        rest = after_reply(rest).unwrap_or_else(|| panic!("a malformed reply: {}", rest.escape_ascii()));
+        rest = after_reply(rest, &mut feed_reads)
+            .unwrap_or_else(|| panic!("a malformed reply: {}", rest.escape_ascii()));
     }
     count
 }
 
 /// Returns the bytes after the first reply, or `None` if that reply is malformed. This is stricter than the
-/// product's decoder, which accepts any push and a carriage return inside a line.
-fn after_reply(bytes: &[u8]) -> Option<&[u8]> {
+/// product's decoder, which accepts any push and a carriage return inside a line. As in Redis, only
+/// `XREAD` and `XRANGE` may answer with a null array, so each of those uses up one of `feed_reads`.
+fn after_reply<'a>(bytes: &'a [u8], feed_reads: &mut usize) -> Option<&'a [u8]> {
     let end = bytes.iter().position(|byte| b"\r\n".contains(byte))?;
     let line = str::from_utf8(&bytes[..end]).ok()?;
     let rest = bytes[end..].strip_prefix(b"\r\n")?;
-    let after = |count: usize| (0..count).try_fold(rest, |rest, _| after_reply(rest));
+    if line == "*-1" {
+        *feed_reads = feed_reads.checked_sub(1)?;
+        return Some(rest);
+    }
+    let mut after = |count: usize| (0..count).try_fold(rest, |rest, _| after_reply(rest, feed_reads));
     match line.split_at_checked(1)? {
-        ("+" | "-", _) | ("_", "") | ("$" | "*", "-1") => Some(rest),
+        ("+" | "-", _) | ("_", "") | ("$", "-1") => Some(rest),
         (":", number) => number.parse::<i64>().ok().map(|_| rest),
         ("$", length) => rest.get(length.parse().ok()?..)?.strip_prefix(b"\r\n"),
         ("*", items) => after(items.parse().ok()?),

@@ -159,10 +159,14 @@ impl Clients {
         model.registry.writes[id].sent += 1;
         let write = &model.registry.writes[id];
         let connection = self.connections.get_mut(&client).expect("the client is connected");
-        let waits_in_session = connection.unanswered().any(|sent| {
-            matches!(&sent.command, Command::Write(earlier)
-                if must_wait_for(&model.registry.writes[earlier.id].operation, &write.operation))
-        });
+        let mut writes_ahead = 0;
+        for sent in connection.unanswered() {
+            if let Command::Write(earlier) = &sent.command
+                && must_wait_for(&model.registry.writes[earlier.id].operation, &write.operation)
+            {
+                writes_ahead = writes_ahead.max(earlier.writes_ahead + 1);
+            }
+        }
         let (token, covers) = user.map(|user| self.observations.sessions[user].token()).unzip();
         let once = write.once.then_some(id);
         let words = if let Operation::Block(block) = &write.operation {
@@ -187,7 +191,7 @@ impl Clients {
             (_, true) => self.are_writable(client, world.topology().shards()),
         };
         let is_block = matches!(write.operation, Operation::Block(_));
-        let command = Command::Write(SentWrite { id, is_block, waits_in_session, session: user.zip(covers) });
+        let command = Command::Write(SentWrite { id, is_block, writes_ahead, session: user.zip(covers) });
         self.send(client, &words, command, writable.then_some(Promise::WritesResume), world)
     }
 
@@ -333,7 +337,7 @@ impl Clients {
             is_excused = is_exception && sent.must_succeed == Some(Promise::ReadsOutliveTheWan);
         }
         if let Command::Write(write) = &sent.command {
-            is_excused = write.waits_in_session && is_refused_for_waiting(&reply, world.now() - sent.since);
+            is_excused = is_refused_for_waiting(write, &reply, world.now() - sent.since);
         }
         if !succeeded
             && !is_excused
@@ -348,9 +352,12 @@ impl Clients {
 
 /// A write that waits for a connection's earlier blocks must still be answered in five seconds, so a long enough line of
 /// them ends in a refusal. The refusal must give that reason, and must not come while the write could still be sent.
-fn is_refused_for_waiting(reply: &Reply, waited: Micros) -> bool {
+fn is_refused_for_waiting(write: &SentWrite, reply: &Reply, waited: Micros) -> bool {
     /// The follower's timeout for a write, less the time that it allows for a commit and a millisecond of rounding.
     const LEAST_WAIT: Micros = 2799 * MS;
-    waited >= LEAST_WAIT
+    /// A single earlier write is no excuse, because it must not take that long.
+    const SHORTEST_LINE: u64 = 2;
+    write.writes_ahead >= SHORTEST_LINE
+        && waited >= LEAST_WAIT
         && matches!(reply, Reply::Error(text) if text.starts_with("UNAVAILABLE the write waited too long"))
 }

@@ -17,8 +17,9 @@ const MAX_TOKEN_BYTES: usize = 1024;
 pub struct SentWrite {
     pub id: WriteId,
     pub is_block: bool,
-    /// When it was sent, it had to wait for an unanswered write of its connection. See [`must_wait_for`].
-    pub waits_in_session: bool,
+    /// The length of the longest line of its connection's writes that it may have to wait for, of which each waits for
+    /// the one before. See [`must_wait_for`].
+    pub writes_ahead: u64,
     /// The user whose token went with the write, and the serial number of the newest token that was joined
     /// into it.
     pub session: Option<(User, u64)>,

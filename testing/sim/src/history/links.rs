@@ -22,6 +22,15 @@ impl Model {
         self.outboxes.values().all(|outbox| outbox.done.max(outbox.excused) >= outbox.last)
     }
 
+    /// Whether every inverse write and block part that a client's write issued has been applied. Only the rows of purges
+    /// may remain, and those of a recovered copy, whose contents the model does not know.
+    pub fn client_writes_are_delivered(&self) -> bool {
+        self.outboxes.values().all(|outbox| {
+            let mut waiting = outbox.issued.range(outbox.done.max(outbox.excused) + 1..);
+            waiting.all(|(_, row)| matches!(row, Pending::PurgeDelete(_) | Pending::PurgeInverse(..)))
+        })
+    }
+
     /// Executes a write on the near shard, and puts its inverse in the outbox for the `far` shard, if it has
     /// one.
     pub(super) fn edit_link(

@@ -53,7 +53,7 @@ pub struct Model {
     /// By source shard and destination shard.
     pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
     pub(super) purges: Purges,
-    /// The shard and version of each inverse write that has been executed.
+    /// The shard and version of each write that came through an outbox: an inverse write, a block's part, or a purge's delete.
     pub(super) inverse_write_versions: BTreeSet<(ShardId, Version)>,
     /// When the entry that is being executed was first applied.
     pub(super) now: Micros,

@@ -145,10 +145,18 @@ impl Scenario {
     /// matches the model.
     pub(super) fn check_final_state(&mut self) -> Checked {
         let cluster = &mut self.cluster;
-        cluster.await_purges()?;
-        let agreed = cluster.run_until(5 * SECOND, |cluster| {
-            cluster.clients.is_idle() && cluster.model.outboxes_are_empty()
+        // A purge has no deadline, but it must not extend the five seconds that other writes have.
+        let mut deadline = cluster.world.now() + 5 * SECOND;
+        let delivered = cluster.run_until(5 * SECOND, |cluster| {
+            cluster.clients.is_idle() && cluster.model.client_writes_are_delivered()
         })?;
+        check!(delivered, Promise::Inverses, "some write never reached its other shards");
+        if cluster.model.doomed_links() > 0 {
+            cluster.await_purges()?;
+            deadline = cluster.world.now() + 5 * SECOND;
+        }
+        let time_left = deadline.saturating_sub(cluster.world.now());
+        let agreed = cluster.run_until(time_left, |cluster| cluster.model.outboxes_are_empty())?;
         check!(agreed, Promise::Inverses, "some link never reached its inverse list");
         // A log may grow to ten times its limit for a replica that is catching up, and is truncated only
         // periodically.

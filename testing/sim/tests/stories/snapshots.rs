@@ -13,12 +13,16 @@ use crate::fixtures::*;
 /// The far leader has just restarted, and needs a snapshot that takes about ten seconds. It is much closer to
 /// the near leader than to the primary.
 fn far_leader_needs_a_snapshot() -> Checked<Cluster> {
+    far_leader_needs_a_snapshot_with_a_feed_of(0)
+}
+
+/// A feed that keeps every change doubles the snapshot, and so the time that it takes.
+fn far_leader_needs_a_snapshot_with_a_feed_of(feed_bytes: u64) -> Checked<Cluster> {
     let mut setup = three_regions();
     setup.spec.rtt_ms = vec![vec![0.0, 100.0, 110.0], vec![100.0, 0.0, 20.0], vec![110.0, 20.0, 0.0]];
     let store = &mut setup.leader.store;
     store.log_entries = 20;
-    // A feed would double the snapshot. The stories in `feed.rs` cover snapshots that carry one.
-    store.feed.bytes = 0;
+    store.feed.bytes = feed_bytes;
     store.snapshot_chunk_bytes = 256;
     store.snapshot_bytes_per_second = 5000;
     let (mut cluster, _) = start_cluster(setup)?;
@@ -61,6 +65,27 @@ fn the_nearest_replica_sends_the_snapshot_and_resumes_it_after_a_network_partiti
     assert_eq!([senders(&before), senders(&after)], [[NEAR.leader].into(), [NEAR.leader].into()]);
     cluster.await_healthy()?;
     cluster.audit()
+}
+
+/// The partitions fall in each half of the snapshot, so one of them interrupts the feed. The audit compares the feeds.
+#[test]
+fn a_snapshot_that_carries_a_feed_resumes_after_a_network_partition() -> Checked {
+    for delay in [5500 * MS, 15_500 * MS] {
+        let mut cluster = far_leader_needs_a_snapshot_with_a_feed_of(1 << 20)?;
+        cluster.run_for(delay)?;
+        let before = chunks(&mut cluster).len() as u64;
+
+        cluster.world.isolate(&[FAR.leader]);
+        cluster.run_for(20 * SECOND)?;
+        cluster.world.take_captured();
+        cluster.world.heal()?;
+        cluster.run_for(25 * SECOND)?;
+        let after = chunks(&mut cluster);
+        assert!(!after.is_empty() && after.iter().all(|&(_, number)| number + 5 > before), "{after:?}");
+        cluster.await_healthy()?;
+        cluster.audit()?;
+    }
+    Ok(())
 }
 
 #[test]

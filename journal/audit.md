@@ -418,3 +418,45 @@ The outside scripts for disk damage (ten) and for greedy neighbours (three) all 
 - Damage seed 703180, one of 10,000 new ones, showed [an acknowledged write without its inverse](bugs-found.md#a-twice-recovered-shards-inverse-writes-were-taken-for-duplicates). It is fixed.
 - That fix let a second recovery renumber waiting inverse writes onto each other, which lost some of them. The auditor fixed this, with a test.
 - The sampling of hedges counts a waiting miss as overdue again in each search of a backlog, and one slow period now condemns a leader that was slow before. Either can only cause a needless move to the second copy. Neither is changed.
+
+## The checks that blocks, the feed and purges changed
+
+A reviewer who had written none of the code read every change that these features made to an existing check, up to e338428.
+
+| Check | Verdict |
+|---|---|
+| The simulator's excuse for a write that waited 2.8 s behind a block or a purge | **Too lenient, and tightened.** Single writes were never excused, but one earlier block was enough. So a block that took 2.8 s with no fault would have hidden the refusals that it caused. The excuse now needs a line of at least two writes. |
+| `check_final_state` waits for purges | **Too lenient, and tightened.** The five seconds for inverse writes began only once the purges had ended, which can take any time. Clients' inverse writes and block parts must again arrive within five seconds of the traffic's end. |
+| The fuzzer made no empty command | **Weaker, and restored.** It sends empty arrays again, also inside blocks, and they must get no reply. |
+| The fuzzer accepted `*-1` | **Too lenient, and tightened.** Any command could have answered with it. A connection may now get only as many as it sent `XREAD`s and `XRANGE`s. We first forgot `XRANGE`, which answers `COUNT 0` that way, as Redis does. |
+| The snapshot stories ran with no feed | As strict for what they cover, but no story interrupted a snapshot that carried a feed, which is the default. A new story does. |
+| The test of a damaged table also read the feed | **Weaker, and restored.** The damage could now lie in the feed's rows, so nothing showed that reading an object finds it. The test runs both with and without a feed. |
+| `liana verify` accepts `CONFLICT` in a block | As strict. The block must have an `IFVERSION`, and the check of `IFVERSION` still judges that conflict. |
+| `inverse_write_versions` includes block parts and purge deletes | Sound. They pass through the same cursors, and the excuse still needs a copy that lost those. `liana recover` warns of all "writes on their way". The runbook named only inverse links, and now names blocks too. |
+| The planted differences of `liana check` | As strict. Only the layout of the rows changed, and no assertion did. |
+| The store's count of a list's rows | As strict. It leaves out only the feed's range of keys. |
+| The test that `MULTI` is refused, and the clients' tests that 1,001 items are refused | Rightly replaced, since both now work. `blocks.rs` keeps the bad blocks. |
+| 4adeaad, the second recovery's numbering | It changed no check. Its new test fails without its fix. |
+
+**Seed 1806 failed, with no fault.** A block waited 2.2 s behind its connection's earlier blocks, and then met a handover. It was refused as `OVERLOADED`, which blamed a shard
+that had had it for only half a second. We did not widen the excuse to `OVERLOADED`, because that would have hidden a shard that really sheds writes. The follower now names the place where
+the write spent most of its time, and a story in `blocks.rs` stages the case. The refusal itself remains: a long line of dependent blocks cannot all be answered in five seconds.
+
+**The seeds in `replay.rs` no longer reach their bugs**, because the simulator's random draws have changed. So we gave those fixes staged tests, and ran each test with its fix undone. All of them then failed.
+
+| Seed | Its test | |
+|---|---|---|
+| 600917 | `a_recovered_node_that_the_cluster_config_does_not_name_keeps_its_replica_until_the_voters_take_over` | New |
+| 306706 | `an_idle_leader_syncs_its_disk_every_few_seconds` | New |
+| 178300 | `a_replica_that_has_the_last_entry_but_missed_its_commit_is_told_again` | New |
+| 170133 | `a_replica_that_has_diverged_delivers_no_inverse_write` | New |
+| 1689798 | `a_new_primary_keeps_its_shard_for_a_while_though_the_home_voter_is_back_at_once` | New |
+| 1924598 | `a_write_waits_for_the_shard_of_its_inverse_while_a_stream_can_still_be_expected` | New |
+| 415411, 415933 | `a_snapshot_from_voters_with_old_disks_does_not_overwrite_a_later_write_on_a_learner` | |
+| 703180 | `inverse_writes_arrive_after_a_lost_history_whose_clock_was_ahead` | |
+
+Our first test for 170133 passed without the fix. A diverged primary opens no new channel for its outbox, so the bug needs a channel that is already resending.
+The story for 415411 still passes if only its comparison of bare indexes is removed, so that half of the condition has no test.
+
+The other seeds got no new test. In 402359, 416739, 611162, 616526, 619968 and 623971 the simulator was wrong. The fixes for 21429, 1659415, 1794327, 2010531, 2975227, 3131148 and 3238447 were to the old
+ways of choosing a source, which [one rule](source-selection-rule.md) has since replaced. That rule has unit tests and the stories in `fallback.rs`, but we did not stage those seven races against it.

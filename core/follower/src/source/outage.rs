@@ -55,3 +55,21 @@ pub fn shard_is_lost(shard: ShardId) -> Error {
         "shard {shard} is lost; an operator must run `liana recover`, or `liana bootstrap` if the cluster is new"
     ))
 }
+
+#[cfg(test)]
+mod tests {
+    use liana_model::cluster::{ClusterSpec, Survive};
+
+    use super::*;
+    use crate::timeouts::FALL_BACK_AFTER;
+
+    #[test]
+    fn a_write_waits_for_the_shard_of_its_inverse_while_a_stream_can_still_be_expected() {
+        let topology = Topology::new(ClusterSpec::uniform(3, 1, 1, Survive::Region)).unwrap();
+        let after = |millis| Now { steady: 10_000 + millis, wall_us: 0 };
+        let source = Source::new(&topology, 0, 1, true, after(0));
+
+        assert!(Outage::for_inverses(&source, after(INVERSE_OUTAGE + 200)).is_none());
+        assert!(Outage::for_inverses(&source, after(FALL_BACK_AFTER)).is_some());
+    }
+}

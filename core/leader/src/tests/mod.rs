@@ -3,6 +3,7 @@
 mod cluster;
 mod fills;
 mod forwarding;
+mod idle;
 mod outbox;
 mod replay;
 mod subscriptions;

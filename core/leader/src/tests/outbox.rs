@@ -1,8 +1,10 @@
+use liana_model::cluster::LogPosition;
 use liana_model::command::{Command, Outcome};
+use liana_model::history::ShardPosition;
 use liana_model::list::List;
 use liana_model::query::Query;
 use liana_model::{Id, Key};
-use liana_protocol::peer::{Hedge, Message, Proposal};
+use liana_protocol::peer::{ConnectionEvent, Hedge, Message, Proposal};
 
 use super::cluster::*;
 use crate::timeouts::{OUTBOX_REPLY_EXPIRY, OUTBOX_RESEND};
@@ -91,4 +93,23 @@ fn after_a_long_outage_the_client_is_told_unknown_and_the_inverse_still_arrives(
     cluster.wait(OUTBOX_RESEND + 600);
 
     assert_eq!((count_friends(&mut cluster, bob), outbox_length(&cluster)), (1, 0));
+}
+
+/// The primary learns of the divergence only as it applies the second write, and is then still resending the first.
+#[test]
+fn a_replica_that_has_diverged_delivers_no_inverse_write() {
+    let mut cluster = Cluster::three_regions();
+    cluster.loses = is_inverse_write;
+    let bob = propose_friendship(&mut cluster);
+    let own = cluster.replica(LEADER, 0).position();
+    let entry = LogPosition { index: own.entry.index + 1, ..own.entry };
+    let position = ShardPosition { nonce: own.nonce + 1, entry, version: u64::MAX / 2, ..own };
+    let evidence = Message::FurthestSeen { shard: 0, position };
+    cluster.handle(LEADER, FOLLOWER, ConnectionEvent::Message(evidence));
+    propose_friendship(&mut cluster);
+    assert_eq!(outbox_length(&cluster), 2);
+
+    cluster.loses = |_| false;
+    cluster.wait(OUTBOX_RESEND + 300);
+    assert_eq!(count_friends(&mut cluster, bob), 0);
 }

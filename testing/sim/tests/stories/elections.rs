@@ -162,3 +162,20 @@ fn voters_that_need_each_other_do_not_split_the_vote() -> Checked {
     }
     Ok(())
 }
+
+/// The writes that waited for one change of primary would run out of time if a second followed at once.
+#[test]
+fn a_new_primary_keeps_its_shard_for_a_while_though_the_home_voter_is_back_at_once() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    cluster.run_for(2 * SECOND)?;
+    cluster.world.pause(HOME.leader);
+    let is_primary = |cluster: &Cluster| cluster.world.primary_of(SHARD) == Some(NEAR.leader);
+    assert!(cluster.run_until(5 * SECOND, is_primary)?);
+    let elected_at = cluster.world.now();
+
+    cluster.world.resume(HOME.leader);
+    assert!(cluster.run_until(5 * SECOND, |cluster| !is_primary(cluster))?);
+    let tenure = cluster.world.now() - elected_at;
+    assert!(tenure >= 1500 * MS, "the primary handed over after {tenure} us");
+    Ok(())
+}

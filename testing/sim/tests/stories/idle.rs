@@ -97,3 +97,14 @@ fn idle_shards_pass_a_recent_floor_before_any_read_asks_for_it() -> Checked {
     }
     Ok(())
 }
+
+/// Some writes ask for no sync, such as a log's truncation. A power cut must not undo one long afterwards.
+#[test]
+fn an_idle_leader_syncs_its_disk_every_few_seconds() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    for _ in 0..20 {
+        cluster.run_for(SECOND)?;
+        assert!(cluster.run_until(3 * SECOND, |cluster| cluster.world.disk(HOME.leader).unsynced() == 0)?);
+    }
+    Ok(())
+}

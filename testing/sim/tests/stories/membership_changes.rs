@@ -5,11 +5,13 @@
 //! every voter.
 
 use liana_model::cluster::{Edit, Role, Survive};
+use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Operator, SECOND, add_node};
 use liana_store::Replica;
 
+use crate::damage_fixtures::{find_copy, wipe};
 use crate::fixtures::*;
 
 const OLD: [NodeId; 3] = [0, 1, 2];
@@ -168,5 +170,37 @@ fn a_move_finishes_though_most_of_the_new_voters_lose_their_disks_as_they_are_pr
     wait_until(&mut cluster, is_joint)?;
     wiped.into_iter().for_each(|node| cluster.world.swap_disk(node, Default::default()));
     cluster.run_for(5 * SECOND)?;
+    finish_move_and_expect(&mut cluster, id, "saved")
+}
+
+/// The new voters cannot leave the joint configuration without the vote of the node that was recovered.
+#[test]
+fn a_recovered_node_that_the_cluster_config_does_not_name_keeps_its_replica_until_the_voters_take_over()
+-> Checked {
+    let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
+    let chosen = 1;
+    // The other shards stay in the first region, so that only the story's shard is lost.
+    reconfigure(&mut cluster, &[Edit::Home(1, 0), Edit::Home(2, 0)], 30 * SECOND)?;
+    save(&mut cluster, OLD_FOLLOWER, put(id, "saved"))?;
+    begin_move(&mut cluster)?;
+    cluster.run_for(10 * SECOND)?;
+    cluster.world.withhold_configs(chosen);
+    reconfigure(&mut cluster, &[], 10 * SECOND)?;
+    assert!(!cluster.world.topology().group(SHARD).has(chosen));
+
+    wipe(&mut cluster, &NEW)?;
+    cluster.run_for(5 * SECOND)?;
+    let copy = find_copy(&cluster, chosen, SHARD, CopyState::Live).expect("the node has kept its replica");
+    cluster.recover(SHARD, (chosen, copy), &cluster.world.nodes())?;
+    cluster.run_for(10 * MS)?;
+    cluster.world.release_configs(chosen);
+    let is_joint =
+        |cluster: &Cluster| replica(cluster, chosen).is_some_and(|it| !it.members().outgoing.is_empty());
+    wait_until(&mut cluster, is_joint)?;
+
+    cluster.world.block_packets(&[chosen], &NEW);
+    let any_change = add_node(cluster.world.topology(), 0, Role::Follower);
+    reconfigure(&mut cluster, &[any_change], 3 * SECOND)?;
+    assert!(replica(&cluster, chosen).is_some(), "the node deleted a replica whose vote was needed");
     finish_move_and_expect(&mut cluster, id, "saved")
 }

@@ -1,4 +1,9 @@
-//! Seeds are reproducible, and the seeds that once found bugs still pass.
+//! Seeds are reproducible.
+//!
+//! This file also runs some seeds that once found the bugs of `journal/bugs-found.md`. They are not regression tests for
+//! those bugs. Any change to the simulator's random draws gives every seed a different run, and the draws have changed
+//! since, for example for blocks, the change feed and purges. So these seeds are now worth no more than any others. Only
+//! a story or a unit test keeps a fixed bug covered, and `journal/audit.md` lists those for these seeds.
 
 use liana_sim::{Checked, simulate, simulate_damage};
 
@@ -19,8 +24,6 @@ fn seeds_have_tickets_given_and_answered() -> Checked {
     Ok(())
 }
 
-/// `journal/bugs-found.md` describes these failures. Any change to the simulator's random draws gives the
-/// seeds different runs, which no longer reach the same bugs.
 #[test]
 fn seeds_that_once_failed_pass() -> Checked {
     [21_429, 1_659_415, 1_689_798, 1_794_327, 1_924_598, 2_010_531, 2_975_227, 3_131_148, 3_238_447]

@@ -68,6 +68,39 @@ of ten shards. The figure that we report is the longest pause between two acknow
 
 The recorder has its own small RESP client for a similar reason. A history depends on the order in which commands were sent, on the moment of each pipelined reply, and on the certainty that nothing was sent twice. Stock clients hide all three.
 
+## Timing every fault
+
+**The problem.** At 250 nodes, [a power cut of a tenth of the machines](real-machines.md#timing-the-power-cut-of-a-tenth) got no time from the checker, and none of the ten probed shards had lost its primary.
+Faults on real machines are known only afterwards, so the probes cannot be aimed at them.
+
+| Option | Cost with 200 leaders, 1,000 shards and 20 watched followers, by arithmetic | Verdict |
+|---|---|---|
+| Probe every shard from every region, and poll every probe | 20,000 writes and a million items read each second | The checker would be a large part of the load. |
+| Do the same for one shard of each leader | 4,000 writes and 200,000 items | Five minutes would record 60 million answers. |
+| Time the ordinary clients' writes | None | We had tried that by hand. They reached five of 20 shards in time. |
+| Probe one shard of each leader from two regions, and poll 50 of them at a time | 1,800 writes and 20,000 items | Chosen. |
+
+Two regions leave one probe outside any lost region. One shard stands for its leader's others, which have the same timeouts but may have other voters. `--shards-per-leader` probes more.
+Each follower polls such a shard only every half second, so those writes are left out of "99% visible in 1 s". They would have added to its cases, and hidden late writes.
+
+Timing is now separate from judging. Promise 6 covers one loss, so the verdict is as it was, but every fault gets its times. `LOCATE` names no primary for a shard that has no stream, so the checker first reads an object of each shard.
+
+**Two mistakes.** We first printed "writes resumed after" for shards that were never interrupted, and got 1.2 s. That was only the slack of the fault's time, the probe's interval and a round trip.
+And in a rolling restart, reads that failed because the *next* step had killed their follower counted as 2.6 s of slow convergence.
+
+**The measured cost.** We gave the checker the probes of 195 shards on one busy machine, with `liana dev --leaders 3 --followers 5 --shards 300 --copies 2 --threads 1` and
+`liana verify --record-only --seconds 300 --followers 4 --clients 1 --tickets --no-feed --shards-per-leader 13`. The recording took 116 s of CPU and 1.7 GB of memory, and saved 1.4 GB. The final read-back added
+two minutes. Checking took 72 s on one core, and 3.6 GB. It found no violation.
+
+| Fault | Writes resumed after | Followers converged after |
+|---|---|---|
+| Two leaders and three followers are killed for 10 s | 2.9 s | 0.1 s |
+| A leader is replaced by an empty one | 2.4 s | 0.1 s |
+| Three leaders are killed and restarted in turn | 1.9 to 2.1 s | 0.1 to 0.2 s |
+| A region is partitioned for 20 s | 3.6 s | 1.0 s |
+
+The times of convergence count from half a second after each listed heal.
+
 ## Results
 
 The checker found no violation in 13 runs of one to six minutes, with caches of 256 KiB. The runs covered both `survive` modes and two to five regions, with 355 faults, 18 million reads and 0.9 million acknowledged writes. They shared a badly overloaded machine. To repeat one, run

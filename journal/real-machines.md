@@ -130,5 +130,8 @@ The lost writes were soon overwritten, so the checks of `FRESH`, `IFVERSION` and
 ## What we did not fix
 
 - `liana bench` takes 6 s to give up on a follower whose machine has disappeared, and it starts late while one is away. That spoiled four trials.
+
+The next two were [fixed later](history-checker.md#timing-every-fault).
+
 - `liana verify` cannot be told of a fault in a follower that it does not watch.
 - `liana verify` times a failover only for the loss of one node or one region, so the loss of a tenth of the machines had to be [timed by hand](#timing-the-power-cut-of-a-tenth). It probes ten shards by default, which in a large cluster may miss every election.

@@ -32,7 +32,8 @@ fn keeps_every_promise(regions: &[&str], survive: &str, flags: &str) {
 fn keeps_every_promise_on(regions: &[&str], cluster: &str, flags: &str) {
     let env = TestEnv::new();
     let _dev = DevCluster::start(&env, regions, 40, &format!("{cluster} {CLUSTER}"));
-    verify_with_faults(&env, &format!("--scenarios {SCENARIOS} --require-all {flags}"));
+    let report = verify_with_faults(&env, &format!("--scenarios {SCENARIOS} --require-all {flags}"));
+    assert!(report.contains("leaders that it hit: writes paused for"), "no election was timed");
 }
 
 #[test]

@@ -16,6 +16,9 @@ pub struct Args {
     command: Option<Command>,
     #[command(flatten)]
     options: Options,
+    /// Only record and save the history. Check it later with `liana verify check`.
+    #[arg(long, conflicts_with_all = ["faults", "require_all"])]
+    record_only: bool,
     /// The file in which to save the recorded history.
     #[arg(long, value_name = "FILE", default_value = "history.jsonl")]
     history: PathBuf,
@@ -38,7 +41,8 @@ enum Command {
 struct CheckOptions {
     /// A file that lists faults which you injected yourself. It is read after the recording ends. Each line
     /// is `START END KIND TARGET[,TARGET...]`, with times in Unix seconds. KIND is kill (also for a power
-    /// loss), pause, isolate, mute, deafen, cut or degrade. A TARGET is a node or a region.
+    /// loss or a restart), empty-disk, old-disk, corrupt-disk, pause, isolate, mute, deafen, cut or degrade. A
+    /// TARGET is any node or region. Give each step of a rolling restart a line of its own.
     #[arg(long, value_name = "FILE")]
     faults: Option<PathBuf>,
     /// The largest error of the times in the --faults file.
@@ -47,8 +51,8 @@ struct CheckOptions {
     /// The largest difference between the nodes' clocks. The MAXAGE check allows for it.
     #[arg(long, default_value_t = 10)]
     clock_skew_ms: u32,
-    /// How long nodes need to catch up after a fault heals. The checker does not time a failover that starts
-    /// sooner than this after another fault.
+    /// How long nodes need to catch up after a fault heals. A failover that starts sooner than this after
+    /// another fault is timed, but need not meet promise 6.
     #[arg(long, default_value_t = 6000)]
     catch_up_ms: u32,
     /// Also fail if the run did not test some promise.
@@ -68,7 +72,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let Recording { history, outcome } = runtime.block_on(record::record(&args.options))?;
     history.save(&args.history)?;
     eprintln!("saved {} operations in {}", history.operations.len(), args.history.display());
-    let check_result = check_and_report(history, &args.check_options);
+    let check_result = if args.record_only { Ok(()) } else { check_and_report(history, &args.check_options) };
     outcome.context("the recording did not finish").and(check_result)
 }
 

@@ -21,6 +21,7 @@ mod compare;
 mod logical_write;
 mod lower_bounds;
 mod observation;
+mod probe_writes;
 mod registers;
 mod replay;
 mod timeline;
@@ -33,6 +34,7 @@ use crate::history::{Exchange, History, Item, Operation, OperationId};
 pub use logical_write::LogicalWrite;
 pub use lower_bounds::{LowerBound, LowerBounds};
 pub use observation::Observation;
+pub use probe_writes::ProbeWrites;
 pub use replay::{Anomaly, AnomalyKind};
 pub use timeline::Timeline;
 
@@ -44,6 +46,7 @@ pub struct Analysis<'h> {
     /// Every item of every read, in the order of the operations.
     pub observations: Vec<Observation<'h>>,
     pub timelines: BTreeMap<Item, Timeline<'h>>,
+    pub probes: Vec<ProbeWrites<'h>>,
     /// For each acknowledged write's id, the item versions that its token certainly covers.
     covered: HashMap<u64, Vec<(Item, u64)>>,
 }
@@ -70,7 +73,7 @@ impl<'h> Analysis<'h> {
             .map(|(item, item_history)| (item, Timeline::new(item, &item_history)))
             .collect();
         let covered = coverage(&writes, &timelines);
-        Self { history, writes, observations, timelines, covered }
+        Self { history, writes, observations, timelines, probes: ProbeWrites::gather(history), covered }
     }
 
     pub fn operation(&self, id: OperationId) -> Option<&'h Operation> {

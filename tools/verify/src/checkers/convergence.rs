@@ -1,16 +1,17 @@
 //! Checks promise 4: writes soon become visible everywhere, and followers soon catch up after a fault.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::{FIVE_SECONDS, Verdict};
 use crate::analysis::{Analysis, Observation};
-use crate::history::{FailureCode, Fault, Item, Micros, Operation, OperationId, Purpose, SECOND, seconds};
+use crate::history::{FailureCode, Item, Micros, Operation, OperationId, Purpose, SECOND, seconds};
 
 /// The time after a heal by which a follower must serve every read again.
 const FULL_SERVICE_LIMIT: Micros = 30 * SECOND;
 
 /// Checks that, with no fault, 99% of writes are visible everywhere within a second. The probes' writes are
-/// the sample, because every follower is polled for their objects.
+/// the sample, because every follower is polled for their objects. The probes that only cover a leader are left out.
+/// They are polled too seldom to show every late write, and so would dilute the sample.
 pub fn visibility(analysis: &Analysis) -> Verdict {
     let mut verdict = Verdict::new("4 convergence: 99% visible in 1 s");
     let mut lags: Vec<(Micros, &Operation)> = probe_lags(analysis).into_values().collect();
@@ -37,9 +38,11 @@ fn probe_lags<'h>(analysis: &Analysis<'h>) -> HashMap<OperationId, (Micros, &'h 
     let history = analysis.history;
     let mut probes: HashMap<Item, BTreeMap<u64, &Operation>> = HashMap::new();
     let mut lags = HashMap::new();
+    let for_leaders = history.setup.probes.iter().filter(|probe| probe.is_for_leader);
+    let seldom_polled: HashSet<Item> = for_leaders.map(|probe| Item::Object(probe.object)).collect();
     for op in history.operations.iter().filter(|op| op.purpose == Purpose::Probe) {
         if history.is_fault_free(op.sent.saturating_sub(FIVE_SECONDS), op.answered + SECOND) {
-            for (item, bound) in analysis.bounds_of(op) {
+            for (item, bound) in analysis.bounds_of(op).filter(|(item, _)| !seldom_polled.contains(item)) {
                 probes.entry(item).or_default().insert(bound.version, op);
                 lags.insert(op.id, (0, op));
             }
@@ -90,32 +93,9 @@ pub fn after_faults(analysis: &Analysis) -> Verdict {
     let unserved = unserved.filter(|read| follows_fault_free_period(analysis, read, FULL_SERVICE_LIMIT));
     verdict.extend(unserved.map(|read| format!("{read}, after 30 seconds without a fault")));
     verdict
-        .measurements
-        .extend(analysis.history.faults.iter().filter_map(|fault| recovery_times(analysis, fault)));
-    verdict
 }
 
 /// Whether no fault was active during the read, or for `period` before it.
 fn follows_fault_free_period(analysis: &Analysis, read: &Observation, period: Micros) -> bool {
     analysis.history.is_fault_free(read.op.sent.saturating_sub(period), read.op.answered)
-}
-
-/// Reports for how long after a heal the reads still failed, or missed a write from before the heal.
-fn recovery_times(analysis: &Analysis, fault: &Fault) -> Option<String> {
-    let after_heal = fault.healed.saturating_add(1);
-    if !analysis.history.is_fault_free(after_heal, after_heal.saturating_add(FIVE_SECONDS)) {
-        return None;
-    }
-    let mut stale = 0;
-    let mut failed = 0;
-    let after = analysis.observations.iter().filter(|read| read.is_plain() && read.op.sent > fault.healed);
-    for read in after.filter(|read| analysis.history.is_fault_free(after_heal, read.op.answered)) {
-        let missed = analysis.timeline(read).acked.first_above(analysis.max_version(read));
-        if read.answer.is_err() {
-            failed = failed.max(read.op.sent - fault.healed);
-        } else if missed.is_some_and(|bound| bound.op.answered < fault.healed) {
-            stale = stale.max(read.op.sent - fault.healed);
-        }
-    }
-    Some(format!("after {fault}: reads were stale for {} and failed for {}", seconds(stale), seconds(failed)))
 }

@@ -3,6 +3,8 @@
 //! A checker counts its *cases*, which are the operations that could have violated the promise. A verdict
 //! with no cases is "untested", so a workload that never exercises a promise cannot pass it by accident.
 //! Promises 1 to 8 are checked here. Promise 9 is checked by `liana-disk-trials`.
+//!
+//! Apart from the verdicts, `timing` measures how long the cluster took to recover from each fault.
 
 mod answers;
 mod blocks;
@@ -22,6 +24,7 @@ mod own_writes;
 mod pipelines;
 mod purges;
 mod saved;
+mod timing;
 mod verdict;
 
 use crate::analysis::Analysis;
@@ -37,8 +40,8 @@ const FIVE_SECONDS: Micros = 5 * SECOND;
 pub struct Tolerances {
     /// How far the nodes' clocks may differ, for `MAXAGE`.
     pub clock_skew: Micros,
-    /// How long nodes need to catch up after a fault heals. A failover that starts sooner is not timed,
-    /// because the cluster may then be missing two voters.
+    /// How long nodes need to catch up after a fault heals. A failover that starts sooner need not meet
+    /// promise 6, because the cluster may then be missing two voters.
     pub catch_up: Micros,
 }
 
@@ -76,7 +79,7 @@ pub fn check(history: &History, tolerances: Tolerances) -> Report {
     if history.setup.uses_tickets {
         verdicts.push(answers::tickets(history));
     }
-    Report { summary: summary(analysis), verdicts }
+    Report { summary: summary(analysis), verdicts, timings: timing::of_faults(analysis) }
 }
 
 fn summary(analysis: &Analysis) -> String {

@@ -4,10 +4,8 @@
 use std::collections::HashMap;
 
 use super::{FIVE_SECONDS, Verdict};
-use crate::analysis::Analysis;
-use crate::history::{
-    Change, Exchange, Fault, FaultKind, History, Micros, Operation, Probe, Purpose, SECOND, Survive, seconds,
-};
+use crate::analysis::{Analysis, ProbeWrites};
+use crate::history::{Fault, FaultKind, Micros, Operation, Probe, SECOND, Survive, seconds};
 
 /// The allowance for the wait until a probe's next write, and for that write's round trip across the world.
 const PROBE_ALLOWANCE: Micros = SECOND;
@@ -27,58 +25,41 @@ pub fn single(analysis: &Analysis) -> Verdict {
     verdict
 }
 
-/// Times the failover after each single loss, using the probes whose follower was outside the loss.
+/// Checks the failover after each loss of one node or region, using the probes whose follower was outside the loss.
 pub fn failover(analysis: &Analysis, catch_up: Micros) -> Verdict {
     let mut verdict = Verdict::new("6 one leader: writes resume in 5 s");
     let history = analysis.history;
     let setup = &history.setup;
-    let all_probes: Vec<ProbeWrites> =
-        setup.probes.iter().map(|probe| ProbeWrites::of(history, probe)).collect();
     let is_promised = |fault: &Fault| fault.kind.requires_failover() && setup.survive != Survive::Nothing;
     for (fault, target) in history.single_faults(catch_up).filter(|(fault, _)| is_promised(fault)) {
-        let outside = all_probes.iter().filter(|writes| !setup.affects(fault, &writes.probe.follower));
+        let outside = analysis.probes.iter().filter(|writes| !setup.affects(fault, &writes.probe.follower));
         if setup.survive == Survive::Node && setup.is_region(target) {
             for writes in outside.filter(|writes| writes.probe.home == target) {
                 writes.must_be_refused(fault, &mut verdict);
             }
-        } else if let Some(longest) =
-            outside.filter_map(|writes| writes.must_resume(fault, &mut verdict)).max()
-        {
-            verdict.measurements.push(format!("{fault}: writes paused for up to {}", seconds(longest)));
+        } else {
+            outside.for_each(|writes| writes.must_resume(fault, &mut verdict));
         }
     }
     verdict
 }
 
-/// One probe's writes, in the order of sending. No two of them were in flight on the same connection.
-struct ProbeWrites<'h> {
-    probe: &'h Probe,
-    operations: Vec<&'h Operation>,
-}
-
-impl<'h> ProbeWrites<'h> {
-    fn of(history: &'h History, probe: &'h Probe) -> Self {
-        let is_probe = |op: &&Operation| {
-            op.purpose == Purpose::Probe
-                && matches!(&op.exchange, Exchange::Write(write, _) if write.change == Change::Put(probe.object))
-        };
-        Self { probe, operations: history.operations.iter().filter(is_probe).collect() }
-    }
-
-    /// Checks that writes resumed in time, and returns the longest gap between two acknowledgments. Returns
-    /// `None`, and counts no case, if the probe did not run during the fault for long enough.
-    fn must_resume(&self, fault: &Fault, verdict: &mut Verdict) -> Option<Micros> {
+impl ProbeWrites<'_> {
+    /// Checks that writes resumed in time. Counts no case if the probe did not run during the fault for long enough.
+    fn must_resume(&self, fault: &Fault, verdict: &mut Verdict) {
         let deadline = fault.injected.saturating_add(FIVE_SECONDS);
-        let end = fault.heal_started.min(self.operations.last()?.sent);
+        let Some(last) = self.operations.last() else { return };
+        let end = fault.heal_started.min(last.sent);
         if end < deadline.saturating_add(PROBE_ALLOWANCE) || self.operations[0].sent > fault.injected {
-            return None;
+            return;
         }
         let acks = self.operations.iter().filter(|op| op.ack().is_some()).map(|op| op.answered);
         let mut acks: Vec<Micros> = acks.filter(|time| (fault.inject_started..end).contains(time)).collect();
         acks.extend([fault.inject_started, end]);
         acks.sort_unstable();
-        let pauses = || acks.windows(2).map(|pair| (pair[0], pair[1]));
-        let stall = pauses()
+        let stall = acks
+            .windows(2)
+            .map(|pair| (pair[0], pair[1]))
             .find(|&(from, to)| to.saturating_sub(from.max(fault.injected)) > FIVE_SECONDS + PROBE_ALLOWANCE);
 
         // A write that was sent after the deadline and failed is a violation, with no allowance for the round
@@ -100,7 +81,6 @@ impl<'h> ProbeWrites<'h> {
         } else {
             verdict.pass();
         }
-        pauses().map(|(from, to)| to - from).max()
     }
 
     fn has_ack_between(&self, from: Micros, to: Micros) -> bool {

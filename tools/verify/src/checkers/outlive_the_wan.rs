@@ -91,7 +91,7 @@ fn must_answer<'h>(
 /// without a majority.
 fn must_refuse<'e, 'h>(analysis: &'e Analysis<'h>, fault: &Fault, region: &str) -> Vec<&'e Observation<'h>> {
     let History { setup, faults, .. } = analysis.history;
-    let nodes = || setup.nodes.iter().filter(|node| node.region == region);
+    let nodes = || setup.all_nodes().filter(|node| node.region == region);
     let is_restart_of_all =
         |other: &&Fault| restarts(other) && nodes().all(|node| setup.affects(other, &node.name));
     let follows = |restart: &Fault, op: &Operation| {

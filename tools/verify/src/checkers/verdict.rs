@@ -16,7 +16,7 @@ pub struct Verdict {
     pub violations: usize,
     /// Descriptions of the first few violations.
     pub examples: Vec<String>,
-    /// Measurements that the checker made, such as the length of a failover.
+    /// Measurements that the checker made, such as the time of the slowest answer.
     pub measurements: Vec<String>,
 }
 
@@ -92,6 +92,8 @@ pub struct Report {
     pub summary: String,
     /// One verdict from each checker.
     pub verdicts: Vec<Verdict>,
+    /// For each fault, a paragraph on how long the cluster took to recover.
+    pub timings: Vec<String>,
 }
 
 impl Report {
@@ -113,6 +115,7 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         writeln!(f, "{}\n", self.summary)?;
+        self.timings.iter().try_for_each(|timing| writeln!(f, "{timing}\n"))?;
         self.verdicts.iter().try_for_each(|verdict| writeln!(f, "{verdict}"))?;
         let (violated, untested) = (self.violated().len(), self.untested().len());
         write!(

@@ -8,6 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{Micros, SECOND, Setup, seconds};
 
+/// How many of a fault's targets a report names.
+const NAMED_TARGETS: usize = 4;
+
 /// One fault, and when it was active.
 ///
 /// Injecting and healing a fault both take time, so a fault has four timestamps. Each checker uses the
@@ -105,8 +108,8 @@ impl Fault {
         ensure!(start <= end, "the fault ends before it starts");
         let targets: Vec<String> = targets.split(',').map(String::from).collect();
         for target in &targets {
-            let known = setup.is_region(target) || setup.nodes.iter().any(|node| node.name == *target);
-            ensure!(known, "`{target}` is not a region, a leader, or one of the recorded followers");
+            let known = setup.is_region(target) || setup.all_nodes().any(|node| node.name == *target);
+            ensure!(known, "`{target}` is not a region or a node of the cluster");
         }
         Ok(Self {
             kind: FaultKind::from_str(kind, true).map_err(|error| anyhow!(error))?,
@@ -122,6 +125,11 @@ impl Fault {
 impl fmt::Display for Fault {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let (from, to) = (seconds(self.injected), seconds(self.healed));
-        write!(f, "{:?} of {} ({from} to {to})", self.kind, self.targets.join(", "))
+        let (named, others) = self.targets.split_at(self.targets.len().min(NAMED_TARGETS));
+        write!(f, "{:?} of {}", self.kind, named.join(", "))?;
+        if !others.is_empty() {
+            write!(f, " and {} more", others.len())?;
+        }
+        write!(f, " ({from} to {to})")
     }
 }

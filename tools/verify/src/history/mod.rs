@@ -62,6 +62,9 @@ pub struct Setup {
     pub uses_tickets: bool,
     /// All leaders, and the followers that received load.
     pub nodes: Vec<Node>,
+    /// The followers that received no load. A fault may name them too.
+    #[serde(default)]
+    pub unwatched_followers: Vec<Node>,
     /// The probes that time failovers.
     pub probes: Vec<Probe>,
 }
@@ -101,12 +104,24 @@ pub struct Probe {
     pub shard: u64,
     /// That shard's home region.
     pub home: String,
+    /// The leader that held the shard's primary when the recording began, if the follower knew it.
+    #[serde(default)]
+    pub primary: Option<String>,
     /// The name of the follower that receives the writes.
     pub follower: String,
+    /// Whether the probe exists only to cover its leader. A large cluster has hundreds of these, so they are polled less
+    /// often than the others.
+    #[serde(default)]
+    pub is_for_leader: bool,
 }
 
 impl Setup {
-    /// The nodes that accept clients.
+    /// Every node of the cluster, whether or not it received load.
+    pub fn all_nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.iter().chain(&self.unwatched_followers)
+    }
+
+    /// The followers that received load.
     pub fn followers(&self) -> impl Iterator<Item = &Node> {
         self.nodes.iter().filter(|node| node.client_address.is_some())
     }
@@ -131,7 +146,7 @@ impl Setup {
 
     /// Whether the fault's targets include this node or its region.
     pub fn affects(&self, fault: &Fault, node: &str) -> bool {
-        let region = self.nodes.iter().find(|known| known.name == node).map(|known| &known.region);
+        let region = self.all_nodes().find(|known| known.name == node).map(|known| &known.region);
         fault.targets.iter().any(|target| target == node || Some(target) == region)
     }
 }

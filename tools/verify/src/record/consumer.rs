@@ -5,12 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::commands::args;
-use super::discover::request;
+use super::discover::shard_count;
 use super::payload::{self, OBJECT_TYPE};
 use super::recorder::Recorder;
 use super::replies::fields;
@@ -53,9 +53,8 @@ impl Consumers {
     /// Starts the consumers at the present end of every feed.
     pub async fn start(recorder: &Arc<Recorder>, address: &str) -> anyhow::Result<Consumers> {
         let mut socket = Socket::open(address).await?;
-        let Text(info) = request(&mut socket, args!["INFO"]).await? else { bail!("INFO is not a text") };
-        let shards = info.lines().find_map(|line| line.strip_prefix("shards:")?.parse().ok());
-        let positions = ends(&mut socket, shards.context("INFO does not count the shards")?).await?;
+        let shards = shard_count(&mut socket).await?;
+        let positions = ends(&mut socket, shards).await?;
         let mut consumers = Consumers { tasks: JoinSet::new(), is_finishing: Arc::default() };
         for (index, count) in COUNTS.into_iter().enumerate() {
             let reader = Reader {

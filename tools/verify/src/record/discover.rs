@@ -1,7 +1,7 @@
 //! Prepares a run: finds the cluster's nodes through one follower, defines the link types, and chooses the objects
 //! for the [probes](super::probe), which time failovers.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, anyhow, bail, ensure};
 use clap::ValueEnum;
@@ -9,27 +9,19 @@ use clap::ValueEnum;
 use super::Options;
 use super::commands::args;
 use super::keys::Keys;
+use super::probe_choice::choose_probes;
 use super::replies::fields;
-use super::resp::Value::{self, Number, Text};
+use super::resp::Value::{self, Text};
 use super::socket::Socket;
-use crate::history::{Clock, LinkType, Node, Probe, Setup, Survive};
-
-/// How many ids are located in one pipeline, while searching for objects in different shards.
-const LOCATE_BATCH: usize = 200;
-/// The search gives up after locating this many ids.
-const MAX_LOCATED_IDS: u64 = 10_000;
-
-/// A shard's home region and its number.
-type ShardKey = (String, u64);
+use crate::history::{Clock, LinkType, Node, Setup, Survive};
 
 pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Result<Setup> {
     let address = &options.connect;
     let mut socket =
         Socket::open(address).await.with_context(|| format!("no follower answers at {address}"))?;
     let mut nodes = nodes(&mut socket).await?;
-    if let Some(limit) = options.followers {
-        limit_followers_per_region(&mut nodes, limit);
-    }
+    let unwatched_followers =
+        options.followers.map_or_else(Vec::new, |limit| split_off_unwatched(&mut nodes, limit as usize));
     let survive = match options.survive {
         Some(survive) => survive,
         None => survive(&request(&mut socket, args!["INFO"]).await?)?,
@@ -48,24 +40,40 @@ pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Re
         survive,
         uses_tickets: options.tickets,
         nodes,
+        unwatched_followers,
         probes: Vec::new(),
     };
     ensure!(setup.followers().next().is_some(), "TOPOLOGY names no follower");
-    setup.probes = choose_probes(&mut socket, &setup, keys, options.probed_shards).await?;
+    setup.probes = choose_probes(&mut socket, &setup, keys, options).await?;
     Ok(setup)
 }
 
-/// Keeps every leader, and the first `limit` followers of each region.
-fn limit_followers_per_region(nodes: &mut Vec<Node>, limit: u64) {
-    let mut followers_seen = BTreeMap::new();
-    nodes.retain(|node| {
-        if node.client_address.is_none() {
-            return true;
+/// Keeps every leader, and `limit` followers of each region. Returns the other followers. Those that are kept are
+/// evenly spaced, because neighbours often share a machine or a leader.
+fn split_off_unwatched(nodes: &mut Vec<Node>, limit: usize) -> Vec<Node> {
+    let mut by_region: BTreeMap<String, Vec<Node>> = BTreeMap::new();
+    for node in nodes.extract_if(.., |node| node.client_address.is_some()) {
+        by_region.entry(node.region.clone()).or_default().push(node);
+    }
+    let mut unwatched = Vec::new();
+    for followers in by_region.into_values() {
+        let count = followers.len();
+        for (index, node) in followers.into_iter().enumerate() {
+            if index * limit.min(count) % count < limit {
+                nodes.push(node);
+            } else {
+                unwatched.push(node);
+            }
         }
-        let count = followers_seen.entry(node.region.clone()).or_insert(0);
-        *count += 1;
-        *count <= limit
-    });
+    }
+    unwatched
+}
+
+/// The number of shards, not counting the catalog.
+pub async fn shard_count(socket: &mut Socket) -> anyhow::Result<usize> {
+    let Text(info) = request(socket, args!["INFO"]).await? else { bail!("INFO is not a text") };
+    let shards = info.lines().find_map(|line| line.strip_prefix("shards:")?.parse().ok());
+    shards.context("INFO does not count the shards")
 }
 
 /// The nodes that the `TOPOLOGY` command lists.
@@ -95,58 +103,4 @@ fn survive(info: &Value) -> anyhow::Result<Survive> {
     let mode = text.lines().find_map(|line| line.strip_prefix("survive:"));
     let mode = mode.context("INFO does not say what the cluster survives; pass --survive")?;
     Survive::from_str(mode.trim(), true).map_err(|error| anyhow!(error))
-}
-
-/// Finds ids in different shards, until twice `shards` shards have `ids_per_shard` ids each.
-async fn locate_objects(
-    socket: &mut Socket,
-    keys: Keys,
-    shards: usize,
-    ids_per_shard: usize,
-) -> anyhow::Result<BTreeMap<ShardKey, Vec<u64>>> {
-    let mut objects: BTreeMap<ShardKey, Vec<u64>> = BTreeMap::new();
-    let ids: Vec<u64> = (0..MAX_LOCATED_IDS).map(|index| keys.probe(index)).collect();
-    for ids in ids.chunks(LOCATE_BATCH) {
-        socket.send(&ids.iter().map(|id| args!["LOCATE", id]).collect::<Vec<_>>()).await;
-        for &id in ids {
-            let reply = socket.receive().await.map_err(|failure| anyhow!(failure.text))?;
-            let &[Number(shard), Text(ref home), _] = fields(&reply) else {
-                bail!("LOCATE answered {reply:?}")
-            };
-            objects.entry((home.clone(), shard)).or_default().push(id);
-        }
-        if objects.values().filter(|ids| ids.len() >= ids_per_shard).count() >= shards * 2 {
-            break;
-        }
-    }
-    objects.retain(|_, ids| ids.len() >= ids_per_shard);
-    Ok(objects)
-}
-
-/// Chooses `shards` shards, round-robin over their home regions, and gives each a probe from every region.
-async fn choose_probes(
-    socket: &mut Socket,
-    setup: &Setup,
-    keys: Keys,
-    shards: usize,
-) -> anyhow::Result<Vec<Probe>> {
-    let regions = setup.regions();
-    let objects = locate_objects(socket, keys, shards, regions.len()).await?;
-    let rank_in_home =
-        |(home, shard): &ShardKey| objects.keys().filter(|key| key.0 == *home && key.1 < *shard).count();
-    let round_robin: BTreeSet<_> = objects.keys().map(|key| (rank_in_home(key), key)).collect();
-
-    let mut probes = Vec::new();
-    for (index, (_, key)) in round_robin.into_iter().take(shards).enumerate() {
-        let (home, shard) = key;
-        for (region, &object) in regions.iter().zip(&objects[key]) {
-            let followers: Vec<&Node> = setup.followers().filter(|node| node.region == *region).collect();
-            if followers.is_empty() {
-                continue;
-            }
-            let follower = followers[index % followers.len()].name.clone();
-            probes.push(Probe { object, shard: *shard, home: home.clone(), follower });
-        }
-    }
-    Ok(probes)
 }

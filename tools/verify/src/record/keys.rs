@@ -29,6 +29,9 @@ pub struct Keys {
 }
 
 impl Keys {
+    /// How many ids there are from which to choose the probes' objects.
+    pub const PROBE_IDS: u64 = UNUSED_AT - PROBES_AT;
+
     pub fn new(unix_micros: u64) -> Self {
         Self { base: unix_micros / 1_000_000 * 1_000_000_000 }
     }

@@ -19,6 +19,7 @@ mod hedged;
 mod keys;
 mod payload;
 mod probe;
+mod probe_choice;
 mod purger;
 mod read_back;
 mod reader;
@@ -95,6 +96,14 @@ pub struct Options {
     /// The number of shards whose failover time is measured from every region.
     #[arg(long, default_value_t = 10)]
     pub probed_shards: usize,
+    /// Probe further shards, from two regions each, until every leader that holds primaries has this many
+    /// probed. The loss of any leader is then timed through an election.
+    #[arg(long, default_value_t = 1)]
+    pub shards_per_leader: usize,
+    /// Do not read the change feed. Its consumers read every application's changes, which is costly in a large
+    /// and busy cluster.
+    #[arg(long)]
+    pub no_feed: bool,
 }
 
 /// A recorded history, and the error that ended the recording early, if any. A partial history is still worth
@@ -113,7 +122,8 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
     let keys = Keys::new(clock.unix);
     let recorder = Arc::new(Recorder::new(discover::discover(options, clock, keys).await?, clock));
     let mut rng = StdRng::seed_from_u64(options.seed);
-    let consumers = Consumers::start(&recorder, &options.connect).await?;
+    let consumers =
+        if options.no_feed { None } else { Some(Consumers::start(&recorder, &options.connect).await?) };
     write_initial_data(&recorder, keys, &mut rng).await;
 
     let clients = start_clients(&recorder, options, keys, &mut rng);
@@ -126,7 +136,10 @@ pub async fn record(options: &Options) -> anyhow::Result<Recording> {
     let outcome = nemesis_outcome.and(read_back::read_back(&recorder).await);
     let mut purges = purger.await?;
     purger::read_back(&mut purges, &options.connect).await;
-    let consumers = consumers.finish().await;
+    let consumers = match consumers {
+        Some(consumers) => consumers.finish().await,
+        None => Vec::new(),
+    };
     faults.extend(removals::faults(&recorder).await);
 
     let mut operations = Vec::from_iter(std::mem::take(&mut *recorder.operations()));
@@ -186,6 +199,7 @@ fn start_clients(recorder: &Arc<Recorder>, options: &Options, keys: Keys, rng: &
             clients.spawn(hedged::read(std::array::from_fn(|_| client())));
         }
         clients.spawn(probe::watch(recorder.clone(), home_follower));
+        clients.spawn(probe::watch_leaders(recorder.clone(), home_follower));
     }
     for index in 0..recorder.setup.probes.len() {
         clients.spawn(probe::write(recorder.clone(), index));

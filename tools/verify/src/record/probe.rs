@@ -1,5 +1,6 @@
 //! Periodic writes and reads, from which the checkers measure failover and convergence times.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,8 @@ use crate::history::{Change, Item, Purpose, Query};
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
 const READ_INTERVAL: Duration = Duration::from_millis(100);
+/// How many of the probes that cover leaders are polled in one read. This bounds the history's size in a large cluster.
+const LEADER_PROBES_IN_A_READ: usize = 50;
 
 /// Writes one probe's object at a fixed interval, whether or not earlier writes have been answered.
 ///
@@ -41,13 +44,29 @@ pub async fn write(recorder: Arc<Recorder>, index: usize) {
     waiting.join_all().await;
 }
 
-/// Polls every probe's object at one follower, until the load ends.
+/// Polls the objects of the shards that are probed from every region, at one follower.
 pub async fn watch(recorder: Arc<Recorder>, follower: usize) {
-    let queries: Vec<Query> =
-        recorder.setup.probes.iter().map(|probe| Query::whole(Item::Object(probe.object))).collect();
-    let mut connection = Connection::new(&recorder, follower, Purpose::Probe);
-    while recorder.is_loading() && !queries.is_empty() {
-        connection.execute(Request::plain(queries.clone())).await;
+    let probes = recorder.setup.probes.iter().filter(|probe| !probe.is_for_leader);
+    let objects: Vec<u64> = probes.map(|probe| probe.object).collect();
+    poll(&recorder, follower, &objects, objects.len()).await;
+}
+
+/// Polls one object of each of the other probed shards, at one follower.
+pub async fn watch_leaders(recorder: Arc<Recorder>, follower: usize) {
+    let probes = recorder.setup.probes.iter().filter(|probe| probe.is_for_leader);
+    let by_shard: BTreeMap<u64, u64> = probes.map(|probe| (probe.shard, probe.object)).collect();
+    let objects: Vec<u64> = by_shard.into_values().collect();
+    poll(&recorder, follower, &objects, LEADER_PROBES_IN_A_READ).await;
+}
+
+/// Reads the objects in turn, `per_read` at a time, until the load ends.
+async fn poll(recorder: &Arc<Recorder>, follower: usize, objects: &[u64], per_read: usize) {
+    let mut connection = Connection::new(recorder, follower, Purpose::Probe);
+    // Followers start at different places, so that they do not all poll the same objects at the same moment.
+    let reads = objects.chunks(per_read.max(1)).cycle().skip(follower);
+    for objects in reads.take_while(|_| recorder.is_loading()) {
+        let queries = objects.iter().map(|&id| Query::whole(Item::Object(id))).collect();
+        connection.execute(Request::plain(queries)).await;
         sleep(READ_INTERVAL).await;
     }
 }

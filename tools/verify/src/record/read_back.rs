@@ -124,6 +124,7 @@ mod tests {
             survive: Survive::Nothing,
             uses_tickets: false,
             nodes,
+            unwatched_followers: Vec::new(),
             probes: Vec::new(),
         };
         let recorder = Arc::new(Recorder::new(setup, Clock::start()));

@@ -6,7 +6,7 @@ use crate::story::*;
 
 /// A probe writes four times a second around an eight-second fault. Its writes fail for the first `outage` of
 /// the fault.
-fn failover(kind: FaultKind, target: &str, outage: Micros, code: FailureCode) -> Story {
+pub fn failover(kind: FaultKind, target: &str, outage: Micros, code: FailureCode) -> Story {
     let mut story = Story::new();
     let loss = story.now + SECOND;
     for tick in 1..48 {

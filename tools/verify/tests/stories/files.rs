@@ -21,7 +21,8 @@ fn a_saved_history_loads_as_it_was() {
 fn faults_are_read_in_unix_time_with_slack() {
     let setup = Story::new().history.setup;
     let faults =
-        Fault::parse_all("# a power cut\n1010 1020.5 kill east,west-leader\n", &setup, SECOND).unwrap();
+        Fault::parse_all("# a power cut\n1010 1020.5 kill east,west-leader,east-unwatched\n", &setup, SECOND)
+            .unwrap();
     let Fault { inject_started, injected, heal_started, healed, .. } = faults[0];
     assert_eq!(
         [inject_started, injected, heal_started, healed],

@@ -10,4 +10,5 @@ mod order;
 mod purges;
 mod sessions;
 mod story;
+mod timing;
 mod writes;

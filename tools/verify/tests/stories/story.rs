@@ -56,14 +56,21 @@ impl Story {
         };
         let nodes =
             ["east", "west"].into_iter().flat_map(|at| [node(at, "leader"), node(at, "follower")]).collect();
-        let probes =
-            vec![Probe { object: ALICE, shard: 0, home: "east".into(), follower: "west-follower".into() }];
+        let probes = vec![Probe {
+            object: ALICE,
+            shard: 0,
+            home: "east".into(),
+            primary: Some("east-leader".into()),
+            follower: "west-follower".into(),
+            is_for_leader: false,
+        }];
         let setup = Setup {
             started_at: 1_000 * SECOND,
             seed: 0,
             survive: Survive::Region,
             uses_tickets: false,
             nodes,
+            unwatched_followers: vec![Node { name: "east-unwatched".into(), ..node("east", "follower") }],
             probes,
         };
         Self {
@@ -104,10 +111,11 @@ impl Story {
         self.push(Exchange::Handshake(outcome))
     }
 
-    /// Adds a fault that starts now and lasts for `length`. The story's time does not advance.
-    pub fn fault(&mut self, kind: FaultKind, target: &str, length: Micros) {
+    /// Adds a fault that starts now and lasts for `length`. Commas separate its targets. The story's time does not
+    /// advance.
+    pub fn fault(&mut self, kind: FaultKind, targets: &str, length: Micros) {
         let (from, to) = (self.now, self.now + length);
-        let targets = vec![target.into()];
+        let targets = targets.split(',').map(String::from).collect();
         self.history.faults.push(Fault {
             kind,
             targets,

@@ -23,6 +23,7 @@ async fn report_on_one_read(reply_bytes: &str) -> Report {
         survive: Survive::Nothing,
         uses_tickets: true,
         nodes,
+        unwatched_followers: Vec::new(),
         probes: Vec::new(),
     };
     let recorder = Arc::new(Recorder::new(setup.clone(), Clock::start()));

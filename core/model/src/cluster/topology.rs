@@ -199,9 +199,10 @@ impl Topology {
 
     /// The shard's home when the cluster was created. It never changes, so tokens group shards by it. It is below
     /// [`Topology::planned_regions`]. In a cluster that began in one region, it is the home that was planned.
+    /// A client's token may name a shard that does not exist, which counts as the first region's.
     #[inline]
     pub fn first_home(&self, shard: ShardId) -> RegionId {
-        self.first_homes[usize::from(shard)]
+        self.first_homes.get(usize::from(shard)).copied().unwrap_or(0)
     }
 
     /// The shard that holds the id's object and lists.

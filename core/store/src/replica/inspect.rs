@@ -41,10 +41,11 @@ impl Replica {
     pub fn feed_rows(&self, reader: &Reader) -> Result<Vec<Vec<u8>>> {
         let range = self.prefix().feed_rows(FeedId::START, FeedId::END);
         let mut rows = Vec::new();
-        reader.view.scan(Space::Graph, keys::borrow(&range), &mut |_, row| {
+        reader.view.scan(Space::Feed, keys::borrow(&range), &mut |_, row| {
             rows.push(row.to_vec());
             true
         })?;
+        assert_eq!(rows.is_empty(), self.state.feed_info().length == 0, "a feed with entries has rows");
         Ok(rows)
     }
 

@@ -136,3 +136,49 @@ groups:
         annotations:
           summary: "{{ $value | humanizePercentage }} of reads take over 100 ms."
           action: Look for misses that cross regions, and for busy leaders. Raise the limit if you use FRESH often.
+
+      - alert: LianaCertificateExpiring
+        expr: (liana_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          action: Run `liana keys renew`, and apply it as docs/rotating-keys.md says.
+
+      - alert: LianaAuthorityExpiring
+        expr: (liana_ca_expiry_timestamp_seconds > 0) - time() < 30 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The CA of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+          action: Rotate the CA, as docs/rotating-keys.md says.
+
+      - alert: LianaKeysAboutToExpire
+        expr: |
+          (liana_certificate_expiry_timestamp_seconds > 0) - time() < 3 * 86400
+          or (liana_ca_expiry_timestamp_seconds > 0) - time() < 3 * 86400
+        labels: {severity: page}
+        annotations:
+          summary: "Nobody will be able to connect to {{ $labels.instance }} in {{ $value | humanizeDuration }}."
+          action: Renew its certificate, or rotate the CA if that is what expires. See docs/rotating-keys.md.
+
+      - alert: LianaKeysReloadFailed
+        expr: liana_keys_reload_failed == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} could not reload its keys, and could not restart with these files."
+          action: Its log and `liana status` name the bad file. Replace it, and send SIGHUP again.
+
+      - alert: LianaLoginsFailing
+        expr: rate(liana_failed_logins_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} keeps getting wrong passwords."
+          action: Its log gives their addresses. Look for a client that has a retired password.
+
+      - alert: LianaForbiddenMessages
+        expr: increase(liana_forbidden_messages_total[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A follower has sent {{ $labels.instance }} something that only a leader or an admin may send."
+          action: The leader's log names the follower. Unless the leader's users.toml is out of date, treat that follower's key as stolen.

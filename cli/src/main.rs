@@ -29,7 +29,7 @@ enum Command {
     Init(liana_dev::init::Args),
     /// Initialize a new cluster, once, after its nodes have been started
     Bootstrap(liana_admin::bootstrap::Args),
-    /// Add a user or a node's certificate to a cluster's keys
+    /// Add, rotate and revoke a cluster's passwords and certificates
     Keys(liana_security::cli::Args),
     /// Run a whole cluster on this machine, with delay between regions
     Dev(liana_dev::dev::Args),

@@ -78,7 +78,7 @@ pub struct Args {
     #[arg(long, requires = "cluster")]
     trust_disk: bool,
     /// The folder of certificates and users that `liana init` creates. With it, every connection needs TLS, and every
-    /// client needs a password
+    /// client needs a password. SIGHUP makes the node read the folder again
     #[arg(long, value_name = "DIR")]
     keys: Option<PathBuf>,
     /// Allow listening on addresses other than loopback without --keys. Anyone who can reach the node then has full
@@ -142,6 +142,8 @@ fn start_log(format: LogFormat) {
     let filter = EnvFilter::try_from_env("LIANA_LOG").unwrap_or_else(|_| "info".into());
     let log =
         tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
+    // A node outlives the terminal that started it. Reporting that the log cannot be written would end in a panic.
+    let log = log.log_internal_errors(false);
     match format {
         LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
@@ -176,7 +178,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         default_hook(panic);
         std::process::abort();
     }));
-    let keys = args.keys.map(KeyFolder);
     let memory =
         args.memory.map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?;
     let options = Options {
@@ -192,13 +193,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         snapshot_rate: args.snapshot_rate.as_u64() as usize,
         bind: args.bind,
         trust_disk: args.trust_disk,
-        identity: None,
+        keys: args.keys.map(KeyFolder),
         insecure: args.insecure,
         limits: args.limits.limits(memory),
         slow_log: SlowLogThresholds { read: args.slow_read, write: args.slow_write },
     };
     match args.cluster.zip(args.node) {
-        Some((file, node)) => liana_node::serve_node(&file, &node, keys.as_ref(), options),
+        Some((file, node)) => liana_node::serve_node(&file, &node, options),
         None => {
             let ports = StandalonePorts {
                 client: args.port,
@@ -206,7 +207,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
                 cluster: args.cluster_port,
                 peer: args.peer_port,
             };
-            liana_node::serve_standalone(ports, keys.as_ref(), options)
+            liana_node::serve_standalone(ports, options)
         }
     }
 }

@@ -2,7 +2,10 @@
 
 import os
 import re
+import signal
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
 from conftest import ADDRESS
@@ -15,7 +18,7 @@ PORT = int(ADDRESS.rpartition(":")[2]) + 1000
 
 
 @pytest.fixture(scope="module")
-def closed(tmp_path_factory):
+def cluster(tmp_path_factory):
     folder = tmp_path_factory.mktemp("closed")
     init = f"init --survive nothing --follower a=127.0.0.1:{PORT} --leader a=127.0.0.1:{PORT + 2}"
     advice = subprocess.check_output([LIANA, *init.split()], cwd=folder, text=True)
@@ -24,10 +27,36 @@ def closed(tmp_path_factory):
         for flags in re.findall(r"^liana (serve .*?) +#", advice, re.M)
     ]
     subprocess.run([LIANA, "bootstrap"], cwd=folder, check=True, timeout=120)
-    yield str(folder / "cluster.keys/ca.pem"), dict(re.findall(r"^  (\w+) +(\w+)$", advice, re.M))
+    yield folder, nodes, dict(re.findall(r"^  (\w+) +(\w+)$", advice, re.M))
     for node in nodes:
         node.terminate()
         node.wait()
+
+
+@pytest.fixture
+def closed(cluster):
+    folder, _, passwords = cluster
+    return str(folder / "cluster.keys/ca.pem"), passwords
+
+
+def rotate_authority(cluster, step):
+    """Takes one step, and waits until both nodes have loaded its files."""
+    folder, nodes, passwords = cluster
+    environment = os.environ | {"LIANA_CA": "cluster.keys/ca.pem", "LIANA_PASSWORD": passwords["read"]}
+
+    def run(*arguments):
+        return subprocess.run([LIANA, *arguments], cwd=folder, env=environment, capture_output=True, text=True).stdout
+
+    def loaded():
+        return re.findall(r"^all 2 +(Liana .*\S) +\d+ +\d+ +\w+$", run("status", "--keys", "--connect", f"127.0.0.1:{PORT}"), re.M)
+
+    before = loaded()
+    assert run("keys", "ca", step)
+    for node in nodes:
+        node.send_signal(signal.SIGHUP)
+    deadline = time.monotonic() + 60
+    while loaded() in ([], before):
+        assert time.monotonic() < deadline
 
 
 def test_passwords_roles_and_certificates_are_all_checked(connect, closed, id):
@@ -53,3 +82,17 @@ def test_passwords_roles_and_certificates_are_all_checked(connect, closed, id):
         session(username="write", password="guess").delete_object(id)
     with pytest.raises(liana.Unavailable, match="certificate"):
         session(ssl_ca_certs=None, password=passwords["read"], retry_for=0).get(query.obj(id))
+
+
+def test_a_bundle_of_two_authorities_works_through_a_rotation(connect, cluster, closed, id, tmp_path):
+    authority, passwords = closed
+    rotate_authority(cluster, "add")
+    bundle = tmp_path / "bundle.pem"
+    bundle.write_text(Path(authority).read_text())
+    options = {"ssl": True, "ssl_ca_certs": str(bundle), "password": passwords["write"]}
+    lasting = connect(f"127.0.0.1:{PORT}", **options).session()
+    lasting.put_object(id, "post", "add")
+    for step in ["switch", "retire"]:
+        rotate_authority(cluster, step)
+        lasting.put_object(id, "post", step)
+        assert connect(f"127.0.0.1:{PORT}", **options).session().get(query.obj(id), fresh=True).data == step.encode()

@@ -1,7 +1,7 @@
 // Against a cluster of its own, made by `liana init`, which has TLS and passwords.
 
-import { equal, rejects } from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { equal, ok, rejects } from "node:assert/strict";
+import { execFileSync, spawn, spawnSync } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -42,4 +42,29 @@ test("passwords, roles and certificates are all checked", async () => {
   await rejects(session({ username: "write", password: "guess" }).deleteObject(1), WrongPassword);
   const distrustful = session({ tls: {}, password: passwordOf("read"), retryForMs: 0 });
   await rejects(distrustful.get(query.obj(1)), { code: "UNAVAILABLE", message: /certificate/ });
+});
+
+/** Takes one step, and waits until both nodes have loaded its files. */
+function rotateAuthority(step: string) {
+  const env = { ...process.env, LIANA_CA: "cluster.keys/ca.pem", LIANA_PASSWORD: passwordOf("read") };
+  const status = ["status", "--keys", "--connect", `127.0.0.1:${port}`];
+  const loaded = () =>
+    /^all 2 +(Liana .*\S) +\d+ +\d+ +\w+$/m.exec(spawnSync(LIANA_BIN, status, { cwd, env, encoding: "utf8" }).stdout)?.[1];
+  const before = loaded();
+  execFileSync(LIANA_BIN, ["keys", "ca", step], { cwd });
+  nodes.forEach((node) => node.kill("SIGHUP"));
+  const deadline = Date.now() + 60_000;
+  while ([undefined, before].includes(loaded())) ok(Date.now() < deadline);
+}
+
+test("a bundle of two authorities works through a rotation", async () => {
+  rotateAuthority("add");
+  const options = { tls: { ca: readFileSync(`${cwd}/cluster.keys/ca.pem`) }, password: passwordOf("write") };
+  const lasting = session(options);
+  await lasting.putObject(2, "post", "add");
+  for (const step of ["switch", "retire"]) {
+    rotateAuthority(step);
+    await lasting.putObject(2, "post", step);
+    equal(String((await session(options).get(query.obj(2), { fresh: true }))?.data), step);
+  }
 });

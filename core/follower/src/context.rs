@@ -8,7 +8,8 @@ use liana_health::LagMeter;
 use liana_model::cluster::{Role, Topology};
 use liana_model::command::Command;
 use liana_model::{Key, NodeId, Now, ShardId, Version};
-use liana_protocol::peer::{Connections, Message, Proposal};
+use liana_protocol::peer::{AdminProposal, Connections, Message, Proposal};
+use liana_protocol::resp::Password;
 
 use crate::admission::{Admission, LARGE_ANSWER};
 use crate::job::{Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob};
@@ -230,9 +231,20 @@ impl PartitionContext {
     }
 
     /// Proposes a command through the shard's source, and returns the number of the request.
-    pub fn propose(&mut self, shard: ShardId, term: Option<u64>, command: Command) -> u64 {
+    pub fn propose(
+        &mut self,
+        shard: ShardId,
+        term: Option<u64>,
+        command: Command,
+        admin_password: Option<&Password>,
+    ) -> u64 {
         let request = self.next_request();
-        self.send(shard, &Message::Propose(Proposal { shard, origin: self.me, request, term, command }));
+        let proposal = Proposal { shard, origin: self.me, request, term, command };
+        let message = match admin_password.cloned() {
+            Some(password) => Message::ProposeAsAdmin(Box::new(AdminProposal { password, proposal })),
+            None => Message::Propose(proposal),
+        };
+        self.send(shard, &message);
         request
     }
 

@@ -12,6 +12,7 @@ pub mod admin;
 
 mod figures;
 mod hot;
+mod keys;
 mod lag;
 mod latencies;
 mod problems;
@@ -24,6 +25,7 @@ mod waits;
 
 pub use figures::Figures;
 pub use hot::{HotItem, ReadSamples};
+pub use keys::KeysReport;
 pub use lag::LagMeter;
 pub use latencies::Latencies;
 pub use problems::{explain_loss, name_shards};

@@ -25,6 +25,7 @@ pub fn of_node(report: &Report) -> Option<String> {
         format!("its clock is {} the other nodes' clocks", report.clock_error().unwrap_or_default());
     let problems = [
         (report.is_stuck(), "stuck"),
+        (report.keys.as_ref().is_some_and(|keys| keys.days_left().is_none()), "its certificate has expired"),
         (any(Condition::ReadOnly), "cannot write to disk"),
         (!report.has_history && !report.replicas.is_empty(), "has no history"),
         (report.replicas.iter().any(|replica| replica.loss().is_some()), "refuses to serve lost shards"),
@@ -76,6 +77,12 @@ pub fn of_cluster<'a>(
         let found = shards.iter().filter(|shard| shard.state == state).map(|shard| shard.shard.to_string());
         lines.extend(line(problem, "shard", &found.collect::<Vec<_>>()));
     }
+    lines.extend(of_nodes(unhealthy_nodes));
+    lines
+}
+
+/// Returns one line for each distinct problem among these nodes' names and problems.
+pub fn of_nodes<'a>(unhealthy_nodes: impl Iterator<Item = (&'a str, &'a str)>) -> Vec<String> {
     let mut groups: Vec<(&str, Vec<String>)> = Vec::new();
     for (name, problem) in unhealthy_nodes {
         match groups.iter_mut().find(|(known, _)| *known == problem) {
@@ -83,8 +90,7 @@ pub fn of_cluster<'a>(
             None => groups.push((problem, vec![name.into()])),
         }
     }
-    lines.extend(groups.iter().filter_map(|(problem, names)| line(problem, "node", names)));
-    lines
+    groups.iter().filter_map(|(problem, names)| line(problem, "node", names)).collect()
 }
 
 /// Returns one line for each reason for a loss. Unlike other problems, these lines name every shard.

@@ -9,6 +9,7 @@ use liana_model::{Millis, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::hot::HotItem;
+use crate::keys::KeysReport;
 use crate::traffic::Traffic;
 
 /// A node whose event loop has not run for this long is stuck.
@@ -66,6 +67,8 @@ pub struct Report {
     pub has_history: bool,
     /// The damage that a leader has found on its disk.
     pub damage: DamageReport,
+    /// Present if the node has keys.
+    pub keys: Option<KeysReport>,
 }
 
 /// What damage has done to a leader's disk, or to those of several.

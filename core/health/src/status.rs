@@ -7,6 +7,7 @@ use serde::Serialize;
 
 use crate::figures::Figures;
 use crate::hot::HotItem;
+use crate::keys::{self, KeysReport};
 use crate::problems;
 use crate::report::{DamageReport, Member, Report};
 use crate::shards::{self, ShardState, ShardStatus};
@@ -21,6 +22,8 @@ pub struct Status {
     pub problems: Vec<String>,
     /// What an operator should know, although the cluster is healthy in spite of it.
     pub notes: Vec<String>,
+    /// What needs an operator soon, but does not make the cluster unhealthy.
+    pub warnings: Vec<String>,
     /// Whether some leaders answered and no node has any history, as before `liana bootstrap`.
     pub awaits_bootstrap: bool,
     /// Whether every replica is current, and every follower that answers can read and write every shard.
@@ -68,6 +71,8 @@ pub struct NodeStatus {
     pub problem: Option<String>,
     /// The damage that a leader has found on its disk.
     pub damage: DamageReport,
+    /// The keys that the node uses, if it has any.
+    pub keys: Option<KeysReport>,
 }
 
 impl Status {
@@ -99,6 +104,7 @@ impl Status {
             problems,
             upgrade,
             notes: problems::note_on_consistent_reads(&reports).into_iter().collect(),
+            warnings: keys::warnings(&nodes),
             awaits_bootstrap,
             takes_writes: takes_writes(&shards, &reports),
             damage: nodes.iter().fold(DamageReport::default(), |sum, node| sum.plus(node.damage)),
@@ -140,6 +146,7 @@ fn node_status(member: &Member, answer: &Result<Report, String>) -> NodeStatus {
         figures: report.map(|report| Figures::of([report].into_iter())),
         problem: answer.as_ref().map_or_else(|reason| Some(reason.clone()), problems::of_node),
         damage: report.map(|report| report.damage).unwrap_or_default(),
+        keys: report.and_then(|report| report.keys.clone()),
     }
 }
 

@@ -31,13 +31,14 @@ function showHealth(tone, text) {
 }
 
 function showCluster() {
-  const { problems, notes, regions, nodes, shards } = status;
+  const { problems, warnings, notes, regions, nodes, shards } = status;
   showHealth(problems.length > 0 ? "bad" : "good", problems.length > 0 ? plural(problems.length, "problem") : "The cluster is healthy");
   byId("summary").textContent = [plural(regions.length, "region"), plural(nodes.length, "node"), plural(shards.length, "shard")].join(" · ");
   byId("problems").hidden = problems.length === 0;
   show(byId("problems"), problems.map((problem) => h("li", {}, problem)));
-  byId("notes").hidden = notes.length === 0;
-  show(byId("notes"), notes.map((text) => note(`Note: ${text}.`)));
+  const remarks = [...warnings.map((text) => `Warning: ${text}.`), ...notes.map((text) => `Note: ${text}.`)];
+  byId("notes").hidden = remarks.length === 0;
+  show(byId("notes"), remarks.map((text) => note(text)));
   show(byId("hot"), hotItems(status));
   for (const part of [showTiles, showRegions, showLag, showShards, showNodes, suggest]) part(status);
 }

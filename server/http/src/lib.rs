@@ -32,7 +32,7 @@ use std::sync::Arc;
 
 use axum::http::StatusCode;
 use axum::{Router, middleware};
-use liana_security::Credentials;
+use liana_security::Keyring;
 
 use crate::error::ApiError;
 use crate::gateway::Gateway;
@@ -40,22 +40,22 @@ use crate::survey::NodeClient;
 
 pub use body_limit::limit_memory;
 pub use gateway::{FollowerConnector, FollowerSession};
-pub use login::{CertificateRole, require_login};
+pub use login::{Caller, CertificateRole, require_login};
 pub use origin_check::Endpoint;
 pub use survey::REPORT_PATH;
 
 /// Builds the routes behind the origin check: the node's own, and those of the graph and the console if the process
-/// has a follower. The console uses `credentials` to ask other nodes for their reports.
+/// has a follower. The console uses the certificate in `keys` to ask other nodes for their reports.
 pub fn router(
     endpoint: Endpoint,
     node_routes: Router,
     follower: Option<FollowerConnector>,
-    credentials: Credentials,
+    keys: Option<Arc<Keyring>>,
 ) -> Router {
     let routes = match follower.map(|connect| Arc::new(Gateway::new(connect))) {
         Some(gateway) => node_routes
             .merge(api::routes().with_state(gateway.clone()))
-            .merge(console::routes(gateway, NodeClient::new(credentials)))
+            .merge(console::routes(gateway, NodeClient::for_node(keys)))
             .fallback(async || ApiError::not_found("there is no such path; see /openapi.json")),
         None => node_routes.fallback(async || {
             ApiError::not_found("this is a leader; followers serve the graph and the console")

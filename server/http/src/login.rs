@@ -1,17 +1,22 @@
 //! Authentication over HTTP, with the same users and roles as the Redis protocol.
 //!
 //! A program sends its password as a bearer token. A browser is asked for Basic credentials, so the console needs no
-//! login page, cookie or stored password of its own.
+//! login page, cookie or stored password of its own. Every request is checked against the node's present users, so a
+//! removed password stops working even on a connection that is open.
 
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
 
-use axum::Router;
 use axum::extract::{Request, State};
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
+use axum::{Extension, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use liana_protocol::resp::{Access, Code, Error, Login, Users};
+use liana_protocol::resp::{Access, Code, Error, Login, Password, Users, failed_login_delay};
+use liana_security::Keyring;
 
 use crate::error::ApiError;
 use crate::origin_check::required_access;
@@ -24,44 +29,107 @@ const PUBLIC_PATHS: [&str; 3] = ["/health", "/ready", "/serving"];
 #[derive(Clone, Copy)]
 pub struct CertificateRole(pub Access);
 
-/// Requires a password or a client certificate on every route of the router, except for the health probes.
-pub fn require_login(router: Router, users: Users) -> Router {
-    router.layer(middleware::from_fn_with_state(Arc::new(users), middleware))
+/// The other end of one HTTP connection. The server must put it, in an `Arc`, in the extensions of every request.
+pub struct Caller {
+    /// Where the connection comes from.
+    pub address: SocketAddr,
+    is_known: AtomicBool,
+    failed_logins: AtomicU32,
 }
 
-async fn middleware(State(users): State<Arc<Users>>, request: Request, next: Next) -> Response {
-    let Err(error) = check(&users, &request) else { return next.run(request).await };
+struct Guard {
+    keys: Arc<Keyring>,
+    on_failure: Box<dyn Fn(IpAddr) + Send + Sync>,
+}
+
+impl Caller {
+    /// A caller that has not logged in yet.
+    pub fn new(address: SocketAddr) -> Arc<Caller> {
+        Arc::new(Caller { address, is_known: false.into(), failed_logins: 0.into() })
+    }
+
+    /// Whether the caller has shown a valid password or certificate.
+    pub fn is_known(&self) -> bool {
+        self.is_known.load(Relaxed)
+    }
+
+    /// Records that it has, or that it needs neither.
+    pub fn set_known(&self) {
+        self.is_known.store(true, Relaxed);
+    }
+}
+
+/// Requires a password or a client certificate on every route of the router, except for the health probes.
+/// `on_failure` is told where each wrong password came from.
+pub fn require_login(
+    router: Router,
+    keys: Arc<Keyring>,
+    on_failure: impl Fn(IpAddr) + Send + Sync + 'static,
+) -> Router {
+    let guard = Arc::new(Guard { keys, on_failure: Box::new(on_failure) });
+    router.layer(middleware::from_fn_with_state(guard, middleware))
+}
+
+async fn middleware(
+    State(guard): State<Arc<Guard>>,
+    Extension(caller): Extension<Arc<Caller>>,
+    mut request: Request,
+    next: Next,
+) -> Response {
+    let Err(error) = check(&guard.keys.current().users, &caller, &mut request) else {
+        return next.run(request).await;
+    };
+    if error.code == Code::WrongPass {
+        (guard.on_failure)(caller.address.ip());
+        let delay = failed_login_delay(caller.failed_logins.fetch_add(1, Relaxed));
+        tokio::time::sleep(Duration::from_millis(delay)).await;
+    }
     let mut response = ApiError::new(error.code.as_str(), error.message).into_response();
     if response.status() == StatusCode::UNAUTHORIZED {
         response
             .headers_mut()
             .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"Liana\""));
+        // A caller whose password has been removed must not keep a place that is safe from eviction.
+        if caller.is_known() {
+            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        }
     }
     response
 }
 
-fn check(users: &Users, request: &Request) -> Result<(), Error> {
+fn check(users: &Users, caller: &Caller, request: &mut Request) -> Result<(), Error> {
     if PUBLIC_PATHS.contains(&request.uri().path()) {
-        Ok(())
-    } else {
-        access(users, request)?.allows(required_access(request))
+        return Ok(());
     }
+    let access = access(users, request)?;
+    caller.set_known();
+    access.allows(required_access(request))
 }
 
-fn access(users: &Users, request: &Request) -> Result<Access, Error> {
+fn access(users: &Users, request: &mut Request) -> Result<Access, Error> {
     let given = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
-    match given.and_then(|value| value.split_once(' ')) {
+    let pair;
+    let login = match given.and_then(|value| value.split_once(' ')) {
         Some((scheme, password)) if scheme.eq_ignore_ascii_case("Bearer") => {
-            users.authenticate(Login { user: None, password: password.as_bytes() })
+            Login { user: None, password: password.as_bytes() }
         }
-        Some((scheme, pair)) if scheme.eq_ignore_ascii_case("Basic") => {
-            let pair = BASE64_STANDARD.decode(pair).unwrap_or_default();
+        Some((scheme, encoded)) if scheme.eq_ignore_ascii_case("Basic") => {
+            pair = BASE64_STANDARD.decode(encoded).unwrap_or_default();
             let mut parts = pair.splitn(2, |&byte| byte == b':');
-            users.authenticate(Login { user: parts.next(), password: parts.next().unwrap_or_default() })
+            Login { user: parts.next(), password: parts.next().unwrap_or_default() }
         }
-        _ => match request.extensions().get() {
-            Some(&CertificateRole(access)) => Ok(access),
-            None => Err(Code::NoAuth.because("send a password, as Basic credentials or as a Bearer token")),
-        },
+        _ => {
+            let role = request.extensions().get().map(|&CertificateRole(access)| access);
+            return role.ok_or_else(|| {
+                Code::NoAuth.because("send a password, as Basic credentials or as a Bearer token")
+            });
+        }
+    };
+    let access = users.authenticate(login)?.role;
+    if access == Access::Admin {
+        // A route that sends an admin's command must pass the password on, for the leader to check.
+        let password = Password::new(login.password);
+        request.extensions_mut().insert(password);
     }
+    Ok(access)
 }

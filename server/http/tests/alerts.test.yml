@@ -80,3 +80,26 @@ tests:
       - {series: 'liana_read_duration_seconds_bucket{job="liana", le="0.1"}', values: 0+999x65}
     promql_expr_test:
       - {expr: 'count(ALERTS{alertstate="firing"})', eval_time: 15m, exp_samples: [{labels: "{}", value: 12}]}
+
+  - name: a certificate makes a ticket a month before it expires and then pages, and a node without keys is quiet
+    interval: 1m
+    input_series:
+      - {series: 'liana_certificate_expiry_timestamp_seconds{instance="no keys"}', values: 0x30}
+      - {series: 'liana_ca_expiry_timestamp_seconds{instance="no keys"}', values: 0x30}
+      - {series: 'liana_certificate_expiry_timestamp_seconds{instance="40 days"}', values: 3456000x30}
+      - {series: 'liana_certificate_expiry_timestamp_seconds{instance="20 days"}', values: 1728000x30}
+      - {series: 'liana_ca_expiry_timestamp_seconds{instance="2 days"}', values: 172800x30}
+      - {series: 'liana_keys_reload_failed{instance="bad file"}', values: 1x30}
+      - {series: 'liana_failed_logins_total{instance="typo"}', values: 0x5 3x25}
+      - {series: 'liana_failed_logins_total{instance="guessed at"}', values: 0+15x30}
+      - {series: 'liana_forbidden_messages_total{instance="attacked"}', values: 0x20 1x10}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="LianaCertificateExpiring", instance="20 days"}', value: 1}
+          - {labels: '{alertname="LianaAuthorityExpiring", instance="2 days"}', value: 1}
+          - {labels: '{alertname="LianaKeysAboutToExpire", instance="2 days"}', value: 1}
+          - {labels: '{alertname="LianaKeysReloadFailed", instance="bad file"}', value: 1}
+          - {labels: '{alertname="LianaLoginsFailing", instance="guessed at"}', value: 1}
+          - {labels: '{alertname="LianaForbiddenMessages", instance="attacked"}', value: 1}

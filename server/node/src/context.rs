@@ -10,7 +10,7 @@ use liana_follower::SlowLogThresholds;
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
 use liana_model::feed::FeedRetention;
-use liana_security::Identity;
+use liana_security::{KeyFolder, Keyring};
 
 use crate::admin::AdminChannel;
 use crate::descriptors::ConnectionLimits;
@@ -20,6 +20,8 @@ use crate::metrics::Metrics;
 /// The settings of `liana serve`, after its defaults have been applied.
 #[derive(Clone, Debug)]
 pub struct Options {
+    /// The folder of certificates and users.
+    pub keys: Option<KeyFolder>,
     /// The data folder.
     pub data: PathBuf,
     /// The bytes for a follower's cache, or for a leader's caches and buffers.
@@ -44,9 +46,6 @@ pub struct Options {
     pub bind: Option<IpAddr>,
     /// Whether the leader's replicas vote at once, without first catching up.
     pub trust_disk: bool,
-    /// The node's TLS keys and its list of users. With them, every connection has TLS and every client needs a
-    /// password.
-    pub identity: Option<Arc<Identity>>,
     /// Whether the node may listen beyond loopback without TLS and passwords.
     pub insecure: bool,
     /// The limits on a follower's clients.
@@ -79,6 +78,8 @@ pub struct NodeContext {
     /// Whether the process runs both tiers, and bootstraps itself in an empty folder.
     pub is_standalone: bool,
     pub options: Options,
+    /// The tier's certificate and the users. With them, every connection needs TLS and every client a password.
+    pub keys: Option<Arc<Keyring>>,
     pub connection_limits: ConnectionLimits,
     pub metrics: Arc<Metrics>,
     /// Tells every thread to end now. A graceful shutdown sets it last.

@@ -38,9 +38,7 @@ pub async fn serve(
     let has_leader = context.topology.node(context.me).role == Role::Leader;
     let node_routes =
         reports.with_state(reporter.clone()).merge(admin::routes(context.admin.clone(), has_leader));
-    let credentials =
-        context.options.identity.as_ref().map(|identity| identity.credentials()).unwrap_or_default();
-    let guarded = liana_http::router(endpoint, node_routes, connect, credentials);
+    let guarded = liana_http::router(endpoint, node_routes, connect, context.keys.clone());
     // The probes and the metrics reveal no item, so they need no protection from other web pages.
     let lifecycle = context.lifecycle.clone();
     let probes = Router::new()
@@ -49,8 +47,10 @@ pub async fn serve(
         .route("/serving", get(move |node| serving(node, lifecycle.is_leaving())))
         .route("/ready", get(ready));
     let mut router = probes.with_state(reporter).merge(guarded);
-    if let Some(identity) = &context.options.identity {
-        router = liana_http::require_login(router, identity.users.clone());
+    if let Some(keys) = context.keys.clone() {
+        let metrics = context.metrics.clone();
+        let on_failure = move |from| metrics.security.note_failed_login("http", Some(from));
+        router = liana_http::require_login(router, keys, on_failure);
     }
     crate::net::serve_http(listener, router, context).await
 }

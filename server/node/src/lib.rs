@@ -33,6 +33,7 @@ mod memory;
 mod metrics;
 mod net;
 mod pacing;
+mod reload;
 mod reporter;
 mod serve;
 mod slow_steps;

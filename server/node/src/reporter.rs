@@ -33,6 +33,7 @@ impl Reporter {
         let published = self.metrics.reports.latest().map(|(_, report)| Report {
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: clock::now().steady / 1000,
+            keys: self.metrics.security.keys_report(),
             ..report
         });
         let mut reports: Vec<_> = published.collect();

@@ -14,7 +14,7 @@ use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
 use tokio_util::either::Either;
 
-use crate::trust::{ANY_NODE, client_config_builder, load_roots};
+use crate::trust::{ANY_NODE, Trust};
 
 const MAX_AUTH_REPLY: u64 = 1024;
 const MAX_HTTP_RESPONSE: u64 = 64 << 20;
@@ -41,11 +41,10 @@ pub enum Stream<S: Read + Write> {
 pub type AsyncStream = Either<TcpStream, TlsStream<TcpStream>>;
 
 impl Credentials {
-    /// Uses TLS if `authority`, the path of the cluster's `ca.pem`, is given.
+    /// Uses TLS if `authority`, the path of the cluster's `ca.pem`, is given. A `ca.crl` beside it is obeyed.
     pub fn new(authority: Option<&Path>, password: Option<String>) -> Result<Credentials> {
-        let config = |authority| {
-            anyhow::Ok(Arc::new(client_config_builder(load_roots(authority)?)?.with_no_client_auth()))
-        };
+        let config =
+            |authority| anyhow::Ok(Arc::new(Trust::load(authority)?.client_config()?.with_no_client_auth()));
         Ok(Credentials { tls: authority.map(config).transpose()?, password })
     }
 

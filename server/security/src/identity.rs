@@ -1,24 +1,30 @@
 //! The TLS settings with which a node proves its identity and checks the identities of others.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
+use liana_health::KeysReport;
 use liana_protocol::resp::Users;
 use rustls::client::Resumption;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, ServerConfig};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::sign::{CertifiedKey, SingleCertAndKey};
+use rustls::{CertificateError, ClientConfig, ServerConfig};
+use sha2::{Digest, Sha256};
 
+use crate::certificate::Details;
 use crate::credentials::Credentials;
 use crate::key_folder::KeyFolder;
-use crate::trust::{client_config_builder, is_certificate_of, load_roots, provider};
+use crate::trust::{Trust, is_certificate_of, provider};
 
-/// One node's files from the key folder, loaded as TLS settings for each kind of connection.
+/// One node's files from the key folder, as they were at one moment, loaded as TLS settings for each kind of connection.
 #[derive(Debug)]
 pub struct Identity {
     /// The users who may log in.
-    pub users: Users,
+    pub users: Arc<Users>,
     /// For connecting to another node, whose certificate must have that node's [`tls_name_of`](crate::tls_name_of).
     pub for_outgoing: Arc<ClientConfig>,
     /// For accepting other nodes, which must present a certificate. [`is_certificate_of`] tells which node it names.
@@ -27,41 +33,44 @@ pub struct Identity {
     pub for_http: Arc<ServerConfig>,
     /// For accepting clients, which present no certificate.
     pub for_clients: Arc<ServerConfig>,
+    /// What `liana status` shows of these keys.
+    pub report: KeysReport,
+    pub(crate) key: Arc<CertifiedKey>,
+    verifier: Arc<dyn ClientCertVerifier>,
 }
 
 impl Identity {
-    /// Loads a node's files, and checks that its certificate names it and was signed by the folder's authority.
+    /// Loads a node's files. It refuses files with which the other nodes would not accept this one, or with which
+    /// nobody could log in.
     pub fn load(folder: &KeyFolder, node: &str) -> Result<Identity> {
-        let roots = load_roots(&folder.authority())?;
-        let file = folder.node(node);
-        let unreadable = || format!("cannot read {}", file.display());
-        let certificate = CertificateDer::from_pem_file(&file).with_context(unreadable)?;
-        let key = PrivateKeyDer::from_pem_file(&file).with_context(unreadable)?;
-        let node_verifier = || WebPkiClientVerifier::builder_with_provider(roots.clone(), provider());
-        let signed = node_verifier().build()?.verify_client_cert(&certificate, &[], UnixTime::now());
-        signed.with_context(|| {
-            format!("{} was not signed by {}", file.display(), folder.authority().display())
-        })?;
-        ensure!(is_certificate_of(&certificate, node), "{} is not the certificate of {node}", file.display());
+        let trust = Trust::load(&folder.authority())?;
+        let verifier = trust.client_verifier().build();
+        let verifier =
+            verifier.with_context(|| format!("{} is malformed", folder.revocation_lists().display()))?;
+        let key = load_key(folder, node, &*verifier)?;
+        let users = folder.users()?;
+        ensure!(!users.all.is_empty(), "users.toml in {} has no users", folder.0.display());
 
+        let resolver = Arc::new(SingleCertAndKey::from(key.clone()));
         let server_config = |verifier| -> Result<_> {
-            let config = ServerConfig::builder_with_provider(provider())
+            let mut config = ServerConfig::builder_with_provider(provider())
                 .with_safe_default_protocol_versions()?
-                .with_client_cert_verifier(verifier);
-            let mut config = config.with_single_cert(vec![certificate.clone()], key.clone_key())?;
+                .with_client_cert_verifier(verifier)
+                .with_cert_resolver(resolver.clone());
             config.send_tls13_tickets = 0;
             Ok(Arc::new(config))
         };
-        let for_outgoing = client_config_builder(roots.clone())?;
-        let mut for_outgoing =
-            for_outgoing.with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        let mut for_outgoing = trust.client_config()?.with_client_cert_resolver(resolver.clone());
         for_outgoing.resumption = Resumption::disabled();
         Ok(Identity {
-            users: folder.users()?,
+            report: report(key.end_entity_cert()?, &trust, &users)?,
+            users: Arc::new(users),
             for_outgoing: Arc::new(for_outgoing),
-            for_peers: server_config(node_verifier().build()?)?,
-            for_http: server_config(node_verifier().allow_unauthenticated().build()?)?,
+            for_peers: server_config(verifier.clone())?,
+            for_http: server_config(trust.client_verifier().allow_unauthenticated().build()?)?,
             for_clients: server_config(WebPkiClientVerifier::no_client_auth())?,
+            key,
+            verifier,
         })
     }
 
@@ -69,4 +78,53 @@ impl Identity {
     pub fn credentials(&self) -> Credentials {
         Credentials { tls: Some(self.for_outgoing.clone()), password: None }
     }
+
+    /// Checks that the certificate on an open connection has a trusted authority, and is not revoked. Its expiry is
+    /// ignored, so that neither a late renewal nor a wrong clock can break a connection that works.
+    pub fn still_trusts(&self, certificate: &CertificateDer) -> Result<()> {
+        let while_valid = UnixTime::since_unix_epoch(Duration::from_secs(Details::of(certificate)?.expires));
+        verify(&*self.verifier, certificate, while_valid)
+    }
+}
+
+fn load_key(folder: &KeyFolder, node: &str, verifier: &dyn ClientCertVerifier) -> Result<Arc<CertifiedKey>> {
+    let file = folder.node(node);
+    let unreadable = || format!("cannot read {}", file.display());
+    let pem = std::fs::read(&file).with_context(unreadable)?;
+    let certificate = CertificateDer::from_pem_slice(&pem).with_context(unreadable)?;
+    let key = PrivateKeyDer::from_pem_slice(&pem).with_context(unreadable)?;
+    verify(verifier, &certificate, UnixTime::now())
+        .with_context(|| format!("cannot use {}", file.display()))?;
+    ensure!(is_certificate_of(&certificate, node), "{} is not the certificate of {node}", file.display());
+    Ok(Arc::new(CertifiedKey::from_der(vec![certificate], key, &provider()).with_context(unreadable)?))
+}
+
+fn verify(verifier: &dyn ClientCertVerifier, certificate: &CertificateDer, time: UnixTime) -> Result<()> {
+    use CertificateError::{ExpiredContext, Revoked, UnknownIssuer};
+    use rustls::Error::InvalidCertificate;
+    verifier.verify_client_cert(certificate, &[], time).map(drop).map_err(|error| match error {
+        InvalidCertificate(Revoked) => anyhow!("the certificate is revoked"),
+        InvalidCertificate(UnknownIssuer) => {
+            anyhow!("the certificate was not signed by an authority in ca.pem")
+        }
+        InvalidCertificate(ExpiredContext { .. }) => {
+            anyhow!("the certificate has expired, by this machine's clock; run `liana keys renew`")
+        }
+        other => other.into(),
+    })
+}
+
+fn report(certificate: &CertificateDer, trust: &Trust, users: &Users) -> Result<KeysReport> {
+    let own = Details::of(certificate)?;
+    let authorities = trust.authorities.iter().map(Details::of).collect::<Result<Vec<_>>>()?;
+    let issuer = authorities.iter().find(|authority| authority.subject == own.issuer);
+    Ok(KeysReport {
+        certificate_expires: own.expires,
+        authority_expires: issuer.map_or(own.expires, |issuer| issuer.expires),
+        signed_by: own.issuer,
+        trusts: authorities.into_iter().map(|authority| authority.subject).collect(),
+        revoked: trust.revoked(),
+        users_digest: hex::encode(&Sha256::digest(toml::to_string(users)?)[..4]),
+        ..KeysReport::default()
+    })
 }

@@ -1,15 +1,15 @@
-//! The names that certificates carry, and the authority that TLS trusts. The names end in `.invalid`, a domain that is
+//! The names that certificates carry, and the authorities that TLS trusts. The names end in `.invalid`, a domain that is
 //! reserved never to resolve.
 
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
-use rustls::client::{WantsClientCert, verify_server_name};
+use anyhow::{Context, Result, ensure};
+use rustls::client::{WantsClientCert, WebPkiServerVerifier, verify_server_name};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, ServerName};
-use rustls::server::ParsedCertificate;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, ServerName};
+use rustls::server::{ClientCertVerifierBuilder, ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore};
 use sha2::{Digest, Sha256};
 
@@ -47,17 +47,56 @@ pub(crate) fn provider() -> Arc<CryptoProvider> {
     Arc::new(provider)
 }
 
-pub(crate) fn client_config_builder(
+/// The authorities whose certificates are accepted, and the certificates that they have revoked.
+pub(crate) struct Trust {
+    pub authorities: Vec<CertificateDer<'static>>,
     roots: Arc<RootCertStore>,
-) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
-    Ok(ClientConfig::builder_with_provider(provider())
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots))
+    revocation_lists: Vec<CertificateRevocationListDer<'static>>,
 }
 
-pub(crate) fn load_roots(authority: &Path) -> Result<Arc<RootCertStore>> {
-    let mut roots = RootCertStore::empty();
-    let certificate = CertificateDer::from_pem_file(authority);
-    roots.add(certificate.with_context(|| format!("cannot read {}", authority.display()))?)?;
-    Ok(Arc::new(roots))
+impl Trust {
+    /// Reads `ca.pem`, which holds two authorities during a rotation, and the `ca.crl` beside it, if there is one.
+    pub fn load(authorities: &Path) -> Result<Trust> {
+        let lists = authorities.with_extension("crl");
+        let revocation_lists = if lists.exists() { read_all(&lists)? } else { Vec::new() };
+        let certificates: Vec<CertificateDer> = read_all(authorities)?;
+        let mut roots = RootCertStore::empty();
+        for certificate in &certificates {
+            roots
+                .add(certificate.clone())
+                .with_context(|| format!("{} is malformed", authorities.display()))?;
+        }
+        Ok(Trust { authorities: certificates, roots: Arc::new(roots), revocation_lists })
+    }
+
+    /// Begins the settings for connecting to a node.
+    pub fn client_config(&self) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
+        let verifier = WebPkiServerVerifier::builder_with_provider(self.roots.clone(), provider())
+            .with_crls(self.revocation_lists.clone())
+            .allow_unknown_revocation_status();
+        Ok(ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_webpki_verifier(verifier.build().context("ca.crl is malformed")?))
+    }
+
+    /// Begins the check of the certificate with which a node or an operator connects.
+    pub fn client_verifier(&self) -> ClientCertVerifierBuilder {
+        WebPkiClientVerifier::builder_with_provider(self.roots.clone(), provider())
+            .with_crls(self.revocation_lists.clone())
+            .allow_unknown_revocation_status()
+    }
+
+    /// How many certificates are revoked.
+    pub fn revoked(&self) -> usize {
+        let lists = self.revocation_lists.iter().flat_map(|list| x509_parser::parse_x509_crl(list));
+        lists.map(|(_, list)| list.iter_revoked_certificates().count()).sum()
+    }
+}
+
+/// Reads a PEM file. An empty one is an error, because it is what an interrupted copy leaves.
+fn read_all<T: PemObject>(file: &Path) -> Result<Vec<T>> {
+    let all = T::pem_file_iter(file).and_then(Iterator::collect::<Result<Vec<_>, _>>);
+    let all = all.with_context(|| format!("cannot read {}", file.display()))?;
+    ensure!(!all.is_empty(), "{} is empty, or is not the right kind of PEM file", file.display());
+    Ok(all)
 }

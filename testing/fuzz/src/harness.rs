@@ -116,7 +116,8 @@ impl Harness {
 
     pub fn deliver(&mut self, from: NodeId, to: NodeId, event: ConnectionEvent) {
         match self.leaders.get_mut(usize::from(to)) {
-            Some(leader) => leader.dispatcher.handle(from, event),
+            // Many of the invalid messages are forbidden, which is as good an answer as any.
+            Some(leader) => _ = leader.dispatcher.handle(from, event),
             None => self.follower.dispatcher.handle(from, event),
         }
     }

@@ -31,7 +31,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let cluster = read_cluster_file(&args.cluster)
         .with_context(|| format!("the cluster file {}", args.cluster.display()))?;
-    let credentials = args.credentials(&cluster)?;
+    let credentials = args.credentials()?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let nodes = connect(&cluster, credentials).await?;
         let surveyed = await_nodes(&nodes, |surveyed| choose_history(surveyed).map(drop)).await?;
@@ -56,11 +56,11 @@ fn read_cluster_file(file: &Path) -> Result<ClusterSpec> {
 impl Args {
     /// With the authority's key, the command signs its own admin certificate and needs no password. Otherwise it takes
     /// its credentials from the environment, like any other command.
-    fn credentials(&self, cluster: &ClusterSpec) -> Result<Credentials> {
+    fn credentials(&self) -> Result<Credentials> {
         let from_environment = Credentials::from_environment()?;
         let keys = self.keys.clone().map_or_else(|| KeyFolder::beside(&self.cluster), KeyFolder);
         if keys.has_authority_key() {
-            keys.operator(cluster)
+            keys.operator()
         } else if self.keys.is_some() || keys.authority().exists() {
             Credentials::new(Some(&keys.authority()), from_environment.password.clone())
         } else {

@@ -69,7 +69,7 @@ pub fn run(args: Args) -> Result<()> {
         );
         passwords.iter().for_each(|(role, password)| println!("  {:6} {password}", role.as_str()));
         println!(
-            "\nClients need ca.pem. Copy {file}, ca.pem, users.toml and the node's own file (never ca.key)"
+            "\nClients need ca.pem. Copy {file}, ca.pem, ca.crl, users.toml and the node's own file (never ca.key)"
         );
         println!("to every machine, and run there:\n");
         format!("--keys {folder}")

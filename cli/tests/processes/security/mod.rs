@@ -1,19 +1,25 @@
 //! Certificates, passwords and roles. A cluster is closed unless its operator opens it.
 
 mod clients;
+mod hostile_follower;
 mod nodes;
+mod peer;
+mod rotation;
+mod strangers;
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::Write;
 use std::net::TcpStream;
 use std::sync::Arc;
 use std::time::Duration;
 
 use liana_model::cluster::{ClusterSpec, Topology};
-use liana_protocol::peer::Hello;
 use liana_security::Credentials;
 
-use crate::harness::{Client, Process, TestEnv, read_until_closed};
+use rustix::process::{Signal, kill_process};
+
+use self::peer::Peer;
+use crate::harness::{Client, Process, TestEnv, eventually, read_until_closed};
 
 // The cluster's ports, as offsets from the test's first port. The first two are the follower's.
 const CLIENT_PORT: u16 = 0;
@@ -26,6 +32,7 @@ struct Cluster<'a> {
     env: &'a TestEnv,
     /// The passwords of the roles read, write and admin, in that order.
     passwords: [String; 3],
+    /// The leader and the follower.
     nodes: [Process; 2],
 }
 
@@ -43,10 +50,24 @@ fn serve(env: &TestEnv, node: &str, flags: &str) -> Process {
     env.spawn(&format!("serve --cluster cluster.toml --node {node} --data {node} {flags}"))
 }
 
+/// Sends SIGHUP, and waits until the node has logged `outcome` once more.
+#[track_caller]
+fn send_sighup(node: &Process, outcome: &str) {
+    let count = || node.output().matches(outcome).count();
+    let before = count();
+    kill_process(node.pid(), Signal::HUP).unwrap();
+    eventually(outcome, || count() > before);
+}
+
 impl Cluster<'_> {
     fn start(env: &TestEnv) -> Cluster<'_> {
+        Cluster::start_with(env, "")
+    }
+
+    fn start_with<'a>(env: &'a TestEnv, flags: &str) -> Cluster<'a> {
         let passwords = init(env, "cluster.toml");
-        let nodes = ["a-leader-1", "a-follower-1"].map(|node| serve(env, node, "--keys cluster.keys"));
+        let flags = format!("--keys cluster.keys {flags}");
+        let nodes = ["a-leader-1", "a-follower-1"].map(|node| serve(env, node, &flags));
         env.run("bootstrap");
         let cluster = Cluster { env, passwords, nodes };
         cluster.client(&cluster.passwords[1]).write_with_retries("OBJ.PUT 1 post hello");
@@ -84,17 +105,37 @@ impl Cluster<'_> {
         self.exchange(offset, &request).split(' ').nth(1).unwrap().parse().unwrap()
     }
 
-    /// Connects to the leader as the follower does, but with any keys. Returns whether the handshake succeeds.
-    fn is_accepted_as_the_follower(&self, tls: Arc<rustls::ClientConfig>) -> bool {
+    /// Returns a metric of the node that has this HTTP port.
+    fn metric(&self, offset: u16, name: &str) -> u64 {
+        let request = format!("GET /metrics HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", self.passwords[0]);
+        let page = self.exchange(offset, &request);
+        page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok()).expect(name)
+    }
+
+    /// Runs a `liana keys` command, and makes both nodes reload the folder. Returns what the command printed.
+    #[track_caller]
+    fn change_keys(&self, command: &str) -> String {
+        let output = self.env.run(&format!("keys {command}"));
+        self.nodes.iter().for_each(|node| send_sighup(node, "reloaded the keys"));
+        output.trim().into()
+    }
+
+    /// Runs a command as the admin, and returns whether it succeeded and what it printed.
+    fn run_as_admin(&self, command: &str) -> (bool, String) {
+        let credentials = [("LIANA_CA", "cluster.keys/ca.pem"), ("LIANA_PASSWORD", &self.passwords[2])];
+        let mut process =
+            self.env.spawn_with(&format!("{command} --connect {}", self.env.address()), &credentials);
+        (process.wait().success(), process.output())
+    }
+
+    fn topology(&self) -> Topology {
         let spec: ClusterSpec =
             toml::from_str(&fs::read_to_string(self.env.path("cluster.toml")).unwrap()).unwrap();
-        let topology = Topology::new(spec).unwrap();
-        let mut socket = self.socket(LEADER_PEER_PORT);
-        let line = Hello::new(&topology, 1).line(&topology, 0);
-        socket.write_all(Hello::announce_tls(&line).as_bytes()).unwrap();
-        let connection =
-            rustls::ClientConnection::new(tls, liana_security::tls_name_of("a-leader-1")).unwrap();
-        let mut stream = rustls::StreamOwned::new(connection, socket);
-        stream.write_all(line.as_bytes()).and_then(|()| stream.read_exact(&mut [0; 7])).is_ok()
+        Topology::new(spec).unwrap()
+    }
+
+    /// Connects to the leader as the follower does, but with any keys. Returns whether the handshake succeeds.
+    fn is_accepted_as_the_follower(&self, tls: Arc<rustls::ClientConfig>) -> bool {
+        Peer::connect(self, tls).is_ok()
     }
 }

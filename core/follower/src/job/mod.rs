@@ -8,7 +8,7 @@ use liana_model::block::BlockReceipt;
 use liana_model::command::Receipt;
 use liana_model::query::Query;
 use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
-use liana_protocol::resp::{Code, Error, FeedRequest, Protocol, Reply, ScanRequest, WriteRequest};
+use liana_protocol::resp::{Code, Error, FeedRequest, Password, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
 pub(crate) use self::reply_bytes::ReplyBytes;
@@ -159,6 +159,8 @@ pub(crate) struct WriteJob {
     pub has_few_pending_writes: bool,
     /// The write spent most of the time in which it could be sent waiting for its connection's earlier writes.
     pub has_waited_long: bool,
+    /// The client's password, if the leader will want proof that the client is an admin.
+    pub admin_password: Option<Box<Password>>,
     pub deadline: Millis,
 }
 

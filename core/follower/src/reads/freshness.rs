@@ -79,7 +79,7 @@ impl FreshnessQueue {
             self.last_barrier.is_some_and(|(request, at)| request >= after && now.since(at) < BARRIER_AFTER)
         };
         if newest.is_some_and(|&(after, _)| !covered(after)) && context.source(shard).route(now).is_some() {
-            self.last_barrier = Some((context.propose(shard, None, Command::Barrier), now.steady));
+            self.last_barrier = Some((context.propose(shard, None, Command::Barrier, None), now.steady));
         }
         released
     }

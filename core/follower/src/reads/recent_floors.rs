@@ -41,7 +41,7 @@ impl RecentFloors {
                 && context.source(shard).route(now).is_some()
         };
         for shard in context.active_shards.shards().filter(needs_barrier).collect::<Vec<_>>() {
-            context.propose(shard, None, Command::Barrier);
+            context.propose(shard, None, Command::Barrier, None);
         }
     }
 }

@@ -268,6 +268,7 @@ mod tests {
             block_shards,
             has_few_pending_writes: true,
             has_waited_long: false,
+            admin_password: None,
             deadline: 0,
         };
         order.admit(job).is_some()

@@ -167,6 +167,9 @@ impl Session {
                 return self.no_link_types(view, thread);
             }
             Ok(Request::Control(control)) => self.control(control, view),
+            Err(ParseError::Invalid(error)) if error.code == Code::WrongPass => {
+                return self.refuse_login(&error, thread);
+            }
             Err(ParseError::Invalid(error)) => _ = self.reply().error(&error),
             Err(ParseError::NoTokenKey) => return self.no_token_key(thread),
             Err(ParseError::UndefinedType(name)) => return self.undefined_type(&name, view, thread),

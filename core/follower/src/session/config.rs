@@ -1,5 +1,7 @@
 //! The settings of a session: who may use it, and how much memory it may take.
 
+use std::sync::Arc;
+
 use liana_protocol::resp::Users;
 
 use crate::monitoring::Diagnostics;
@@ -8,7 +10,7 @@ use crate::monitoring::Diagnostics;
 #[derive(Clone, Debug, Default)]
 pub struct SessionConfig {
     /// The accounts that may log in. If `None`, no password is needed and every client is an admin.
-    pub users: Option<Users>,
+    pub users: Option<Arc<Users>>,
     /// The limits that apply once the client has logged in.
     pub size_limits: SizeLimits,
     /// The session's reads see every write that this follower has acknowledged, on any connection. The HTTP

@@ -1,14 +1,79 @@
 //! Authenticates a client, and allows it only the commands of its role.
 
-use liana_protocol::resp::{Access, Code, Control, Error, Login, ParseError, ReadRequest, Request};
+use std::sync::Arc;
 
+use liana_model::Millis;
+use liana_model::command::Operation;
+use liana_protocol::peer::needs_admin;
+use liana_protocol::resp::{
+    Access, Code, Control, Error, Login, MAX_LOGIN_DELAY, ParseError, Password, ReadRequest, Request, User,
+    Users, failed_login_delay,
+};
+
+use super::config::SessionConfig;
 use super::state::Session;
+use super::thread_state::ThreadState;
 use crate::shared::NodeView;
+
+/// What a session remembers of its client's attempts to log in.
+#[derive(Default)]
+pub(super) struct LoginState {
+    /// The entry of the file of users that the client's password matched.
+    user: Option<Box<User>>,
+    /// Only an admin's password is kept, because leaders ask for it.
+    admin_password: Option<Box<Password>>,
+    failures: u32,
+    /// When the wrong password that is waiting in the input will be refused.
+    refuse_at: Option<Millis>,
+    /// A login that arrived before this time cannot have its whole delay and still be answered in time. It is refused
+    /// without a look at its password, so that pipelining gains a guesser nothing.
+    checks_from: Millis,
+}
 
 impl Session {
     /// Whether the client must still log in.
     pub fn is_unauthenticated(&self) -> bool {
         self.access.is_none()
+    }
+
+    /// Takes a new file of users. Returns false if the client's password has been removed or its role has been lowered,
+    /// in which case the caller must close the connection.
+    #[must_use]
+    pub fn replace_users(&mut self, users: &Arc<Users>) -> bool {
+        if self.config.users.is_none() {
+            return true;
+        }
+        self.config =
+            Arc::new(SessionConfig { users: Some(users.clone()), ..SessionConfig::clone(&self.config) });
+        self.login
+            .user
+            .as_deref()
+            .is_none_or(|user| users.find(user).is_some_and(|now| now.role >= user.role))
+    }
+
+    /// The password that must accompany the operation to the leader.
+    pub(super) fn admin_password_for(&self, operation: &Operation) -> Option<Box<Password>> {
+        self.login.admin_password.as_ref().filter(|_| needs_admin(operation)).cloned()
+    }
+
+    /// Refuses a wrong password after a delay. Until then it returns false, so the session pauses with the command
+    /// still in its input, and the thread serves its other clients.
+    #[cold]
+    pub(super) fn refuse_login(&mut self, error: &Error, thread: &mut ThreadState) -> bool {
+        let refuse_at = *self.login.refuse_at.get_or_insert_with(|| {
+            thread.failed_logins.push(self.client);
+            (thread.now.steady + failed_login_delay(self.login.failures))
+                .min(self.arrived_at + MAX_LOGIN_DELAY)
+        });
+        if thread.now.steady < refuse_at {
+            return false;
+        }
+        self.login.refuse_at = None;
+        self.login.failures = self.login.failures.saturating_add(1);
+        self.login.checks_from =
+            (refuse_at + failed_login_delay(self.login.failures)).saturating_sub(MAX_LOGIN_DELAY);
+        self.reply().error(error);
+        true
     }
 
     /// Parses a command, and checks that the client may run it.
@@ -62,11 +127,22 @@ impl Session {
     }
 
     fn log_in(&mut self, login: Login) -> Result<(), Error> {
-        let access =
-            self.config.users.as_ref().map_or(Ok(Access::Admin), |users| users.authenticate(login))?;
+        if self.arrived_at < self.login.checks_from {
+            return Err(
+                Code::WrongPass.because("too many wrong passwords; wait for each reply before trying again")
+            );
+        }
+        let user = self.config.users.as_ref().map(|users| users.authenticate(login)).transpose()?;
+        let access = user.map_or(Access::Admin, |user| user.role);
+        self.login = LoginState {
+            user: user.cloned().map(Box::new),
+            admin_password: (access == Access::Admin).then(|| Password::new(login.password).into()),
+            refuse_at: None,
+            ..self.login
+        };
         self.access = Some(access);
-        if self.config.users.is_some() {
-            self.set_user(access.as_str());
+        if let Some(name) = user.map(|user| user.name.clone()) {
+            self.set_user(&name);
         }
         self.size_limits = self.config.size_limits;
         Ok(())

@@ -9,6 +9,7 @@ use liana_protocol::resp::{Access, Error, Protocol, Reply};
 use super::accounting::Account;
 use super::block_order::BlockOrder;
 use super::config::{SessionConfig, SizeLimits};
+use super::login::LoginState;
 use super::multi::MultiBlock;
 use super::read_ahead::ReadAheadBuffer;
 use super::reply_buffer::ReplyBuffer;
@@ -57,6 +58,7 @@ pub struct Session {
     pub(super) config: Arc<SessionConfig>,
     /// The client's role, or `None` until it has logged in.
     pub(super) access: Option<Access>,
+    pub(super) login: LoginState,
     /// The limits in force, which are small until the client has logged in.
     pub(super) size_limits: SizeLimits,
     /// Input that has not been parsed yet.
@@ -116,6 +118,7 @@ impl Session {
     pub fn with_config(client: ClientId, config: Arc<SessionConfig>) -> Session {
         Session {
             access: config.users.is_none().then_some(Access::Admin),
+            login: LoginState::default(),
             size_limits: if config.users.is_none() {
                 config.size_limits
             } else {

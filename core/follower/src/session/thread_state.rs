@@ -6,7 +6,7 @@ use super::batch::Batch;
 use super::pipeline_limits::PipelineLimits;
 use super::sampler::Sampler;
 use super::time_slice::TimeSlice;
-use crate::job::{HitCounts, PartitionJob};
+use crate::job::{ClientId, HitCounts, PartitionJob};
 use crate::monitoring::{Activity, CommandCounters};
 use crate::overload::Overload;
 use crate::shared::Shared;
@@ -29,6 +29,8 @@ pub struct ThreadState {
     pub commands: CommandCounters,
     /// How long the thread was kept from its sockets before the present iteration. New input may have waited that long.
     pub stall: Millis,
+    /// The clients that have given a wrong password. The caller must take them, to count and log them.
+    pub failed_logins: Vec<ClientId>,
     /// Spreads new objects over the shards of their home region. It should start at a random value.
     pub placement_counter: u64,
     pub(super) batch: Batch,

@@ -49,6 +49,7 @@ impl Session {
             Operation::Block(block) => block.shards(view.topology()).into(),
             _ => Box::default(),
         };
+        let admin_password = self.admin_password_for(&request.operation);
         let job = WriteJob {
             client: self.client,
             reply_id,
@@ -59,6 +60,7 @@ impl Session {
             chain: reply_id,
             has_few_pending_writes: self.output.unanswered_writes() <= FEW_PENDING_BYTES,
             has_waited_long: false,
+            admin_password,
             deadline: self.arrived_at + WRITE_TIMEOUT,
         };
         if let Some(job) = self.block_order.admit(job) {

@@ -119,7 +119,8 @@ impl WriteQueue {
             return;
         }
         let command = write.command(view.watermark(self.shard));
-        let request = context.propose(self.shard, Some(route.primary.term), command);
+        let admin_password = write.write.admin_password.as_deref();
+        let request = context.propose(self.shard, Some(route.primary.term), command, admin_password);
         write.sent_at = now.steady;
         self.bytes_in_flight += write.size();
         self.in_flight.insert(request, (route, write));

@@ -84,6 +84,8 @@ impl Leader {
 
             // The dispatcher never passes these messages to a worker.
             Message::Ping
+            | Message::Certificate(_)
+            | Message::ProposeAsAdmin(_)
             | Message::Epoch(_)
             | Message::TokenKeys(_)
             | Message::ClockRequest { .. }

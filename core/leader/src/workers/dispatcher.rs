@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
+use liana_model::command::Outcome;
 use liana_model::token_keys::TokenKeys;
 use liana_model::{Millis, NodeId, ShardId};
 use liana_protocol::peer::raft::SharedHeartbeat;
-use liana_protocol::peer::{ConnectionEvent, Message, Multiplexer};
+use liana_protocol::peer::{ConnectionEvent, Forbidden, Message, Multiplexer, Proposal, authorize_follower};
+use liana_protocol::resp::Users;
 use liana_store::WorkerAssignment;
 
 use super::queues::{Input, Output};
@@ -17,8 +19,12 @@ use crate::forwarding::OutboxRequest;
 pub struct Dispatcher {
     /// The node's real connections, and the inputs that wait for each worker.
     pub mux: Multiplexer<Input>,
+    /// The users against whom an admin's password is checked. Without them, no command needs a password.
+    pub users: Option<Arc<Users>>,
     me: NodeId,
     assignment: WorkerAssignment,
+    /// The latest epoch of the cluster config that any follower has claimed to have.
+    followers_epoch: u64,
 }
 
 impl Dispatcher {
@@ -30,21 +36,84 @@ impl Dispatcher {
         assignment: WorkerAssignment,
         token_keys: Arc<TokenKeys>,
     ) -> Dispatcher {
-        Dispatcher { mux: Multiplexer::new(me, topology, assignment.workers(), token_keys), me, assignment }
+        Dispatcher {
+            mux: Multiplexer::new(me, topology, assignment.workers(), token_keys),
+            users: None,
+            me,
+            assignment,
+            followers_epoch: 0,
+        }
     }
 
-    /// Turns an event on the connection to `peer` into inputs for the workers that it concerns.
-    pub fn handle(&mut self, peer: NodeId, event: ConnectionEvent) {
+    /// Turns an event on the connection to `peer` into inputs for the workers that it concerns. A message that the peer
+    /// may not send changes nothing, and the caller should report it.
+    pub fn handle(&mut self, peer: NodeId, event: ConnectionEvent) -> Result<(), Forbidden> {
         match event {
             ConnectionEvent::Up => self.connection_changed(peer, true),
             ConnectionEvent::Down => self.connection_changed(peer, false),
-            ConnectionEvent::Message(Message::HeartbeatRequest { stamp, shards }) => {
+            ConnectionEvent::Message(message) => match self.mux.topology().node(peer).role {
+                Role::Leader => self.route(peer, message),
+                Role::Follower => return self.receive_from_follower(peer, message),
+            },
+        }
+        Ok(())
+    }
+
+    fn receive_from_follower(&mut self, follower: NodeId, message: Message) -> Result<(), Forbidden> {
+        if let Err(forbidden) = authorize_follower(follower, &message, self.users.as_deref()) {
+            self.refuse(follower, message, forbidden);
+            return Err(forbidden);
+        }
+        match message {
+            Message::Epoch(epoch) if epoch > self.mux.topology().epoch() => {
+                self.followers_epoch = self.followers_epoch.max(epoch);
+                self.seek_later_config();
+            }
+            // A follower could have made the config up. It has also sent its epoch.
+            Message::ClusterConfig(_) => {}
+            Message::ProposeAsAdmin(request) => self.route(follower, Message::Propose(request.proposal)),
+            message => self.route(follower, message),
+        }
+        Ok(())
+    }
+
+    /// Answers a forbidden proposal, so that an admin whose password this leader lacks is told so.
+    fn refuse(&mut self, follower: NodeId, message: Message, reason: Forbidden) {
+        let Proposal { shard, request, .. } = match message {
+            Message::Propose(proposal) => proposal,
+            Message::ProposeAsAdmin(request) => request.proposal,
+            _ => return,
+        };
+        let outcome =
+            Outcome::Invalid(format!("{} refuses: {reason}", self.mux.topology().node(self.me).name));
+        self.mux
+            .connections()
+            .send(follower, &Message::Outcome { shard, origin: follower, request, outcome });
+    }
+
+    /// Dials the other leaders while a follower claims a later config than this node has. Any of them that has such a
+    /// config will send it. Leaders that share no shard might otherwise never talk to each other.
+    fn seek_later_config(&mut self) {
+        if self.followers_epoch <= self.mux.topology().epoch() {
+            return;
+        }
+        let topology = self.mux.topology().clone();
+        for (id, node) in (0..).zip(topology.nodes()) {
+            if node.role == Role::Leader && id != self.me && !topology.is_removed(id) {
+                self.mux.connections().want(id);
+            }
+        }
+    }
+
+    fn route(&mut self, peer: NodeId, message: Message) {
+        match message {
+            Message::HeartbeatRequest { stamp, shards } => {
+                // These requests come regularly, so a dial that has failed is repeated.
+                self.seek_later_config();
                 self.divide_heartbeat_request(peer, stamp, &shards)
             }
-            ConnectionEvent::Message(Message::SharedHeartbeat(heartbeat)) => {
-                self.divide_shared_heartbeat(peer, heartbeat)
-            }
-            ConnectionEvent::Message(message) => match self.worker_for(&message) {
+            Message::SharedHeartbeat(heartbeat) => self.divide_shared_heartbeat(peer, heartbeat),
+            message => match self.worker_for(&message) {
                 Some(worker) => self.mux.pass(worker, peer, message),
                 None => self.mux.handle_gossip(peer, &message),
             },
@@ -119,6 +188,8 @@ impl Dispatcher {
             | Message::LastReported { shard, .. }
             | Message::FurthestSeen { shard, .. } => shard,
             Message::Ping
+            | Message::Certificate(_)
+            | Message::ProposeAsAdmin(_)
             | Message::HeartbeatRequest { .. }
             | Message::SharedHeartbeat(_)
             | Message::Epoch(_)
@@ -153,7 +224,7 @@ mod tests {
         let mut dispatcher =
             Dispatcher::new(0, topology, WorkerAssignment::from_table(&[0, 1]), Arc::default());
         let mut connections = Connections::new(2);
-        dispatcher.handle(FOLLOWER, ConnectionEvent::Up);
+        dispatcher.handle(FOLLOWER, ConnectionEvent::Up).unwrap();
         connections.set_connected(FOLLOWER, true);
         (dispatcher, connections)
     }
@@ -166,8 +237,8 @@ mod tests {
     #[test]
     fn what_a_slow_worker_wrote_for_an_old_connection_never_goes_on_the_new_one() {
         let (mut dispatcher, mut connections) = connected();
-        dispatcher.handle(FOLLOWER, ConnectionEvent::Down);
-        dispatcher.handle(FOLLOWER, ConnectionEvent::Up);
+        dispatcher.handle(FOLLOWER, ConnectionEvent::Down).unwrap();
+        dispatcher.handle(FOLLOWER, ConnectionEvent::Up).unwrap();
         // The dispatcher's own first message on the new connection is sent.
         let announcement = dispatcher.mux.connections().pending(FOLLOWER).len();
         dispatcher.mux.connections().consume(FOLLOWER, announcement);
@@ -190,5 +261,27 @@ mod tests {
         dispatcher.mux.connections().consume(FOLLOWER, 2 << 20);
         dispatcher.mux.note_sent();
         assert!(matches!(dispatcher.mux.take_inputs(1)[..], [Input::Congested(FOLLOWER, false)]));
+    }
+
+    #[test]
+    fn a_followers_later_config_is_not_adopted_and_makes_the_leader_dial_the_other_leaders_until_one_sends_it()
+     {
+        let (other_leader, follower) = (1, 2);
+        let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 2, 1, Survive::Nothing)).unwrap());
+        let later = topology.finalized(topology.spec().format).unwrap();
+        let config = || Message::ClusterConfig(later.encode().into());
+        let heartbeat = || Message::HeartbeatRequest { stamp: 0, shards: Vec::new() };
+        let mut dispatcher =
+            Dispatcher::new(0, topology, WorkerAssignment::from_table(&[0, 1]), Arc::default());
+        let mut receive = |peer, message| {
+            dispatcher.handle(peer, ConnectionEvent::Message(message)).unwrap();
+            let dials = dispatcher.mux.connections().take_wanted().contains(&other_leader);
+            (dispatcher.mux.topology().epoch(), dials)
+        };
+        assert_eq!(receive(follower, config()), (0, false));
+        assert_eq!(receive(follower, Message::Epoch(1)), (0, true));
+        assert_eq!(receive(follower, heartbeat()), (0, true));
+        assert_eq!(receive(other_leader, config()).0, 1);
+        assert_eq!(receive(follower, heartbeat()), (1, false));
     }
 }

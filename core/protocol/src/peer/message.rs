@@ -8,13 +8,14 @@
 //! | Choosing a source | `HeartbeatRequest` | `Heartbeat`, `Followers` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge` | `Stream`, `HedgeAnswer` |
-//! | Writes | `Propose` | `Outcome`, `ForwardingFailed` |
+//! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
 //! | Detecting old disks | `LastReported`, `FurthestSeen` | |
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage` |
 //!
 //! Leaders send each other `Group`, `SharedHeartbeat`, `Propose` and `Outcome`. They send `TokenKeys` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
+//! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
 use bytes::Bytes;
 use liana_model::command::{Command, Outcome};
@@ -29,6 +30,7 @@ use serde::{Deserialize, Serialize};
 
 use super::raft::{GroupMessage, SharedHeartbeat};
 use super::stream::{Health, StreamEvent};
+use crate::resp::Password;
 
 /// What one node sends to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -218,6 +220,13 @@ pub enum Message {
         /// The sender's Unix time, in microseconds.
         wall_us: u64,
     },
+
+    /// A follower passes on a command that only an admin may give. The reply is an `Outcome`.
+    ProposeAsAdmin(Box<AdminProposal>),
+
+    /// The sender has a new certificate. The connection then outlives the revocation of the one that it began with.
+    /// The driver handles this message, and the logic never sees it.
+    Certificate(Box<CertificateProof>),
 }
 
 impl Message {
@@ -280,4 +289,22 @@ pub struct Proposal {
     pub term: Option<u64>,
     /// What to put in the log.
     pub command: Command,
+}
+
+/// A proposal with the evidence that an admin asked for it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdminProposal {
+    /// The password with which the client logged in. The first leader checks it and drops it, so it reaches no log.
+    pub password: Password,
+    /// What the admin asked for.
+    pub proposal: Proposal,
+}
+
+/// A certificate, with the proof that the other end of this very connection holds its private key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CertificateProof {
+    /// The certificate, in DER.
+    pub certificate: Bytes,
+    /// Signs a value that TLS derives from the connection's secrets, so it is of no use on another connection.
+    pub signature: Bytes,
 }

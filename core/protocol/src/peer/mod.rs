@@ -10,6 +10,7 @@
 //!  worker --> Connections --+--> Multiplexer --> Connections --> sockets, or the simulator's network
 //! ```
 
+mod authorization;
 mod clock_exchange;
 mod codec;
 mod connections;
@@ -21,9 +22,10 @@ pub mod raft;
 mod stream;
 pub mod timing;
 
+pub use authorization::{Forbidden, authorize_follower, needs_admin};
 pub use codec::{Malformed, decode, encode};
 pub use connections::{ConnectionEvent, Connections, Outgoing};
 pub use hello::Hello;
-pub use message::{HeartbeatEntry, Hedge, HedgeAnswer, Message, Proposal};
+pub use message::{AdminProposal, CertificateProof, HeartbeatEntry, Hedge, HedgeAnswer, Message, Proposal};
 pub use multiplexer::{ConnectionInput, Multiplexer};
 pub use stream::{Health, Primary, StreamEvent};

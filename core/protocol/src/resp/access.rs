@@ -1,9 +1,16 @@
 //! Authentication and roles: who a client is, and which commands it may send.
 
+use bytes::Bytes;
+use liana_model::Millis;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use super::error::{Code, Error};
+
+const FIRST_LOGIN_DELAY: Millis = 250;
+const MAX_DOUBLINGS: u32 = 4;
+/// The longest delay. Even a refusal comes within the five seconds that every command is promised.
+pub const MAX_LOGIN_DELAY: Millis = FIRST_LOGIN_DELAY << MAX_DOUBLINGS;
 
 /// A user's role. Each role may do all that the roles before it may.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -26,7 +33,11 @@ pub struct Login<'a> {
     pub password: &'a [u8],
 }
 
-/// One entry of the file of users.
+/// A password in the clear. `Debug` does not show it.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Password(Bytes);
+
+/// One entry of the file of users. While a password is being rotated, its user has two entries.
 ///
 /// Passwords are generated at random and never chosen, so one round of SHA-256 protects them as well as a slow hash
 /// would. A slow hash would let any stranger stall a serving thread.
@@ -78,16 +89,48 @@ impl User {
 }
 
 impl Users {
-    /// Returns the user's role, or a `WRONGPASS` error. Only hashes are compared, so the time taken reveals nothing
+    /// Returns the user's entry, or a `WRONGPASS` error. Only hashes are compared, so the time taken reveals nothing
     /// about a password.
-    pub fn authenticate(&self, Login { user, password }: Login) -> Result<Access, Error> {
+    pub fn authenticate(&self, Login { user, password }: Login) -> Result<&User, Error> {
         // Stock clients that were given no name send `default`.
         let name = user.filter(|name| !matches!(*name, b"" | b"default"));
         let digest: [u8; 32] = Sha256::digest(password).into();
         let is_match =
             |user: &&User| user.sha256 == digest && name.is_none_or(|name| name == user.name.as_bytes());
-        let found = self.all.iter().find(is_match).map(|user| user.role);
-        found.ok_or_else(|| Code::WrongPass.because("invalid username-password pair"))
+        self.all
+            .iter()
+            .find(is_match)
+            .ok_or_else(|| Code::WrongPass.because("invalid username-password pair"))
+    }
+
+    /// Finds the entry that has the same name and password as one from an earlier version of the file.
+    pub fn find(&self, earlier: &User) -> Option<&User> {
+        self.all.iter().find(|user| user.name == earlier.name && user.sha256 == earlier.sha256)
+    }
+}
+
+impl Password {
+    /// Copies the password.
+    pub fn new(password: &[u8]) -> Password {
+        Password(Bytes::copy_from_slice(password))
+    }
+
+    /// The password itself.
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+/// How long the refusal of a wrong password is held back, on a connection that has had `earlier_failures`.
+///
+/// The delay belongs to the connection. If it belonged to a user or an address, a stranger could lock out real users.
+pub fn failed_login_delay(earlier_failures: u32) -> Millis {
+    FIRST_LOGIN_DELAY << earlier_failures.min(MAX_DOUBLINGS)
+}
+
+impl std::fmt::Debug for Password {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("Password(..)")
     }
 }
 

@@ -28,7 +28,7 @@ mod reply_reader;
 mod request;
 mod write;
 
-pub use access::{Access, Login, User, Users};
+pub use access::{Access, Login, MAX_LOGIN_DELAY, Password, User, Users, failed_login_delay};
 pub use admin::ScanRequest;
 pub use arguments::{PRIORITIES, Priority};
 pub use block::{BlockBuilder, InvalidBlock};

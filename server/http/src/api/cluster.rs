@@ -1,6 +1,7 @@
 //! The routes for link types, the list of nodes, and an id's shard.
 
-use axum::Json;
+use axum::{Extension, Json};
+use liana_protocol::resp::Password;
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -27,10 +28,12 @@ pub async fn link_types(follower: Follower) -> Result<Json<Value>> {
 
 pub async fn define(
     follower: Follower,
+    password: Option<Extension<Password>>,
     Path(name): Path<Name>,
     Body(Definition { inverse }): Body<Definition>,
 ) -> Result<Json<Value>> {
-    follower.send(Command::new("LINK.DEFINE").word(&name).option("INVERSE", inverse.as_ref())).await?;
+    let command = Command::new("LINK.DEFINE").word(&name).option("INVERSE", inverse.as_ref());
+    follower.send(command.sent_by_admin(password.as_deref())).await?;
     Ok(Json(json!({ "type": name, "inverse": inverse })))
 }
 

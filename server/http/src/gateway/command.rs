@@ -2,7 +2,7 @@
 
 use std::io;
 
-use liana_protocol::resp::CommandBuilder;
+use liana_protocol::resp::{CommandBuilder, Password};
 use tokio::io::{AsyncBufRead, AsyncWrite, AsyncWriteExt};
 
 use super::reply::Reply;
@@ -24,6 +24,12 @@ impl Command {
     pub fn block(mut writes: Vec<Command>) -> Command {
         writes.insert(0, Command::new("MULTI"));
         Command { preceding: writes, ..Command::new("EXEC") }
+    }
+
+    /// Logs in before the command, so that the follower can show the leader that an admin has sent it.
+    pub fn sent_by_admin(mut self, password: Option<&Password>) -> Command {
+        self.preceding.extend(password.map(|password| Command::new("AUTH").word(password.as_bytes())));
+        self
     }
 
     pub fn word(mut self, word: impl AsRef<[u8]>) -> Command {

@@ -1,14 +1,14 @@
 //! An HTTP client for the JSON routes of other nodes.
 
 use std::collections::HashMap;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes, to_bytes};
 use axum::http::{Request, StatusCode, header, request};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper_util::rt::TokioIo;
-use liana_security::Credentials;
+use liana_security::{Credentials, Keyring};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -22,7 +22,7 @@ const MAX_RESPONSE: usize = 64 << 20;
 /// Errors are short phrases for an operator. They do not name the node, so that nodes with the same problem can be
 /// listed together.
 pub struct NodeClient {
-    credentials: Credentials,
+    credentials: Box<dyn Fn() -> Credentials + Send + Sync>,
     /// At most one idle connection to each address. A node closes a connection that stays idle for long.
     idle: Mutex<HashMap<String, SendRequest<Body>>>,
 }
@@ -30,7 +30,13 @@ pub struct NodeClient {
 impl NodeClient {
     /// Creates a client that authenticates every request with `credentials`.
     pub fn new(credentials: Credentials) -> NodeClient {
-        NodeClient { credentials, idle: Mutex::default() }
+        NodeClient { credentials: Box::new(move || credentials.clone()), idle: Mutex::default() }
+    }
+
+    /// Creates a client that authenticates with whichever certificate the node has when it connects.
+    pub(crate) fn for_node(keys: Option<Arc<Keyring>>) -> NodeClient {
+        let credentials = move || keys.as_ref().map(|keys| keys.current().credentials()).unwrap_or_default();
+        NodeClient { credentials: Box::new(credentials), idle: Mutex::default() }
     }
 
     /// Fetches and decodes `path`, with a timeout that suits a live display.
@@ -70,7 +76,7 @@ impl NodeClient {
         body: Body,
     ) -> Result<T, String> {
         let mut request = request.header(header::HOST, address);
-        if let Some(bearer) = self.credentials.bearer() {
+        if let Some(bearer) = (self.credentials)().bearer() {
             request = request.header(header::AUTHORIZATION, bearer);
         }
         let request = request.body(body).map_err(|_| "invalid HTTP address")?;
@@ -87,7 +93,7 @@ impl NodeClient {
         let mut sender = match pooled {
             Some(sender) => sender,
             None => {
-                let stream = TokioIo::new(self.credentials.dial(address).await.ok()?);
+                let stream = TokioIo::new((self.credentials)().dial(address).await.ok()?);
                 let (sender, connection) = http1::handshake(stream).await.ok()?;
                 tokio::spawn(connection);
                 sender

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 use super::input::InputQueue;
 use super::quota::Quota;
 use super::timeouts::LOG_IN_WITHIN;
-use crate::net::Socket;
+use crate::net::{Arrival, Socket};
 
 /// The id of a disconnected client. No answer is addressed to it, because serial numbers start at 1.
 const NO_CLIENT: ClientId = 0;
@@ -27,6 +27,8 @@ pub struct Client {
     pub input: InputQueue,
     /// Whether the client is this process's HTTP server, which has its own idle timeout.
     pub is_in_process: bool,
+    /// Present while the client counts among those that have not logged in.
+    pub arrival: Option<Arrival>,
     opened_at: Millis,
     /// When the socket last had an event.
     pub active_at: Millis,
@@ -51,6 +53,7 @@ impl Client {
             is_ready: false,
             input: InputQueue::default(),
             is_in_process: false,
+            arrival: None,
             opened_at: now.steady,
             active_at: now.steady,
             memory: MemoryUsage::default(),

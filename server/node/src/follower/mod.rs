@@ -40,6 +40,7 @@ mod coalescer;
 mod input;
 mod interrupt_moderation;
 mod local_acceptor;
+mod logins;
 mod mailbox;
 mod memory_budget;
 mod network_worker;

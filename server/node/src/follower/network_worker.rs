@@ -61,9 +61,9 @@ impl<'a> EventLoop<'a> for NetworkWorker<'a> {
 
     fn take_events(&mut self, events: &Events, registry: &Registry) -> bool {
         let mut has_new_clients = false;
-        let is_tick = self.worker.begin_iteration(events, registry, |event, now| {
+        let is_tick = self.worker.begin_iteration(events, registry, |event| {
             has_new_clients |= event.token() == LISTENER_TOKEN;
-            self.mesh.handle_event(event, now)
+            self.mesh.handle_event(event)
         });
         let now = self.worker.thread_state.now;
         // Ticks also accept, because an accept that ran out of file descriptors raises no second event.

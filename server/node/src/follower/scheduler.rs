@@ -138,7 +138,7 @@ impl<'a> EventLoop<'a> for Worker<'a> {
     }
 
     fn take_events(&mut self, events: &Events, registry: &Registry) -> bool {
-        self.begin_iteration(events, registry, |_, _| false)
+        self.begin_iteration(events, registry, |_| false)
     }
 
     fn finish_iteration(&mut self, is_tick: bool) {

@@ -8,7 +8,7 @@ use liana_follower::{
     Answer, NodeView, PipelineLimits, Session, SessionConfig, SizeLimits, TICK, ThreadState,
 };
 use liana_health::{LATE_AFTER, Latencies, Stage};
-use liana_model::{Millis, Now};
+use liana_model::Millis;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Events, Registry, Token};
@@ -17,6 +17,7 @@ use slab::Slab;
 use super::FollowerNode;
 use super::client::Client;
 use super::client_id;
+use super::logins::Logins;
 use super::mailbox::{Mailbox, NewClient, Origin};
 use super::memory_budget::MemoryBudget;
 use super::partitions::PartitionRunner;
@@ -24,7 +25,7 @@ use super::quota::Quota;
 use super::timeouts::MIN_STALL;
 use crate::clock::{self, Ticker};
 use crate::context::NodeContext;
-use crate::net::{READ_BUFFER_BYTES, Socket, Tls};
+use crate::net::{READ_BUFFER_BYTES, Socket};
 
 /// A larger answer is charged to the memory budget at once. Smaller answers are charged at the end of the iteration.
 const LARGE_ANSWER: usize = 64 << 10;
@@ -45,7 +46,7 @@ pub struct Worker<'a> {
     clients: Slab<Client>,
     /// How many clients this worker has admitted. It is the serial number in a client's id.
     admitted: u64,
-    session_config: Arc<SessionConfig>,
+    logins: Option<Logins>,
     memory_budget: MemoryBudget<'a>,
     quota: Quota,
     /// The keys of the clients that may have something to read or to write.
@@ -64,8 +65,7 @@ impl<'a> Worker<'a> {
         let mut thread_state = ThreadState::default();
         thread_state.placement_counter = rand::random();
         let limits = context.options.limits;
-        let users = context.options.identity.as_ref().map(|identity| identity.users.clone());
-        let size_limits = SizeLimits { request: limits.request, replies: limits.replies };
+        let max_clients = context.connection_limits.clients;
         Worker {
             context,
             number,
@@ -76,12 +76,7 @@ impl<'a> Worker<'a> {
             ticker: Ticker::new(TICK),
             clients: Slab::new(),
             admitted: 0,
-            session_config: Arc::new(SessionConfig {
-                users,
-                size_limits,
-                diagnostics: node.diagnostics.clone(),
-                ..SessionConfig::default()
-            }),
+            logins: context.keys.as_ref().map(|keys| Logins::new(keys, max_clients, node.serving.len())),
             memory_budget: MemoryBudget::new(limits.memory, node.serving.len(), &node.client_bytes),
             quota: Quota::default(),
             ready_clients: Vec::new(),
@@ -107,10 +102,13 @@ impl<'a> Worker<'a> {
         &mut self,
         events: &Events,
         registry: &Registry,
-        mut intercept: impl FnMut(&Event, Now) -> bool,
+        mut intercept: impl FnMut(&Event) -> bool,
     ) -> bool {
         self.thread_state.now = clock::now();
-        for event in events.iter().filter(|event| !intercept(event, self.thread_state.now)) {
+        if let Some(logins) = &mut self.logins {
+            logins.refresh(&mut self.clients);
+        }
+        for event in events.iter().filter(|event| !intercept(event)) {
             if let Some(client) = self.clients.get_mut(event.token().0) {
                 client.socket.handle_event(event);
                 client.active_at = self.thread_state.now.steady;
@@ -148,6 +146,11 @@ impl<'a> Worker<'a> {
                 client.disconnect();
             }
             client.session.update_client_list(client.input.bytes());
+            if let Some(logins) = &mut self.logins
+                && let Some(arrival) = client.arrival.take_if(|_| !client.session.is_unauthenticated())
+            {
+                logins.forget(arrival);
+            }
             if is_leaving {
                 client.session.end_input();
             }
@@ -161,33 +164,34 @@ impl<'a> Worker<'a> {
         limit_unsent_bytes(&stream);
         let local_address = stream.local_addr().map_or_else(|_| "http:0".into(), |local| local.to_string());
         let entry = self.clients.vacant_entry();
-        let tls = match &self.context.options.identity {
-            Some(identity) if origin != Origin::InProcess => Tls::accept_client(identity).map(Some),
-            _ => Ok(None),
-        };
-        let Ok(socket) = tls.and_then(|tls| Socket::register(stream, tls, registry, Token(entry.key())))
-        else {
+        let slab_key = entry.key();
+        let logins = self.logins.as_mut().filter(|_| origin != Origin::InProcess);
+        let tls = logins.as_deref().map(Logins::start_tls).transpose();
+        let Ok(socket) = tls.and_then(|tls| Socket::register(stream, tls, registry, Token(slab_key))) else {
             self.context.metrics.client_connections.dec();
             return;
         };
         self.admitted += 1;
-        let id = client_id::new(self.admitted, self.number, entry.key());
-        let session_config = match origin {
-            Origin::ClientPort => self.session_config.clone(),
-            Origin::ClusterPort => {
-                SessionConfig { is_cluster_port: true, ..SessionConfig::clone(&self.session_config) }.into()
-            }
-            Origin::InProcess => SessionConfig {
-                users: None,
-                sees_all_writes: true,
-                ..SessionConfig::clone(&self.session_config)
-            }
-            .into(),
+        let id = client_id::new(self.admitted, self.number, slab_key);
+        let limits = self.context.options.limits;
+        let config = SessionConfig {
+            users: logins.as_deref().map(Logins::users),
+            size_limits: SizeLimits { request: limits.request, replies: limits.replies },
+            sees_all_writes: origin == Origin::InProcess,
+            is_cluster_port: origin == Origin::ClusterPort,
+            diagnostics: self.node.diagnostics.clone(),
         };
-        let mut session = Session::with_config(id, session_config);
+        let mut session = Session::with_config(id, Arc::new(config));
         session.enter_client_list(address.to_string(), local_address, self.thread_state.now);
         let client = entry.insert(Client::new(id, socket, session, self.thread_state.now));
         client.is_in_process = origin == Origin::InProcess;
+        if let Some(logins) = logins
+            && let Some(evicted) = logins.add(slab_key, address.ip(), &mut self.clients)
+        {
+            self.clients[evicted].disconnect();
+            self.clients[evicted].mark_ready(evicted, &mut self.ready_clients);
+            self.context.metrics.security.evicted.inc();
+        }
     }
 
     /// The middle of an iteration: runs commands, passes their jobs on, runs the thread's own partition, and delivers
@@ -195,6 +199,7 @@ impl<'a> Worker<'a> {
     pub fn work(&mut self, is_tick: bool) {
         self.runner.update_own(self.thread_state.now);
         self.read();
+        self.report_failed_logins();
         self.runner.send_jobs(&mut self.thread_state.jobs);
         self.runner.run_own(is_tick);
         let mut answers = std::mem::take(&mut self.answers);
@@ -286,6 +291,9 @@ impl<'a> Worker<'a> {
                     has_more_work
                 }
                 _ => {
+                    if let Some((logins, arrival)) = self.logins.as_mut().zip(client.arrival) {
+                        logins.forget(arrival);
+                    }
                     self.memory_budget.release(&mut self.clients.remove(slab_key));
                     self.context.metrics.client_connections.dec();
                     false
@@ -308,6 +316,14 @@ impl<'a> Worker<'a> {
         self.thread_state.commands.end_iteration(took_us);
         if took_us > LATE_AFTER * 1000 {
             self.thread_state.activity.late_reads[Stage::Follower as usize] += hits;
+        }
+    }
+
+    fn report_failed_logins(&mut self) {
+        for id in self.thread_state.failed_logins.drain(..) {
+            let client = self.clients.get(client_id::slab_key_of(id)).filter(|client| client.id == id);
+            let address = client.and_then(|client| client.socket.peer_address());
+            self.context.metrics.security.note_failed_login("resp", address.map(|address| address.ip()));
         }
     }
 

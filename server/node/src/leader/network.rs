@@ -7,7 +7,9 @@ use std::time::Duration;
 
 use liana_leader::Dispatcher;
 use liana_model::cluster::Role;
-use liana_model::{Millis, Now};
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::Forbidden;
+use liana_security::{KeyWatch, Keyring};
 use liana_store::TICK;
 use liana_store::engine;
 use mio::Events;
@@ -23,15 +25,20 @@ pub struct Network<'a> {
     node: &'a LeaderNode<'a>,
     dispatcher: Dispatcher,
     mesh: Mesh,
+    keys: Option<KeyWatch>,
+    /// The last forbidden message that was logged. A follower that repeats it does not fill the log.
+    last_forbidden: Option<(NodeId, Forbidden)>,
     ticker: Ticker,
     /// The latest time at which the network thread wakes from its current sleep.
     wakes_at: Millis,
 }
 
 impl<'a> Network<'a> {
-    pub fn new(node: &'a LeaderNode, dispatcher: Dispatcher, mut mesh: Mesh) -> Self {
+    pub fn new(node: &'a LeaderNode, mut dispatcher: Dispatcher, mut mesh: Mesh) -> Self {
         mesh.adopt_config(dispatcher.mux.topology());
-        Network { node, dispatcher, mesh, ticker: Ticker::new(TICK), wakes_at: 0 }
+        let keys = node.context.keys.as_deref().map(Keyring::watch);
+        dispatcher.users = keys.as_ref().map(|keys| keys.identity().users.clone());
+        Network { node, dispatcher, mesh, keys, last_forbidden: None, ticker: Ticker::new(TICK), wakes_at: 0 }
     }
 
     /// Sends the workers' outputs from another thread. Returns false if the network thread must be woken, because
@@ -45,7 +52,7 @@ impl<'a> Network<'a> {
     /// Handles the result of one poll, and returns how long the thread may sleep.
     pub fn run_iteration(&mut self, events: &Events, workers: &WorkerSet) -> engine::Result<Duration> {
         let now = clock::now();
-        events.iter().for_each(|event| _ = self.mesh.handle_event(event, now));
+        events.iter().for_each(|event| _ = self.mesh.handle_event(event));
         // While any mailbox is full, the sockets are not read, so that TCP's flow control slows the senders.
         let may_read = !self.node.mailboxes.iter().any(Mailbox::is_full);
         if may_read {
@@ -99,7 +106,17 @@ impl<'a> Network<'a> {
     }
 
     fn dispatch(&mut self) {
-        self.mesh.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
+        if let Some(identity) = self.keys.as_mut().and_then(KeyWatch::refresh) {
+            self.dispatcher.users = Some(identity.users.clone());
+        }
+        for (peer, event) in self.mesh.events.drain(..) {
+            let Err(reason) = self.dispatcher.handle(peer, event) else { continue };
+            self.node.context.metrics.security.messages_forbidden.inc();
+            if self.last_forbidden.replace((peer, reason)) != Some((peer, reason)) {
+                let follower = &self.dispatcher.mux.topology().node(peer).name;
+                tracing::warn!(follower, "refused a follower's message: {reason}");
+            }
+        }
     }
 
     fn send(&mut self, workers: &WorkerSet, now: Now) {

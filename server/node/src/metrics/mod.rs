@@ -9,6 +9,7 @@ mod disk;
 mod histogram;
 mod latest_reports;
 mod requests;
+mod security;
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -21,6 +22,7 @@ use self::commands::CommandMetrics;
 use self::damage::DamageMetrics;
 use self::latest_reports::LatestReports;
 use self::requests::RequestMetrics;
+use self::security::SecurityMetrics;
 
 pub use self::disk::DiskMetrics;
 pub use self::latest_reports::REPORT_INTERVAL;
@@ -49,6 +51,7 @@ pub struct Metrics {
     pub damage: DamageMetrics,
     pub disk: DiskMetrics,
     pub requests: RequestMetrics,
+    pub security: SecurityMetrics,
     pub reports: LatestReports,
     /// The gauges of each tier that the process runs.
     tiers: Vec<(Role, TierMetrics)>,
@@ -143,6 +146,7 @@ impl Metrics {
             damage: DamageMetrics::new(&registry),
             disk: DiskMetrics::new(&registry),
             requests: RequestMetrics::new(&registry),
+            security: SecurityMetrics::new(&registry),
             reports: LatestReports::new(&registry),
             tiers: TierMetrics::for_roles(roles, &registry),
             registry,

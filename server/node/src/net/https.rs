@@ -1,90 +1,151 @@
 //! Accepts HTTP connections, within the node's limits, and over TLS if the node has a certificate.
 
 use std::convert::Infallible;
+use std::future::pending;
 use std::io;
-use std::sync::Arc;
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use axum::Router;
 use axum::http::{HeaderValue, Request, header};
 use axum::response::Response;
-use axum::{Extension, Router};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use liana_http::{CertificateRole, FollowerSession};
+use liana_http::{Caller, CertificateRole, FollowerSession};
 use liana_protocol::resp::Access;
+use liana_security::Keyring;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::timeouts::{ACCEPT_RETRY_DELAY, HTTP_CONNECTION_LIFETIME, HTTP_TIMEOUT};
+use super::unauthenticated::Unauthenticated;
 use crate::context::NodeContext;
+use crate::metrics::lock;
 
 /// The most that is buffered of a request, which also limits the size of its headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 
-/// Serves `router` for ever. A connection beyond the limit is closed at once.
+/// What all connections of the HTTP port share.
+struct Server {
+    router: Router,
+    keys: Option<Arc<Keyring>>,
+    io_timeout: Duration,
+    /// A connection stays here until it closes or its turn to be evicted comes, even if it has logged in meanwhile.
+    unauthenticated: Mutex<Unauthenticated<(Arc<Caller>, Arc<Notify>)>>,
+}
+
+/// Serves `router` for ever. At the limit on connections, a new one takes the place of one that has not logged in. If
+/// all have, it is closed at once.
 pub async fn serve_http(
     listener: std::net::TcpListener,
     router: Router,
     context: &NodeContext,
 ) -> io::Result<()> {
-    let options = &context.options;
+    let limits = context.options.limits;
     let listener = TcpListener::from_std(listener)?;
     let permits = Arc::new(Semaphore::new(context.connection_limits.http));
-    let tls = options.identity.as_ref().map(|identity| TlsAcceptor::from(identity.for_http.clone()));
-    let io_timeout = options.limits.idle.min(HTTP_TIMEOUT);
-    let router = liana_http::limit_memory(router, options.limits.memory, io_timeout);
+    let io_timeout = limits.idle.min(HTTP_TIMEOUT);
+    let router = liana_http::limit_memory(router, limits.memory, io_timeout);
+    let unauthenticated = Mutex::new(Unauthenticated::new());
+    let server = Arc::new(Server { router, keys: context.keys.clone(), io_timeout, unauthenticated });
     loop {
         let Ok((stream, address)) = listener.accept().await else {
             // The process has most likely run out of file descriptors. Some will be freed soon.
             sleep(ACCEPT_RETRY_DELAY).await;
             continue;
         };
-        let Ok(permit) = permits.clone().try_acquire_owned() else { continue };
-        let session = FollowerSession::new(address);
-        let connection = handshake_and_serve(stream, tls.clone(), router.clone(), session, io_timeout);
-        tokio::spawn(async move { (connection.await, permit) });
+        if permits.available_permits() == 0 {
+            if !server.evict() {
+                continue;
+            }
+            context.metrics.security.evicted.inc();
+        }
+        let permit = permits.clone().acquire_owned().await;
+        let connection = server.clone().admit(stream, address);
+        tokio::spawn(async move {
+            connection.await;
+            drop(permit);
+        });
     }
 }
 
-/// Completes the TLS handshake, if there is one, and gives the requests the role of the client's certificate.
-async fn handshake_and_serve(
-    stream: TcpStream,
-    tls: Option<TlsAcceptor>,
-    router: Router,
-    session: FollowerSession,
-    io_timeout: Duration,
-) {
-    _ = stream.set_nodelay(true);
-    let Some(tls) = tls else { return serve_requests(stream, router, session, io_timeout).await };
-    let Ok(Ok(stream)) = timeout(io_timeout, tls.accept(stream)).await else { return };
-    let router = match stream.get_ref().1.peer_certificates().and_then(<[_]>::first) {
-        Some(certificate) if liana_security::is_operator(certificate) => {
-            router.layer(Extension(CertificateRole(Access::Admin)))
-        }
-        Some(_) => router.layer(Extension(CertificateRole(Access::Read))),
-        None => router,
-    };
-    serve_requests(stream, router, session, io_timeout).await;
-}
+impl Server {
+    /// Tells a connection that has not logged in to close. Returns false if there is none.
+    fn evict(&self) -> bool {
+        let mut waiting = lock(&self.unauthenticated);
+        let found = std::iter::from_fn(|| waiting.evict()).find(|(caller, _)| !caller.is_known());
+        found.inspect(|(_, evicted)| evicted.notify_one()).is_some()
+    }
 
-async fn serve_requests(
-    stream: impl AsyncRead + AsyncWrite + Unpin,
-    router: Router,
-    session: FollowerSession,
-    io_timeout: Duration,
-) {
-    let mut http = http1::Builder::new();
-    http.timer(TokioTimer::new()).header_read_timeout(io_timeout).max_buf_size(MAX_BUFFER_BYTES);
-    let router = TowerToHyperService::new(router);
-    let service = service_fn(|request| handle_request(request, &router, &session));
-    let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
-    if timeout(HTTP_CONNECTION_LIFETIME, connection.as_mut()).await.is_err() {
+    /// Returns the future that serves the connection until it closes or is evicted.
+    fn admit(self: Arc<Self>, stream: TcpStream, address: SocketAddr) -> impl Future<Output = ()> {
+        let (caller, evicted) = (Caller::new(address), Arc::new(Notify::new()));
+        let arrival = lock(&self.unauthenticated).add(address.ip(), (caller.clone(), evicted.clone()));
+        async move {
+            tokio::select! {
+                () = self.handshake_and_serve(stream, caller) => {}
+                () = evicted.notified() => {}
+            }
+            lock(&self.unauthenticated).remove(arrival);
+        }
+    }
+
+    /// Completes the TLS handshake, if there is one, and gives the requests the role of the client's certificate.
+    async fn handshake_and_serve(&self, stream: TcpStream, caller: Arc<Caller>) {
+        _ = stream.set_nodelay(true);
+        let Some(mut keys) = self.keys.as_deref().map(Keyring::watch) else {
+            return self.serve_requests(stream, caller, None, pending()).await;
+        };
+        let handshake = TlsAcceptor::from(keys.identity().for_http.clone()).accept(stream);
+        let Ok(Ok(stream)) = timeout(self.io_timeout, handshake).await else { return };
+        let Some(certificate) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned() else {
+            return self.serve_requests(stream, caller, None, pending()).await;
+        };
+        let role = if liana_security::is_operator(&certificate) { Access::Admin } else { Access::Read };
+        let is_distrusted = async {
+            while keys.identity().still_trusts(&certificate).is_ok() {
+                keys.reloaded().await;
+            }
+        };
+        self.serve_requests(stream, caller, Some(CertificateRole(role)), is_distrusted).await;
+    }
+
+    /// Once `must_close` is ready, the connection finishes the request that it has begun, and takes no other.
+    async fn serve_requests(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
+        caller: Arc<Caller>,
+        role: Option<CertificateRole>,
+        must_close: impl Future<Output = ()>,
+    ) {
+        let mut http = http1::Builder::new();
+        http.timer(TokioTimer::new()).header_read_timeout(self.io_timeout).max_buf_size(MAX_BUFFER_BYTES);
+        let router = TowerToHyperService::new(self.router.clone());
+        let session = FollowerSession::new(caller.address);
+        let service = service_fn(|mut request: Request<Incoming>| {
+            // Without keys, a request is all that tells a client from an idle socket.
+            if self.keys.is_none() {
+                caller.set_known();
+            }
+            request.extensions_mut().insert(caller.clone());
+            if let Some(role) = role {
+                request.extensions_mut().insert(role);
+            }
+            handle_request(request, &router, &session)
+        });
+        let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
+        tokio::select! {
+            biased;
+            _ = timeout(HTTP_CONNECTION_LIFETIME, must_close) => {}
+            _ = connection.as_mut() => return,
+        }
         connection.as_mut().graceful_shutdown();
         _ = timeout(HTTP_TIMEOUT, connection).await;
     }

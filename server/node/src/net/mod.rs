@@ -9,9 +9,11 @@ mod mesh;
 mod socket;
 pub mod timeouts;
 mod tls;
+mod unauthenticated;
 
 pub use addresses::{Ports, listen};
 pub use https::serve_http;
 pub use mesh::Mesh;
 pub use socket::{READ_BUFFER_BYTES, Socket};
 pub use tls::Tls;
+pub use unauthenticated::{Arrival, Unauthenticated};

@@ -2,7 +2,7 @@
 //! `WouldBlock`. Its users see the same bytes with TLS as without.
 
 use std::io::{self, ErrorKind, IoSlice, Write};
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 
 use mio::event::Event;
 use mio::net::TcpStream;
@@ -66,6 +66,16 @@ impl Socket {
     /// Whether the other end's certificate belongs to the named node. Without TLS, this is always true.
     pub fn is_authenticated_as(&self, node: &str) -> bool {
         self.tls.as_ref().is_none_or(|tls| tls.has_certificate_of(node))
+    }
+
+    /// The address of the other end, unless it has gone or is in this process.
+    pub fn peer_address(&self) -> Option<SocketAddr> {
+        self.raw.stream.peer_addr().ok()
+    }
+
+    /// The TLS session, if there is one.
+    pub fn tls(&self) -> Option<&rustls::Connection> {
+        self.tls.as_ref().map(|tls| &tls.connection)
     }
 
     /// Closes the connection, and drops any bytes that TLS still buffers.

@@ -7,15 +7,17 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, ensure};
 use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
-use liana_security::{Identity, KeyFolder};
+use liana_security::Keyring;
 
 use super::process::{self, StandaloneAddresses, Tier};
 use crate::context::Options;
 use crate::disk::DataFolder;
 use crate::net::{Ports, listen};
+use crate::reload::ReloadSignal;
 
 /// Runs the node `name` of the cluster that `file` describes, until a signal stops the node or the cluster removes it.
-pub fn serve_node(file: &Path, name: &str, keys: Option<&KeyFolder>, options: Options) -> Result<()> {
+pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
+    let reload = ReloadSignal::listen()?;
     let from_file =
         read_cluster_file(file).with_context(|| format!("the cluster file {}", file.display()))?;
     let me = from_file
@@ -23,7 +25,7 @@ pub fn serve_node(file: &Path, name: &str, keys: Option<&KeyFolder>, options: Op
         .with_context(|| format!("there is no node '{name}' in {}", file.display()))?;
     DataFolder::check(&options.data, &from_file, me)?;
     let topology = newest_config(from_file, &options.data);
-    serve_config(topology, me, keys, options, None)
+    serve_config(topology, me, options, None, reload)
 }
 
 /// Runs the node `me` at the addresses in the config. If `me` is a leader that shares its process with a follower, that
@@ -31,9 +33,9 @@ pub fn serve_node(file: &Path, name: &str, keys: Option<&KeyFolder>, options: Op
 pub(super) fn serve_config(
     topology: Topology,
     me: NodeId,
-    keys: Option<&KeyFolder>,
     mut options: Options,
     standalone: Option<StandaloneAddresses>,
+    reload: ReloadSignal,
 ) -> Result<()> {
     let node = topology.node(me);
     ensure!(
@@ -41,39 +43,32 @@ pub(super) fn serve_config(
         "{} was removed from its cluster; add a node with a new name instead",
         node.name
     );
-    options.identity = load_identity(keys, &node.name)?;
-    let mut tiers = vec![open_tier(&topology, me, options.identity.clone(), &options)?];
+    let mut tiers = vec![open_tier(&topology, me, &options)?];
     let mut followers = topology.present_in(topology.region_of(me), Role::Follower);
     if let Some(follower) = followers.find(|&other| topology.node(other).shares_process_with(node)) {
-        let identity = load_identity(keys, &topology.node(follower).name)?;
-        tiers.push(open_tier(&topology, follower, identity, &options)?);
+        tiers.push(open_tier(&topology, follower, &options)?);
     }
     drop(followers);
     let http = listen(&node.http, options.bind)?;
     process::check_exposure(&http, &options)?;
     options.memory /= tiers.len();
-    process::run(topology, tiers, http, options, standalone)
+    process::run(topology, tiers, http, options, standalone, reload)
 }
 
-pub(super) fn load_identity(keys: Option<&KeyFolder>, node: &str) -> Result<Option<Arc<Identity>>> {
-    let Some(keys) = keys else { return Ok(None) };
-    Ok(Some(Arc::new(Identity::load(keys, node)?)))
+pub(super) fn open_keyring(options: &Options, node: &str) -> Result<Option<Arc<Keyring>>> {
+    options.keys.as_ref().map(|folder| Keyring::open(folder, node)).transpose()
 }
 
-fn open_tier(
-    topology: &Topology,
-    id: NodeId,
-    identity: Option<Arc<Identity>>,
-    options: &Options,
-) -> Result<Tier> {
+fn open_tier(topology: &Topology, id: NodeId, options: &Options) -> Result<Tier> {
     let node = topology.node(id);
+    let keys = open_keyring(options, &node.name)?;
     let address = node.client.as_ref().or(node.peer_listen.as_ref()).or(node.peer.as_ref());
     let main = listen(address.expect("a valid node has a client or a peer address"), options.bind)?;
     let cluster = node.cluster_client.as_ref().map(|address| listen(address, options.bind)).transpose()?;
     for listener in [&main].into_iter().chain(&cluster) {
         process::check_exposure(listener, options)?;
     }
-    Ok(Tier { node: id, ports: Ports { main, cluster }, identity })
+    Ok(Tier { node: id, ports: Ports { main, cluster }, keys })
 }
 
 /// Prefers the config that the node saved in its data folder, if that config is a later epoch of the same cluster.

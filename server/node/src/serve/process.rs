@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use liana_model::NodeId;
 use liana_model::cluster::{NodeSpec, Role, Topology};
-use liana_security::Identity;
+use liana_security::Keyring;
 use tokio::task::JoinSet;
 use tracing::field::display;
 
@@ -20,6 +20,7 @@ use crate::follower::LocalAcceptor;
 use crate::lifecycle::{Lifecycle, StopSignals};
 use crate::metrics::Metrics;
 use crate::net::Ports;
+use crate::reload::ReloadSignal;
 use crate::{follower, http, leader, memory};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -29,7 +30,7 @@ pub struct Tier {
     pub node: NodeId,
     pub ports: Ports,
     /// The keys with which this tier proves its own name.
-    pub identity: Option<Arc<Identity>>,
+    pub keys: Option<Arc<Keyring>>,
 }
 
 /// The addresses that a standalone server prints once it is ready.
@@ -42,7 +43,7 @@ pub struct StandaloneAddresses {
 pub fn check_exposure(listener: &TcpListener, options: &Options) -> Result<()> {
     let address = listener.local_addr()?;
     ensure!(
-        options.identity.is_some() || options.insecure || address.ip().is_loopback(),
+        options.keys.is_some() || options.insecure || address.ip().is_loopback(),
         "anyone who can reach {address} could read and change everything; give --keys, or else --insecure"
     );
     Ok(())
@@ -55,6 +56,7 @@ pub fn run(
     http: TcpListener,
     mut options: Options,
     standalone: Option<StandaloneAddresses>,
+    reload: ReloadSignal,
 ) -> Result<()> {
     let roles: Vec<_> = tiers.iter().map(|tier| topology.node(tier.node).role).collect();
     liana_model::seed_hash_tables(rand::random());
@@ -79,12 +81,17 @@ pub fn run(
         me,
         is_standalone,
         options,
+        keys: tiers[0].keys.clone(),
         connection_limits,
         metrics: Arc::new(metrics),
         stop: Arc::new(AtomicBool::new(false)),
         lifecycle: Arc::new(Lifecycle::new(topology)),
         admin: Arc::new(AdminChannel::new()),
     };
+    reload.reload_in_background(
+        tiers.iter().flat_map(|tier| tier.keys.clone()).collect(),
+        context.metrics.clone(),
+    )?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(supervise(&context, tiers, &folder, http, standalone))
 }
@@ -129,8 +136,7 @@ async fn supervise(
     let has_follower = tiers.iter().any(|tier| context.topology.node(tier.node).role == Role::Follower);
     let mut running = JoinSet::new();
     for tier in tiers {
-        let mut context = NodeContext { me: tier.node, ..context.clone() };
-        context.options.identity = tier.identity;
+        let context = NodeContext { me: tier.node, keys: tier.keys, ..context.clone() };
         running.spawn(run_tier(context, tier.ports, folder.clone(), acceptor.clone()));
     }
     let client_address = standalone.as_ref().map(|addresses| addresses.clients.clone());
@@ -188,7 +194,7 @@ async fn announce_when_ready(context: NodeContext, standalone: Option<Standalone
     }
     match standalone {
         Some(StandaloneAddresses { clients, http }) => {
-            let scheme = if context.options.identity.is_some() { "https" } else { "http" };
+            let scheme = if context.keys.is_some() { "https" } else { "http" };
             println!("ready: clients on {clients}, console at {scheme}://{http}/")
         }
         None => tracing::info!("ready"),

@@ -11,14 +11,14 @@ use anyhow::Result;
 use liana_model::NodeId;
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role, Survive, Topology};
 use liana_model::format::{Format, Formats};
-use liana_security::KeyFolder;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::cluster_node::{load_identity, saved_config, serve_config};
+use super::cluster_node::{open_keyring, saved_config, serve_config};
 use super::process::{self, StandaloneAddresses, Tier};
 use crate::context::Options;
 use crate::disk::DataFolder;
 use crate::net::{Ports, listen};
+use crate::reload::ReloadSignal;
 
 const REGION: &str = "local";
 /// Four for each of the regions for which a cluster is usually planned.
@@ -42,20 +42,20 @@ pub struct StandalonePorts {
 
 /// Runs a standalone server until a signal stops it.
 ///
-/// `keys` takes the place of [`Options::identity`], because each tier has its own certificate: the folder must have
-/// those of the nodes `local-leader-1` and `local-follower-1`.
-pub fn serve_standalone(ports: StandalonePorts, keys: Option<&KeyFolder>, options: Options) -> Result<()> {
+/// Each tier has its own certificate, so a key folder must have those of `local-leader-1` and `local-follower-1`.
+pub fn serve_standalone(ports: StandalonePorts, options: Options) -> Result<()> {
+    let reload = ReloadSignal::listen()?;
     let Some(saved) = saved_config(&options.data).filter(began_standalone) else {
-        return serve_alone(ports, None, keys, options);
+        return serve_alone(ports, None, options, reload);
     };
     if saved.nodes().len() == 2 {
-        return serve_alone(ports, Some(saved), keys, options);
+        return serve_alone(ports, Some(saved), options, reload);
     }
     tracing::info!("this server has grown into a cluster, so it listens where the cluster config says");
     let follower = saved.node(FOLLOWER);
     let clients = follower.client.clone().expect("a valid follower has a client address");
     let addresses = StandaloneAddresses { clients, http: follower.http.clone() };
-    serve_config(saved, LEADER, keys, options, Some(addresses))
+    serve_config(saved, LEADER, options, Some(addresses), reload)
 }
 
 fn began_standalone(config: &Topology) -> bool {
@@ -68,11 +68,11 @@ fn began_standalone(config: &Topology) -> bool {
 fn serve_alone(
     ports: StandalonePorts,
     saved: Option<Topology>,
-    keys: Option<&KeyFolder>,
     mut options: Options,
+    reload: ReloadSignal,
 ) -> Result<()> {
-    options.identity = load_identity(keys, &node_name(Role::Leader))?;
-    let follower_identity = load_identity(keys, &node_name(Role::Follower))?;
+    let leader_keys = open_keyring(&options, &node_name(Role::Leader))?;
+    let follower_keys = open_keyring(&options, &node_name(Role::Follower))?;
     let id =
         DataFolder::cluster_id(&options.data).unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
     let client = listen_on(ports.client, &options)?;
@@ -95,15 +95,11 @@ fn serve_alone(
     })?;
 
     let tiers = vec![
-        Tier { node: LEADER, ports: Ports { main: peer, cluster: None }, identity: options.identity.clone() },
-        Tier {
-            node: FOLLOWER,
-            ports: Ports { main: client, cluster: Some(cluster) },
-            identity: follower_identity,
-        },
+        Tier { node: LEADER, ports: Ports { main: peer, cluster: None }, keys: leader_keys },
+        Tier { node: FOLLOWER, ports: Ports { main: client, cluster: Some(cluster) }, keys: follower_keys },
     ];
     options.memory /= tiers.len();
-    process::run(topology, tiers, http, options, Some(addresses))
+    process::run(topology, tiers, http, options, Some(addresses), reload)
 }
 
 fn first_spec(id: String, format: Format, nodes: Vec<NodeSpec>) -> ClusterSpec {

@@ -64,7 +64,7 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
 fn with_passwords() -> SessionConfig {
     let all =
         (0..).zip(Access::ALL).map(|(n, role)| User::new(role.as_str(), role, &format!("n{n}"))).collect();
-    SessionConfig { users: Some(Users { all }), ..SessionConfig::default() }
+    SessionConfig { users: Some(Users { all }.into()), ..SessionConfig::default() }
 }
 
 fn mutated_command(random: &mut SmallRng, harness: &Harness) -> Words {

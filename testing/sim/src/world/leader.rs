@@ -115,7 +115,9 @@ impl LeaderProcess {
         if is_tick {
             transport.tick(self.dispatcher.mux.connections(), environment);
         }
-        transport.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
+        for (peer, event) in transport.events.drain(..) {
+            self.dispatcher.handle(peer, event).expect("a follower sends only what followers may send");
+        }
         self.dispatcher.mux.exchange(now.steady, || uncorrected);
         let mut work = self.run_workers(is_tick, now)?;
         work.extend(self.begin_sync(disk));

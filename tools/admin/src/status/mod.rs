@@ -1,5 +1,6 @@
 //! `liana status`: surveys every node, and prints the cluster's health for a terminal or a script.
 
+mod keys;
 mod text;
 
 use std::io::{self, Write};
@@ -19,6 +20,9 @@ pub struct Args {
     /// List every node, instead of only the unhealthy ones
     #[arg(long)]
     nodes: bool,
+    /// Show the certificates and users that the nodes have loaded
+    #[arg(long, conflicts_with_all = ["nodes", "json"])]
+    keys: bool,
     /// Print the full status as JSON
     #[arg(long, conflicts_with = "nodes")]
     json: bool,
@@ -28,7 +32,13 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let status =
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(fetch(&args))?;
-    let text = if args.json { serde_json::to_string(&status)? } else { text::render(&status, args.nodes) };
+    let text = if args.json {
+        serde_json::to_string(&status)?
+    } else if args.keys {
+        text::with_verdict(vec![keys::render(&status)], &status)
+    } else {
+        text::render(&status, args.nodes)
+    };
     // The reader may close the pipe early, as `head` does. That must not change the exit status.
     _ = writeln!(io::stdout(), "{text}");
     ensure!(status.problems.is_empty(), "the cluster is not healthy");

@@ -27,6 +27,21 @@ pub fn render(status: &Status, every_node: bool) -> String {
     sections.extend(shards(status));
     sections.extend(status.upgrade.summary());
     sections.extend(status.notes.iter().map(|note| format!("Note: {note}.")));
+    with_verdict(sections, status)
+}
+
+/// Joins the sections, and ends them with the warnings and the problems.
+pub fn with_verdict(mut sections: Vec<String>, status: &Status) -> String {
+    if !status.warnings.is_empty() {
+        sections.push(
+            status
+                .warnings
+                .iter()
+                .map(|warning| format!("Warning: {warning}"))
+                .collect::<Vec<_>>()
+                .join("\n"),
+        );
+    }
     if status.problems.is_empty() {
         sections.push("The cluster is healthy.".into());
     } else {

@@ -93,7 +93,7 @@ async fn supervise(args: &Args, plan: &Plan, folder: &DevFolder) -> Result<()> {
     let relay = Relay::start(cluster.clone(), relay::listen(plan.relay).context("cannot start the relay")?);
     let keys = if args.secure { Some(folder.keys(cluster)?) } else { None };
     let credentials = match &keys {
-        Some(keys) => keys.operator(cluster)?,
+        Some(keys) => keys.operator()?,
         None => Credentials::default(),
     };
     let resources = args.resources.flags(cluster.nodes.len());

@@ -160,7 +160,7 @@ impl RunningCluster<'_> {
     fn start_new_nodes(&mut self, nodes: &[NodeSpec]) -> Result<()> {
         self.cluster = self.folder.latest_config()?;
         if let Some(keys) = self.keys {
-            nodes.iter().try_for_each(|node| keys.certify(&self.cluster, node))?;
+            nodes.iter().try_for_each(|node| keys.certify(node, liana_security::DEFAULT_VALIDITY))?;
         }
         self.relay.set_cluster(self.cluster.clone());
         self.processes.register_new_nodes(self.folder, &self.cluster, self.flags)?;

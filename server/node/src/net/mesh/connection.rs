@@ -6,8 +6,10 @@ use std::io;
 use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::buffer::discard;
-use liana_protocol::peer::{self, ConnectionEvent, Connections, Hello};
+use liana_protocol::peer::{self, CertificateProof, ConnectionEvent, Connections, Hello, Message};
+use rustls::pki_types::CertificateDer;
 
+use crate::net::Arrival;
 use crate::net::socket::Socket;
 use crate::pacing::Pacer;
 
@@ -31,6 +33,16 @@ pub struct Connection {
     pub used_at: Millis,
     pub sent_at: Millis,
     pub pacer: Pacer,
+    /// Present from when the connection is accepted until it is established.
+    pub arrival: Option<Arrival>,
+    /// The trusted certificate that has replaced the peer's certificate from the handshake.
+    pub certificate: Option<CertificateDer<'static>>,
+    /// A certificate whose key the peer holds, but which this node does not trust yet.
+    pub newer_certificate: Option<CertificateDer<'static>>,
+    /// A proof that has arrived, and has not been checked yet.
+    pub proof: Option<Box<CertificateProof>>,
+    /// This node has reloaded its keys since the peer last saw its certificate.
+    pub owes_proof: bool,
 }
 
 impl Connection {
@@ -48,6 +60,11 @@ impl Connection {
             used_at: now.steady,
             sent_at: now.steady,
             pacer: Pacer::default(),
+            arrival: None,
+            certificate: None,
+            newer_certificate: None,
+            proof: None,
+            owes_proof: false,
         }
     }
 
@@ -75,7 +92,10 @@ impl Connection {
             if !message.is_periodic() {
                 self.used_at = now.steady;
             }
-            events.push((peer, ConnectionEvent::Message(message)));
+            match message {
+                Message::Certificate(proof) => self.proof = Some(proof),
+                message => events.push((peer, ConnectionEvent::Message(message))),
+            }
         }
         let taken = self.input.len() - rest.len();
         discard(&mut self.input, taken);

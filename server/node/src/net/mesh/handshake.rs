@@ -6,6 +6,7 @@ use std::io;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::ConnectionEvent;
 use liana_protocol::peer::timing::{REDIAL_AFTER, SILENCE_TIMEOUT};
+use liana_security::KeyWatch;
 use mio::Token;
 use mio::net::{TcpListener, TcpStream};
 
@@ -19,28 +20,32 @@ use crate::pacing::Pacer;
 /// connections have used up the limit on file descriptors.
 const MIN_UNIDENTIFIED: usize = 4;
 const MAX_UNIDENTIFIED: usize = 4096;
+/// An iteration accepts only so many connections, and only this fraction of the bound above. So a flood neither holds up
+/// the established connections, nor evicts a new connection before that has had some iterations to greet.
+const MAX_ACCEPTS: usize = 32;
+const ITERATIONS_TO_FILL: usize = 16;
 
 impl Mesh {
-    /// Accepts all waiting connections. An accept that fails is retried on the next tick.
+    /// Accepts some of the waiting connections. An accept that fails is retried on the next tick.
     pub(super) fn accept(&mut self, now: Now) {
-        while let Some(Ok((stream, _))) = self.listener.as_ref().map(TcpListener::accept) {
-            let identified = self.by_peer.len();
-            let max_connections =
-                self.max_connections.saturating_sub(identified).clamp(MIN_UNIDENTIFIED, MAX_UNIDENTIFIED);
-            if self.connections.len() >= identified + max_connections {
-                self.close_oldest_unidentified();
+        let room =
+            self.max_connections.saturating_sub(self.by_peer.len()).clamp(MIN_UNIDENTIFIED, MAX_UNIDENTIFIED);
+        for _ in 0..room.div_ceil(ITERATIONS_TO_FILL).min(MAX_ACCEPTS) {
+            let Some(Ok((stream, address))) = self.listener.as_ref().map(TcpListener::accept) else {
+                self.is_accepting = false;
+                return;
+            };
+            if self.unauthenticated.count() >= room
+                && let Some(key) = self.unauthenticated.evict()
+            {
+                self.close(key, "too many connections have not greeted");
+                self.metrics.security.evicted.inc();
             }
-            self.add(stream, None, now);
+            if let Some(key) = self.add(stream, None, now) {
+                self.connections[key].arrival = Some(self.unauthenticated.add(address.ip(), key));
+            }
         }
-    }
-
-    /// Makes space for a new connection. A real peer sends its greeting at once, so idle connections cannot keep it
-    /// out.
-    fn close_oldest_unidentified(&mut self) {
-        let unidentified = self.connections.iter().filter(|(_, connection)| connection.peer.is_none());
-        if let Some((key, _)) = unidentified.min_by_key(|(_, connection)| connection.opened_at) {
-            self.close(key, "too many connections have not greeted");
-        }
+        self.is_accepting = true;
     }
 
     /// Dials the peer, unless it has a connection or was dialled a moment ago.
@@ -58,22 +63,22 @@ impl Mesh {
         }
     }
 
-    fn add(&mut self, stream: TcpStream, peer: Option<NodeId>, now: Now) {
+    /// Returns the new connection's key.
+    fn add(&mut self, stream: TcpStream, peer: Option<NodeId>, now: Now) -> Option<usize> {
         let entry = self.connections.vacant_entry();
         let greeting = peer.map_or(String::new(), |peer| self.hello.line(&self.topology, peer));
-        let tls = self.identity.as_ref().map(|identity| match peer {
+        let tls = self.keys.as_ref().map(KeyWatch::identity).map(|identity| match peer {
             Some(peer) => Tls::dial(identity, &self.topology.node(peer).name, &greeting),
             None => Tls::accept_peer(identity),
         });
         let token = Token(LISTENER_TOKEN + 1 + entry.key());
-        let Ok(socket) = tls.transpose().and_then(|tls| Socket::register(stream, tls, &self.registry, token))
-        else {
-            return;
-        };
+        let socket = Socket::register(stream, tls.transpose().ok()?, &self.registry, token).ok()?;
+        let key = entry.key();
         if let Some(peer) = peer {
-            self.by_peer.insert(peer, entry.key());
+            self.by_peer.insert(peer, key);
         }
         entry.insert(Connection::new(socket, peer, greeting, now));
+        Some(key)
     }
 
     /// Establishes the connection, if the peer's greeting has arrived and is valid.
@@ -94,6 +99,12 @@ impl Mesh {
         if !self.connections[key].socket.is_authenticated_as(name) {
             return Err(self.refuse(format!("it says that it is {name}, and has another node's certificate")));
         }
+        // The handshake used the keys that this node had when the connection was opened.
+        if let Some(keys) = &self.keys
+            && let Err(reason) = self.connections[key].check_trust(keys.identity())
+        {
+            return Err(self.refuse(format!("{name}: {reason}")));
+        }
         if let Some(&other) = self.by_peer.get(&peer)
             && other != key
         {
@@ -104,8 +115,12 @@ impl Mesh {
         if !connection.dialled {
             connection.greeting = self.hello.line(&self.topology, peer).into_bytes();
         }
+        if let Some(arrival) = connection.arrival.take() {
+            self.unauthenticated.remove(arrival);
+        }
         connection.peer = Some(peer);
         connection.is_established = true;
+        self.owes_proofs |= connection.owes_proof;
         connection.format = format;
         connection.heard_at = now.steady;
         connection.pacer = Pacer::between(&self.topology, self.me, peer);
@@ -140,6 +155,7 @@ impl Mesh {
     /// Logs why a peer is refused, unless the last refusal had the same reason: a misconfigured peer dials ten times
     /// a second.
     pub(super) fn refuse(&mut self, reason: String) -> io::Error {
+        self.metrics.security.peers_refused.inc();
         if reason != self.last_refusal {
             tracing::warn!("refused a peer: {reason}");
         }

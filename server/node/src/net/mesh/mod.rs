@@ -8,6 +8,7 @@
 //! two leaders may dial the other, and a follower is never dialled. Both ends send pings, and close a connection that
 //! falls silent, because TCP's own retransmission timers back off for far longer than a failover may take.
 
+mod certificates;
 mod connection;
 mod handshake;
 
@@ -20,7 +21,7 @@ use liana_model::cluster::Topology;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::timing::{HANDSHAKE_TIMEOUT, PING_AFTER, SILENCE_TIMEOUT};
 use liana_protocol::peer::{ConnectionEvent, Connections, Hello, Message};
-use liana_security::Identity;
+use liana_security::{KeyWatch, Keyring};
 use mio::event::Event;
 use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
@@ -30,8 +31,10 @@ use self::connection::Connection;
 use super::addresses::Resolver;
 use super::socket::READ_BUFFER_BYTES;
 use super::timeouts::IDLE_PEER_TIMEOUT;
+use super::unauthenticated::Unauthenticated;
 use crate::clock;
 use crate::context::NodeContext;
+use crate::metrics::Metrics;
 
 /// A connection is read up to this many times in one iteration, as long as it has brought no more than
 /// `FEW_MESSAGES`.
@@ -45,11 +48,18 @@ pub struct Mesh {
     topology: Arc<Topology>,
     me: NodeId,
     hello: Hello,
-    identity: Option<Arc<Identity>>,
+    keys: Option<KeyWatch>,
+    /// Whether some established connection may have [`Connection::owes_proof`] set.
+    owes_proofs: bool,
+    metrics: Arc<Metrics>,
     registry: Registry,
     listener: Option<TcpListener>,
     resolver: Resolver,
     connections: Slab<Connection>,
+    /// The keys of the accepted connections that are not established yet.
+    unauthenticated: Unauthenticated<usize>,
+    /// Whether the listener may have more connections than the last iteration accepted.
+    is_accepting: bool,
     /// How many connections the limit on file descriptors allows.
     max_connections: usize,
     /// The key of each peer's connection, which is either established or being dialled by this end.
@@ -83,13 +93,17 @@ impl Mesh {
         }
         Ok(Mesh {
             hello: Hello::new(&topology, me),
-            identity: context.options.identity.clone(),
+            keys: context.keys.as_deref().map(Keyring::watch),
+            owes_proofs: false,
+            metrics: context.metrics.clone(),
             topology,
             me,
             registry: registry.try_clone()?,
             listener,
             resolver: Resolver::default(),
             connections: Slab::new(),
+            unauthenticated: Unauthenticated::new(),
+            is_accepting: false,
             max_connections: context.connection_limits.peers,
             by_peer: BTreeMap::new(),
             dialled_at: BTreeMap::new(),
@@ -127,7 +141,7 @@ impl Mesh {
 
     /// Whether the next iteration already has work.
     pub fn is_busy(&self) -> bool {
-        !self.events.is_empty() || !self.ready.is_empty()
+        !self.events.is_empty() || !self.ready.is_empty() || self.is_accepting
     }
 
     /// How long the event loop may sleep if no event comes.
@@ -141,11 +155,11 @@ impl Mesh {
         }
     }
 
-    /// Records a socket's readiness, or accepts new connections. Returns false if the event is not for the mesh.
-    pub fn handle_event(&mut self, event: &Event, now: Now) -> bool {
+    /// Records a socket's readiness. Returns false if the event is not for the mesh.
+    pub fn handle_event(&mut self, event: &Event) -> bool {
         match event.token().0.checked_sub(LISTENER_TOKEN) {
             None => return false,
-            Some(0) => self.accept(now),
+            Some(0) => self.is_accepting = true,
             Some(number) => {
                 if let Some(connection) = self.connections.get_mut(number - 1) {
                     connection.socket.handle_event(event);
@@ -156,14 +170,18 @@ impl Mesh {
         true
     }
 
-    /// Decodes the messages that have arrived into [`Mesh::events`].
+    /// Decodes the messages that have arrived into [`Mesh::events`], and then accepts some new connections.
     pub fn receive(&mut self, now: Now) {
+        self.refresh_keys();
         for key in self.ready.clone() {
             if self.connections.contains(key)
                 && let Err(reason) = self.read(key, now)
             {
                 self.close(key, &reason.to_string());
             }
+        }
+        if self.is_accepting {
+            self.accept(now);
         }
     }
 
@@ -174,6 +192,9 @@ impl Mesh {
 
     /// Sends the bytes that the logic has queued, and dials the peers that the logic wants.
     pub fn send(&mut self, outgoing: &mut Connections, now: Now) {
+        if self.owes_proofs {
+            self.send_proofs(outgoing);
+        }
         let mut keys = std::mem::take(&mut self.ready);
         keys.extend(outgoing.take_unsent().iter().filter_map(|peer| self.by_peer.get(peer)));
         keys.append(&mut self.delayed);
@@ -200,7 +221,7 @@ impl Mesh {
         self.accept(now);
         let mut dead = Vec::new();
         // TCP and the greetings take a round trip each, and TLS takes one more.
-        let handshake_round_trips = if self.identity.is_some() { 3 } else { 2 };
+        let handshake_round_trips = if self.keys.is_some() { 3 } else { 2 };
         for (key, connection) in &self.connections {
             let round_trip =
                 connection.peer.map_or(SILENCE_TIMEOUT, |peer| self.topology.distance(self.me, peer));
@@ -264,13 +285,16 @@ impl Mesh {
         } else if !connection.is_established {
             self.check_greeting(key, now)?;
         }
-        self.connections[key].take_messages(&mut self.events, now)
+        self.connections[key].take_messages(&mut self.events, now)?;
+        self.check_proof(key)
     }
 
     fn close(&mut self, key: usize, reason: &str) {
-        let Connection { peer: Some(peer), is_established, .. } = self.connections.remove(key) else {
-            return;
-        };
+        let Connection { peer, is_established, arrival, .. } = self.connections.remove(key);
+        if let Some(arrival) = arrival {
+            self.unauthenticated.remove(arrival);
+        }
+        let Some(peer) = peer else { return };
         self.by_peer.remove(&peer);
         if is_established {
             self.events.push((peer, ConnectionEvent::Down));

@@ -1,0 +1,181 @@
+//! A thief has all of a follower's files, and talks to the leader in that follower's name.
+
+use liana_model::cluster::{Edit, NodeSpec, Role, Topology};
+use liana_model::command::{AdminCommand, Command, Operation, Outcome, Write};
+use liana_protocol::peer::raft::{
+    GroupMessage, HeartbeatStep, RaftMessage, RaftMessageKind, SharedHeartbeat, SnapshotOrder,
+};
+use liana_protocol::peer::{AdminProposal, Message, Proposal};
+use liana_protocol::resp::Password;
+use liana_security::{Identity, KeyFolder};
+use rustix::process::Signal;
+
+use super::peer::{FOLLOWER, LEADER, Peer};
+use super::{Cluster, LEADER_HTTP_PORT, send_sighup, serve};
+use crate::harness::{TestEnv, eventually, wait_for};
+
+const FORBIDDEN: &str = "liana_forbidden_messages_total";
+
+/// Takes the follower's keys, and stops the follower, which would otherwise take its connection back.
+fn steal_keys(cluster: &mut Cluster) -> Identity {
+    cluster.nodes[1].stop(Signal::KILL);
+    Identity::load(&KeyFolder(cluster.env.path("cluster.keys")), "a-follower-1").unwrap()
+}
+
+fn connect(cluster: &Cluster, keys: &Identity) -> Peer {
+    Peer::connect(cluster, keys.for_outgoing.clone()).unwrap()
+}
+
+fn proposal(shard: u16, operation: Operation) -> Proposal {
+    let command = Command::Write(Write { operation, once: None, expires: u64::MAX });
+    Proposal { shard, origin: FOLLOWER, request: 1, term: None, command }
+}
+
+fn propose(peer: &mut Peer, proposal: &Proposal, password: Option<&str>) -> Outcome {
+    let proposal = proposal.clone();
+    let message = match password.map(|password| Password::new(password.as_bytes())) {
+        Some(password) => Message::ProposeAsAdmin(Box::new(AdminProposal { password, proposal })),
+        None => Message::Propose(proposal),
+    };
+    peer.send(&message).unwrap();
+    peer.receive(|message| if let Message::Outcome { outcome, .. } = message { Some(outcome) } else { None })
+        .unwrap()
+}
+
+fn with_another_follower(config: &Topology) -> Topology {
+    let node = NodeSpec::new("thief".into(), Role::Follower, "a", "127.0.0.1:1".into(), "127.0.0.1:2".into());
+    config.edited(&[Edit::Add(node)]).unwrap().unwrap()
+}
+
+#[test]
+fn an_admins_commands_need_an_admins_password_as_well_as_the_followers_key() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    let keys = steal_keys(&mut cluster);
+    let config = cluster.topology();
+    let catalog = config.catalog_shard();
+    let reconfigure =
+        |next: &Topology| proposal(catalog, Operation::Reconfigure { config: next.encode().into() });
+    let on_shard = |admin_command| proposal(0, Operation::AdminCommand { shard: 0, admin_command });
+    let grown = with_another_follower(&config);
+    let commands = [
+        reconfigure(&grown),
+        reconfigure(&grown.finalized(config.spec().format).unwrap()),
+        on_shard(AdminCommand::OpenReadView),
+        on_shard(AdminCommand::ReserveIds(1 << 40)),
+        proposal(catalog, Operation::Define { name: "likes".into(), inverse: None }),
+    ];
+    let users = std::fs::read_to_string(env.path("cluster.keys/users.toml")).unwrap();
+    let admins_digest = users.rsplit('"').nth(1).unwrap();
+    let [read, write, admin] = cluster.passwords.each_ref().map(|password| Some(password.as_str()));
+
+    let mut thief = connect(&cluster, &keys);
+    for command in &commands {
+        for password in [None, Some(""), Some(admins_digest), read, write] {
+            let outcome = propose(&mut thief, command, password);
+            assert!(matches!(&outcome, Outcome::Invalid(why) if why.contains("admin")), "{outcome:?}");
+        }
+        // The command is valid, so the password is all that the attempts above lacked.
+        let outcome = propose(&mut thief, command, admin);
+        assert!(matches!(outcome, Outcome::Done(_)), "{outcome:?}");
+    }
+    assert_eq!(cluster.metric(LEADER_HTTP_PORT, FORBIDDEN), 25);
+    assert!(cluster.nodes[0].output().contains("refused a follower's message"));
+    let password = cluster.passwords[2].as_bytes();
+    let mut stored = env.contents("a-leader-1").into_values();
+    assert!(!stored.any(|file| file.windows(password.len()).any(|bytes| bytes == password)));
+}
+
+#[test]
+fn a_followers_key_can_neither_gossip_a_config_nor_take_part_in_raft() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    let keys = steal_keys(&mut cluster);
+    let mut thief = connect(&cluster, &keys);
+    thief.send(&Message::HeartbeatRequest { stamp: 0, shards: vec![0] }).unwrap();
+    let history = thief
+        .receive(|message| match message {
+            Message::Heartbeat { replicas, .. } => Some(replicas[0].position.history),
+            _ => None,
+        })
+        .unwrap();
+    let append = RaftMessage {
+        kind: RaftMessageKind::Append,
+        recovery_nonce: None,
+        rebuilding: false,
+        history,
+        stamp: None,
+        term: 1000,
+        log_term: 0,
+        index: 0,
+        commit: 0,
+        commit_term: 0,
+        replicated: 0,
+        entries: Vec::new(),
+        reject: None,
+    };
+    let snapshot = SnapshotOrder { history, term: 1000, nonce: 0, number: 1, to: FOLLOWER, least_index: 0 };
+    let new_id = proposal(0, Operation::NewId);
+    let forbidden = [
+        Message::Group { shard: 0, message: GroupMessage::Raft(append) },
+        Message::Group { shard: 0, message: GroupMessage::SendSnapshot(snapshot) },
+        Message::SharedHeartbeat(SharedHeartbeat { step: HeartbeatStep::Declined, shards: vec![(0, 1)] }),
+        Message::Outcome { shard: 0, origin: LEADER, request: 0, outcome: Outcome::Unknown },
+        Message::Propose(Proposal {
+            command: Command::TrimOutbox { to: 1, through: u64::MAX },
+            ..new_id.clone()
+        }),
+        Message::Propose(Proposal { origin: LEADER, ..new_id }),
+    ];
+    thief.send(&Message::Epoch(1)).unwrap();
+    thief.send(&Message::ClusterConfig(with_another_follower(&cluster.topology()).encode().into())).unwrap();
+    forbidden.iter().for_each(|message| thief.send(message).unwrap());
+    assert!(thief.is_served());
+    assert_eq!(cluster.metric(LEADER_HTTP_PORT, FORBIDDEN), forbidden.len() as u64);
+    drop(thief);
+
+    // The leader would send any later config to a follower that connects, before the outcome of a write.
+    cluster.nodes[1] = serve(&env, "a-follower-1", "--keys cluster.keys");
+    let mut admin = cluster.client(&cluster.passwords[2]);
+    admin.write_with_retries("OBJ.PUT 1 post again");
+    assert_eq!(Topology::decode(&admin.call::<Vec<u8>>("CONFIG.GET")).unwrap().epoch(), 0);
+}
+
+#[test]
+fn revoking_a_stolen_key_ends_the_thiefs_connection_and_a_new_key_lets_the_follower_back_in() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    let stolen = steal_keys(&mut cluster);
+    let mut thief = connect(&cluster, &stolen);
+    let reads_report = || stolen.credentials().get(cluster.socket(LEADER_HTTP_PORT), "/v1/report").is_ok();
+    assert!(thief.is_served() && reads_report());
+
+    env.run("keys node a-follower-1");
+    env.run("keys revoke a-follower-1 --superseded");
+    send_sighup(&cluster.nodes[0], "reloaded the keys");
+    eventually("the connection ends", || !thief.is_served());
+    eventually("the leader says why", || cluster.nodes[0].output().contains("the certificate is revoked"));
+    assert!(!cluster.is_accepted_as_the_follower(stolen.for_outgoing.clone()) && !reads_report());
+
+    // A proof of the new certificate that was made for another connection is of no use.
+    let renewed = Identity::load(&KeyFolder(env.path("cluster.keys")), "a-follower-1").unwrap();
+    let mut other_connection = rustls::Connection::from(
+        rustls::ClientConnection::new(
+            renewed.for_outgoing.clone(),
+            liana_security::tls_name_of("a-leader-1"),
+        )
+        .unwrap(),
+    );
+    let mut socket = cluster.socket(LEADER_HTTP_PORT);
+    wait_for("a handshake", || {
+        other_connection.complete_io(&mut socket).unwrap();
+        (!other_connection.is_handshaking()).then_some(())
+    });
+    let mut replayer = connect(&cluster, &renewed);
+    replayer.send(&Message::Certificate(renewed.prove(&other_connection).unwrap().into())).unwrap();
+    assert!(!replayer.is_served());
+    assert!(cluster.nodes[0].output().contains("whose key it does not hold"));
+
+    cluster.nodes[1] = serve(&env, "a-follower-1", "--keys cluster.keys");
+    cluster.client(&cluster.passwords[1]).write_with_retries("OBJ.PUT 1 post again");
+}

@@ -1,0 +1,89 @@
+//! What a leader accepts from a follower.
+//!
+//! Followers face the clients, so their keys are the likeliest to be stolen. A follower may read and write the graph,
+//! because it does so for its clients. It takes no part in Raft. It may pass on an admin's command only together with
+//! that admin's password, which the leader checks for itself. A follower's files hold only the digests of passwords, so
+//! a thief who has those files cannot make such a command.
+//!
+//! The matches below name every variant, so whoever adds a message or an operation must decide who may send it.
+
+use std::fmt;
+
+use liana_model::NodeId;
+use liana_model::command::{Command, Operation};
+
+use super::message::{AdminProposal, Message, Proposal};
+use crate::resp::{Access, Login, Users};
+
+/// Why a leader does not act on a follower's message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Forbidden {
+    /// No working follower sends such a message.
+    LeadersOnly,
+    /// The command needs an admin's password, and came with none or with another.
+    NeedsAdmin,
+}
+
+/// Checks a message from the follower `from`. In a cluster without `users`, every client is an admin.
+#[inline]
+pub fn authorize_follower(from: NodeId, message: &Message, users: Option<&Users>) -> Result<(), Forbidden> {
+    use Message::*;
+    match message {
+        Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
+        ClockRequest { .. } | ClockReading { .. } => Ok(()),
+        Subscribe { .. } | Unsubscribe { .. } | AwaitWatermark { .. } | DropSubscription { .. } => Ok(()),
+        Fetch { .. } | Query { .. } | Hedge(_) | ReadFeed { .. } => Ok(()),
+        // A scan needs a read view, which only an admin can open.
+        Scan { .. } => Ok(()),
+        // A leader takes these only as a hint that it should ask the other leaders.
+        Epoch(_) | ClusterConfig(_) => Ok(()),
+        Propose(proposal) => authorize_proposal(from, proposal, || users.is_none()),
+        ProposeAsAdmin(request) => authorize_proposal(from, &request.proposal, || is_admin(request, users)),
+        Group { .. } | SharedHeartbeat(_) | Outcome { .. } | ForwardingFailed { .. } => {
+            Err(Forbidden::LeadersOnly)
+        }
+        Heartbeat { .. } | Followers(_) | TokenKeys(_) | Stream { .. } => Err(Forbidden::LeadersOnly),
+        HedgeAnswer(_) | Scanned { .. } | FeedPage { .. } => Err(Forbidden::LeadersOnly),
+    }
+}
+
+/// Whether only an admin may ask for the operation.
+pub fn needs_admin(operation: &Operation) -> bool {
+    use Operation::*;
+    match operation {
+        Add { .. } | NewId | Object { .. } | Link { .. } | Block(_) | Purge(_) => false,
+        Define { .. } | AdminCommand { .. } | Reconfigure { .. } => true,
+    }
+}
+
+fn authorize_proposal(
+    from: NodeId,
+    proposal: &Proposal,
+    is_admin: impl Fn() -> bool,
+) -> Result<(), Forbidden> {
+    match &proposal.command {
+        // The outcome goes to the origin, which would mistake it for that of its own request.
+        _ if proposal.origin != from => Err(Forbidden::LeadersOnly),
+        Command::Write(write) if needs_admin(&write.operation) && !is_admin() => Err(Forbidden::NeedsAdmin),
+        Command::Write(_) | Command::Barrier => Ok(()),
+        Command::OutboxWrites { .. } | Command::TrimOutbox { .. } | Command::PurgeSteps(_) => {
+            Err(Forbidden::LeadersOnly)
+        }
+    }
+}
+
+fn is_admin(request: &AdminProposal, users: Option<&Users>) -> bool {
+    let login = Login { user: None, password: request.password.as_bytes() };
+    users.is_none_or(|users| users.authenticate(login).is_ok_and(|user| user.role == Access::Admin))
+}
+
+impl fmt::Display for Forbidden {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str(match self {
+            Forbidden::LeadersOnly => "only a leader may send such a message",
+            Forbidden::NeedsAdmin => {
+                "the command did not come with the password of an admin in the leader's users.toml"
+            }
+        })
+    }
+}

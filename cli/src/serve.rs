@@ -3,12 +3,11 @@
 use std::io::IsTerminal;
 use std::net::IpAddr;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use liana_node::{ClientLimits, FeedRetention, Options};
-use liana_security::{Identity, KeyFolder};
+use liana_node::{ClientLimits, FeedRetention, Options, SlowLogThresholds, StandalonePorts};
+use liana_security::KeyFolder;
 use tracing_subscriber::EnvFilter;
 
 #[derive(clap::Args)]
@@ -32,6 +31,10 @@ pub struct Args {
     /// a restart]
     #[arg(long, value_name = "PORT", conflicts_with = "cluster")]
     cluster_port: Option<u16>,
+    /// The port at which other nodes reach this server once it grows into a cluster [default: a free port, which stays
+    /// the same after a restart]
+    #[arg(long, value_name = "PORT", conflicts_with = "cluster")]
+    peer_port: Option<u16>,
     /// Listen on this address, such as 0.0.0.0, instead of 127.0.0.1 or the node's host in the cluster file. Beyond
     /// loopback, this needs --keys or --insecure
     #[arg(long, value_name = "IP")]
@@ -75,13 +78,19 @@ pub struct Args {
     #[arg(long, requires = "cluster")]
     trust_disk: bool,
     /// The folder of certificates and users that `liana init` creates. With it, every connection needs TLS, and every
-    /// client needs a password
+    /// client needs a password. SIGHUP makes the node read the folder again
     #[arg(long, value_name = "DIR")]
     keys: Option<PathBuf>,
     /// Allow listening on addresses other than loopback without --keys. Anyone who can reach the node then has full
     /// access
     #[arg(long, conflicts_with = "keys")]
     insecure: bool,
+    /// A read that takes this long enters a follower's SLOWLOG
+    #[arg(long, value_name = "MS", default_value_t = SlowLogThresholds::default().read, env = "LIANA_SLOW_READ")]
+    slow_read: u64,
+    /// A write, or any other command that needs a leader, enters the SLOWLOG if it takes this long
+    #[arg(long, value_name = "MS", default_value_t = SlowLogThresholds::default().write, env = "LIANA_SLOW_WRITE")]
+    slow_write: u64,
     #[command(flatten)]
     limits: LimitArgs,
 }
@@ -133,6 +142,8 @@ fn start_log(format: LogFormat) {
     let filter = EnvFilter::try_from_env("LIANA_LOG").unwrap_or_else(|_| "info".into());
     let log =
         tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
+    // A node outlives the terminal that started it. Reporting that the log cannot be written would end in a panic.
+    let log = log.log_internal_errors(false);
     match format {
         LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
@@ -167,8 +178,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         default_hook(panic);
         std::process::abort();
     }));
-    let keys = args.keys.map(KeyFolder);
-    let identity = keys.as_ref().zip(args.node.as_ref()).map(|(keys, node)| Identity::load(keys, node));
     let memory =
         args.memory.map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?;
     let options = Options {
@@ -184,14 +193,21 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         snapshot_rate: args.snapshot_rate.as_u64() as usize,
         bind: args.bind,
         trust_disk: args.trust_disk,
-        identity: identity.transpose()?.map(Arc::new),
+        keys: args.keys.map(KeyFolder),
         insecure: args.insecure,
         limits: args.limits.limits(memory),
+        slow_log: SlowLogThresholds { read: args.slow_read, write: args.slow_write },
     };
     match args.cluster.zip(args.node) {
         Some((file, node)) => liana_node::serve_node(&file, &node, options),
         None => {
-            liana_node::serve_standalone(args.port, args.http_port, args.cluster_port, keys.as_ref(), options)
+            let ports = StandalonePorts {
+                client: args.port,
+                http: args.http_port,
+                cluster: args.cluster_port,
+                peer: args.peer_port,
+            };
+            liana_node::serve_standalone(ports, options)
         }
     }
 }

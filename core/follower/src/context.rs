@@ -4,14 +4,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use liana_health::LagMeter;
 use liana_model::cluster::{Role, Topology};
 use liana_model::command::Command;
 use liana_model::{Key, NodeId, Now, ShardId, Version};
-use liana_protocol::peer::{Connections, Message, Proposal};
+use liana_protocol::peer::{AdminProposal, Connections, Message, Proposal};
+use liana_protocol::resp::Password;
 
 use crate::admission::{Admission, LARGE_ANSWER};
 use crate::job::{Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob};
-use crate::monitoring::Activity;
+use crate::monitoring::{Activity, Trace};
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
 use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion, SeenVersions};
 use crate::source::{HeartbeatRequests, Outage, Source};
@@ -64,6 +66,8 @@ pub struct PartitionContext {
     pub answer_bytes: usize,
     pub hit_counts: HitCounts,
     pub activity: Activity,
+    /// Indexed by shard.
+    pub lag_meters: Vec<LagMeter>,
     /// The time of the latest call into the partition.
     pub now: Now,
     /// The numbers of all the requests that this partition has made since the process started.
@@ -99,6 +103,7 @@ impl PartitionContext {
             answer_bytes: 0,
             hit_counts: HitCounts::default(),
             activity: Activity::default(),
+            lag_meters: vec![LagMeter::default(); topology.shards().len()],
             now,
             requests: PartitionLayout::first_requests(partition, nonce),
             usage: Usage::default(),
@@ -226,9 +231,20 @@ impl PartitionContext {
     }
 
     /// Proposes a command through the shard's source, and returns the number of the request.
-    pub fn propose(&mut self, shard: ShardId, term: Option<u64>, command: Command) -> u64 {
+    pub fn propose(
+        &mut self,
+        shard: ShardId,
+        term: Option<u64>,
+        command: Command,
+        admin_password: Option<&Password>,
+    ) -> u64 {
         let request = self.next_request();
-        self.send(shard, &Message::Propose(Proposal { shard, origin: self.me, request, term, command }));
+        let proposal = Proposal { shard, origin: self.me, request, term, command };
+        let message = match admin_password.cloned() {
+            Some(password) => Message::ProposeAsAdmin(Box::new(AdminProposal { password, proposal })),
+            None => Message::Propose(proposal),
+        };
+        self.send(shard, &message);
         request
     }
 
@@ -236,7 +252,15 @@ impl PartitionContext {
         if let AnswerContent::Read(_, bytes) = &content {
             self.answer_bytes += bytes.len();
         }
-        self.answers.push(Answer { client, content });
+        self.answers.push(Answer { client, content, trace: Trace::default() });
+    }
+
+    /// Attaches a job's trace to the answer that was queued last, which must be that job's.
+    #[inline]
+    pub fn trace_last_answer(&mut self, trace: Trace) {
+        if let Some(answer) = self.answers.last_mut() {
+            answer.trace = trace;
+        }
     }
 
     /// Tells the client's session to add the version to its seen versions, unless the version is stable. Call

@@ -3,8 +3,9 @@
 use liana_model::recovery::Loss;
 use liana_model::{Millis, ShardId};
 
-use crate::report::{Condition, Report};
+use crate::report::{Condition, Member, Report};
 use crate::shards::{ShardState, ShardStatus};
+use crate::waits::Stage;
 
 /// With no fault, writes are seen everywhere within a second. After two seconds, followers look for another source.
 const TOO_FAR_BEHIND: Millis = 2000;
@@ -20,8 +21,11 @@ pub const NO_HISTORY: &str = "no node has a history, so no shard serves: run `li
 pub fn of_node(report: &Report) -> Option<String> {
     let any = |condition| report.replicas.iter().any(|replica| replica.condition == condition);
     let follower = report.follower.clone().unwrap_or_default();
+    let wrong_clock =
+        format!("its clock is {} the other nodes' clocks", report.clock_error().unwrap_or_default());
     let problems = [
         (report.is_stuck(), "stuck"),
+        (report.keys.as_ref().is_some_and(|keys| keys.days_left().is_none()), "its certificate has expired"),
         (any(Condition::ReadOnly), "cannot write to disk"),
         (!report.has_history && !report.replicas.is_empty(), "has no history"),
         (report.replicas.iter().any(|replica| replica.loss().is_some()), "refuses to serve lost shards"),
@@ -33,9 +37,29 @@ pub fn of_node(report: &Report) -> Option<String> {
         (any(Condition::CatchingUp), "some replicas are not current"),
         (report.lag_ms() > Some(TOO_FAR_BEHIND), "over 2 s behind"),
         (follower.remote > 0, "cache misses go to another region"),
+        (report.clock_error().is_some(), &wrong_clock),
         (report.traffic.failures > 0.0, "requests are failing"),
     ];
-    problems.into_iter().find(|&(is_present, _)| is_present).map(|(_, problem)| problem.into())
+    let worst = problems.into_iter().find(|&(is_present, _)| is_present).map(|(_, problem)| problem.into());
+    worst.or_else(|| late_reads(report))
+}
+
+fn late_reads(report: &Report) -> Option<String> {
+    let waiting_for = match report.traffic.cause_of_late_reads(|stage| !stage.is_for_consistency())? {
+        Stage::Leader => "a leader",
+        Stage::Admission => "their connection's earlier misses",
+        _ => "the follower's threads",
+    };
+    Some(format!("reads are late, waiting for {waiting_for}"))
+}
+
+/// Explains a high latency that is no fault of the cluster's, because the clients have asked for it.
+pub fn note_on_consistent_reads(reports: &[(&Member, &Report)]) -> Option<String> {
+    let is_slow = |report: &Report| report.traffic.cause_of_late_reads(Stage::is_for_consistency).is_some();
+    let nodes = reports.iter().filter(|(_, report)| is_slow(report)).map(|(member, _)| member.name.clone());
+    let note =
+        "reads are slow because they ask for FRESH, MAXAGE or SESSION, or follow their connection's writes";
+    line(note, "node", &nodes.collect::<Vec<_>>())
 }
 
 /// Returns a few lines, however many nodes there are. `unhealthy_nodes` has each such node's name and problem.
@@ -53,6 +77,12 @@ pub fn of_cluster<'a>(
         let found = shards.iter().filter(|shard| shard.state == state).map(|shard| shard.shard.to_string());
         lines.extend(line(problem, "shard", &found.collect::<Vec<_>>()));
     }
+    lines.extend(of_nodes(unhealthy_nodes));
+    lines
+}
+
+/// Returns one line for each distinct problem among these nodes' names and problems.
+pub fn of_nodes<'a>(unhealthy_nodes: impl Iterator<Item = (&'a str, &'a str)>) -> Vec<String> {
     let mut groups: Vec<(&str, Vec<String>)> = Vec::new();
     for (name, problem) in unhealthy_nodes {
         match groups.iter_mut().find(|(known, _)| *known == problem) {
@@ -60,8 +90,7 @@ pub fn of_cluster<'a>(
             None => groups.push((problem, vec![name.into()])),
         }
     }
-    lines.extend(groups.iter().filter_map(|(problem, names)| line(problem, "node", names)));
-    lines
+    groups.iter().filter_map(|(problem, names)| line(problem, "node", names)).collect()
 }
 
 /// Returns one line for each reason for a loss. Unlike other problems, these lines name every shard.
@@ -113,7 +142,8 @@ pub fn name_shards(shards: &[ShardId]) -> String {
     format!("{noun} {}", runs.collect::<Vec<_>>().join(", "))
 }
 
-fn line(problem: &str, noun: &str, names: &[String]) -> Option<String> {
+/// Words a problem that several nodes or shards share, and names a few of them.
+pub fn line(problem: &str, noun: &str, names: &[String]) -> Option<String> {
     let examples = names[..names.len().min(EXAMPLES)].join(", ");
     match names.len() {
         0 => None,

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use liana_model::cluster::Role;
+use liana_model::format::{Format, Formats};
 use liana_model::recovery::Loss;
 use liana_model::{Millis, ShardId};
 use serde::{Deserialize, Serialize};
 
 use crate::hot::HotItem;
+use crate::keys::KeysReport;
 use crate::traffic::Traffic;
 
 /// A node whose event loop has not run for this long is stuck.
@@ -35,6 +37,10 @@ pub struct Report {
     pub node: String,
     /// The release of Liana that the node runs.
     pub version: String,
+    /// The formats that this release knows.
+    pub known_formats: Formats,
+    /// The format in the node's cluster config.
+    pub format: Format,
     /// How many shards the cluster has, the catalog's included.
     pub shards: usize,
     /// How long the process has run.
@@ -42,6 +48,8 @@ pub struct Report {
     /// How long ago the node's event loop made this report. The HTTP thread can still serve it while that loop is
     /// stuck.
     pub age_ms: Millis,
+    /// How far the machine's clock is at least ahead of most other nodes' clocks. It is negative if the clock is behind.
+    pub clock_offset_ms: i64,
     /// The process's resident memory.
     pub memory_bytes: u64,
     /// The part of that memory that the node's cache uses.
@@ -59,6 +67,8 @@ pub struct Report {
     pub has_history: bool,
     /// The damage that a leader has found on its disk.
     pub damage: DamageReport,
+    /// Present if the node has keys.
+    pub keys: Option<KeysReport>,
 }
 
 /// What damage has done to a leader's disk, or to those of several.
@@ -77,7 +87,7 @@ pub struct DamageReport {
 /// The part of a report that only a follower has.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct FollowerReport {
-    /// For each home region, the age of the follower's oldest watermark among its shards.
+    /// For each home region, the follower's worst [lag](crate::LagMeter) among its shards.
     pub lag_ms: BTreeMap<String, Millis>,
     /// How many shards have no stream.
     pub unreadable: usize,
@@ -100,13 +110,15 @@ pub struct ReplicaReport {
     pub group: usize,
     /// Whether the replica is up to date.
     pub condition: Condition,
+    /// The format of the last entry that the replica has applied.
+    pub format: Format,
     /// Whether the replica answers reads. After a restart, it does not until it has caught up.
     pub may_answer: bool,
     /// The replica's term, if it is the primary.
     pub primary_term: Option<u64>,
     /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
     pub awaits_voters: bool,
-    /// The age of the replica's watermark.
+    /// The replica's [lag](crate::LagMeter).
     pub lag_ms: Millis,
     /// Present if the replica is the primary, and the shard has unfinished purges.
     pub purges: Option<PurgeReport>,
@@ -160,7 +172,13 @@ impl DamageReport {
 }
 
 impl Report {
-    /// The age of each of the node's watermarks, with the home region of its shards. A region may appear more than
+    /// "ahead of" or "behind", if the machine's clock is so far off that the node uses the other nodes' time instead.
+    pub fn clock_error(&self) -> Option<&'static str> {
+        let is_wrong = self.clock_offset_ms.unsigned_abs() > liana_model::ClockBounds::TOLERANCE;
+        is_wrong.then_some(if self.clock_offset_ms > 0 { "ahead of" } else { "behind" })
+    }
+
+    /// Each lag of the node, with the home region of its shards. A region may appear more than
     /// once.
     pub fn lags(&self) -> impl Iterator<Item = (&str, Millis)> {
         let of_follower = self.follower.iter().flat_map(|follower| &follower.lag_ms);
@@ -168,7 +186,7 @@ impl Report {
         of_follower.chain(of_replicas).map(|(home, &lag)| (home.as_str(), lag))
     }
 
-    /// The age of the node's oldest watermark.
+    /// The node's worst lag.
     pub fn lag_ms(&self) -> Option<Millis> {
         self.lags().map(|(_, lag)| lag).max()
     }

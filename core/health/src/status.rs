@@ -7,9 +7,11 @@ use serde::Serialize;
 
 use crate::figures::Figures;
 use crate::hot::HotItem;
+use crate::keys::{self, KeysReport};
 use crate::problems;
 use crate::report::{DamageReport, Member, Report};
 use crate::shards::{self, ShardState, ShardStatus};
+use crate::upgrade::UpgradeStatus;
 
 const MAX_HOT_ITEMS: usize = 10;
 
@@ -18,12 +20,18 @@ const MAX_HOT_ITEMS: usize = 10;
 pub struct Status {
     /// The problems in words, worst first. The cluster is healthy if there are none.
     pub problems: Vec<String>,
+    /// What an operator should know, although the cluster is healthy in spite of it.
+    pub notes: Vec<String>,
+    /// What needs an operator soon, but does not make the cluster unhealthy.
+    pub warnings: Vec<String>,
     /// Whether some leaders answered and no node has any history, as before `liana bootstrap`.
     pub awaits_bootstrap: bool,
     /// Whether every replica is current, and every follower that answers can read and write every shard.
     pub takes_writes: bool,
     /// The sum of the leaders' damage.
     pub damage: DamageReport,
+    /// The releases that the nodes run, and the format that they use.
+    pub upgrade: UpgradeStatus,
     /// The figures of all nodes together.
     pub total: Figures,
     /// Each region, in the order in which its nodes were listed.
@@ -63,6 +71,8 @@ pub struct NodeStatus {
     pub problem: Option<String>,
     /// The damage that a leader has found on its disk.
     pub damage: DamageReport,
+    /// The keys that the node uses, if it has any.
+    pub keys: Option<KeysReport>,
 }
 
 impl Status {
@@ -82,14 +92,19 @@ impl Status {
             nodes.iter().partition(|node| node.figures.is_none());
         let awaits_bootstrap = reports.iter().any(|(_, report)| !report.replicas.is_empty())
             && reports.iter().all(|(_, report)| !report.has_history);
-        let problems = if awaits_bootstrap {
+        let upgrade = UpgradeStatus::new(answers);
+        let mut problems = if awaits_bootstrap {
             let others = problems::of_cluster(&[], names_and_problems(unreachable));
             [problems::NO_HISTORY.to_owned()].into_iter().chain(others).collect()
         } else {
             problems::of_cluster(&shards, names_and_problems([unreachable, answering].concat()))
         };
+        problems.splice(..0, upgrade.problem());
         Status {
             problems,
+            upgrade,
+            notes: problems::note_on_consistent_reads(&reports).into_iter().collect(),
+            warnings: keys::warnings(&nodes),
             awaits_bootstrap,
             takes_writes: takes_writes(&shards, &reports),
             damage: nodes.iter().fold(DamageReport::default(), |sum, node| sum.plus(node.damage)),
@@ -131,6 +146,7 @@ fn node_status(member: &Member, answer: &Result<Report, String>) -> NodeStatus {
         figures: report.map(|report| Figures::of([report].into_iter())),
         problem: answer.as_ref().map_or_else(|reason| Some(reason.clone()), problems::of_node),
         damage: report.map(|report| report.damage).unwrap_or_default(),
+        keys: report.and_then(|report| report.keys.clone()),
     }
 }
 

@@ -35,18 +35,20 @@
 //! | Folder | What it holds |
 //! |---|---|
 //! | `graph` | The data model above. It knows nothing of nodes. |
+//! | [`mod@format`] | The version of what nodes store and send, and how a cluster moves to a new one. |
 //! | [`cluster`] | The cluster config: the nodes, where each shard's replicas go, and which follower owns each slot. |
 //! | `replication` | Log [commands](command), [blocks](block), [purges](purge), [tokens](token), [subscriptions], [histories](history), [recovery], [scans](scan) and the change [feed]. |
 
 pub mod cluster;
+pub mod format;
 mod graph;
 mod replication;
 
 pub use cluster::owners;
-pub use graph::clock::{Millis, Now, Version, Watermark};
+pub use graph::clock::{ClockBounds, Millis, Now, Version, Watermark};
+pub use graph::hash::{Map, SeededState, seed_hash_tables};
 pub use graph::key::{Id, Key, MAX_NUMBER, NodeId, RegionId, ShardId, TypeId};
 pub use graph::{bloom, catalog, change, json, list, name, object, query, slot};
-pub use replication::{block, command, feed, history, purge, recovery, scan, subscriptions, token};
-
-/// A hash map that iterates in the same order in every run, so that a simulation replays exactly.
-pub type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
+pub use replication::{
+    block, command, feed, history, purge, recovery, scan, subscriptions, token, token_keys,
+};

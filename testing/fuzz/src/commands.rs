@@ -2,6 +2,7 @@
 
 use liana_model::cluster::{Edit, NodeSpec, Topology};
 use liana_model::token::Token;
+use liana_model::token_keys::TokenKey;
 use rand::Rng;
 use rand::rngs::SmallRng;
 
@@ -79,6 +80,8 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "SHARD.ARRIVED n n",
     "SHARD.READVIEW n",
     "OUTBOX.DRAIN n n",
+    "SHARD.PAUSE n 1",
+    "SHARD.SCAN n n 0 PURGED",
     "SHARD.RESERVE n id",
     "SHARD.REPLICAS n",
     "SHARD.SCAN n view cursor",
@@ -147,7 +150,7 @@ fn word(random: &mut SmallRng, part: &str, topology: &Topology) -> Vec<u8> {
         "position" | "bound" if random.random() => pick(random, &["0", "$", "-", "+", "(0"]).into(),
         "position" => format!("{}-{}", number(random), number(random)),
         "bound" => format!("{}{}", pick(random, &["", "("]), number(random)),
-        "token" => forged_token(random).encode(topology),
+        "token" => forged_token(random).encode(topology, &TokenKey::FOR_TESTS),
         "data" => match random.random_range(0..200) {
             0 => "x".repeat(pick(random, &[65_536, 65_537, 300_000])),
             1 => r#"{"a":"#.repeat(70) + "1" + &"}".repeat(70),
@@ -184,8 +187,8 @@ fn next_config(random: &mut SmallRng, topology: &Topology) -> Vec<u8> {
     config
 }
 
-/// Draws a token for shards and versions that may never have existed. Anyone can give a token the right
-/// checksum.
+/// Draws a token for shards and versions that may never have existed. Whoever has stolen the key can sign such
+/// a token.
 pub fn forged_token(random: &mut SmallRng) -> Token {
     let mut token = Token::default();
     let most = pick(random, &[3, 3, 3, 80]);
@@ -193,8 +196,12 @@ pub fn forged_token(random: &mut SmallRng) -> Token {
     token
 }
 
-/// Drops, swaps, repeats or replaces words, or mutates the bytes of one word.
+/// Drops, swaps, repeats or replaces words, or mutates the bytes of one word. It may leave no word at all.
 pub fn mutate_command(random: &mut SmallRng, words: &mut Words, topology: &Topology) {
+    if words.is_empty() || random.random_ratio(1, 50) {
+        words.clear();
+        return;
+    }
     let at = random.random_range(0..words.len());
     let other = random.random_range(0..words.len());
     match random.random_range(0..6) {
@@ -204,10 +211,6 @@ pub fn mutate_command(random: &mut SmallRng, words: &mut Words, topology: &Topol
         3 => words.insert(at, words[other].clone()),
         4 => _ = words.splice(at..=at, command(random, GRAPH_COMMANDS, topology).into_iter().skip(1)),
         _ => mutate_bytes(random, &mut words[at]),
-    }
-    // An empty array is not a command, and gets no reply.
-    if words.is_empty() {
-        words.push(Vec::new());
     }
 }
 

@@ -32,6 +32,8 @@ pub enum Promise {
     Fresh,
     /// A `MAXAGE` read sees every write that was acknowledged longer ago than that age.
     MaxAge,
+    /// One wrong clock does not set the time of any log entry, and so of no version and no link.
+    OneWrongClock,
     /// A write with a `ONCE` key takes effect once, however often it is sent.
     Once,
     /// A link and its inverse agree.
@@ -45,6 +47,9 @@ pub enum Promise {
     /// The change feed has every committed change once and in order, the same at every follower, and says so when it
     /// has trimmed one.
     Feed,
+    /// Until an upgrade is finalised, every node can be rolled back. Afterwards all of a shard's replicas begin the new
+    /// format at one entry, and an older release never opens a disk that holds it.
+    Upgrades,
     /// Every command gets a well-formed answer within five seconds, and no error without cause.
     Answers,
     /// Raft logs are truncated.

@@ -33,6 +33,9 @@ pub enum Action {
     Start {
         /// A node or a region
         target: String,
+        /// Run this `liana` program on the target from now on, to try an upgrade or a rollback
+        #[arg(long, value_name = "FILE", value_parser = parse_path)]
+        program: Option<PathBuf>,
     },
     /// Freeze the target with SIGSTOP
     Pause {
@@ -122,6 +125,17 @@ pub enum Action {
         /// Remove this node in the same step
         #[arg(long, value_name = "NODE")]
         replace: Option<String>,
+    },
+    /// Add a region, and start its nodes. Run `liana reconfigure resume` to give it its copies and its homes
+    AddRegion {
+        /// The region's name. Its round trips are realistic ones
+        region: String,
+        /// Its leaders [default: as many as the cluster's survive and copies need]
+        #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..))]
+        leaders: Option<u8>,
+        /// Its followers
+        #[arg(long, value_name = "N", default_value_t = 2, value_parser = clap::value_parser!(u8).range(1..))]
+        followers: u8,
     },
 }
 

@@ -3,14 +3,16 @@
 
 mod reply_bytes;
 
+use liana_health::{Stage, Waits};
 use liana_model::block::BlockReceipt;
 use liana_model::command::Receipt;
 use liana_model::query::Query;
-use liana_model::{Key, Millis, NodeId, ShardId, Version, Watermark};
-use liana_protocol::resp::{Code, Error, FeedRequest, Protocol, Reply, ScanRequest, WriteRequest};
+use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
+use liana_protocol::resp::{Code, Error, FeedRequest, Password, Protocol, Reply, ScanRequest, WriteRequest};
 use smallvec::SmallVec;
 
 pub(crate) use self::reply_bytes::ReplyBytes;
+use crate::monitoring::Trace;
 use crate::source::seen_versions::SeenVersion;
 use crate::timeouts::READ_TIMEOUT;
 
@@ -89,6 +91,7 @@ pub(crate) struct ReadJob {
     pub admitted_to: Option<NodeId>,
     /// When the read began to wait for admission, if it had to wait.
     pub queued_at: Option<Millis>,
+    pub waits: Waits,
 }
 
 impl ReadJob {
@@ -114,7 +117,14 @@ impl ReadJob {
             is_hedged: false,
             admitted_to: None,
             queued_at: None,
+            waits: Waits::default(),
         }
+    }
+
+    /// Notes that the read now begins to wait for something else.
+    #[inline]
+    pub fn enter(&mut self, stage: Stage, now: Now) {
+        self.waits.enter(stage, now.since(self.arrived_at()));
     }
 
     pub fn queries(&self) -> Vec<Query> {
@@ -147,7 +157,19 @@ pub(crate) struct WriteJob {
     /// The connection has few bytes of unanswered writes, so this write may use the memory that is reserved
     /// for such connections.
     pub has_few_pending_writes: bool,
+    /// The write spent most of the time in which it could be sent waiting for its connection's earlier writes.
+    pub has_waited_long: bool,
+    /// The client's password, if the leader will want proof that the client is an admin.
+    pub admin_password: Option<Box<Password>>,
     pub deadline: Millis,
+}
+
+impl WriteJob {
+    /// The refusal of a write whose time was used up by its connection's earlier writes.
+    pub fn waited_too_long() -> Error {
+        Code::Unavailable
+            .because("the write waited too long for this connection's earlier writes to the same items")
+    }
 }
 
 /// A write that a partition has accepted, and has not yet answered.
@@ -225,6 +247,8 @@ pub struct Answer {
     /// The session to deliver the answer to.
     pub client: ClientId,
     pub(crate) content: AnswerContent,
+    /// Where the job's time went, if this is its last answer.
+    pub(crate) trace: Trace,
 }
 
 impl Answer {

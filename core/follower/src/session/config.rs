@@ -1,12 +1,16 @@
 //! The settings of a session: who may use it, and how much memory it may take.
 
+use std::sync::Arc;
+
 use liana_protocol::resp::Users;
+
+use crate::monitoring::Diagnostics;
 
 /// Depends on the node's options and on the port through which the client connected.
 #[derive(Clone, Debug, Default)]
 pub struct SessionConfig {
     /// The accounts that may log in. If `None`, no password is needed and every client is an admin.
-    pub users: Option<Users>,
+    pub users: Option<Arc<Users>>,
     /// The limits that apply once the client has logged in.
     pub size_limits: SizeLimits,
     /// The session's reads see every write that this follower has acknowledged, on any connection. The HTTP
@@ -14,6 +18,8 @@ pub struct SessionConfig {
     pub sees_all_writes: bool,
     /// The client connected to the cluster port, so it understands `MOVED`.
     pub is_cluster_port: bool,
+    /// The follower's slow log and list of clients.
+    pub diagnostics: Diagnostics,
 }
 
 /// Limits on one session's input and output, in bytes.

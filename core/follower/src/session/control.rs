@@ -1,8 +1,7 @@
 //! Answers the commands about the connection and the cluster, none of which needs a leader.
 
-use liana_model::cluster::Survive;
 use liana_model::{Id, ShardId};
-use liana_protocol::resp::{Code, Control, Error, Protocol, Reply};
+use liana_protocol::resp::{ClientAttribute, Code, Control, Error, Protocol, Reply};
 
 use super::cluster;
 use super::state::Session;
@@ -28,13 +27,15 @@ impl Session {
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
             Control::Command(request) => cluster::answer_command(reply, request),
             Control::Hello(..) => hello(reply, client, protocol, mode),
+            Control::Client(request) => self.answer_client(request),
+            Control::SlowLog(request) => self.answer_slow_log(request, view.topology()),
             Control::Info => _ = reply.bulk(info(view)),
             Control::LinkTypes => link_types(reply, view),
             Control::Topology => topology(reply, view),
             Control::Cluster(request) => self.answer_cluster(request, view),
             Control::ClusterConfig => _ = reply.bulk(view.topology().encode()),
             Control::Locate(id) => locate(reply, id, view),
-            Control::MergeTokens(token) => _ = reply.bulk(token.encode(view.topology())),
+            Control::MergeTokens(token) => _ = reply.bulk(view.sign(*token)),
             Control::Replicas(shard) => replicas(reply, shard, view),
         }
     }
@@ -44,7 +45,7 @@ impl Session {
         let mut protocol = self.protocol;
         let mut tickets = self.output.gives_tickets;
         match *control {
-            Control::Hello(Some(wanted), _) => protocol = wanted,
+            Control::Hello(Some(wanted), ..) => protocol = wanted,
             Control::Tickets => tickets = true,
             Control::Quit => self.ended = true,
             _ => {}
@@ -54,6 +55,9 @@ impl Session {
         }
         self.protocol = protocol;
         self.output.gives_tickets = tickets;
+        if let Control::Hello(_, _, Some(name)) = *control {
+            self.set_attribute(ClientAttribute::Name, name);
+        }
         Ok(())
     }
 }
@@ -67,11 +71,7 @@ fn hello(reply: &mut Reply, client: u64, protocol: Protocol, mode: &str) {
 fn info(view: &NodeView) -> String {
     let spec = view.topology().spec();
     let node = view.topology().node(view.me());
-    let survive = match spec.survive {
-        Survive::Region => "region",
-        Survive::Node => "node",
-        Survive::Nothing => "nothing",
-    };
+    let survive = spec.survive.as_str();
     let lines = [
         format!("# Server\r\nliana_version:{VERSION}\r\nloading:0"),
         format!("node:{}\r\nregion:{}", node.name, node.region),

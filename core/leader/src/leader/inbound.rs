@@ -84,7 +84,12 @@ impl Leader {
 
             // The dispatcher never passes these messages to a worker.
             Message::Ping
+            | Message::Certificate(_)
+            | Message::ProposeAsAdmin(_)
             | Message::Epoch(_)
+            | Message::TokenKeys(_)
+            | Message::ClockRequest { .. }
+            | Message::ClockReading { .. }
             | Message::ClusterConfig(_)
             | Message::Followers(_)
             | Message::Heartbeat { .. }

@@ -8,13 +8,14 @@
 //! | Choosing a source | `HeartbeatRequest` | `Heartbeat`, `Followers` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge` | `Stream`, `HedgeAnswer` |
-//! | Writes | `Propose` | `Outcome`, `ForwardingFailed` |
+//! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
 //! | Detecting old disks | `LastReported`, `FurthestSeen` | |
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage` |
 //!
-//! Leaders send each other `Group`, `SharedHeartbeat`, `Propose` and `Outcome`. Any node may send `Ping`, `Epoch` and
-//! `ClusterConfig`.
+//! Leaders send each other `Group`, `SharedHeartbeat`, `Propose` and `Outcome`. They send `TokenKeys` to every
+//! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
+//! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
 use bytes::Bytes;
 use liana_model::command::{Command, Outcome};
@@ -23,11 +24,13 @@ use liana_model::history::ShardPosition;
 use liana_model::query::Query;
 use liana_model::scan::{Page, Scan, ScanError};
 use liana_model::subscriptions::{Subscription, Subscriptions};
+use liana_model::token_keys::TokenKey;
 use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::raft::{GroupMessage, SharedHeartbeat};
 use super::stream::{Health, StreamEvent};
+use crate::resp::Password;
 
 /// What one node sends to another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -201,6 +204,36 @@ pub enum Message {
         /// The page, or `None` if the replica is too busy, or may not answer reads yet.
         page: Option<FeedPage>,
     },
+
+    /// A leader's keys for signing tokens. They are sent first on each connection, and again whenever they change.
+    TokenKeys(Vec<TokenKey>),
+
+    /// A node asks a peer for the time.
+    ClockRequest {
+        /// A timestamp from the sender's steady clock, which the reply echoes.
+        stamp: Millis,
+    },
+    /// The reply to a `ClockRequest`.
+    ClockReading {
+        /// The request's stamp.
+        stamp: Millis,
+        /// The sender's Unix time, in microseconds.
+        wall_us: u64,
+    },
+
+    /// A follower passes on a command that only an admin may give. The reply is an `Outcome`.
+    ProposeAsAdmin(Box<AdminProposal>),
+
+    /// The sender has a new certificate. The connection then outlives the revocation of the one that it began with.
+    /// The driver handles this message, and the logic never sees it.
+    Certificate(Box<CertificateProof>),
+}
+
+impl Message {
+    /// Whether the message is sent on every open connection, and so does not show that the connection is needed.
+    pub fn is_periodic(&self) -> bool {
+        matches!(self, Message::Ping | Message::ClockRequest { .. } | Message::ClockReading { .. })
+    }
 }
 
 /// A second request for an item that the follower's source has been slow to supply.
@@ -256,4 +289,22 @@ pub struct Proposal {
     pub term: Option<u64>,
     /// What to put in the log.
     pub command: Command,
+}
+
+/// A proposal with the evidence that an admin asked for it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct AdminProposal {
+    /// The password with which the client logged in. The first leader checks it and drops it, so it reaches no log.
+    pub password: Password,
+    /// What the admin asked for.
+    pub proposal: Proposal,
+}
+
+/// A certificate, with the proof that the other end of this very connection holds its private key.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CertificateProof {
+    /// The certificate, in DER.
+    pub certificate: Bytes,
+    /// Signs a value that TLS derives from the connection's secrets, so it is of no use on another connection.
+    pub signature: Bytes,
 }

@@ -53,7 +53,7 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
             kind: Some(arguments.link_type()?.id),
         }),
         b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
-        b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" => {
+        b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" | b"SHARD.PAUSE" => {
             admin::admin_command(name, arguments)?
         }
         b"CONFIG.SET" => admin::reconfigure(arguments)?,
@@ -153,7 +153,7 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
 pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
     let word = arguments.word("the region")?;
     let topology = arguments.topology;
-    let regions = || topology.regions().join(", ");
+    let regions = || Vec::from_iter(topology.present_regions().map(|(_, name)| name)).join(", ");
     topology
         .find_region(word)
         .ok_or_else(|| invalid(format!("{} is not one of the regions: {}", quoted(word), regions())))

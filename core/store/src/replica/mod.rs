@@ -30,6 +30,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use liana_model::cluster::{LogPosition, Topology};
+use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{Millis, NodeId, Now, ShardId, Watermark};
 use liana_protocol::peer::raft::{GroupMessage, RaftMessage};
@@ -177,6 +178,11 @@ impl Replica {
         self.shard
     }
 
+    /// The format in which the replica writes, as of the last entry that it has applied.
+    pub fn format(&self) -> Format {
+        self.state.format()
+    }
+
     /// The version up to which the replica has applied every write. On an idle shard, the watermark's wall time is that
     /// of the primary's last confirmation.
     pub fn watermark(&self) -> Watermark {
@@ -190,8 +196,14 @@ impl Replica {
     }
 
     /// The change feed, as of the last entry applied.
-    pub fn feed(&self) -> FeedView {
-        FeedView { prefix: self.prefix(), info: self.state.feed_info(), watermark: self.watermark().version }
+    pub fn feed(&self, now: Now) -> FeedView {
+        FeedView {
+            prefix: self.prefix(),
+            info: self.state.feed_info(),
+            watermark: self.watermark(),
+            was_recovered: self.state.has_had_earlier_history(),
+            is_current: self.freshness.is_current(now),
+        }
     }
 
     /// The last entry that the replica has applied.

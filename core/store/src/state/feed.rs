@@ -1,6 +1,6 @@
 //! Writes the [change feed](liana_model::feed), and trims it.
 //!
-//! The feed is rows of the state machine, beside the graph. Its entries go into the same atomic batch as the writes
+//! The feed is rows of the state machine, in a key space of their own. Its entries go into the same atomic batch as the writes
 //! that they describe, so none can be missing or repeated after a crash, and a snapshot carries them along. All the
 //! changes of one log entry share a row, unless they are large, so a busy shard adds few keys to the engine. A row's
 //! key is the id of its last entry, so the first key above a position is the row that holds the position's successor.
@@ -22,11 +22,13 @@
 use std::collections::VecDeque;
 
 use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedRetention};
+use liana_model::format::Format;
 use liana_model::{Millis, Version};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
 use super::applier::Applier;
+use super::feed_row;
 use crate::engine::{Space, WriteBatch};
 
 const SEGMENTS_PER_RETENTION: u64 = 16;
@@ -116,7 +118,10 @@ impl Applier<'_> {
         let Some(last) = self.feed.unsaved.last().map(|entry| entry.id) else { return };
         let key = self.prefix.feed_row(last);
         let key_bytes = key.len();
-        let bytes = (key_bytes + self.rows.append(key, &self.feed.unsaved)) as u64;
+        let format = self.feed_row_format();
+        let bytes = (key_bytes
+            + self.rows.append_to_feed(key, &feed_row::encode(&mut self.feed.unsaved, format)))
+            as u64;
         let entries = self.feed.unsaved.len() as u64;
         self.feed.unsaved.clear();
         self.feed.unsaved_bytes = 0;
@@ -134,6 +139,13 @@ impl Applier<'_> {
         };
         counters.info.length += entries;
         counters.bytes += bytes;
+    }
+
+    /// The rows' sizes decide when the feed is trimmed, so all replicas must change their format at the same entry. The
+    /// cluster config would not do, because it reaches each replica at another moment.
+    fn feed_row_format(&self) -> Format {
+        fail::fail_point!("format-follows-config", |_| self.topology.format());
+        self.applied.format
     }
 
     /// Returns whether it closed the open segment.
@@ -167,7 +179,7 @@ impl Applier<'_> {
         if trimmed_through == trimmed_before {
             return false;
         }
-        self.rows.clear(self.prefix.feed_rows(trimmed_before, trimmed_through));
+        self.rows.trim_feed(self.prefix.feed_rows(trimmed_before, trimmed_through));
         true
     }
 }
@@ -186,6 +198,6 @@ impl StateMachine {
         self.applied.feed = FeedCounters { info, ..FeedCounters::default() };
         self.feed = FeedWriter::default();
         batch.delete(Space::Graph, self.prefix.feed_segments());
-        batch.clear(Space::Graph, self.prefix.feed_rows(FeedId::START, FeedId::END));
+        batch.clear(Space::Feed, self.prefix.all());
     }
 }

@@ -11,8 +11,9 @@
 //! - [`outbox`]: carries a link's inverse, or a block's part, to another shard.
 //! - [`blocks`], [`conditions`]: several writes that take effect together.
 //! - [`purges`]: deletes whole lists in the background.
+//! - [`pause`]: holds blocks and purges back while a backup opens its read views.
 //! - [`once`]: recognizes a retried write.
-//! - [`feed`]: records every change for `XREAD`, and trims the oldest.
+//! - [`feed`]: records every change for `XREAD`, and trims the oldest. [`feed_row`] encodes its rows.
 //! - [`members`], [`admin_commands`]: the Raft group, and the operator's commands.
 //! - [`prefetch`]: reads an entry's rows before it is applied.
 //! - [`salvage`], [`new_history`]: what `liana recover` does to a surviving copy.
@@ -23,6 +24,7 @@ mod blocks;
 mod conditions;
 mod entry;
 pub(crate) mod feed;
+pub(crate) mod feed_row;
 mod ids;
 mod links;
 pub(crate) mod list_rows;
@@ -32,6 +34,7 @@ mod new_history;
 mod objects;
 mod once;
 mod outbox;
+mod pause;
 pub mod prefetch;
 pub(crate) mod purges;
 mod salvage;
@@ -42,6 +45,7 @@ use std::collections::BTreeMap;
 
 use liana_model::change::Change;
 use liana_model::cluster::{LogPosition, Topology};
+use liana_model::format::Format;
 use liana_model::history::{FailoverLog, HistoryId, ShardPosition};
 use liana_model::{Id, ShardId, Watermark};
 use serde::de::DeserializeOwned;
@@ -54,6 +58,7 @@ use self::ids::UpcomingIds;
 pub use self::members::Members;
 pub use self::new_history::NewHistory;
 pub use self::outbox::{OutboxBacklog, OutboxCursor};
+use self::pause::Pause;
 pub use self::prefetch::{FetchedRows, PrefetchQueue};
 use self::prefetch::{Lookahead, Rows};
 pub use self::purges::Purges;
@@ -67,6 +72,8 @@ pub const MAX_COST: usize = 512 << 10;
 /// The state machine's counters. They are one row, which every entry rewrites.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 struct AppliedState {
+    /// The newest format of any entry applied. It alone decides what the state machine writes.
+    format: Format,
     history: HistoryId,
     /// The nonce of the primary that proposed the last entry with a payload.
     nonce: u32,
@@ -86,6 +93,7 @@ struct AppliedState {
     /// The highest number that any of this shard's outbox cursors has reached.
     highest_cursor: u64,
     feed: FeedCounters,
+    pause: Pause,
 }
 
 /// The state of one copy of a shard. Its fields cache the few rows that every entry needs.
@@ -139,6 +147,10 @@ impl StateMachine {
         self.applied.history = history;
     }
 
+    pub fn format(&self) -> Format {
+        self.applied.format
+    }
+
     pub fn failover_log(&self) -> &FailoverLog {
         &self.failover_log
     }
@@ -185,6 +197,7 @@ impl StateMachine {
         self.last_entry_cost = 0;
         let mut results = Vec::new();
         if let Some(mut payload) = payload {
+            self.applied.format = self.applied.format.max(payload.format);
             if let Some(members) = payload.members.take() {
                 batch.save(Space::Graph, self.prefix.members(), &members);
                 self.members = members;

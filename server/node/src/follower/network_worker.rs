@@ -19,7 +19,7 @@ use super::scheduler::EventLoop;
 use super::timeouts::FULL_QUEUE_POLL_INTERVAL;
 use super::worker::Worker;
 use super::{FollowerNode, NETWORK_WORKER};
-use crate::clock::Ticker;
+use crate::clock::{self, Ticker};
 use crate::context::NodeContext;
 use crate::metrics::REPORT_INTERVAL;
 use crate::net::{Mesh, Ports};
@@ -61,9 +61,9 @@ impl<'a> EventLoop<'a> for NetworkWorker<'a> {
 
     fn take_events(&mut self, events: &Events, registry: &Registry) -> bool {
         let mut has_new_clients = false;
-        let is_tick = self.worker.begin_iteration(events, registry, |event, now| {
+        let is_tick = self.worker.begin_iteration(events, registry, |event| {
             has_new_clients |= event.token() == LISTENER_TOKEN;
-            self.mesh.handle_event(event, now)
+            self.mesh.handle_event(event)
         });
         let now = self.worker.thread_state.now;
         // Ticks also accept, because an accept that ran out of file descriptors raises no second event.
@@ -82,6 +82,10 @@ impl<'a> EventLoop<'a> for NetworkWorker<'a> {
     fn finish_iteration(&mut self, is_tick: bool) {
         let now = self.worker.thread_state.now;
         self.dispatch();
+        // A process that has both tiers has one clock, which its leader corrects.
+        if self.dispatcher.mux.exchange(now.steady, clock::uncorrected) && !self.context.is_standalone {
+            clock::set_bounds(self.dispatcher.mux.clock_bounds());
+        }
         self.worker.work(is_tick);
         self.send(now);
         if is_tick {
@@ -121,8 +125,8 @@ impl<'a> NetworkWorker<'a> {
 
     /// Accepts all waiting clients, and assigns them to the workers round-robin.
     fn accept(&mut self) {
-        let accept = |(listener, origin): &(TcpListener, Origin)| Some((listener.accept().ok()?.0, *origin));
-        while let Some((mut stream, origin)) = self.listeners.iter().find_map(accept) {
+        let accept = |(listener, origin): &(TcpListener, Origin)| Some((listener.accept().ok()?, *origin));
+        while let Some(((mut stream, address), origin)) = self.listeners.iter().find_map(accept) {
             let connections = &self.context.metrics.client_connections;
             if self.context.lifecycle.is_leaving() {
                 continue;
@@ -134,7 +138,7 @@ impl<'a> NetworkWorker<'a> {
             connections.inc();
             let serving = &self.node.serving;
             let worker = &self.node.mailboxes[serving.start + self.accepted % serving.len()];
-            worker.send_client(NewClient { stream, origin });
+            worker.send_client(NewClient { stream, origin, address });
             self.accepted += 1;
         }
     }

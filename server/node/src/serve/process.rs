@@ -7,9 +7,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use liana_model::NodeId;
-use liana_model::cluster::{Role, Topology};
-use liana_security::Identity;
+use liana_model::cluster::{NodeSpec, Role, Topology};
+use liana_security::Keyring;
 use tokio::task::JoinSet;
+use tracing::field::display;
 
 use crate::admin::{self, AdminChannel};
 use crate::context::{NodeContext, Options};
@@ -19,6 +20,7 @@ use crate::follower::LocalAcceptor;
 use crate::lifecycle::{Lifecycle, StopSignals};
 use crate::metrics::Metrics;
 use crate::net::Ports;
+use crate::reload::ReloadSignal;
 use crate::{follower, http, leader, memory};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,7 +30,7 @@ pub struct Tier {
     pub node: NodeId,
     pub ports: Ports,
     /// The keys with which this tier proves its own name.
-    pub identity: Option<Arc<Identity>>,
+    pub keys: Option<Arc<Keyring>>,
 }
 
 /// The addresses that a standalone server prints once it is ready.
@@ -41,7 +43,7 @@ pub struct StandaloneAddresses {
 pub fn check_exposure(listener: &TcpListener, options: &Options) -> Result<()> {
     let address = listener.local_addr()?;
     ensure!(
-        options.identity.is_some() || options.insecure || address.ip().is_loopback(),
+        options.keys.is_some() || options.insecure || address.ip().is_loopback(),
         "anyone who can reach {address} could read and change everything; give --keys, or else --insecure"
     );
     Ok(())
@@ -54,8 +56,10 @@ pub fn run(
     http: TcpListener,
     mut options: Options,
     standalone: Option<StandaloneAddresses>,
+    reload: ReloadSignal,
 ) -> Result<()> {
     let roles: Vec<_> = tiers.iter().map(|tier| topology.node(tier.node).role).collect();
+    liana_model::seed_hash_tables(rand::random());
     descriptors::raise_file_limit();
     memory::choose_page_size(roles == [Role::Follower], options.memory);
     options.threads = options.threads.min(descriptors::max_threads());
@@ -66,23 +70,57 @@ pub fn run(
     let me = tiers[0].node;
     let is_standalone = standalone.is_some();
     let folder = Arc::new(DataFolder::claim(&options.data, &topology, me, is_standalone)?);
-    tracing::info!(threads = options.threads, memory_mib = (options.memory * tiers.len()) >> 20, "starting");
+    log_start(&topology, &tiers, &http, &options);
     connection_limits.log_if_fewer_than(options.limits.clients);
 
+    let metrics = Metrics::new(&roles);
+    metrics.name_node(named_node(&topology, &tiers));
     let topology = Arc::new(topology);
     let context = NodeContext {
         topology: topology.clone(),
         me,
         is_standalone,
         options,
+        keys: tiers[0].keys.clone(),
         connection_limits,
-        metrics: Arc::new(Metrics::new(&roles)),
+        metrics: Arc::new(metrics),
         stop: Arc::new(AtomicBool::new(false)),
         lifecycle: Arc::new(Lifecycle::new(topology)),
         admin: Arc::new(AdminChannel::new()),
     };
+    reload.reload_in_background(
+        tiers.iter().flat_map(|tier| tier.keys.clone()).collect(),
+        context.metrics.clone(),
+    )?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(supervise(&context, tiers, &folder, http, standalone))
+}
+
+/// The node by which the process is known. That of a standalone server is its follower, which clients see.
+fn named_node<'a>(topology: &'a Topology, tiers: &[Tier]) -> &'a NodeSpec {
+    topology.node(tiers.last().expect("a process has a tier").node)
+}
+
+/// Writes the log's first line, which says what is running and where it listens.
+fn log_start(topology: &Topology, tiers: &[Tier], http: &TcpListener, options: &Options) {
+    let node = named_node(topology, tiers);
+    let ports =
+        |role| tiers.iter().find(|tier| topology.node(tier.node).role == role).map(|tier| &tier.ports);
+    let address = |listener: Option<&TcpListener>| listener?.local_addr().ok().map(display);
+    tracing::info!(
+        version = %env!("CARGO_PKG_VERSION"),
+        node = %node.name,
+        region = %node.region,
+        cluster = %topology.spec().id,
+        clients = address(ports(Role::Follower).map(|ports| &ports.main)),
+        cluster_clients = address(ports(Role::Follower).and_then(|ports| ports.cluster.as_ref())),
+        peers = address(ports(Role::Leader).map(|ports| &ports.main)),
+        http = address(Some(http)),
+        data = %options.data.display(),
+        threads = options.threads,
+        memory_mib = (options.memory * tiers.len()) >> 20,
+        "starting"
+    );
 }
 
 /// Starts the tiers, and stops them all as soon as the node has left, HTTP has failed, or any tier has ended.
@@ -98,8 +136,7 @@ async fn supervise(
     let has_follower = tiers.iter().any(|tier| context.topology.node(tier.node).role == Role::Follower);
     let mut running = JoinSet::new();
     for tier in tiers {
-        let mut context = NodeContext { me: tier.node, ..context.clone() };
-        context.options.identity = tier.identity;
+        let context = NodeContext { me: tier.node, keys: tier.keys, ..context.clone() };
         running.spawn(run_tier(context, tier.ports, folder.clone(), acceptor.clone()));
     }
     let client_address = standalone.as_ref().map(|addresses| addresses.clients.clone());
@@ -107,7 +144,7 @@ async fn supervise(
     tokio::spawn(announce_when_ready(context.clone(), standalone));
 
     let result = tokio::select! {
-        () = wait_for_shutdown(context, folder, signals) => Ok(()),
+        stopped = wait_for_shutdown(context, folder, signals) => stopped,
         failed = http::serve(http, context, has_follower.then_some(acceptor)) => failed.context("serving HTTP"),
         Some(ended) = running.join_next() => ended?,
     };
@@ -134,16 +171,21 @@ async fn run_tier(
 
 /// Waits for a signal or for the node's removal from the cluster, and then for a graceful shutdown. A further signal
 /// cuts the shutdown short.
-async fn wait_for_shutdown(context: &NodeContext, folder: &DataFolder, mut signals: StopSignals) {
+async fn wait_for_shutdown(
+    context: &NodeContext,
+    folder: &DataFolder,
+    mut signals: StopSignals,
+) -> Result<()> {
     tokio::select! {
         () = signals.next() => {}
-        () = context.lifecycle.save_configs_until_removed(context.me, folder) => {}
+        removed = context.lifecycle.save_configs_until_removed(context.me, folder) => removed?,
     }
     tracing::info!("stopping; a further signal stops the node at once");
     tokio::select! {
         () = context.lifecycle.leave(&context.metrics) => {}
         () = signals.next() => {}
     }
+    Ok(())
 }
 
 async fn announce_when_ready(context: NodeContext, standalone: Option<StandaloneAddresses>) {
@@ -152,7 +194,7 @@ async fn announce_when_ready(context: NodeContext, standalone: Option<Standalone
     }
     match standalone {
         Some(StandaloneAddresses { clients, http }) => {
-            let scheme = if context.options.identity.is_some() { "https" } else { "http" };
+            let scheme = if context.keys.is_some() { "https" } else { "http" };
             println!("ready: clients on {clients}, console at {scheme}://{http}/")
         }
         None => tracing::info!("ready"),

@@ -2,12 +2,13 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use liana_model::cluster::Role;
+use liana_model::cluster::{ClusterSpec, Role};
+use liana_model::format::Formats;
 
 use super::state::Scenario;
 use super::totals::Totals;
 use super::traffic::Traffic;
-use super::{failover, partition_after_faults, random_faults, reconfiguration, setup};
+use super::{failover, growth, partition_after_faults, random_faults, reconfiguration, setup, upgrade};
 use crate::clients::{Expectations, Read};
 use crate::cluster::{Cluster, REPLY_TIMEOUT};
 use crate::random::Random;
@@ -18,17 +19,29 @@ use crate::world::World;
 /// Promise 4: this long after the last fault ends, every follower is current.
 const CONVERGE_WITHIN: Micros = 5 * SECOND;
 
+/// One seed in this many goes on to a run of [`growth`].
+const GROWTH_ONE_IN: u64 = 10;
+
 /// Runs one seed of `liana-sim`. The same seed always gives the same run. With `trace`, every message,
 /// command and fault is printed.
 pub fn simulate(seed: u64, trace: bool) -> Checked<Totals> {
-    run_scenario(seed, trace, Scenario::run_trials)
+    let mut totals = run_scenario(seed, trace, setup::spec, Scenario::run_trials)?;
+    if seed % GROWTH_ONE_IN == GROWTH_ONE_IN - 1 {
+        totals.add(Totals { runs: 0, ..run_scenario(seed, trace, growth::spec, growth::run)? });
+    }
+    Ok(totals)
 }
 
 /// Draws a cluster and its traffic from the seed, and gives them to `trials`. A panic is reported as a
 /// violation.
-pub(super) fn run_scenario(seed: u64, trace: bool, trials: fn(&mut Scenario) -> Checked) -> Checked<Totals> {
+pub(super) fn run_scenario(
+    seed: u64,
+    trace: bool,
+    spec: fn(&mut Random) -> ClusterSpec,
+    trials: fn(&mut Scenario) -> Checked,
+) -> Checked<Totals> {
     let mut random = Random::new(seed);
-    let mut world = World::new(setup::draw(&mut random), random.in_range(..));
+    let mut world = World::new(setup::draw(&mut random, spec), random.in_range(..));
     if trace {
         println!("{:?}", world.setup());
         world.start_tracing();
@@ -40,6 +53,7 @@ pub(super) fn run_scenario(seed: u64, trace: bool, trials: fn(&mut Scenario) -> 
         random,
         totals: Totals::default(),
         operator: None,
+        upgrader: None,
         minority_damage: None,
     };
     let outcome = catch_unwind(AssertUnwindSafe(|| trials(&mut scenario))).unwrap_or_else(|panic| {
@@ -75,8 +89,13 @@ impl Scenario {
             partition_after_faults::run(self)?;
             self.heal_and_check()?;
         }
+        if self.cluster.world.topology().format() < Formats::KNOWN.newest {
+            self.run_without_faults()?;
+            upgrade::run(self)?;
+        }
         self.run_without_faults()?;
-        self.check_final_state()
+        self.check_final_state()?;
+        upgrade::check_feed_rows(&self.cluster)
     }
 
     /// Runs for up to a second, in which every command must succeed.
@@ -126,10 +145,18 @@ impl Scenario {
     /// matches the model.
     pub(super) fn check_final_state(&mut self) -> Checked {
         let cluster = &mut self.cluster;
-        cluster.await_purges()?;
-        let agreed = cluster.run_until(5 * SECOND, |cluster| {
-            cluster.clients.is_idle() && cluster.model.outboxes_are_empty()
+        // A purge has no deadline, but it must not extend the five seconds that other writes have.
+        let mut deadline = cluster.world.now() + 5 * SECOND;
+        let delivered = cluster.run_until(5 * SECOND, |cluster| {
+            cluster.clients.is_idle() && cluster.model.client_writes_are_delivered()
         })?;
+        check!(delivered, Promise::Inverses, "some write never reached its other shards");
+        if cluster.model.doomed_links() > 0 {
+            cluster.await_purges()?;
+            deadline = cluster.world.now() + 5 * SECOND;
+        }
+        let time_left = deadline.saturating_sub(cluster.world.now());
+        let agreed = cluster.run_until(time_left, |cluster| cluster.model.outboxes_are_empty())?;
         check!(agreed, Promise::Inverses, "some link never reached its inverse list");
         // A log may grow to ten times its limit for a replica that is catching up, and is truncated only
         // periodically.

@@ -3,12 +3,13 @@
 
 use liana_follower::{StreamPolicy, UnsubscribePolicy};
 use liana_model::cluster::{ClusterSpec, Survive};
+use liana_model::format::Formats;
 
 use crate::random::Random;
 use crate::time::MS;
 use crate::world::{Latencies, Setup};
 
-pub fn draw(random: &mut Random) -> Setup {
+pub fn draw(random: &mut Random, spec: fn(&mut Random) -> ClusterSpec) -> Setup {
     let mut setup = Setup { spec: spec(random), ..Setup::standard(1, Survive::Nothing) };
     let mut size = |sizes: &[usize]| random.pick(sizes);
     setup.follower_cache_bytes = size(&[1 << 10, 4 << 10, 32 << 10, 4 << 20]);
@@ -45,6 +46,10 @@ pub fn draw(random: &mut Random) -> Setup {
     setup.leader.purge_links_per_tick = random.pick(&[3, 10, 40, 1000]);
     setup.leader.store.feed.bytes = random.pick(&[0, 2 << 10, 16 << 10, 256 << 20, 256 << 20, 256 << 20]);
     setup.leader.store.feed.age = random.pick(&[3000, 86_400_000, 86_400_000]);
+    if random.one_in(4) {
+        setup.spec.format = Formats::PREVIOUS.newest;
+        setup.leader.store.formats = Formats::PREVIOUS;
+    }
     setup
 }
 
@@ -54,7 +59,7 @@ fn unsubscribe_policy(random: &mut Random) -> UnsubscribePolicy {
     UnsubscribePolicy { items_per_slot, grace, few_followers: random.pick(&[0, 4]) }
 }
 
-fn spec(random: &mut Random) -> ClusterSpec {
+pub fn spec(random: &mut Random) -> ClusterSpec {
     let (survive, regions) = match random.in_range(..16) {
         0 => (Survive::Nothing, random.pick(&[1, 2])),
         1..=5 => (Survive::Node, random.pick(&[1, 1, 1, 2, 2, 3])),

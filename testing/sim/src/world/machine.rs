@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use liana_leader::Leader;
 use liana_model::cluster::{Role, Topology};
-use liana_model::{NodeId, Now};
+use liana_model::format::Formats;
+use liana_model::{ClockBounds, NodeId, Now};
 use liana_store::StartMode;
 use liana_store::engine::{DiskError, MemoryEngine};
 
@@ -13,11 +14,9 @@ use super::follower::FollowerProcess;
 use super::leader::LeaderProcess;
 use super::setup::{Latencies, Setup};
 use super::transport::Transport;
-use crate::time::{MS, Micros};
+use crate::time::{EPOCH, MS, Micros};
 use crate::violation::{Checked, Promise, violated};
 
-/// The true wall time at which every run starts.
-const EPOCH: Micros = 1_800_000_000_000_000;
 /// How soon a leader with deferred work runs another iteration, if no event wakes it.
 const DEFERRED_WORK_DELAY: Micros = 5 * MS;
 
@@ -39,6 +38,8 @@ pub struct Machine {
     pub config_file: Arc<Topology>,
     /// Whether the machine is gone for good, and never starts again.
     pub is_destroyed: bool,
+    /// The formats that the installed program knows.
+    pub release: Formats,
     pub disk: Arc<MemoryEngine>,
     pub latencies: Latencies,
     /// How many microseconds the wall clock is ahead of the true time.
@@ -62,13 +63,14 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(me: NodeId, config_file: Arc<Topology>, latencies: Latencies) -> Machine {
+    pub fn new(me: NodeId, config_file: Arc<Topology>, setup: &Setup) -> Machine {
         Machine {
             me,
             config_file,
             is_destroyed: false,
             disk: Arc::default(),
-            latencies,
+            release: setup.leader.store.formats,
+            latencies: setup.latencies,
             skew: 0,
             incarnation: 0,
             process: None,
@@ -91,13 +93,27 @@ impl Machine {
         })
     }
 
+    /// The clocks as the process's logic sees them, corrected by what it knows of its peers' clocks.
     pub fn clocks(&self, now: Micros) -> Now {
+        let bounds = match &self.process {
+            Some(Process::Leader(process)) => process.dispatcher.mux.clock_bounds(),
+            Some(Process::Follower(process)) => process.dispatcher.mux.clock_bounds(),
+            None => ClockBounds::NONE,
+        };
+        bounds.correct(self.uncorrected_clocks(now))
+    }
+
+    fn uncorrected_clocks(&self, now: Micros) -> Now {
         Now { steady: (now - self.started_at) / MS, wall_us: (EPOCH + now).saturating_add_signed(self.skew) }
     }
 
     /// Starts the process. A leader that cannot write to its disk starts read-only instead, as the real one
     /// does.
     pub fn start(&mut self, mode: StartMode, setup: &Setup, environment: &mut Environment) -> Checked {
+        if !self.release.contains(self.disk.format().max(self.config_file.format())) {
+            environment.trace(self.me, format_args!("refuses its data folder"));
+            return Ok(());
+        }
         environment.trace(self.me, format_args!("starts, {mode:?}"));
         let topology = self.config_file.clone();
         let nonce = environment.random.in_range(..);
@@ -107,7 +123,7 @@ impl Machine {
         self.powered = true;
         self.paused = false;
         self.read_only = mode == StartMode::ReadOnly;
-        self.transport = Transport::new(self.me);
+        self.transport = Transport::new(self.me).knowing(self.release);
         environment.reports.record_start(self.me);
         self.process = Some(match topology.node(self.me).role {
             Role::Follower => {
@@ -117,6 +133,7 @@ impl Machine {
             Role::Leader => {
                 let mut settings = setup.leader;
                 settings.store.start = mode;
+                settings.store.formats = self.release;
                 match LeaderProcess::open(&self.disk, topology, (self.me, setup.workers), nonce, settings) {
                     Ok(process) => Process::Leader(Box::new(process)),
                     Err(DiskError::Failed(_)) if !self.read_only => {
@@ -188,15 +205,21 @@ impl Machine {
             return Ok(false);
         }
         let now = self.clocks(environment.now());
+        let own = self.uncorrected_clocks(environment.now());
         let Some(process) = &mut self.process else { return Ok(false) };
         let is_tick = std::mem::take(&mut self.tick_due);
         let (tick_period, is_busy) = match process {
+            Process::Follower(process)
+                if !self.release.contains(process.dispatcher.mux.topology().format()) =>
+            {
+                return Ok(self.stop_as_outdated(environment));
+            }
             Process::Follower(process) => {
                 self.config_file = process.dispatcher.mux.topology().clone();
-                (liana_follower::TICK, process.iterate(is_tick, now, &mut self.transport, environment))
+                (liana_follower::TICK, process.iterate(is_tick, (now, own), &mut self.transport, environment))
             }
             Process::Leader(process) => {
-                match process.iterate(is_tick, now, &mut self.transport, &self.disk, environment) {
+                match process.iterate(is_tick, (now, own), &mut self.transport, &self.disk, environment) {
                     Ok(work) => {
                         let is_busy = process.is_busy();
                         let has_deferred_work = process.leaders().any(Leader::has_deferred_work);
@@ -210,6 +233,12 @@ impl Machine {
                         self.kill(environment);
                         self.start(StartMode::ReadOnly, setup, environment)?;
                         return Ok(false);
+                    }
+                    Err(DiskError::Invalid(reason))
+                        if self.release != Formats::KNOWN
+                            && reason.starts_with("the cluster is in format") =>
+                    {
+                        return Ok(self.stop_as_outdated(environment));
                     }
                     Err(error) => violated!(Promise::NoCrash, "node {}: {error}", self.me),
                 }
@@ -226,6 +255,13 @@ impl Machine {
             environment.queue.after(delay, Event::Iteration(self.me));
         }
         Ok(true)
+    }
+
+    /// Ends a process that has learned of a format which it does not know. Returns false, for [`Machine::iterate`].
+    fn stop_as_outdated(&mut self, environment: &mut Environment) -> bool {
+        environment.trace(self.me, format_args!("stops, because it does not know the cluster's format"));
+        self.kill(environment);
+        false
     }
 
     fn schedule_disk_work(&self, operations: Vec<DiskWork>, environment: &mut Environment) {

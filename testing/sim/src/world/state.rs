@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use liana_follower::ClientId;
 use liana_model::cluster::{Role, Topology};
+use liana_model::format::Format;
 use liana_model::{NodeId, Now, RegionId, ShardId};
 use liana_protocol::peer::Message;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -26,8 +27,14 @@ pub struct World {
     pub(super) machines: Vec<Machine>,
     /// For each shard, every node that has been one of its voters in any cluster config.
     pub voters_ever: Vec<BTreeSet<NodeId>>,
+    /// For each shard, the fewest voters that it has had in a config with which some leader might still start.
+    pub fewest_voters: Vec<usize>,
     /// The lowest and the highest offset that any wall clock has had, in microseconds.
     pub(super) skew_range: (i64, i64),
+    /// The newest format that an operator has asked for.
+    pub(super) allowed_format: Format,
+    /// The only node whose clock may be a year ahead.
+    pub(super) node_with_bad_clock: Option<NodeId>,
     /// A hash of every packet's bytes and time of arrival. Two runs that differ at all differ in this hash.
     pub fingerprint: u64,
     /// How many iterations the nodes have run.
@@ -43,7 +50,10 @@ impl World {
             environment: Environment::new(topology.clone(), Random::new(seed)),
             machines: Vec::new(),
             voters_ever: vec![BTreeSet::new(); topology.shards().len()],
+            fewest_voters: vec![usize::MAX; topology.shards().len()],
             skew_range: (0, 0),
+            allowed_format: topology.format(),
+            node_with_bad_clock: None,
             fingerprint: 0,
             iterations: 0,
         };
@@ -54,11 +64,25 @@ impl World {
     /// Records the newest cluster config. Each new node in it gets a machine, which is not started.
     fn adopt_config(&mut self, topology: Arc<Topology>) {
         let new = self.machines.len() as NodeId..topology.nodes().len() as NodeId;
-        self.machines.extend(new.map(|me| Machine::new(me, topology.clone(), self.setup.latencies)));
+        self.machines.extend(new.map(|me| Machine::new(me, topology.clone(), &self.setup)));
         for (shard, voters) in topology.shards().zip(&mut self.voters_ever) {
             voters.extend(&topology.group(shard).voters);
         }
+        for (shard, fewest) in topology.shards().zip(&mut self.fewest_voters) {
+            *fewest = topology.group(shard).voters.len().min(*fewest);
+        }
         self.environment.topology = topology;
+    }
+
+    /// Gives every leader the newest config as its cluster file, as the runbook asks once a cluster that survived
+    /// nothing has gained voters. No shard may be moving.
+    pub fn renew_cluster_files(&mut self) {
+        let config = self.topology().clone();
+        assert_eq!(config.moving().count(), 0, "a moving shard may still have its former voters");
+        for node in self.tier(Role::Leader) {
+            self.machines[usize::from(node)].config_file = config.clone();
+        }
+        self.fewest_voters = config.shards().map(|shard| config.group(shard).voters.len()).collect();
     }
 
     /// Runs until some node has run an iteration, and returns that node. Returns `None` once the clock is at

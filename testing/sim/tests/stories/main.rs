@@ -6,6 +6,7 @@
 
 mod blocks;
 mod caches;
+mod clocks;
 mod damage;
 mod damage_fixtures;
 mod disks;
@@ -13,6 +14,7 @@ mod elections;
 mod fallback;
 mod feed;
 mod fixtures;
+mod growth;
 mod hedging;
 mod idle;
 mod logs;

@@ -1,6 +1,6 @@
 //! The flags that `liana init` and `liana dev` share, and the cluster file that results from them.
 
-mod round_trips;
+pub mod round_trips;
 
 use std::fs::File;
 use std::io::Write;
@@ -8,13 +8,14 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role, Survive};
+use liana_model::format::{Format, Formats};
 
 /// How a cluster divides and replicates its data.
 #[derive(Debug, clap::Args)]
 pub struct ReplicationArgs {
     /// The largest failure that the cluster survives and still takes writes [default: region with three regions or
     /// more, else node]
-    #[arg(long, value_name = "region|node|nothing", value_parser = parse_survive)]
+    #[arg(long, value_name = "region|node|nothing")]
     survive: Option<Survive>,
     /// Copies of each shard in each region
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=2))]
@@ -27,21 +28,24 @@ pub struct ReplicationArgs {
     /// figures]
     #[arg(long, value_name = "FILE")]
     rtt: Option<PathBuf>,
+    /// The format of a new cluster. An older one lets an older release run it too [default: the newest]
+    #[arg(long, value_name = "N", value_parser = parse_format)]
+    format: Option<Format>,
 }
 
-fn parse_survive(word: &str) -> Result<Survive, &'static str> {
-    match word {
-        "region" => Ok(Survive::Region),
-        "node" => Ok(Survive::Node),
-        "nothing" => Ok(Survive::Nothing),
-        _ => Err("it must be region, node or nothing"),
-    }
+fn parse_format(text: &str) -> Result<Format, String> {
+    let format = text.parse().ok().map(Format).filter(|&format| Formats::KNOWN.contains(format));
+    format.ok_or_else(|| format!("this program knows only {}", Formats::KNOWN.in_words()))
 }
 
 impl ReplicationArgs {
     /// The fewest leaders that each of that many regions must have.
     pub fn leaders_needed(&self, regions: usize) -> usize {
         self.survive(regions).leaders_needed(self.copies.into())
+    }
+
+    pub fn sets_shards(&self) -> bool {
+        self.shards.is_some()
     }
 
     fn survive(&self, regions: usize) -> Survive {
@@ -59,6 +63,7 @@ impl ReplicationArgs {
         let leaders = nodes.iter().filter(|node| node.role == Role::Leader).count();
         let cluster = ClusterSpec {
             id: format!("{:016x}", rand::random::<u64>()),
+            format: self.format.unwrap_or(Formats::KNOWN.newest),
             survive: self.survive(regions.len()),
             shards: self.shards.unwrap_or_else(|| default_shards(regions.len(), leaders)),
             copies: self.copies.into(),
@@ -67,6 +72,7 @@ impl ReplicationArgs {
                 None => round_trips::realistic(&regions),
             },
             regions,
+            planned_regions: None,
             nodes,
             changes: None,
         };

@@ -5,8 +5,8 @@ use std::hash::BuildHasher;
 use std::ops::Range;
 
 use bytes::Bytes;
-use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+use liana_model::SeededState;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slab::Slab;
@@ -47,7 +47,7 @@ impl Row {
 }
 
 fn hash_of(key: &RawKey) -> u64 {
-    FixedState::default().hash_one(&key[..])
+    SeededState::default().hash_one(&key[..])
 }
 
 impl RowCache {
@@ -159,12 +159,16 @@ impl<'a> Rows<'a> {
         self.put(key, value);
     }
 
-    /// Saves a record that no command ever reads, so that the cache need not be searched. Returns its encoded size.
-    pub fn append(&mut self, key: RawKey, value: &impl Serialize) -> usize {
+    /// Saves a row of the feed, and returns its encoded size. No command reads the feed, so the cache has none of it.
+    pub fn append_to_feed(&mut self, key: RawKey, value: &impl Serialize) -> usize {
         let value = self.batch.encode(value);
         let bytes = value.len();
-        self.batch.put(Space::Graph, key, value);
+        self.batch.put(Space::Feed, key, value);
         bytes
+    }
+
+    pub fn trim_feed(&mut self, range: Range<RawKey>) {
+        self.batch.clear(Space::Feed, range);
     }
 
     pub fn delete(&mut self, key: RawKey) {

@@ -1,8 +1,8 @@
 //! The store's [`Engine`], implemented on RocksDB.
 //!
-//! One database holds all of a leader's replicas. It has two column families, which the store calls *spaces*: the
-//! graph and the Raft logs. They share one write-ahead log, so a batch is atomic across both, and one sync covers
-//! every shard.
+//! One database holds all of a leader's replicas. It has three column families, which the store calls *spaces*: the
+//! graph, the Raft logs and the change feeds. They share one write-ahead log, so a batch is atomic across them, and one
+//! sync covers every shard.
 //!
 //! Most of this module deals with damage, because RocksDB does not: it stops all writes when a compaction meets a bad
 //! block, and it has no way to discard that block. Our rule is that **a read returns the right row or an error, and
@@ -42,12 +42,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, RwLock, RwLockWriteGuard, Weak};
 
 use bytes::Bytes;
+use liana_model::format::Format;
 use liana_store::engine::{
     Batch, DiskError, Engine, RawKey, Read, Result, Space, StoreDamage, TableWriter, Visit,
 };
 use rocksdb::ReadOptions;
 
-use self::database::instance::{Instance, OnStall, SPACES};
+use self::database::instance::{Instance, OnStall};
 use self::database::tuning::StoreMemory;
 use self::database::unreadable::UnreadableRanges;
 use self::database::view::StoreView;
@@ -57,6 +58,7 @@ use self::keys::just_after;
 use self::online_repair::{MAX_REPAIRS, too_much_damage};
 use self::recovery::open;
 use self::snapshot::RocksSnapshot;
+use super::identity::Identity;
 use super::synced_position::SyncedPositionWriter;
 use crate::memory::StoreBudget;
 use crate::metrics::DiskMetrics;
@@ -131,6 +133,7 @@ impl RocksEngine {
     /// Updates the metrics from RocksDB's properties. Call this every few seconds.
     pub fn report(&self) {
         self.view().instance.report(&self.metrics);
+        self.metrics.refresh_space(&self.data);
     }
 
     /// Adapts compaction to the rate of writes. Call this every few seconds.
@@ -146,10 +149,10 @@ impl RocksEngine {
         }
     }
 
-    /// Compacts a range of keys in both spaces, which frees the disk space of its deleted rows.
+    /// Compacts a range of keys in every space, which frees the disk space of its deleted rows.
     pub fn compact(&self, range: Range<RawKey>) {
         let instance = &self.view().instance;
-        SPACES.into_iter().for_each(|space| instance.compact(space, &range));
+        Space::ALL.into_iter().for_each(|space| instance.compact(space, &range));
     }
 
     /// Flushes the memtables to tables. If that fails, the next write reports the error.
@@ -166,8 +169,10 @@ impl RocksEngine {
             .ok_or_else(|| DiskError::Failed("the store is read-only".into()))?;
         let instance = &self.view().instance;
         let sequence = instance.db.latest_sequence_number();
-        instance.sync()?;
-        synced_position.advance(sequence).map_err(io_failure)
+        self.metrics.durations.time("sync", || {
+            instance.sync()?;
+            synced_position.advance(sequence).map_err(io_failure)
+        })
     }
 
     fn view(&self) -> Arc<StoreView> {
@@ -204,7 +209,7 @@ impl RocksEngine {
         if view.unreadable.after_clearing(&batch.cleared).is_some() {
             return Ok(false);
         }
-        match view.instance.write_unless(on_stall, batch, None) {
+        match self.metrics.durations.time("write", || view.instance.write_unless(on_stall, batch, None)) {
             Err(DiskError::Damaged(_)) => Ok(false),
             result => result,
         }
@@ -265,6 +270,10 @@ impl Engine for RocksEngine {
             Ok(write_lock) => self.try_write_concurrently(&write_lock, batch, OnStall::GiveUp),
             Err(_) => Ok(false),
         }
+    }
+
+    fn raise_format(&self, format: Format) -> Result<()> {
+        Identity::raise_format(&self.data, format).map_err(io_failure)
     }
 
     fn table_writer(&self) -> Box<dyn TableWriter> {

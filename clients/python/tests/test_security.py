@@ -45,10 +45,16 @@ def rotate_authority(cluster, step):
     environment = os.environ | {"LIANA_CA": "cluster.keys/ca.pem", "LIANA_PASSWORD": passwords["read"]}
 
     def run(*arguments):
-        return subprocess.run([LIANA, *arguments], cwd=folder, env=environment, capture_output=True, text=True).stdout
+        return subprocess.run(
+            [LIANA, *arguments], cwd=folder, env=environment, capture_output=True, text=True
+        ).stdout
 
     def loaded():
-        return re.findall(r"^all 2 +(Liana .*\S) +\d+ +\d+ +\w+$", run("status", "--keys", "--connect", f"127.0.0.1:{PORT}"), re.M)
+        return re.findall(
+            r"^all 2 +(Liana .*\S) +\d+ +\d+ +\w+$",
+            run("status", "--keys", "--connect", f"127.0.0.1:{PORT}"),
+            re.M,
+        )
 
     before = loaded()
     assert run("keys", "ca", step)
@@ -95,4 +101,7 @@ def test_a_bundle_of_two_authorities_works_through_a_rotation(connect, cluster, 
     for step in ["switch", "retire"]:
         rotate_authority(cluster, step)
         lasting.put_object(id, "post", step)
-        assert connect(f"127.0.0.1:{PORT}", **options).session().get(query.obj(id), fresh=True).data == step.encode()
+        assert (
+            connect(f"127.0.0.1:{PORT}", **options).session().get(query.obj(id), fresh=True).data
+            == step.encode()
+        )

@@ -49,7 +49,9 @@ function rotateAuthority(step: string) {
   const env = { ...process.env, LIANA_CA: "cluster.keys/ca.pem", LIANA_PASSWORD: passwordOf("read") };
   const status = ["status", "--keys", "--connect", `127.0.0.1:${port}`];
   const loaded = () =>
-    /^all 2 +(Liana .*\S) +\d+ +\d+ +\w+$/m.exec(spawnSync(LIANA_BIN, status, { cwd, env, encoding: "utf8" }).stdout)?.[1];
+    /^all 2 +(Liana .*\S) +\d+ +\d+ +\w+$/m.exec(
+      spawnSync(LIANA_BIN, status, { cwd, env, encoding: "utf8" }).stdout,
+    )?.[1];
   const before = loaded();
   execFileSync(LIANA_BIN, ["keys", "ca", step], { cwd });
   nodes.forEach((node) => node.kill("SIGHUP"));

@@ -26,7 +26,7 @@ connections that began with them.
 | Open a second connection, and move the traffic to it. | The logic assumes one ordered connection for each peer, and resets its streams when that changes. |
 | **Present the new certificate on the open connection.** | The node signs a TLS exporter value with its new key, as in RFC 9261. The link never breaks, and a thief cannot do the same. |
 
-We built only the last. At first the proof left on the next tick, and the test needed a sleep between steps. The proof now leaves with the next packet.
+With the proof switched off, which is the second option, the rotation test fails with `UNKNOWN`. At first the proof left on the next tick, and the test needed a sleep between steps. The proof now leaves with the next packet.
 
 Expiry does not end an open connection. A timer that did so would turn one forgotten renewal, or one wrong clock, into the loss of every link at once.
 

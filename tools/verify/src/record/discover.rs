@@ -20,8 +20,18 @@ pub async fn discover(options: &Options, clock: Clock, keys: Keys) -> anyhow::Re
     let mut socket =
         Socket::open(address).await.with_context(|| format!("no follower answers at {address}"))?;
     let mut nodes = nodes(&mut socket).await?;
-    let unwatched_followers =
-        options.followers.map_or_else(Vec::new, |limit| split_off_unwatched(&mut nodes, limit as usize));
+    for region in &options.regions {
+        ensure!(nodes.iter().any(|node| node.region == *region), "there is no region '{region}'");
+    }
+    let is_elsewhere = |node: &mut Node| {
+        node.client_address.is_some()
+            && !options.regions.is_empty()
+            && !options.regions.contains(&node.region)
+    };
+    let mut unwatched_followers: Vec<_> = nodes.extract_if(.., is_elsewhere).collect();
+    if let Some(limit) = options.followers {
+        unwatched_followers.extend(split_off_unwatched(&mut nodes, limit as usize));
+    }
     let survive = match options.survive {
         Some(survive) => survive,
         None => survive(&request(&mut socket, args!["INFO"]).await?)?,

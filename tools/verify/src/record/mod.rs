@@ -79,6 +79,9 @@ pub struct Options {
     /// Use only this many followers in each region, for a cluster that is too large to load all of them.
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub followers: Option<u64>,
+    /// Use only the followers of these regions, for example because another is to be retired.
+    #[arg(long, value_name = "A,B,...", value_delimiter = ',')]
+    pub regions: Vec<String>,
     /// The clients for each follower: this many readers without read options, this many readers with read
     /// options, twice this many writers, and this many writers of blocks.
     #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u64).range(1..=64))]

@@ -52,6 +52,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [The nearest replica sends a snapshot](snapshot-sources.md): the primary chooses the sender, and a broken connection does not restart the transfer.
 - [Writing a received snapshot directly to table files](ingesting-snapshots.md): twice the rate, and why each ingested table leaves a gap in the write-ahead log on purpose.
 - [Adding, removing and replacing nodes while the cluster serves](reconfiguration.md): joint consensus with restarted voters, and what a move costs the renders.
+- [Growing from one process to five regions](growth.md): `ONCE` keys that outlive their homes, a former sole voter, and failure domains.
 - [TLS, passwords and limits on clients](security.md): securing the ports without slowing a cache hit, and what TLS costs.
 - [Rotating and revoking keys while the cluster serves](key-rotation.md): a new certificate on an open connection, and slowing guesses without a lockout.
 - [What a follower's key can do, and strangers' idle sockets](followers-and-strangers.md): four ways for an admin's command to travel, and whom to evict.

@@ -5,11 +5,11 @@
 #   START    standalone  a standalone server, which real processes join with no delay between the regions
 #            dev         one region of `liana dev`, which delays the messages between regions
 #   RATE     renders a second in each region                          2000
-#   SPAN     the seconds for which each change is measured            25
+#   SPAN     the seconds for which each change is measured            40
 #   SIZE     each node's --memory [default: a quarter of the graph]
 . "$(dirname "$0")/../lib/measure.sh"
 
-start=${START:-standalone} rate=${RATE:-2000} span=${SPAN:-25}
+start=${START:-standalone} rate=${RATE:-2000} span=${SPAN:-40}
 memory=${SIZE:-${cache_kib}KiB}
 new_regions=(oregon frankfurt singapore sao-paulo)
 address=127.0.0.1:$port
@@ -87,7 +87,10 @@ during() {
     wait $changer || { echo "error: \"$1\" failed, or took longer than SPAN" >&2 && exit 1; }
     wait $verifier || { cat "$scratch/verify.txt" && exit 1; }
     echo "$1: $(benchmarks/python/summary.py on-time "$scratch/run.json"); every promise held. $(cat "$scratch/outcome")"
-    grep -E 'failed|wrong' "$scratch/run.txt" | tr -s ' \n' ' ' && echo
+    case $(benchmarks/python/summary.py worst-region "$scratch/run.json") in
+    1.* | 0.999*) grep -E 'failed|wrong' "$scratch/run.txt" | tr -s ' \n' ' ' && echo ;;
+    *) cat "$scratch/run.txt" ;;
+    esac
 }
 
 grow_by() {

@@ -23,10 +23,6 @@ pub struct Args {
     /// use PORT + 4 or the next free port. Repeat this for each follower
     #[arg(long = "follower", value_name = "REGION=HOST[:PORT]", required = true)]
     followers: Vec<MachineInRegion>,
-    /// How many regions to divide the shards among, so that a region which is added later has shards of its own. An
-    /// OBJ.ADD with ONCE uses only its region's own shards [default: at least 5, unless --shards is given]
-    #[arg(long, value_name = "N")]
-    planned_regions: Option<usize>,
     /// Create no keys: the cluster will have neither TLS nor passwords
     #[arg(long)]
     insecure: bool,
@@ -105,12 +101,10 @@ impl Args {
         for index in 0..nodes.len() {
             nodes[index].cluster_client = nodes[index].usual_cluster_client(&nodes);
         }
-        let first_regions = regions.len();
-        let cluster = self.replication.cluster(regions, nodes, ClusterSpec::shards_for_growth)?;
-        let has_room = !self.replication.sets_shards() && first_regions < ClusterSpec::USUAL_PLAN;
-        let planned_regions = self.planned_regions.or(has_room.then_some(ClusterSpec::USUAL_PLAN));
-        let cluster = ClusterSpec { planned_regions, ..cluster };
-        cluster.validate()?;
+        let mut cluster = self.replication.cluster(regions, nodes, ClusterSpec::shards_for_growth)?;
+        if !self.replication.sets_shards() && cluster.regions.len() < ClusterSpec::USUAL_PLAN {
+            cluster.planned_regions.get_or_insert(ClusterSpec::USUAL_PLAN);
+        }
         Ok(cluster)
     }
 }

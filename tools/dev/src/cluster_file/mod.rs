@@ -24,6 +24,10 @@ pub struct ReplicationArgs {
     /// for `dev`]
     #[arg(long, value_name = "N")]
     shards: Option<u16>,
+    /// How many regions to divide the shards among, so that a region which is added later has shards of its own
+    /// [default: at least 5 for `init` without --shards, and otherwise the number of regions]
+    #[arg(long, value_name = "N")]
+    planned_regions: Option<usize>,
     /// A JSON file with a square array of round-trip times in ms, in the order of the regions [default: realistic
     /// figures]
     #[arg(long, value_name = "FILE")]
@@ -61,18 +65,19 @@ impl ReplicationArgs {
         default_shards: fn(usize, usize) -> u16,
     ) -> Result<ClusterSpec> {
         let leaders = nodes.iter().filter(|node| node.role == Role::Leader).count();
+        let planned = self.planned_regions.unwrap_or(regions.len());
         let cluster = ClusterSpec {
             id: format!("{:016x}", rand::random::<u64>()),
             format: self.format.unwrap_or(Formats::KNOWN.newest),
             survive: self.survive(regions.len()),
-            shards: self.shards.unwrap_or_else(|| default_shards(regions.len(), leaders)),
+            shards: self.shards.unwrap_or_else(|| default_shards(planned, leaders)),
             copies: self.copies.into(),
             rtt_ms: match &self.rtt {
                 Some(file) => round_trips::read(file)?,
                 None => round_trips::realistic(&regions),
             },
             regions,
-            planned_regions: None,
+            planned_regions: self.planned_regions,
             nodes,
             changes: None,
         };

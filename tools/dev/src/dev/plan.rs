@@ -127,6 +127,7 @@ pub fn difference(made: &ClusterSpec, wanted: &ClusterSpec) -> Option<String> {
             format!("--leaders {}", each(Role::Leader)),
             format!("--followers {}", each(Role::Follower)),
             format!("--shards {}", cluster.shards),
+            format!("--planned-regions {}", cluster.planned_regions.unwrap_or(cluster.regions.len())),
             format!("--port {}", first.unwrap_or_default()),
             format!("an --rtt of {:?}", cluster.rtt_ms),
         ]

@@ -67,11 +67,13 @@ the first ones are. Filling its leaders one after another would have given half 
 
 ## What the simulator found
 
-One seed in ten goes on to a second run, in which a small cluster goes through two to ten stages, mostly under random faults. SIMULATOR
+One seed in ten goes on to a second run, in which a small cluster goes through two to ten stages, mostly under random faults. The first 460 such runs found nothing. That says less than it
+seems, since the simulator follows the runbook: it gives out new cluster files, and moves clients before a region is retired. Each of the two planted defects is caught by
+[a story](../testing/sim/tests/stories/growth.rs).
 
 ## What growth costs the renders
 
-MEASUREMENTS
+`make measure-growth` measures it.
 
 ## Limits
 

@@ -89,3 +89,45 @@ fn a_cluster_gains_a_region_and_a_second_copy_and_resumes_with_both() {
     assert_eq!(db.call::<Vec<String>>("SHARD.REPLICAS 0").len(), 4);
     assert!((0..40).all(|id| db.data(format!("{id} FRESH")).as_deref() == Some("kept")));
 }
+
+/// Linux has the whole of 127.0.0.0/8, so 127.0.0.2 stands for the address at which other machines reach the server.
+#[cfg(target_os = "linux")]
+#[test]
+fn a_standalone_server_with_keys_is_advertised_and_joined_and_then_restarts_as_a_node() {
+    let env = TestEnv::new();
+    env.run("init --survive nothing --leader local=127.0.0.2 --follower local=127.0.0.2");
+    let password = env.run("keys user operator --role admin");
+    let environment = [("LIANA_CA", "cluster.keys/ca.pem"), ("LIANA_PASSWORD", password.trim())];
+    let attempt = |command: &str| {
+        let mut process = env.spawn_with(&format!("{command} --connect {}", env.address()), &environment);
+        process.wait().success().then(|| process.output())
+    };
+    let log_in = |address: &str| {
+        let mut client = Client::connect_securely(address, &env.path("cluster.keys/ca.pem"));
+        client.call::<()>(&format!("AUTH operator {}", password.trim()));
+        client
+    };
+    let flags = format!("--keys cluster.keys {SMALL}");
+    let mut server = env.serve(&format!("--bind 0.0.0.0 --peer-port {} {flags}", env.port + 2));
+    let token = log_in(&env.address()).write("OBJ.PUT 1 note first").2;
+
+    attempt("reconfigure advertise 127.0.0.2").unwrap();
+    let port = port_of(&env, 1);
+    let nodes = format!("--follower 127.0.0.1:{port} --leader 127.0.0.1:{}", port + 2);
+    attempt(&format!("reconfigure add-region r1 {nodes} --rtt local=2 --no-wait")).unwrap();
+    let _nodes = ["r1-leader-1", "r1-follower-1"].map(|node| {
+        env.run(&format!("keys --keys cluster.keys node {node} --cluster r1.toml"));
+        env.spawn(&format!("serve --cluster r1.toml --node {node} --data {node} {flags}"))
+    });
+    attempt("reconfigure resume").unwrap();
+    let mut remote = log_in(&format!("127.0.0.1:{port}"));
+    assert_eq!(remote.data(format!("1 SESSION {token}")).as_deref(), Some("first"));
+
+    std::fs::write(env.path("grown.toml"), attempt("reconfigure file").unwrap()).unwrap();
+    assert!(server.stop(Signal::TERM).success());
+    let _server = env.spawn(&format!(
+        "serve --cluster grown.toml --node local-leader-1 --data data --bind 0.0.0.0 {flags}"
+    ));
+    eventually("both tiers are back", || attempt("status").is_some());
+    assert_eq!(log_in(&env.address()).data("1 FRESH").as_deref(), Some("first"));
+}

@@ -144,7 +144,7 @@ fn a_standalone_server_bootstraps_itself_in_an_empty_folder_and_never_again() {
     fs::remove_dir_all(env.path("data/store")).unwrap();
     let server = env.spawn(&format!("serve --data data --port {}", env.port));
     await_output(&server, "refusing to serve the lost shards 0-20");
-    assert!(env.run_failing(&format!("status --connect {}", env.address())).contains("shards 0-4: lost"));
+    assert!(env.run_failing(&format!("status --connect {}", env.address())).contains("shards 0-20: lost"));
     assert_eq!(Client::connect(&env.address()).error_code("OBJ.GET 1"), "UNAVAILABLE");
 }
 

@@ -98,6 +98,14 @@ groups:
           summary: "{{ $labels.instance }} has not checked its disk for damage in over a day."
           action: Damage in cold data may be piling up unseen. Read the node's log, and restart it.
 
+      - alert: LianaDiskNearlyFull
+        expr: liana_disk_nearly_full == 1
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full. A shard takes only deletes once most of its voters' disks are."
+          action: Enlarge the disk, add a leader, or delete data, as the runbook says. Writes resume by themselves.
+
       - alert: LianaDiskFailed
         expr: liana_disk_failed == 1
         for: 30s

@@ -8,8 +8,8 @@ use std::process::Command;
 use rustix::process::Signal;
 
 use crate::harness::{
-    Client, DevCluster, RecordedWrites, TestEnv, break_disk, eventually, lose_unsynced, quarantine_folders,
-    record_syncs, repair_disk, wait_for,
+    Client, DevCluster, RecordedWrites, TestEnv, break_disk, eventually, incompressible, lose_unsynced,
+    quarantine_folders, record_syncs, repair_disk, wait_for,
 };
 
 /// Writes until five refusals have named the disk as their reason. No write may be acknowledged meanwhile.
@@ -120,6 +120,55 @@ fn a_real_file_system_that_fills_up_loses_nothing_and_is_used_again_once_it_has_
     assert!(volume.mount("remount,size=400m"));
     writes.write_objects(&mut db, 500);
     writes.verify(&mut db).unwrap();
+}
+
+/// Fills a standalone server's disk, by writes or with another file. Then takes a backup, and deletes most of the data.
+fn a_backup_and_deletes_work_on_a_full_disk(is_filled_by_another_file: bool) {
+    let env = TestEnv::new();
+    let volume = Volume(env.path("volume"));
+    fs::create_dir(&volume.0).unwrap();
+    if !volume.mount("size=64m") {
+        return eprintln!("skipped: this user may not mount a tmpfs");
+    }
+    let feed = if is_filled_by_another_file { "--feed-size 0" } else { "" };
+    let _server = env.spawn(&format!("serve --data volume/data --port {} {feed}", env.port)).await_ready();
+    let mut db = Client::connect(&env.address());
+    let put = |id: u64| format!("OBJ.PUT {id} item {}", incompressible((0..4096).map(|n| id * 4096 + n)));
+    let mut last_id = 0;
+    eventually("the disk is nearly full", || {
+        while last_id < 400 || !is_filled_by_another_file {
+            if let Err(error) = db.try_call::<redis::Value>(&put(last_id + 1)) {
+                return error.to_string().contains("takes only deletes");
+            }
+            last_id += 1;
+        }
+        true
+    });
+    if is_filled_by_another_file {
+        assert!(fs::write(volume.0.join("filler"), vec![1; 64 << 20]).is_err());
+        let refusal =
+            |db: &mut Client| db.try_call::<redis::Value>(&put(0)).err().map(|error| error.to_string());
+        eventually("only deletes are taken", || {
+            refusal(&mut db).is_some_and(|text| text.contains("takes only deletes"))
+        });
+    }
+
+    env.run(&format!("backup backup --connect {}", env.address()));
+    for id in 2..=last_id {
+        db.write_with_retries(&format!("OBJ.DEL {id}"));
+    }
+    (2..last_id / 5).for_each(|id| _ = db.write_with_retries(&put(id)));
+    assert!(put(1).ends_with(&db.data(1).unwrap()));
+}
+
+#[test]
+fn deletes_make_room_on_a_disk_that_writes_have_filled() {
+    a_backup_and_deletes_work_on_a_full_disk(false);
+}
+
+#[test]
+fn deletes_make_room_on_a_disk_that_another_program_has_filled() {
+    a_backup_and_deletes_work_on_a_full_disk(true);
 }
 
 #[test]

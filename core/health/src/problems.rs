@@ -27,6 +27,7 @@ pub fn of_node(report: &Report) -> Option<String> {
         (report.is_stuck(), "stuck"),
         (report.keys.as_ref().is_some_and(|keys| keys.days_left().is_none()), "its certificate has expired"),
         (any(Condition::ReadOnly), "cannot write to disk"),
+        (report.disk_is_nearly_full, "its disk is nearly full"),
         (!report.has_history && !report.replicas.is_empty(), "has no history"),
         (report.replicas.iter().any(|replica| replica.loss().is_some()), "refuses to serve lost shards"),
         (follower.audit_mismatches > 0, "the auditor has found wrong cache entries"),

@@ -65,6 +65,8 @@ pub struct Report {
     /// Whether the node holds, or has seen, any part of any shard's history. This is false on every node until `liana
     /// bootstrap` has been run.
     pub has_history: bool,
+    /// Whether a leader keeps the rest of its disk's space for deletes.
+    pub disk_is_nearly_full: bool,
     /// The damage that a leader has found on its disk.
     pub damage: DamageReport,
     /// Present if the node has keys.

@@ -12,7 +12,7 @@ use liana_store::engine::Result;
 use liana_store::{ShardView, Store};
 
 use crate::damage::unless_damaged;
-use crate::timeouts::READ_VIEW_EXPIRY;
+use crate::timeouts::{READ_VIEW_EXPIRY, READ_VIEW_EXPIRY_ON_FULL_DISK};
 
 const MAX_READ_VIEWS_PER_SHARD: usize = 8;
 /// Further pages are shed, so that scans leave the disk threads free for followers' queries that read very many links.
@@ -64,8 +64,13 @@ impl Scans {
         self.read_views.retain(|&(view_shard, _), _| view_shard != shard);
     }
 
-    pub fn tick(&mut self, now: Now) {
-        self.read_views.retain(|_, view| now.since(view.used_at) < READ_VIEW_EXPIRY);
+    pub fn tick(&mut self, disk_is_nearly_full: bool, now: Now) {
+        let expiry = if disk_is_nearly_full { READ_VIEW_EXPIRY_ON_FULL_DISK } else { READ_VIEW_EXPIRY };
+        self.read_views.retain(|_, view| now.since(view.used_at) < expiry);
+    }
+
+    pub fn read_views(&self) -> usize {
+        self.read_views.len()
     }
 
     /// Queues the read of a page, or tells the follower why there can be none.

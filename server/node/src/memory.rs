@@ -80,6 +80,8 @@ pub struct StoreBudget {
     pub write_buffer: usize,
     /// The memory that is left for the kernel's page cache. A store that is larger than this is read with direct I/O.
     pub page_cache: usize,
+    /// Whether the size of the disk, and not the memory, has decided `write_buffer`.
+    pub is_disk_small: bool,
 }
 
 impl LeaderBudget {
@@ -95,7 +97,8 @@ impl LeaderBudget {
             .saturating_sub(blocks + 3 * write_buffer + replay + proposals + prefetch)
             .max(setting / 4);
         let page_cache = available.saturating_sub(setting);
-        let store = StoreBudget { blocks, borrowable: items / 4 * 3, write_buffer, page_cache };
+        let store =
+            StoreBudget { blocks, borrowable: items / 4 * 3, write_buffer, page_cache, is_disk_small: false };
         LeaderBudget { items, replay, proposals, prefetch, store }
     }
 }

@@ -7,12 +7,14 @@ use liana_protocol::resp::{Code, Error};
 use super::Source;
 use crate::timeouts::INVERSE_OUTAGE;
 
-/// The reason why a shard has no route for writes.
+/// The reason why a shard takes no writes.
 #[derive(Clone, Copy)]
 pub enum Outage {
     Lost,
     /// This replica has reported that it cannot write to its disk.
     ReadOnly(NodeId),
+    /// This voter's disk is nearly full, so the primary has refused a write that adds data.
+    DiskFull(NodeId),
     NoPrimary,
 }
 
@@ -41,6 +43,12 @@ impl Outage {
             |node: NodeId| topology.nodes().get(usize::from(node)).map_or("a leader", |spec| &spec.name);
         let why = match self {
             Outage::Lost => return shard_is_lost(shard),
+            Outage::DiskFull(node) => {
+                return Code::Unavailable.because(format!(
+                    "shard {shard} takes only deletes now: {} cannot write to its disk without filling it; nothing was written",
+                    name(node)
+                ));
+            }
             Outage::ReadOnly(node) => format!("{} cannot write to its disk", name(node)),
             Outage::NoPrimary => "no primary can be reached".into(),
         };

@@ -152,6 +152,10 @@ impl WriteQueue {
                 self.throttle.note_refusal(write.client());
                 self.order.hold(write)
             }
+            Outcome::Refused(Refusal::DiskFull(node)) => {
+                let error = Outage::DiskFull(node).error(self.shard, &context.shared.schema().topology);
+                write.fail(&error, context)
+            }
             Outcome::Conflict(version) => {
                 write.fail(&Code::Conflict.because(format!("the object's version is {version}")), context)
             }

@@ -34,6 +34,7 @@ impl Leader {
         match message {
             Message::Group { shard, message } => store.receive(peer, shard, message, connections, now)?,
             Message::SharedHeartbeat(heartbeat) => store.receive_heartbeat(peer, heartbeat, connections, now),
+            Message::DiskSpace { is_nearly_full } => store.receive_disk_space(peer, is_nearly_full),
             Message::HeartbeatRequest { stamp, shards } => self.send_heartbeat(peer, stamp, &shards, now),
             Message::LastReported { shard, reported } => store.receive_reminder(shard, reported),
             Message::FurthestSeen { shard, position } => store.observe_position(shard, position)?,

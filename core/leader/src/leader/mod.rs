@@ -109,6 +109,11 @@ impl Leader {
         self.router.store.set_engine_is_behind(is_behind);
     }
 
+    /// See [`Store::set_disk_is_nearly_full`]. Every worker of the node must be told the same.
+    pub fn set_disk_is_nearly_full(&mut self, is_nearly_full: bool) {
+        self.router.store.set_disk_is_nearly_full(is_nearly_full, &mut self.router.connections);
+    }
+
     /// Starts a graceful shutdown. The caller keeps driving the worker until [`Leader::is_ready_to_stop`].
     pub fn begin_stopping(&mut self) {
         self.router.store.begin_stopping();
@@ -154,7 +159,7 @@ impl Leader {
         self.outbox.tick(is_heartbeat_tick, &mut self.router, now);
         self.blocks.tick(&mut self.router, now);
         self.purges.tick();
-        self.scans.tick(now);
+        self.scans.tick(self.router.store.disk_is_nearly_full(), now);
         self.feed_reads.tick();
         self.enter_shutdown_phase(self.shutdown.next(&self.router, now));
         self.fills.list_filters.tick();

@@ -54,6 +54,16 @@ impl Leader {
         stats
     }
 
+    /// A number that changes whenever a compaction may have become able to free more space: when the graph has changed,
+    /// a feed has been trimmed, or a read view has been closed.
+    pub fn garbage_marker(&self) -> u64 {
+        let feeds = self.store().replicas().map(|replica| replica.feed_info());
+        let views = self.scans.read_views() as u64;
+        feeds.fold(views << 48, |sum, feed| {
+            sum.wrapping_add(feed.entries_added).wrapping_add(feed.trimmed_through.version)
+        })
+    }
+
     /// The condition of each of the worker's replicas, for `liana status` and the console.
     pub fn report(&self, now: Now) -> Vec<ReplicaReport> {
         let report = |replica: &Replica| {

@@ -113,6 +113,9 @@ impl Dispatcher {
                 self.divide_heartbeat_request(peer, stamp, &shards)
             }
             Message::SharedHeartbeat(heartbeat) => self.divide_shared_heartbeat(peer, heartbeat),
+            Message::DiskSpace { .. } => {
+                (0..self.assignment.workers()).for_each(|worker| self.mux.pass(worker, peer, message.clone()))
+            }
             message => match self.worker_for(&message) {
                 Some(worker) => self.mux.pass(worker, peer, message),
                 None => self.mux.handle_gossip(peer, &message),
@@ -192,6 +195,7 @@ impl Dispatcher {
             | Message::ProposeAsAdmin(_)
             | Message::HeartbeatRequest { .. }
             | Message::SharedHeartbeat(_)
+            | Message::DiskSpace { .. }
             | Message::Epoch(_)
             | Message::TokenKeys(_)
             | Message::ClockRequest { .. }

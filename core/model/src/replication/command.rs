@@ -11,7 +11,7 @@ pub use super::outbox::{InverseWrite, LinkAssignment, OutboxPayload, OutboxWrite
 use crate::block::{Block, BlockReceipt, BlockWrite};
 use crate::catalog::LinkType;
 use crate::purge::{PurgeStep, PurgeTarget};
-use crate::{Id, Millis, ShardId, Version};
+use crate::{Id, Millis, NodeId, ShardId, Version};
 
 /// A hash of a `ONCE` key together with the command that carried it. A shard remembers it to recognise a retry.
 pub type Digest = [u8; 16];
@@ -239,6 +239,8 @@ pub enum Refusal {
     Expired,
     /// The write would rewrite much data, and the earlier writes of its log entry have reached the limit for one entry.
     Costly,
+    /// The write would add data, and too few of the shard's voters have room for it. This is one of those that have not.
+    DiskFull(NodeId),
 }
 
 impl AdminCommand {
@@ -249,6 +251,27 @@ impl AdminCommand {
 }
 
 impl Operation {
+    /// Whether the operation may make the graph larger. The others are taken even when the disks are nearly full.
+    pub fn adds_data(&self) -> bool {
+        match self {
+            Operation::Add { .. } => true,
+            Operation::Object { edit, .. } => *edit != ObjectEdit::Delete,
+            Operation::Link { edit, .. } => *edit != LinkEdit::Delete,
+            Operation::Block(block) => !block.0.iter().all(|write| {
+                matches!(
+                    write,
+                    BlockWrite::Object { edit: ObjectEdit::Delete, .. }
+                        | BlockWrite::Link { edit: LinkEdit::Delete, .. }
+                )
+            }),
+            Operation::Define { .. }
+            | Operation::AdminCommand { .. }
+            | Operation::Reconfigure { .. }
+            | Operation::NewId
+            | Operation::Purge(_) => false,
+        }
+    }
+
     /// About how much memory a node needs for the write until it is answered.
     pub fn footprint(&self) -> usize {
         self.size() + OVERHEAD

@@ -39,7 +39,7 @@ pub fn authorize_follower(from: NodeId, message: &Message, users: Option<&Users>
         Epoch(_) | ClusterConfig(_) => Ok(()),
         Propose(proposal) => authorize_proposal(from, proposal, || users.is_none()),
         ProposeAsAdmin(request) => authorize_proposal(from, &request.proposal, || is_admin(request, users)),
-        Group { .. } | SharedHeartbeat(_) | Outcome { .. } | ForwardingFailed { .. } => {
+        Group { .. } | SharedHeartbeat(_) | DiskSpace { .. } | Outcome { .. } | ForwardingFailed { .. } => {
             Err(Forbidden::LeadersOnly)
         }
         Heartbeat { .. } | Followers(_) | TokenKeys(_) | Stream { .. } => Err(Forbidden::LeadersOnly),

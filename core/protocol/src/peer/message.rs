@@ -13,7 +13,7 @@
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage` |
 //!
-//! Leaders send each other `Group`, `SharedHeartbeat`, `Propose` and `Outcome`. They send `TokenKeys` to every
+//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Propose` and `Outcome`. They send `TokenKeys` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
 //! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
@@ -227,6 +227,12 @@ pub enum Message {
     /// The sender has a new certificate. The connection then outlives the revocation of the one that it began with.
     /// The driver handles this message, and the logic never sees it.
     Certificate(Box<CertificateProof>),
+
+    /// A leader tells the other leaders whether its disk is nearly full. A new connection begins with a disk that is not.
+    DiskSpace {
+        /// Whether the room that is left must be kept for deletes.
+        is_nearly_full: bool,
+    },
 }
 
 impl Message {

@@ -49,6 +49,11 @@ impl Replica {
         Ok(rows)
     }
 
+    /// The extent of the shard's change feed.
+    pub fn feed_info(&self) -> liana_model::feed::FeedInfo {
+        self.state.feed_info()
+    }
+
     /// The last id that `OBJ.ADD` handed out.
     pub fn last_id(&self) -> Id {
         self.state.last_id()

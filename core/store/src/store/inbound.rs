@@ -82,6 +82,7 @@ impl Store {
     /// Tells the store that the connection to a peer has come up or gone down. Either way, messages may have been lost.
     pub fn connection_changed(&mut self, peer: NodeId, is_up: bool, connections: &mut Connections) {
         if self.node.topology.node(peer).role == Role::Leader {
+            self.reset_peers_disk_space(peer, is_up, connections);
             self.replicas
                 .values_mut()
                 .for_each(|replica| replica.connection_changed(peer, is_up, connections));

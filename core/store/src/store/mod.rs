@@ -7,9 +7,11 @@
 //! - [`replicas`]: opens and deletes replicas as the cluster config changes.
 //! - [`mod@format`]: records a new format on the disk before anything of that format is stored.
 //! - [`damage`], [`operator`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
+//! - [`disk_space`]: refuses new data when the disks are nearly full.
 //! - [`prefetch`], [`snapshots`], [`proposal_budget`]: work for other threads, and the limits that all shards share.
 
 mod damage;
+mod disk_space;
 mod format;
 pub(crate) mod heartbeats;
 mod inbound;
@@ -30,6 +32,7 @@ use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
 
 pub use self::damage::DamageCount;
+use self::disk_space::DiskSpace;
 pub use self::operator::OperatorResult;
 use self::proposal_budget::ProposalBudget;
 use crate::assignment::ShardSet;
@@ -57,6 +60,7 @@ pub struct Store {
     /// The replicas that have been deleted since the store's caller last asked.
     deleted: Vec<ShardId>,
     damage: DamageCount,
+    disk_space: DiskSpace,
     /// How many times a replica has been opened, which makes each replica's boot nonce different.
     opened: u64,
     batch: WriteBatch,
@@ -104,6 +108,7 @@ impl Store {
             peers: BTreeSet::new(),
             deleted: Vec::new(),
             damage: DamageCount::default(),
+            disk_space: DiskSpace::default(),
             opened: 0,
             batch: WriteBatch::new(engine),
             recorded_format: Format::FIRST,
@@ -164,6 +169,7 @@ impl Store {
         reply_to: Option<ReplyAddress>,
         command: Command,
     ) -> std::result::Result<(), Refusal> {
+        self.check_disk_space(shard, &command)?;
         if !self.reserve_for_proposal(shard, &command) {
             return Err(Refusal::Overloaded);
         }

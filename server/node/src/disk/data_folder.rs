@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::identity::{self, Identity};
 use super::scratch::ScratchFolder;
+use super::space::{self, DiskUsage};
 use super::synced_position::{self, SyncedPosition};
 use super::token_keys;
 
@@ -30,9 +31,6 @@ const BOOTSTRAP_PENDING: &str = "bootstrap-pending";
 const WRITE_PROBE: &str = "probe.tmp";
 /// A new ext4 volume has this folder, and still counts as empty.
 const LOST_AND_FOUND: &str = "lost+found";
-/// A disk that has failed is tried again once it has this much free space, which is enough to flush the write
-/// buffers.
-const MIN_FREE_BYTES_TO_RESUME: u64 = 128 << 20;
 
 /// A data folder that this process has locked. Dropping the value releases the lock.
 pub struct DataFolder {
@@ -163,11 +161,14 @@ impl DataFolder {
         Ok(())
     }
 
-    /// Tests whether a disk that had failed now has free space, and can write and sync a small file.
+    /// Tests whether a disk that had failed now has free space, and can write and sync a small file. The reserve is
+    /// released if that is needed.
     pub fn accepts_writes(&self) -> bool {
-        let has_space = rustix::fs::fstatvfs(&self.directory)
-            .is_ok_and(|disk| disk.f_bavail * disk.f_frsize >= MIN_FREE_BYTES_TO_RESUME);
-        let is_written = has_space && self.write_durably(WRITE_PROBE, &[0; 4096]).is_ok();
+        let has_room = || DiskUsage::of(&self.path).is_ok_and(DiskUsage::has_room_to_open);
+        if !has_room() {
+            space::release_reserve(&self.path);
+        }
+        let is_written = has_room() && self.write_durably(WRITE_PROBE, &[0; 4096]).is_ok();
         let is_removed = fs::remove_file(self.path.join(WRITE_PROBE)).is_ok();
         is_written && is_removed
     }
@@ -219,6 +220,7 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
             .chain(&synced_position::FILES)
             .chain(&token_keys::FILES)
             .any(|ours| *ours == name)
+            || name == space::RESERVE
             || name.starts_with(DAMAGED_PREFIX)
             || ScratchFolder::is_name(&name);
         ensure!(ours, "{shown} is not a Liana data folder, and is not empty; choose another --data");

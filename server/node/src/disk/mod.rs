@@ -6,6 +6,7 @@
 //!   shape.toml                          the newest cluster config that the node knows   data_folder
 //!   synced-1, synced-2                  how far the store has been synced               synced_position
 //!   token-keys-1, token-keys-2          the secret keys that sign session tokens        token_keys
+//!   reserve                             empty space, given up when the disk is full     space
 //!   compacted                           when the last full compaction began             rocks::full_compaction
 //!   store/                              RocksDB, with all of a leader's replicas        rocks
 //!   store.next/                         a repaired store, just before it is swapped in  rocks::recovery
@@ -22,6 +23,7 @@ mod reader_count;
 mod reader_pool;
 mod rocks;
 mod scratch;
+mod space;
 mod synced_position;
 mod token_keys;
 mod write_queue;
@@ -30,5 +32,6 @@ pub use data_folder::DataFolder;
 pub use reader_count::reader_count;
 pub use reader_pool::ReaderPool;
 pub use rocks::{FullCompaction, RocksEngine, Scrub};
+pub use space::{DiskUsage, SpaceMonitor};
 pub use token_keys::TokenKeyFiles;
 pub use write_queue::WriteQueue;

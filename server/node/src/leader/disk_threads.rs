@@ -18,6 +18,8 @@ use crate::pacing::Pacer;
 use crate::slow_steps::SlowStepTimer;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(2);
+/// The rest between two slices of a full compaction, while writes wait for the space that it frees.
+const URGENT_INTERVAL: Duration = Duration::from_millis(50);
 /// Each snapshot thread reads or writes over 100 MB a second, so more threads would not help.
 const MAX_SNAPSHOT_THREADS: usize = 4;
 
@@ -107,12 +109,19 @@ fn run_syncs(scheduler: &Scheduler, requests: Receiver<SyncRequest>) -> Result<(
 /// The maintenance thread, which tunes RocksDB every few seconds, and runs compactions and flushes on request.
 fn run_maintenance(node: &LeaderNode, tasks: Receiver<MaintenanceTask>) -> Result<()> {
     let mut full_compaction = FullCompaction::new(&node.rocks, node.context.options.compaction_interval);
+    let mut last_marker = None;
     loop {
+        let marker = garbage_marker_if_nearly_full(node);
+        if std::mem::replace(&mut last_marker, marker) != marker && marker.is_some() {
+            catch_up(node)?;
+            full_compaction.request();
+        }
+        let is_urgent = marker.is_some() && full_compaction.is_running();
         node.fit_to_memory();
         node.rocks.report();
         node.rocks.pace_compaction();
         node.rocks.purge_tombstones();
-        let task = match tasks.recv_timeout(MAINTENANCE_INTERVAL) {
+        let task = match tasks.recv_timeout(if is_urgent { URGENT_INTERVAL } else { MAINTENANCE_INTERVAL }) {
             Ok(task) => task,
             Err(RecvTimeoutError::Timeout) => {
                 full_compaction.advance(&node.rocks);
@@ -126,6 +135,14 @@ fn run_maintenance(node: &LeaderNode, tasks: Receiver<MaintenanceTask>) -> Resul
             MaintenanceTask::Flush => node.rocks.flush(),
         }
     }
+}
+
+/// A nearly full disk is compacted again only when this has changed, since it would free nothing otherwise.
+fn garbage_marker_if_nearly_full(node: &LeaderNode) -> Option<u64> {
+    node.leaders.iter().try_fold(0u64, |sum, leader| {
+        let leader = leader.lock();
+        leader.store().disk_is_nearly_full().then(|| sum.wrapping_add(leader.garbage_marker()))
+    })
 }
 
 fn catch_up(node: &LeaderNode) -> Result<()> {

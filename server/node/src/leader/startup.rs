@@ -14,7 +14,7 @@ use super::supervisor::Supervisor;
 use super::worker::Worker;
 use super::worker_set::WorkerSet;
 use crate::context::NodeContext;
-use crate::disk::{DataFolder, RocksEngine, Scrub, TokenKeyFiles, reader_count};
+use crate::disk::{DataFolder, DiskUsage, RocksEngine, Scrub, TokenKeyFiles, reader_count};
 use crate::memory::{self, LeaderBudget};
 use crate::net::Mesh;
 
@@ -26,7 +26,8 @@ pub fn run(
     listener: &TcpListener,
     start: StartMode,
 ) -> Result<(), Failure> {
-    let budget = LeaderBudget::new(context.options.memory, memory::available());
+    let mut budget = LeaderBudget::new(context.options.memory, memory::available());
+    DiskUsage::of(folder.path())?.fit(&mut budget.store);
     let read_only = start == StartMode::ReadOnly;
     let rocks = RocksEngine::open(folder.path(), budget.store, read_only, context.metrics.disk.clone())?;
     let _scrub = (!read_only).then(|| Scrub::start(rocks.clone(), context.options.scrub_rate));

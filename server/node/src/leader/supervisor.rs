@@ -16,7 +16,7 @@ use super::disk_queues::{DiskSenders, MaintenanceTask};
 use super::orders::OrderHandler;
 use super::shared::{Failure, LeaderNode};
 use crate::clock::{self, Ticker};
-use crate::disk::{DataFolder, TokenKeyFiles};
+use crate::disk::{DataFolder, SpaceMonitor, TokenKeyFiles};
 use crate::metrics::REPORT_INTERVAL;
 
 /// How often a read-only leader tests whether its disk accepts writes again.
@@ -27,6 +27,7 @@ pub struct Supervisor<'a> {
     folder: &'a DataFolder,
     key_files: TokenKeyFiles,
     disk: DiskSenders,
+    space: SpaceMonitor,
     is_stopping: bool,
     report_ticker: Ticker,
     /// The workers' statistics at the last report, from which the counters' increments are computed.
@@ -45,6 +46,7 @@ impl<'a> Supervisor<'a> {
             folder,
             key_files,
             disk,
+            space: SpaceMonitor::new(folder.path()),
             is_stopping: false,
             report_ticker: Ticker::new(REPORT_INTERVAL),
             last_stats: Stats::default(),
@@ -59,17 +61,30 @@ impl<'a> Supervisor<'a> {
         disk_probe.fires(clock::now());
         while self.node.is_running() {
             self.update_lifecycle();
+            self.watch_disk_space(read_only);
             self.maintain_token_keys();
             self.report(clock::now());
             if read_only && disk_probe.fires(clock::now()) && self.folder.accepts_writes() {
                 tracing::info!("the disk works again");
                 break;
             }
-            if let Some(request) = self.node.context.admin.next_request(Duration::from_millis(TICK)) {
+            let wait = self.space.time_until_next_check().min(Duration::from_millis(TICK));
+            if let Some(request) = self.node.context.admin.next_request(wait) {
                 orders.serve(request)?;
             }
         }
         Ok(())
+    }
+
+    /// To the other voters, a disk that cannot be written is one that has no room.
+    fn watch_disk_space(&mut self, read_only: bool) {
+        let metrics = &self.node.context.metrics.disk;
+        let is_nearly_full = self.space.check(metrics.table_bytes.get() as u64);
+        metrics.nearly_full.set(is_nearly_full.into());
+        self.node
+            .leaders
+            .iter()
+            .for_each(|leader| leader.lock().set_disk_is_nearly_full(is_nearly_full || read_only));
     }
 
     /// Saves the keys that peers have sent, or creates the cluster's first key. The catalog's primary has heard from a
@@ -155,7 +170,14 @@ impl<'a> Supervisor<'a> {
             copies_quarantined: stats.copies_quarantined,
         };
         let cache_bytes = stats.cache_bytes as u64;
-        let report = Report { replicas, cache_bytes, has_history, damage, ..Report::default() };
+        let report = Report {
+            replicas,
+            cache_bytes,
+            has_history,
+            damage,
+            disk_is_nearly_full: context.metrics.disk.nearly_full.get() == 1,
+            ..Report::default()
+        };
         context.metrics.reports.publish_report(&self.node.topology(), context.me, report);
     }
 }

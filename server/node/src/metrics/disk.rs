@@ -15,6 +15,7 @@ pub struct DiskMetrics {
     read_bytes: IntCounter,
     written_bytes: IntCounter,
     pub table_bytes: IntGauge,
+    pub nearly_full: IntGauge,
     pub compaction_backlog: IntGauge,
     pub write_stalls: IntCounter,
     pub scrubbed_bytes: IntCounter,
@@ -46,6 +47,10 @@ impl DiskMetrics {
                 "Bytes that the process has written to disks",
             ),
             table_bytes: gauge("liana_store_bytes", "Total size of the store's table files in bytes"),
+            nearly_full: gauge(
+                "liana_disk_nearly_full",
+                "1 while this leader keeps the rest of its disk's space for deletes",
+            ),
             compaction_backlog: gauge(
                 "liana_store_compaction_backlog_bytes",
                 "Bytes that RocksDB expects to rewrite before every level is within its target size",

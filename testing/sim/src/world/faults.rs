@@ -61,6 +61,17 @@ impl World {
         }
     }
 
+    /// Tells a running leader whether its disk is nearly full, as the server does when it has looked at the free space.
+    pub fn set_disk_is_nearly_full(&mut self, node: NodeId, is_nearly_full: bool) {
+        let change = if is_nearly_full { "has a nearly full disk" } else { "has room on its disk" };
+        if let Some(Process::Leader(process)) = &mut self.log_fault(node, change).0.process {
+            process
+                .leaders_mut()
+                .into_iter()
+                .for_each(|leader| leader.set_disk_is_nearly_full(is_nearly_full));
+        }
+    }
+
     /// Stops the process from running, as SIGSTOP does. Packets wait in its sockets.
     pub fn pause(&mut self, node: NodeId) {
         self.log_fault(node, "is paused").0.paused = true;

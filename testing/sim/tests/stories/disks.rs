@@ -1,6 +1,7 @@
 //! Power cuts, old disks and full disks lose no acknowledged write.
 
 use liana_model::cluster::Survive;
+use liana_model::command::{ObjectEdit, Operation};
 use liana_sim::clients::Reply;
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, SECOND};
@@ -113,5 +114,26 @@ fn a_sole_voter_that_loses_power_twice_is_not_the_primary_of_one_term_twice() ->
     cluster.await_healthy()?;
     save(&mut cluster, HOME.follower, put(id, "the same everywhere"))?;
     cluster.run_for(SECOND)?;
+    cluster.audit()
+}
+
+#[test]
+fn a_shard_takes_only_deletes_while_the_voters_with_room_are_no_majority() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    cluster.world.set_disk_is_nearly_full(NEAR.leader, true);
+    cluster.run_for(SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "two have room"))?;
+
+    cluster.world.set_disk_is_nearly_full(FAR.leader, true);
+    cluster.world.break_all_connections(HOME.leader);
+    cluster.run_for(3 * SECOND)?;
+    assert_eq!(data_or_error(cluster.write(HOME.follower, put(id, "one has room"))?), "UNAVAILABLE");
+    save(&mut cluster, HOME.follower, Operation::Object { id, if_version: None, edit: ObjectEdit::Delete })?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "nil");
+
+    cluster.world.set_disk_is_nearly_full(NEAR.leader, false);
+    cluster.run_for(SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "two have room again"))?;
     cluster.audit()
 }

@@ -11,6 +11,8 @@
 //!
 //! Every row that was deleted before that time is then gone, unless an open snapshot of the engine still needed it.
 //!
+//! A nearly full disk also asks for a pass whenever something has been deleted.
+//!
 //! RocksDB's own periodic compaction is not enough. It moves a table down only one level in each period, and it does
 //! not tell how far it has come.
 
@@ -25,18 +27,18 @@ use super::errors::io_failure;
 use crate::disk::data_folder::COMPACTED;
 use crate::disk::identity;
 
-/// A slice has about this many bytes of tables.
-const SLICE_BYTES: usize = 256 << 20;
-
 /// Decides when a pass is due, and makes it.
 pub struct FullCompaction {
     interval: Duration,
+    /// A slice has about this many bytes of tables.
     pub(super) slice_bytes: usize,
     /// Its time of modification is when the last complete pass began.
     marker: PathBuf,
     /// The next pass begins this long after the last. It is drawn at random, so that leaders do not compact together.
     wait: Duration,
     last_began: SystemTime,
+    /// Another pass must begin as soon as the present one has ended.
+    is_requested: bool,
     pass: Option<Pass>,
 }
 
@@ -58,12 +60,22 @@ impl FullCompaction {
         report(rocks, last_began);
         FullCompaction {
             interval,
-            slice_bytes: SLICE_BYTES,
+            slice_bytes: rocks.memory.step_bytes(),
             marker,
             wait: draw_wait(interval),
             last_began,
+            is_requested: false,
             pass: None,
         }
+    }
+
+    /// Asks for a pass that covers every delete so far.
+    pub fn request(&mut self) {
+        self.is_requested = true;
+    }
+
+    pub fn is_running(&self) -> bool {
+        self.pass.is_some()
     }
 
     /// Does the next slice of work, if there is any. Call this every few seconds.
@@ -72,7 +84,7 @@ impl FullCompaction {
         let is_due = self.last_began.elapsed().ok().is_none_or(|elapsed| elapsed >= self.wait);
         let result = match self.pass.take() {
             Some(pass) => self.continue_pass(pass, rocks),
-            None if is_due => self.begin_pass(rocks),
+            None if is_due || self.is_requested => self.begin_pass(rocks),
             None => Ok(()),
         };
         if let Err(error) = result {
@@ -82,6 +94,7 @@ impl FullCompaction {
     }
 
     fn begin_pass(&mut self, rocks: &RocksEngine) -> Result<()> {
+        self.is_requested = false;
         self.last_began = SystemTime::now();
         self.wait = draw_wait(self.interval);
         let instance = &rocks.view().instance;

@@ -138,7 +138,9 @@ impl RocksEngine {
 
     /// Adapts compaction to the rate of writes. Call this every few seconds.
     pub fn pace_compaction(&self) {
-        self.view().instance.pace_compaction();
+        if !self.memory.budget.is_disk_small {
+            self.view().instance.pace_compaction();
+        }
     }
 
     /// Compacts the last range whose tombstones have slowed a scan, if there is one. Call this every few seconds.

@@ -68,6 +68,10 @@ impl Instance {
         let folder = File::open(path).map_err(io_failure)?;
         let path = rename_proof_path(&folder).map_err(io_failure)?;
         let mut options = tuning::database().map_err(classify)?;
+        options.set_max_total_wal_size(memory.step_bytes() as u64);
+        if memory.budget.is_disk_small {
+            options.set_manifest_preallocation_size(64 << 10);
+        }
         options.create_if_missing(mode == OpenMode::Create);
         options.create_missing_column_families(mode == OpenMode::Create);
         let families = Space::ALL

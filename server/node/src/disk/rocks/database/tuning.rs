@@ -37,6 +37,11 @@ impl StoreMemory {
         StoreMemory { budget, cache, borrowed: AtomicUsize::new(0) }
     }
 
+    /// The limit on the write-ahead logs, and the size of one slice of a full compaction. It is smaller on a small disk.
+    pub fn step_bytes(&self) -> usize {
+        (16 * self.budget.write_buffer).min(256 << 20)
+    }
+
     pub fn borrowed(&self) -> usize {
         self.borrowed.load(Relaxed)
     }
@@ -83,7 +88,6 @@ pub fn database() -> Result<Options, rocksdb::Error> {
         .get_options_from_string("track_and_verify_wals=true;compaction_verify_record_count=false")?;
     // The inspection has removed any torn end, so whatever RocksDB still objects to must not be skipped.
     options.set_wal_recovery_mode(DBRecoveryMode::AbsoluteConsistency);
-    options.set_max_total_wal_size(256 << 20);
     // Without this, a whole new table would reach the disk at once, and delay the reads of misses and the log's
     // syncs.
     options.set_bytes_per_sync(1 << 20);
@@ -158,8 +162,23 @@ pub fn family(space: Space, memory: &StoreMemory) -> Options {
             options.set_target_file_size_base(8 << 20);
         }
     }
+    if memory.budget.is_disk_small {
+        compact_in_small_steps(&mut options, memory);
+    }
     options.set_block_based_table_factory(&table);
     options
+}
+
+/// A compaction needs room for its output before it deletes its input. On a small disk, that room matters more than how
+/// often a row is rewritten.
+fn compact_in_small_steps(options: &mut Options, memory: &StoreMemory) {
+    let buffer = memory.budget.write_buffer as u64;
+    options.set_level_zero_file_num_compaction_trigger(2);
+    options.set_level_zero_slowdown_writes_trigger(6);
+    options.set_level_zero_stop_writes_trigger(12);
+    options.set_max_bytes_for_level_base(4 * buffer);
+    options.set_target_file_size_base(2 * buffer);
+    options.set_max_compaction_bytes(memory.step_bytes() as u64);
 }
 
 /// Returns options under which the memtable remembers the last insertion for each key prefix. That skips the search

@@ -1,0 +1,144 @@
+//! Watches the free space of a leader's disk, and keeps enough of it for deletes, backups and compactions.
+//!
+//! RocksDB frees space only by writing: first a tombstone, and then new tables without the deleted rows. So the disk counts
+//! as *nearly full* well before it is full, and the shards then take only deletes.
+//!
+//! That does not help if another program fills the disk, or if this node is outvoted by voters that have room. For those
+//! cases the node holds a *reserve*, a file of preallocated blocks like CockroachDB's ballast file, and deletes it when
+//! the space has run out. A disk with much free space has no reserve yet, so that small trials cost little.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use rustix::fs::FallocateFlags;
+
+use crate::memory::StoreBudget;
+
+pub(super) const RESERVE: &str = "reserve";
+
+const MIB: u64 = 1 << 20;
+/// The reserve has room for a flush of the largest write-ahead logs.
+const MAX_RESERVE: u64 = 256 * MIB;
+/// The most room that the compactions of a large store need at one time.
+const MAX_HEADROOM: u64 = 8 << 30;
+/// A disk below this size gets smaller write buffers, and so smaller logs, tables and compactions.
+const SMALL_DISK: u64 = 8 << 30;
+const WRITE_BUFFERS_PER_SMALL_DISK: u64 = 512;
+const MIN_WRITE_BUFFER: u64 = 256 << 10;
+/// The reserve is not released at once, because whatever is filling the disk would take it too.
+const RELEASE_AFTER: Duration = Duration::from_secs(2);
+/// No disk fills faster than this.
+const MAX_BYTES_PER_MS: u64 = 8 * MIB;
+const MIN_CHECK_INTERVAL_MS: u64 = 10;
+
+/// The size and the free space of a data folder's file system, in bytes.
+#[derive(Clone, Copy)]
+pub struct DiskUsage {
+    size: u64,
+    free: u64,
+}
+
+impl DiskUsage {
+    pub fn of(folder: &Path) -> io::Result<DiskUsage> {
+        let disk = rustix::fs::statvfs(folder)?;
+        // Some network file systems report no size, and so can never be seen to fill up.
+        if disk.f_blocks == 0 {
+            return Ok(DiskUsage { size: u64::MAX / 2, free: u64::MAX / 2 });
+        }
+        Ok(DiskUsage { size: disk.f_blocks * disk.f_frsize, free: disk.f_bavail * disk.f_frsize })
+    }
+
+    /// Shrinks the write buffers for a small disk, so that flushes and compactions fit into its headroom.
+    pub fn fit(self, budget: &mut StoreBudget) {
+        if self.size < SMALL_DISK {
+            budget.write_buffer = (self.size / WRITE_BUFFERS_PER_SMALL_DISK).max(MIN_WRITE_BUFFER) as usize;
+            budget.is_disk_small = true;
+        }
+    }
+
+    /// Whether a store could be opened for writing, which flushes its write-ahead logs.
+    pub fn has_room_to_open(self) -> bool {
+        self.free >= self.reserve() / 2
+    }
+
+    fn reserve(self) -> u64 {
+        (self.size / 8).min(MAX_RESERVE)
+    }
+
+    /// The disk is nearly full when less than this is left, including the reserve.
+    fn headroom(self, store_bytes: u64) -> u64 {
+        (2 * MAX_RESERVE + store_bytes / 4).min(MAX_HEADROOM).min(self.size / 4)
+    }
+}
+
+/// Decides whether the disk is nearly full, and creates and deletes the reserve.
+pub struct SpaceMonitor {
+    folder: PathBuf,
+    is_nearly_full: bool,
+    free: u64,
+    had_room_at: Instant,
+}
+
+impl SpaceMonitor {
+    pub fn new(folder: &Path) -> SpaceMonitor {
+        SpaceMonitor { folder: folder.into(), is_nearly_full: false, free: 0, had_room_at: Instant::now() }
+    }
+
+    /// How long the next check may wait. A bulk load must not be able to use up the headroom meanwhile.
+    pub fn time_until_next_check(&self) -> Duration {
+        Duration::from_millis((self.free / MAX_BYTES_PER_MS).max(MIN_CHECK_INTERVAL_MS))
+    }
+
+    /// Returns whether the disk is nearly full.
+    pub fn check(&mut self, store_bytes: u64) -> bool {
+        let Ok(usage) = DiskUsage::of(&self.folder) else { return self.is_nearly_full };
+        self.free = usage.free;
+        let left = usage.free + self.adjust_reserve(usage);
+        // Writes resume only above a higher mark, so that they do not stop and start with every compaction.
+        let headroom = usage.headroom(store_bytes);
+        let is_nearly_full = left < if self.is_nearly_full { headroom + headroom / 8 } else { headroom };
+        if std::mem::replace(&mut self.is_nearly_full, is_nearly_full) != is_nearly_full {
+            self.announce(left, headroom + headroom / 8);
+        }
+        is_nearly_full
+    }
+
+    /// Creates or deletes the reserve if that is due, and returns the size that it had before.
+    fn adjust_reserve(&mut self, usage: DiskUsage) -> u64 {
+        let path = self.folder.join(RESERVE);
+        let held = fs::metadata(&path).map_or(0, |file| file.len());
+        let size = usage.reserve();
+        if usage.has_room_to_open() {
+            self.had_room_at = Instant::now();
+        }
+        if held > 0 && (self.had_room_at.elapsed() > RELEASE_AFTER || usage.free > 32 * size) {
+            release_reserve(&self.folder);
+        } else if held == 0 && (3 * size..=16 * size).contains(&usage.free) {
+            let allocate = |file| Ok(rustix::fs::fallocate(file, FallocateFlags::empty(), 0, size)?);
+            if File::create(&path).and_then(allocate).is_err() {
+                release_reserve(&self.folder);
+            }
+        }
+        held
+    }
+
+    fn announce(&self, left: u64, needed: u64) {
+        if self.is_nearly_full {
+            tracing::warn!(
+                "the disk of {} is nearly full, with {} MiB left. Shards that depend on it take only deletes until {} MiB are free",
+                self.folder.display(),
+                left / MIB,
+                needed.div_ceil(MIB)
+            );
+        } else {
+            tracing::info!("the disk has room again");
+        }
+    }
+}
+
+/// Gives the reserve's space back to the file system, if the node holds a reserve.
+pub(super) fn release_reserve(folder: &Path) {
+    _ = fs::remove_file(folder.join(RESERVE));
+}

@@ -1,5 +1,5 @@
 # Alert rules for Prometheus. They assume that every node's HTTP address is a target of the job `liana`.
-# docs/monitoring.md explains the metrics.
+# docs/monitoring.md explains the metrics, and docs/troubleshooting.md says more about what to do.
 groups:
   - name: liana
     rules:
@@ -114,6 +114,24 @@ groups:
           summary: "{{ $labels.instance }} cannot write to its disk."
           action: Make room, or replace the disk. The node tries again by itself.
 
+      - alert: LianaDiskSlow
+        expr: |
+          histogram_quantile(0.9,
+            sum by (job, instance, le) (rate(liana_store_operation_duration_seconds_bucket{operation="sync"}[5m]))) > 0.1
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "One sync in ten on {{ $labels.instance }} takes over {{ $value | humanizeDuration }}."
+          action: Look for a limit on the volume's IOPS, a neighbour or a failing disk. Replace the leader if it lasts.
+
+      - alert: LianaDiskFilling
+        expr: liana_disk_free_bytes / liana_disk_size_bytes < 0.2
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the disk of {{ $labels.instance }} is free."
+          action: A rebuild or a compaction may no longer fit. Grow the disk, add a leader, or shorten the change feed.
+
       - alert: LianaCacheMismatch
         expr: increase(liana_audit_mismatches_total[1h]) > 0
         labels: {severity: page}
@@ -143,7 +161,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $value | humanizePercentage }} of reads take over 100 ms."
-          action: Look for misses that cross regions, and for busy leaders. Raise the limit if you use FRESH often.
+          action: Run `liana status`, and send SLOWLOG GET to a follower that it names. Raise the limit if you use FRESH often.
 
       - alert: LianaCertificateExpiring
         expr: (liana_certificate_expiry_timestamp_seconds > 0) - time() < 30 * 86400

@@ -25,7 +25,7 @@ def send(commands, depth):
         replies = b""
         while not replies.endswith(b"done\r\n"):
             replies += connection.recv(1 << 20)
-        assert b"\n-" not in b"\n" + replies, replies
+        assert not re.search(rb"(?m)^-[A-Z]+ ", replies), replies[:200]
 
 
 def measure(title, commands, depth):

@@ -7,11 +7,11 @@ cd "$(dirname "$0")/../.."
 use_venv web server/http/tests/requirements.txt
 scripts/install.sh browser
 
-# Debian's promtool comes with a server that would start at once, so the package is only unpacked. Without
-# promtool, one test is skipped.
+# Debian's package of Prometheus would start a server at once, so it is only unpacked. Without it, the tests of the
+# alerts and of the dashboard are skipped.
 tools=$(realpath "$venv")/prometheus
 export PATH=$PATH:$tools/usr/bin
-if ! command -v promtool >/dev/null && command -v apt-get >/dev/null; then
+if ! command -v prometheus >/dev/null && command -v apt-get >/dev/null; then
     (mkdir -p "$tools" && cd "$tools" && apt-get download -qq prometheus && dpkg -x prometheus_*.deb .) || true
 fi
 

@@ -59,6 +59,23 @@ tests:
         eval_time: 26h
         exp_samples: [{labels: '{alertname="LianaScrubStopped", instance="stopped"}', value: 1}]
 
+  - name: a slow disk and a filling disk each make a ticket, and a follower has neither
+    interval: 1m
+    input_series:
+      - {series: 'liana_store_operation_duration_seconds_bucket{instance="slow", operation="sync", le="0.1"}', values: 0+50x30}
+      - {series: 'liana_store_operation_duration_seconds_bucket{instance="slow", operation="sync", le="0.25"}', values: 0+100x30}
+      - {series: 'liana_store_operation_duration_seconds_bucket{instance="slow", operation="sync", le="+Inf"}', values: 0+100x30}
+      - {series: 'liana_disk_free_bytes{instance="filling"}', values: 10x30}
+      - {series: 'liana_disk_size_bytes{instance="filling"}', values: 100x30}
+      - {series: 'liana_disk_free_bytes{instance="follower"}', values: 0x30}
+      - {series: 'liana_disk_size_bytes{instance="follower"}', values: 0x30}
+    promql_expr_test:
+      - expr: 'count by (alertname, instance) (ALERTS{alertstate="firing"})'
+        eval_time: 25m
+        exp_samples:
+          - {labels: '{alertname="LianaDiskSlow", instance="slow"}', value: 1}
+          - {labels: '{alertname="LianaDiskFilling", instance="filling"}', value: 1}
+
   - name: everything is wrong, and stays so
     interval: 15s
     input_series:

@@ -20,10 +20,12 @@ def encode(text):
 
 
 def send(commands, depth):
+    """An ECHO marks the end of a pipeline's replies. The reply to a single command is small, and comes whole."""
+    marker, end = (["ECHO done"], b"done\r\n") if depth > 1 else ([], b"\r\n")
     for first in range(0, len(commands), depth):
-        connection.sendall(b"".join(map(encode, commands[first : first + depth] + ["ECHO done"])))
+        connection.sendall(b"".join(map(encode, commands[first : first + depth] + marker)))
         replies = b""
-        while not replies.endswith(b"done\r\n"):
+        while not replies.endswith(end):
             replies += connection.recv(1 << 20)
         assert not re.search(rb"(?m)^-[A-Z]+ ", replies), replies[:200]
 
@@ -60,7 +62,7 @@ with tempfile.TemporaryDirectory() as name:
             send([render(id) for id in range(IDS)], 16)
             measure("a hit of OBJ.GET, in pipelines of 160", [f"OBJ.GET {id % IDS}" for id in range(320_000)], 160)
             measure("a READ of ten hits, in pipelines of 16", [render(id % IDS) for id in range(32_000)], 16)
-            measure("a READ of ten hits and an ECHO, by themselves", [render(id % IDS) for id in range(10_000)], 1)
+            measure("a READ of ten hits, by itself", [render(id % IDS) for id in range(10_000)], 1)
             measure("a miss of OBJ.GET, in pipelines of 32", [f"OBJ.GET {IDS + id}" for id in range(32_000)], 32)
         finally:
             server.kill()

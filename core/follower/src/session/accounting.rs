@@ -2,7 +2,6 @@
 //!
 //! A hit is only counted. Only a command that leaves a pending reply is timed by itself, and has its text kept.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use liana_health::Waits;
@@ -16,10 +15,12 @@ use crate::job::ReplyId;
 use crate::monitoring::{ClientIdentity, ClientListing, CommandText, SlowCommand, Trace, micros};
 
 /// A command's words, and where it lies in the input.
+#[derive(Clone, Copy)]
 pub(super) struct RawCommand<'a> {
     pub words: &'a [&'a [u8]],
     pub input: &'a [u8],
-    pub span: Range<usize>,
+    pub start: usize,
+    pub end: usize,
 }
 
 /// What a session knows of its client and its commands, for the operator's sake.
@@ -50,13 +51,13 @@ impl Account {
 
 impl Session {
     /// Accounts for the command whose reply has just been written or reserved, and which was not in a batch of reads.
-    pub(super) fn account_for(&mut self, command: &RawCommand, thread: &mut ThreadState) {
+    pub(super) fn account_for(&mut self, command: RawCommand, thread: &mut ThreadState) {
         let id = CommandId::of(command.words[0]);
         self.account.note_taken(1, id);
         if self.output.reserved_by_command().is_empty() {
             thread.commands.count(id, self.output.command_has_failed(), None);
         } else {
-            self.await_replies(id, &command.input[command.span.clone()], thread.stall);
+            self.await_replies(id, &command.input[command.start..command.end], thread.stall);
         }
     }
 

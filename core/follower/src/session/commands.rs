@@ -74,7 +74,7 @@ impl Session {
     #[inline]
     pub(super) fn take_command(
         &mut self,
-        command: &RawCommand,
+        command: RawCommand,
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> bool {
@@ -119,24 +119,21 @@ impl Session {
 
     /// Returns false if the command must wait for a refresh of the catalog, or for earlier writes.
     #[inline]
-    fn run_command(&mut self, command: &RawCommand, view: &mut NodeView, thread: &mut ThreadState) -> bool {
-        let mut request = self.parse(command.words, view, thread.batch.next_request_buffer());
-        if matches!(request, Ok(Request::Read))
-            && let Some(moved) = self.redirect(thread.batch.next_request_buffer(), view, thread.now)
-        {
-            request = Err(ParseError::Invalid(moved));
-        }
-        if matches!(request, Ok(Request::Read)) {
-            self.admit_read(command.span.clone(), view, thread);
-            if thread.batch.items() < self.batch_items {
-                return true;
-            }
-        }
-        self.answer_batch(command.input, view, thread);
-        thread.time_slice.look_at_clock();
-        if matches!(request, Ok(Request::Read)) {
-            return true;
-        }
+    fn run_command(&mut self, command: RawCommand, view: &mut NodeView, thread: &mut ThreadState) -> bool {
+        let request = match self.parse(command.words, view, thread.batch.next_request_buffer()) {
+            Ok(Request::Read) => match self.redirect(thread.batch.next_request_buffer(), view, thread.now) {
+                Some(moved) => Err(ParseError::Invalid(moved)),
+                None => {
+                    self.admit_read(command.start..command.end, view, thread);
+                    if thread.batch.items() >= self.batch_items {
+                        self.end_batch(command.input, view, thread);
+                    }
+                    return true;
+                }
+            },
+            other => other,
+        };
+        self.end_batch(command.input, view, thread);
         let is_taken = self.run_other_than_read(request, view, thread);
         if is_taken {
             self.account_for(command, thread);
@@ -144,6 +141,12 @@ impl Session {
         is_taken
     }
 
+    fn end_batch(&mut self, input: &[u8], view: &mut NodeView, thread: &mut ThreadState) {
+        self.answer_batch(input, view, thread);
+        thread.time_slice.look_at_clock();
+    }
+
+    #[inline(never)]
     fn run_other_than_read(
         &mut self,
         request: Result<Request, ParseError>,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use liana_model::Now;
 use liana_model::cluster::Topology;
-use liana_protocol::resp::{ClientAttribute, ClientRequest, Reply, SlowLogRequest};
+use liana_protocol::resp::{ClientAttribute, ClientRequest, CommandId, Reply, SlowLogRequest};
 
 use super::state::Session;
 use crate::monitoring::{ClientRecord, SlowCommand, Trace, printable_name};
@@ -58,6 +58,7 @@ impl Session {
                 self.reply().integer(id);
             }
             ClientRequest::List(ids) => {
+                self.account.last_command = Some(CommandId::of(b"CLIENT"));
                 self.publish_record(0);
                 let is_wanted = |id| ids.as_ref().is_none_or(|ids| ids.binary_search(&id).is_ok());
                 let lines = self.config.diagnostics.clients.describe(is_wanted, self.arrived_at);

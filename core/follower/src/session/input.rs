@@ -121,8 +121,8 @@ impl Session {
                     return input.len();
                 }
             };
-            let command = RawCommand { words: &frame, input, span: taken..taken + length };
-            if !frame.is_empty() && !self.take_command(&command, view, thread) {
+            let command = RawCommand { words: &frame, input, start: taken, end: taken + length };
+            if !frame.is_empty() && !self.take_command(command, view, thread) {
                 self.paused = true;
                 return taken;
             }

@@ -129,7 +129,7 @@ impl Session {
     #[cold]
     pub(super) fn take_command_in_block(
         &mut self,
-        command: &RawCommand,
+        command: RawCommand,
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> bool {
@@ -181,7 +181,7 @@ impl Session {
     fn execute_block(
         &mut self,
         block: Box<QueuedBlock>,
-        exec: &RawCommand,
+        exec: RawCommand,
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> bool {

@@ -57,6 +57,9 @@ impl UnansweredCommands {
         let command = std::mem::take(&mut entry.command);
         self.len -= 1;
         self.text_bytes -= command.text.bytes();
+        if position == 0 {
+            self.entries.pop_front();
+        }
         if self.entries.len() > 2 * self.len {
             self.entries.retain(|entry| entry.replies_left > 0);
         }

@@ -10,11 +10,6 @@ impl CommandId {
     /// How many commands read items.
     pub const READS: usize = 7;
 
-    /// The ids of the commands that read items.
-    pub fn reads() -> impl Iterator<Item = CommandId> {
-        (0..Self::READS as u8).map(CommandId)
-    }
-
     /// Every id.
     pub fn all() -> impl Iterator<Item = CommandId> {
         (0..=COMMANDS.len() as u8).map(CommandId)

@@ -331,7 +331,7 @@ impl<'a> Worker<'a> {
         let requests = &self.context.metrics.requests;
         requests.reads.add(&std::mem::take(&mut self.latencies));
         requests.add(&std::mem::take(&mut self.thread_state.activity));
-        self.context.metrics.commands.add(&self.thread_state.commands.take());
+        self.context.metrics.commands.add(self.thread_state.commands.take());
         // If a health report holds the lock, the samples wait for the next tick.
         if let Ok(mut samples) = requests.read_samples.try_lock() {
             self.thread_state

@@ -1,7 +1,5 @@
 //! Metrics for each kind of command.
 
-use std::collections::BTreeMap;
-
 use liana_follower::CommandCounts;
 use liana_protocol::resp::CommandId;
 use prometheus::{IntCounterVec, Opts, Registry};
@@ -33,12 +31,12 @@ impl CommandMetrics {
     }
 
     /// Adds what a follower's thread has counted since its last call.
-    pub fn add(&self, counts: &BTreeMap<CommandId, CommandCounts>) {
+    pub fn add(&self, counts: impl Iterator<Item = (CommandId, CommandCounts)>) {
         for (command, CommandCounts { calls, errors, latencies }) in counts {
-            self.calls.with_label_values(&[command.name()]).inc_by(*calls);
-            self.errors.with_label_values(&[command.name()]).inc_by(*errors);
+            self.calls.with_label_values(&[command.name()]).inc_by(calls);
+            self.errors.with_label_values(&[command.name()]).inc_by(errors);
             if latencies.count() > 0 {
-                self.durations.add_to(command.name(), latencies);
+                self.durations.add_to(command.name(), &latencies);
             }
         }
     }

@@ -47,7 +47,8 @@ impl LineWriter<'_> {
 
     #[inline(always)]
     pub fn text<const N: usize>(&mut self, text: &[u8; N]) -> &mut Self {
-        self.buffer[self.length..self.length + N].copy_from_slice(text);
+        // The compiler does not always inline `copy_from_slice`, which then costs two calls for these few bytes.
+        *self.buffer[self.length..].first_chunk_mut().expect("the lines fit in the buffer") = *text;
         self.length += N;
         self
     }

@@ -138,4 +138,5 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [Four defects in ordinary use: `MULTI`, clashing ids, the file limit and Ctrl-C](four-small-defects.md): each fix, and why the tests had missed the defect.
 - [Backing up and checking a cluster while writes go on](backup-and-check.md): reading every replica at the same position in the log.
 - [Collecting metrics without slowing a hit](sampled-metrics.md): latencies and hot items, from samples.
+- [Finding out why a read is slow](slow-commands.md): the slow log, late reads, what lag means, and a quarter of a hit's instructions that nobody had meant to spend.
 - [The auditor: comparing a cache with its source, without a race](auditor.md): how a follower finds a wrong entry in its own cache.

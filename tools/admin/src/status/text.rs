@@ -48,6 +48,7 @@ pub fn with_verdict(mut sections: Vec<String>, status: &Status) -> String {
         sections.push(
             status.problems.iter().map(|problem| format!("! {problem}")).collect::<Vec<_>>().join("\n"),
         );
+        sections.push("docs/troubleshooting.md says what to do.".into());
     }
     sections.join("\n\n")
 }
@@ -139,7 +140,7 @@ fn cells(figures: Option<&Figures>) -> [String; METRIC_HEADINGS.len()] {
             Some(format!("{:.0}", figures.writes)),
             figures.write_p99_ms.map(time),
             Some(format!("{:.0}", figures.failures.ceil())),
-            figures.lag_ms.map(|ms| time(ms as f64)),
+            figures.lag_ms.map(|ms| if ms < 10 { format!("{ms} ms") } else { time(ms as f64) }),
             Some(format!("{:.2}", figures.cores)),
         ]
     });

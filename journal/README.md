@@ -54,6 +54,9 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [Adding, removing and replacing nodes while the cluster serves](reconfiguration.md): joint consensus with restarted voters, and what a move costs the renders.
 - [Growing from one process to five regions](growth.md): `ONCE` keys that outlive their homes, a former sole voter, and failure domains.
 - [TLS, passwords and limits on clients](security.md): securing the ports without slowing a cache hit, and what TLS costs.
+- [Signing session tokens](signed-tokens.md): where the key lives, what the signature costs, and seeding the hash tables.
+- [Outvoting a wrong clock](wrong-clocks.md): everything that depends on the time, and a second cause of slow reads that was no clock's fault.
+- [Deletes and backups on a full disk](full-disks.md): refusing new data early, and why a first attempt still ran out of space.
 - [Rotating and revoking keys while the cluster serves](key-rotation.md): a new certificate on an open connection, and slowing guesses without a lockout.
 - [What a follower's key can do, and strangers' idle sockets](followers-and-strangers.md): four ways for an admin's command to travel, and whom to evict.
 

@@ -53,6 +53,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [Writing a received snapshot directly to table files](ingesting-snapshots.md): twice the rate, and why each ingested table leaves a gap in the write-ahead log on purpose.
 - [Adding, removing and replacing nodes while the cluster serves](reconfiguration.md): joint consensus with restarted voters, and what a move costs the renders.
 - [Growing from one process to five regions](growth.md): `ONCE` keys that outlive their homes, a former sole voter, and failure domains.
+- [Upgrading with no outage](upgrades.md): one format number, why each log entry carries it, and how the encodings are frozen.
 - [TLS, passwords and limits on clients](security.md): securing the ports without slowing a cache hit, and what TLS costs.
 - [Signing session tokens](signed-tokens.md): where the key lives, what the signature costs, and seeding the hash tables.
 - [Outvoting a wrong clock](wrong-clocks.md): everything that depends on the time, and a second cause of slow reads that was no clock's fault.

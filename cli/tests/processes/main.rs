@@ -18,6 +18,7 @@ mod disk_failures;
 mod fallback;
 mod faults;
 mod feed;
+mod fixtures;
 mod follow;
 mod growth;
 mod harness;

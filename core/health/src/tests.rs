@@ -163,3 +163,28 @@ fn an_item_is_hot_when_it_is_seen_again_and_again_and_cools_when_it_is_not() {
     assert_eq!(samples.hottest(5000, 10), [(Key::object(1), 100.0)]);
     assert_eq!(samples.hottest(20_000, 10), []);
 }
+
+#[test]
+fn an_upgrade_waits_for_every_node_and_a_node_that_was_left_behind_is_a_problem() {
+    use liana_model::format::{Format, Formats};
+
+    let new = Format::COMPACT_FEED;
+    let mut cluster = cluster();
+    for answer in &mut cluster[..2] {
+        report(answer).known_formats = Formats { oldest: Format::FIRST, newest: new };
+    }
+    let status = Status::new(&cluster);
+    assert_eq!(status.problems, [""; 0], "mixed releases are healthy");
+    assert_eq!(status.upgrade.obstacles(new), ["node south-leader: cannot use format 9"]);
+
+    for answer in &mut cluster[..2] {
+        report(answer).format = new;
+    }
+    report(&mut cluster[0]).replicas[0].format = new;
+    let status = Status::new(&cluster);
+    assert_eq!(status.upgrade.behind, ["west-leader", "south-leader"]);
+    assert_eq!(
+        status.problems,
+        ["node south-leader: cannot use the cluster's format, 9; run a newer release"]
+    );
+}

@@ -22,6 +22,11 @@ impl Process {
         Process::run(Command::new(env!("CARGO_BIN_EXE_liana")), folder, arguments, environment)
     }
 
+    /// Starts another build of `liana`.
+    pub fn spawn_program(program: &Path, folder: &Path, arguments: &str) -> Process {
+        Process::run(Command::new(program), folder, arguments, &[])
+    }
+
     /// Starts a process that can have no more than `limit` files open.
     pub fn spawn_with_file_limit(folder: &Path, arguments: &str, limit: u32) -> Process {
         let mut shell = Command::new("sh");

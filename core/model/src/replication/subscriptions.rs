@@ -28,11 +28,14 @@ pub struct Subscriptions {
     max_items_per_slot: u8,
 }
 
+/// What [`Subscriptions`] has of one slot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-enum SlotEntry {
-    /// This list is never empty.
+pub enum SlotEntry {
+    /// Single items. This list is never empty.
     Items(Vec<Key>),
+    /// All of the slot.
     Whole {
+        /// Counts the slot's fills.
         fills: u64,
     },
 }

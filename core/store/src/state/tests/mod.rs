@@ -1,6 +1,7 @@
 //! Tests of the state machine alone. They give it entries directly, with no Raft.
 
 mod blocks;
+mod golden;
 mod outbox;
 mod purges;
 mod recovery;

@@ -1,0 +1,117 @@
+//! Opens the data folders in `cli/tests/fixtures`, which the program of each format once wrote.
+//!
+//! A fixture is a standalone server's folder after a crash, so it has both tables and a write-ahead log. With it come some
+//! commands and the exact replies that they got. `scripts/write-fixture.sh` makes one.
+
+use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use liana_model::format::{Format, Formats};
+use rustix::process::Signal;
+
+use crate::harness::{Client, Process, TestEnv, read_until_closed, shift_clock};
+
+/// Fixtures are written in the year 2020, so that no machine that opens one finds its versions in the future.
+const WRITTEN_AT: i64 = 1_600_000_000;
+
+fn archive(format: Format) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format}.tar.gz"))
+}
+
+fn tar(env: &TestEnv, flags: &str, archive: &Path, names: &[&str]) {
+    let status = Command::new("tar").arg(flags).arg(archive).args(names).current_dir(env.path(".")).status();
+    assert!(status.unwrap().success());
+}
+
+/// Sends the lines of `commands.txt`, and returns the bytes of the replies.
+fn replies(env: &TestEnv) -> String {
+    let mut socket = TcpStream::connect(env.address()).unwrap();
+    for line in fs::read_to_string(env.path("commands.txt")).unwrap().lines().chain(["QUIT"]) {
+        socket
+            .write_all(&redis::Cmd::new().arg(line.split(' ').collect::<Vec<_>>()).get_packed_command())
+            .unwrap();
+    }
+    read_until_closed(socket)
+}
+
+#[test]
+fn the_folder_of_every_known_format_gives_the_same_replies_before_and_after_it_is_upgraded() {
+    for format in (Formats::KNOWN.oldest.0..=Formats::KNOWN.newest.0).map(Format) {
+        let env = TestEnv::new();
+        tar(&env, "-xzf", &archive(format), &[]);
+        let expected = fs::read_to_string(env.path("replies.txt")).unwrap();
+        let identity = || fs::read_to_string(env.path("data/identity.toml")).unwrap();
+
+        let mut server = env.serve("");
+        assert_eq!(replies(&env), expected, "format {format}");
+        let mut db = Client::connect(&env.address());
+        assert_eq!(
+            db.write("OBJ.PUT 4 user retried ONCE key").0,
+            1,
+            "the retry of a write gets its first reply"
+        );
+        assert!(identity().contains(&format!("format = {format}\n")), "opening a folder does not upgrade it");
+
+        env.run(&format!("upgrade finalize --connect {}", env.address()));
+        db.write("LINK.ADD 5 follows 6");
+        server.stop(Signal::KILL);
+        let _server = env.serve("");
+        assert_eq!(replies(&env), expected, "format {format}, upgraded");
+        let (_, fans): (u64, u64) = Client::connect(&env.address()).call("LINK.COUNT 6 fans");
+        assert_eq!(fans, 1);
+        assert!(identity().contains(&format!("format = {}\n", Formats::KNOWN.newest)));
+    }
+}
+
+#[test]
+#[ignore = "scripts/write-fixture.sh runs it"]
+fn write_fixture() {
+    let program = PathBuf::from(std::env::var_os("LIANA_FIXTURE_PROGRAM").expect("a program is named"));
+    let env = TestEnv::with_fault_injection();
+    fs::create_dir(env.path("data")).unwrap();
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64;
+    shift_clock(&env.path("data"), WRITTEN_AT - now);
+    let arguments = format!("serve --data data --port {}", env.port);
+    let serve = || Process::spawn_program(&program, &env.path("."), &arguments).await_ready();
+
+    let mut server = serve();
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    db.write_all((100..300).map(|fan| format!("LINK.ADD {fan} follows 1 DATA d{fan}")));
+    db.write_all(["OBJ.PUT 1 user {\"a\":1}", "OBJ.PUT 2 user bob", "OBJ.PUT 3 user eve"].map(String::from));
+    server.stop(Signal::TERM);
+
+    let mut server = serve();
+    let mut db = Client::connect(&env.address());
+    db.write("OBJ.PUT 4 user retried ONCE key");
+    db.write_all(["OBJ.MERGE 1 {\"b\":2}", "OBJ.DEL 3", "LINK.DEL 150 follows 1"].map(String::from));
+    db.block::<()>(["OBJ.PUT 7 post hello", "LINK.ADD 2 follows 7 TIME 5"]).unwrap();
+    let (_, _, token) = db.write("OBJ.UPDATE 2 robert");
+    fs::write(env.path("commands.txt"), commands_that_read_everything(&mut db, &token)).unwrap();
+    fs::write(env.path("replies.txt"), replies(&env)).unwrap();
+    server.stop(Signal::KILL);
+
+    let identity: toml::Table = fs::read_to_string(env.path("data/identity.toml")).unwrap().parse().unwrap();
+    let format = identity["format"].clone().try_into().unwrap();
+    tar(&env, "-czf", &archive(format), &["data", "commands.txt", "replies.txt"]);
+}
+
+fn commands_that_read_everything(db: &mut Client, token: &str) -> String {
+    let mut commands = vec!["LINK.TYPES".to_owned(), format!("OBJ.GET 2 SESSION {token}")];
+    commands.extend([1, 3, 4, 7].map(|id| format!("OBJ.GET {id} FRESH")));
+    commands
+        .extend(["1 fans", "100 follows", "7 fans"].map(|list| format!("LINK.RANGE {list} 0 1000 FRESH")));
+    let info: redis::InfoDict = db.call("INFO");
+    for shard in 0..info.get::<u16>("shards").unwrap() {
+        let entries: Vec<redis::Value> = db.call(&format!("XRANGE changes:{shard} - + COUNT 1000"));
+        // The count leaves out the changes that the test makes later.
+        if !entries.is_empty() {
+            commands.push(format!("XRANGE changes:{shard} - + COUNT {}", entries.len()));
+        }
+    }
+    commands.join("\n") + "\n"
+}

@@ -12,7 +12,7 @@ SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests::
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 .PHONY: build demo help lint check test test-cluster-clients planted-defects upgrade-trial fuzz disk-trials model-check
-.PHONY: bench bench-disk bench-stalls
+.PHONY: dist test-dist bench bench-disk bench-stalls
 
 ##@ Build and try
 
@@ -23,6 +23,9 @@ build: ## Build target/release/liana
 demo: build ## Start five regions on this machine, load a graph, and render feeds
 	@scripts/install.sh demo
 	@scripts/demo.sh
+
+dist: build ## Build the archive, the Debian package, the image, the chart and the clients' packages into target/dist
+	@scripts/dist/build.sh $(PARTS)
 
 help: ## List these tasks
 	@scripts/help.sh
@@ -37,6 +40,7 @@ lint: ## Check formatting, lints and the code's documentation
 	RUSTDOCFLAGS="-D warnings" cargo doc $(CARGO_FLAGS) --no-deps --document-private-items
 	@scripts/test/planted-defects.sh --check
 	@scripts/test/links.py
+	@scripts/dist/versions.sh
 
 check: lint ## Run the lints and the fast tests, which take under a minute once built
 	cargo test $(CARGO_FLAGS) --lib --test stories -- $(addprefix --skip ,$(SLOW_TESTS))
@@ -57,6 +61,9 @@ test: build lint ## Run the lints and every test, as CI does
 
 test-cluster-clients: build ## Test all five Redis Cluster clients, including the two that need Java
 	@CLIENTS="redis_py ioredis go_redis jedis lettuce" scripts/test/clients.sh cluster
+
+test-dist: dist ## Install and run each part of a release, as root; it needs containers
+	@scripts/test/dist.sh
 
 planted-defects: ## Show that the simulator catches each planted defect
 	@scripts/test/planted-defects.sh

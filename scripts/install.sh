@@ -84,7 +84,27 @@ postgres)
     has initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
         install PostgreSQL postgresql postgresql-server postgresql
     ;;
+deb)
+    has dpkg-shlibdeps || install "Debian's packaging tools" dpkg-dev dpkg-dev dpkg
+    ;;
+image)
+    has mmdebstrap || install "mmdebstrap (for the image's base)" mmdebstrap mmdebstrap mmdebstrap
+    has buildah || install Buildah buildah buildah buildah
+    ;;
+containers)
+    has podman || install Podman podman podman podman
+    [ -x /usr/lib/podman/aardvark-dns ] || [ -x /usr/libexec/podman/aardvark-dns ] ||
+        install "Podman's name server" aardvark-dns aardvark-dns podman
+    has runc || install runc runc runc runc
+    has curl || install curl curl curl curl
+    has ip || install iproute2 iproute2 iproute iproute2mac
+    has iptables || install iptables iptables iptables iptables
+    ;;
+shells)
+    has zsh || install zsh zsh zsh zsh
+    has fish || install fish fish fish fish
+    ;;
 *)
-    fail "usage: $0 build|demo|test|venv|node|go|java|browser|disk|stalls|compare|postgres"
+    fail "usage: $0 build|demo|test|venv|node|go|java|browser|disk|stalls|compare|postgres|deb|image|containers|shells"
     ;;
 esac

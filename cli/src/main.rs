@@ -1,10 +1,11 @@
 //! The `liana` program. It parses the command line, and calls the crate that implements each command.
 
+mod completions;
 mod serve;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 /// jemalloc also serves RocksDB's allocations, and returns freed memory even from threads that have become idle. Its
 /// options are in `.cargo/config.toml`.
@@ -59,6 +60,8 @@ enum Command {
     Bench(liana_bench::Arguments),
     /// Record what clients see while a cluster fails, and check it against every promise
     Verify(liana_verify::Args),
+    /// Print the script that completes these commands and their flags in a shell
+    Completions(completions::Args),
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -82,6 +85,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Upgrade(args) => liana_admin::upgrade::run(args),
         Command::Bench(args) => liana_bench::run(args),
         Command::Verify(args) => liana_verify::run(args),
+        Command::Completions(args) => completions::run(args, Arguments::command()),
     }
 }
 

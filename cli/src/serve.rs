@@ -79,11 +79,11 @@ pub struct Args {
     trust_disk: bool,
     /// The folder of certificates and users that `liana init` creates. With it, every connection needs TLS, and every
     /// client needs a password. SIGHUP makes the node read the folder again
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", env = "LIANA_KEYS")]
     keys: Option<PathBuf>,
     /// Allow listening on addresses other than loopback without --keys. Anyone who can reach the node then has full
     /// access
-    #[arg(long, conflicts_with = "keys")]
+    #[arg(long, conflicts_with = "keys", env = "LIANA_INSECURE")]
     insecure: bool,
     /// A read that takes this long enters a follower's SLOWLOG
     #[arg(long, value_name = "MS", default_value_t = SlowLogThresholds::default().read, env = "LIANA_SLOW_READ")]

@@ -19,7 +19,13 @@ const RETRY_FOR: Duration = Duration::from_secs(20);
 #[command(next_help_heading = "Connection")]
 pub struct ConnectArgs {
     /// Any follower, as HOST:PORT or `redis[s]://[USER:PASSWORD@]HOST:PORT`
-    #[arg(long, global = true, value_name = "HOST:PORT", default_value = "127.0.0.1:7379")]
+    #[arg(
+        long,
+        global = true,
+        value_name = "HOST:PORT",
+        default_value = "127.0.0.1:7379",
+        env = "LIANA_CONNECT"
+    )]
     connect: String,
     /// The user to log in as. Put the password in LIANA_PASSWORD, so that it stays out of the process list
     #[arg(long, global = true, value_name = "NAME", env = "LIANA_USER")]

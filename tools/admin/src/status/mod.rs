@@ -15,7 +15,7 @@ use liana_http::survey::{self, NodeClient};
 #[derive(clap::Args)]
 pub struct Args {
     /// The client address of any follower. The follower lists the other nodes, which are then queried over HTTP
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379")]
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7379", env = "LIANA_CONNECT")]
     connect: String,
     /// List every node, instead of only the unhealthy ones
     #[arg(long)]

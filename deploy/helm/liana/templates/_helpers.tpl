@@ -1,0 +1,43 @@
+{{/* The cluster file's nodes that this release runs, as a JSON array. */}}
+{{- define "liana.nodes" -}}
+{{- $cluster := required "give the cluster file: --set-file clusterFile=cluster.toml" .Values.clusterFile | fromToml }}
+{{- if not $cluster.node }}
+  {{- fail (printf "clusterFile is not a cluster file. %s" (default "It lists no node." $cluster.Error)) }}
+{{- end }}
+{{- range concat .Values.regions (keys .Values.nodeSelectors) }}
+  {{- if not (has . $cluster.regions) }}{{ fail (printf "the cluster file has no region %s" .) }}{{ end }}
+{{- end }}
+{{- $removed := dig "changes" "removed" list $cluster | toStrings }}
+{{- $nodes := list }}
+{{- range $id, $node := $cluster.node }}
+  {{- if and (not (has (toString $id) $removed)) (has $node.region (default $cluster.regions $.Values.regions)) }}
+    {{- if not (regexMatch "^[a-z]([a-z0-9-]{0,50}[a-z0-9])?$" $node.name) }}
+      {{- fail (printf "Kubernetes cannot name a Service and a StatefulSet %s; use up to 52 of a-z, 0-9 and -" $node.name) }}
+    {{- end }}
+    {{- $nodes = append $nodes $node }}
+  {{- end }}
+{{- end }}
+{{- toJson $nodes }}
+{{- end }}
+
+{{/* The ports on which a node listens, by name, as a JSON object. */}}
+{{- define "liana.ports" -}}
+{{- $ports := dict }}
+{{- range $name, $address := dict "peer" (default .peer .peer_listen) "client" .client "cluster" .cluster_client "http" .http }}
+  {{- with $address }}{{ $_ := set $ports $name (splitList ":" . | last) }}{{ end }}
+{{- end }}
+{{- toJson $ports }}
+{{- end }}
+
+{{- define "liana.releaseLabels" -}}
+app.kubernetes.io/name: liana
+app.kubernetes.io/instance: {{ .Release.Name | quote }}
+{{- end }}
+
+{{/* It takes the root context with the node added as .node. */}}
+{{- define "liana.nodeLabels" -}}
+{{ include "liana.releaseLabels" . }}
+app.kubernetes.io/component: {{ .node.role }}
+liana/region: {{ .node.region | quote }}
+liana/node: {{ .node.name | quote }}
+{{- end }}

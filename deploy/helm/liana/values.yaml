@@ -1,0 +1,63 @@
+# The text of the cluster file, which says what nodes there are: --set-file clusterFile=cluster.toml
+clusterFile: ""
+
+# The regions whose nodes this release runs. An empty list means all of them.
+regions: []
+
+# The Kubernetes nodes on which each region may run, such as {virginia: {topology.kubernetes.io/region: us-east-1}}.
+nodeSelectors: {}
+
+image:
+  # Where you pushed the image.
+  repository: ""
+  # The default is the chart's appVersion.
+  tag: ""
+  pullPolicy: IfNotPresent
+  pullSecrets: []
+
+keys:
+  # A Secret with the shared files below, and with every NODE.node. Never put ca.key in it.
+  secret: liana-keys
+  # Every pod mounts these files of the Secret, and its own NODE.node.
+  sharedFiles: [ca.pem, ca.crl, users.toml]
+
+# Run without TLS and passwords. Anything that can reach a pod then has full access.
+insecure: false
+
+# A node gives half of its memory limit to its caches, and starts a thread for each core that it may use.
+# A CPU limit would pause it for tens of milliseconds at a time, so `threads` bounds it instead.
+leader:
+  threads: 2
+  resources:
+    requests: {cpu: "2", memory: 4Gi}
+    limits: {memory: 4Gi}
+  storage:
+    size: 100Gi
+    # The default is the cluster's default class.
+    className: ""
+  # Keep two leaders off one machine. Turn this off only to try the chart on a single machine.
+  oneForEachMachine: true
+  # More flags for `liana serve`.
+  extraArgs: []
+  tolerations: []
+
+follower:
+  threads: 2
+  resources:
+    requests: {cpu: "2", memory: 4Gi}
+    limits: {memory: 4Gi}
+  extraArgs: []
+  tolerations: []
+
+# Each node has a Service of its own name. It is headless, unless a type such as LoadBalancer is given here.
+service:
+  type: ""
+  # These are templates, in which .node is the node's entry in the cluster file.
+  annotations: {}
+
+# A PodMonitor for the Prometheus Operator.
+podMonitor:
+  enabled: false
+  # A Secret whose key `password` is the password of a user with the role `read`.
+  passwordSecret: liana-metrics
+  labels: {}

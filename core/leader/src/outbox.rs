@@ -21,7 +21,7 @@
 use std::collections::VecDeque;
 
 use liana_model::block::WriteIndex;
-use liana_model::command::{Command, OutboxPayload, OutboxWrite, Outcome, Receipt};
+use liana_model::command::{Command, OutboxPayload, OutboxWrite, Outcome, RETYPES_PER_BATCH, Receipt};
 use liana_model::recovery::Loss;
 use liana_model::{Map, Millis, Now, ShardId, Version};
 use liana_protocol::peer::Proposal;
@@ -32,8 +32,11 @@ use crate::blocks::{BlockProgress, CollectionId};
 use crate::forwarding::{OutboxRequest, Router};
 use crate::timeouts::{OUTBOX_REPLY_EXPIRY, OUTBOX_RESEND};
 
-/// How many inverse writes a channel may have sent without a confirmation.
+/// How many inverse writes, and how many bytes of them, a channel may have sent without a confirmation.
 const WINDOW: u64 = 8192;
+const WINDOW_BYTES: usize = 2 << 20;
+/// A held reply keeps a copy of its inverse write only up to this size. A larger write is read from the outbox.
+const MAX_COPY_BYTES: usize = 4 << 10;
 /// A proposal takes no more inverse writes once it has this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
@@ -55,6 +58,8 @@ struct Channel {
     sent: u64,
     /// The highest sequence number that the destination is known to have committed.
     confirmed: u64,
+    /// The last sequence number and the size of each batch of this attempt that may still be unconfirmed.
+    batches_in_flight: VecDeque<(u64, usize)>,
     /// When `confirmed` last rose, or when an idle channel began to send.
     progress_at: Millis,
     /// Counts the times that delivery has started again from the last confirmed write. The count selects the replica to
@@ -72,6 +77,8 @@ struct Channel {
 struct HeldReply {
     waiter: Waiter,
     inverse: PendingInverse,
+    /// Whether `inverse` still has its assignments.
+    has_copy: bool,
     since: Millis,
 }
 
@@ -101,12 +108,16 @@ impl OutboxSender {
     }
 
     /// Holds the reply to a write that `source` has just committed, and schedules the delivery of its inverse.
-    pub fn hold_reply(&mut self, source: ShardId, waiter: Waiter, inverse: PendingInverse, now: Now) {
+    pub fn hold_reply(&mut self, source: ShardId, waiter: Waiter, mut inverse: PendingInverse, now: Now) {
+        let has_copy = inverse.write.size() <= MAX_COPY_BYTES;
+        if !has_copy {
+            inverse.write.assignments.clear();
+        }
         let pair = (source, inverse.to);
         // With many shards, a channel usually carries one write and is then dropped.
         let new_channel = || Channel { held_replies: VecDeque::with_capacity(1), ..Channel::default() };
         let channel = self.channels.entry(pair).or_insert_with(new_channel);
-        channel.held_replies.push_back(HeldReply { waiter, inverse, since: now.steady });
+        channel.held_replies.push_back(HeldReply { waiter, inverse, has_copy, since: now.steady });
         self.due.push(pair);
     }
 
@@ -224,15 +235,18 @@ impl Channel {
         }
 
         let mut writes = Vec::new();
-        let mut bytes = 0;
-        while self.sent < last && bytes < BATCH_BYTES {
+        let (mut bytes, mut retypes) = (0, 0);
+        let has_room = self.bytes_in_flight() < WINDOW_BYTES;
+        while has_room && self.sent < last && bytes < BATCH_BYTES && retypes < RETYPES_PER_BATCH {
             self.sent += 1;
             let write = self.load_write(&router.store, replica, destination, self.sent)?;
             bytes += write.size();
+            retypes += write.retypes();
             writes.push(write);
         }
         self.has_sent_all = self.sent >= last;
         if !writes.is_empty() {
+            self.batches_in_flight.push_back((self.sent, bytes));
             let proposal = Proposal {
                 shard: destination,
                 origin: router.me,
@@ -245,7 +259,12 @@ impl Channel {
         Ok(())
     }
 
-    /// A held reply has a copy of its inverse write, so only the other writes have to be read from the store.
+    fn bytes_in_flight(&mut self) -> usize {
+        self.batches_in_flight.retain(|&(last, _)| last > self.confirmed);
+        self.batches_in_flight.iter().map(|&(_, bytes)| bytes).sum()
+    }
+
+    /// A held reply usually has a copy of its inverse write, so only the other writes have to be read from the store.
     fn load_write(
         &self,
         store: &Store,
@@ -254,10 +273,10 @@ impl Channel {
         sequence: u64,
     ) -> Result<OutboxWrite> {
         match self.held_replies.binary_search_by_key(&sequence, |held| held.inverse.sequence) {
-            Ok(index) => {
+            Ok(index) if self.held_replies[index].has_copy => {
                 Ok(OutboxWrite::new(OutboxPayload::Inverse(self.held_replies[index].inverse.write.clone())))
             }
-            Err(_) => store.outbox_write(replica, to, sequence),
+            _ => store.outbox_write(replica, to, sequence),
         }
     }
 
@@ -300,6 +319,7 @@ impl Channel {
     /// Begins a new attempt, which will send again everything after the last confirmed write.
     fn restart(&mut self) {
         self.sent = self.confirmed;
+        self.batches_in_flight.clear();
         self.attempt = self.attempt.wrapping_add(1);
         self.is_backing_off = true;
         self.has_sent_all = false;

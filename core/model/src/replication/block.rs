@@ -166,6 +166,10 @@ impl BlockWrite {
         if_version.is_some() || matches!(edit, ObjectEdit::Merge(_) | ObjectEdit::Put { keep_type: true, .. })
     }
 
+    pub(crate) fn is_retype(&self) -> bool {
+        matches!(self, BlockWrite::Link { edit: LinkEdit::Retype(_), .. })
+    }
+
     /// The length of the write's data, which counts towards [`MAX_BYTES`].
     pub fn data_len(&self) -> usize {
         use ObjectEdit::{Merge, Put, Update};

@@ -22,6 +22,10 @@ const OVERHEAD: usize = 448;
 pub(super) const WRITE_HEADER_BYTES: usize = 64;
 const COMMAND_HEADER_BYTES: usize = 16;
 
+/// A log entry, or a delivery from an outbox, takes no further write once it has this many [retypes](Command::retypes).
+/// Those move 4 MiB at most.
+pub const RETYPES_PER_BATCH: usize = 64;
+
 /// One command of a log entry.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
@@ -293,6 +297,20 @@ impl Operation {
 }
 
 impl Command {
+    /// How many `LINK.RETYPE`s the command has. Each is small in the log, but moves up to 64 KiB of stored data.
+    pub fn retypes(&self) -> usize {
+        match self {
+            Command::Write(Write {
+                operation: Operation::Link { edit: LinkEdit::Retype(_), .. }, ..
+            }) => 1,
+            Command::Write(Write { operation: Operation::Block(block), .. }) => {
+                block.0.iter().filter(|write| write.is_retype()).count()
+            }
+            Command::OutboxWrites { writes, .. } => writes.iter().map(OutboxWrite::retypes).sum(),
+            _ => 0,
+        }
+    }
+
     /// About how much memory a primary needs for the command until it is committed.
     pub fn footprint(&self) -> usize {
         self.size() + OVERHEAD

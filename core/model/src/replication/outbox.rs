@@ -74,6 +74,12 @@ impl OutboxWrite {
         OutboxWrite { payload, first_number: None }
     }
 
+    /// See [`Command::retypes`](crate::command::Command::retypes).
+    pub fn retypes(&self) -> usize {
+        let OutboxPayload::BlockPart(part) = &self.payload else { return 0 };
+        part.writes.iter().filter(|(_, write)| write.is_retype()).count()
+    }
+
     /// About how many bytes the row takes in a message or a log.
     pub fn size(&self) -> usize {
         match &self.payload {

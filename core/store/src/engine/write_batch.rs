@@ -19,6 +19,8 @@ use super::traits::Engine;
 pub struct WriteBatch {
     engine: Arc<dyn Engine>,
     pending: Batch,
+    /// The size of the values that have been put since the last write, including those that were replaced.
+    bytes_put: usize,
     /// Where a record is encoded, so that it then takes one allocation of the right size.
     scratch: Vec<u8>,
     engine_reads: Cell<u64>,
@@ -26,7 +28,13 @@ pub struct WriteBatch {
 
 impl WriteBatch {
     pub fn new(engine: Arc<dyn Engine>) -> WriteBatch {
-        WriteBatch { engine, pending: Batch::default(), scratch: Vec::new(), engine_reads: Cell::new(0) }
+        WriteBatch {
+            engine,
+            pending: Batch::default(),
+            bytes_put: 0,
+            scratch: Vec::new(),
+            engine_reads: Cell::new(0),
+        }
     }
 
     pub fn engine(&self) -> &Arc<dyn Engine> {
@@ -54,7 +62,9 @@ impl WriteBatch {
     }
 
     pub fn put(&mut self, space: Space, key: RawKey, value: impl Into<Bytes>) {
-        self.pending.values.insert((space, key), Some(value.into()));
+        let value = value.into();
+        self.bytes_put += value.len();
+        self.pending.values.insert((space, key), Some(value));
     }
 
     /// Encodes and puts a record.
@@ -98,8 +108,13 @@ impl WriteBatch {
         self.pending.values.len()
     }
 
+    pub fn bytes_put(&self) -> usize {
+        self.bytes_put
+    }
+
     /// Gives the pending changes to the engine. They are durable only after the next sync.
     pub fn write(&mut self) -> Result<()> {
+        self.bytes_put = 0;
         if self.pending.is_empty() {
             return Ok(());
         }

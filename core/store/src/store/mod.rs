@@ -43,9 +43,10 @@ use crate::replica::{Context, LocalNode, Replica};
 use crate::settings::{Settings, StartMode};
 use crate::state::PrefetchQueue;
 
-/// Once a flush has written this many rows, the other replicas wait for the next flush. Cache misses are answered
+/// Once a flush has written this many rows or bytes, the other replicas wait for the next flush. Cache misses are answered
 /// between flushes, so catching up with a long log must not make one flush long.
 const ROWS_PER_FLUSH: usize = 200;
+const BYTES_PER_FLUSH: usize = 4 << 20;
 
 /// One worker's replicas. The crate's documentation shows how to drive it.
 ///
@@ -236,7 +237,7 @@ impl Store {
         let next_sync = self.sync + 1;
         // A replica that is still busy afterwards is marked again, and comes last.
         for _ in 0..self.needs_flush.len() {
-            if self.batch.len() > ROWS_PER_FLUSH {
+            if self.batch.len() > ROWS_PER_FLUSH || self.batch.bytes_put() > BYTES_PER_FLUSH {
                 break;
             }
             let next = self.needs_flush.range(self.resume_at..).next().or(self.needs_flush.first());

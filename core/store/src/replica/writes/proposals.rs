@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use liana_model::cluster::LogPosition;
-use liana_model::command::Command;
+use liana_model::command::{Command, RETYPES_PER_BATCH};
 
 use crate::event::ReplyAddress;
 
@@ -11,6 +11,9 @@ use crate::event::ReplyAddress;
 const ENTRY_BYTES: usize = 128 << 10;
 /// A replica with this many bytes of undecided commands refuses further commands.
 const MAX_UNDECIDED_BYTES: usize = 8 << 20;
+/// A replica with this many undecided [retypes](Command::retypes) refuses further writes, since it may need a second to
+/// apply those. A refusal is a clearer answer than a timeout.
+const MAX_UNDECIDED_RETYPES: usize = 2000;
 
 /// The commands of one entry.
 #[derive(Default)]
@@ -22,6 +25,13 @@ pub struct ProposalBatch {
     pub bytes: usize,
     /// About how much memory the commands take.
     footprint: usize,
+    retypes: usize,
+}
+
+impl ProposalBatch {
+    fn is_full(&self) -> bool {
+        self.bytes >= ENTRY_BYTES || self.retypes >= RETYPES_PER_BATCH
+    }
 }
 
 /// What the commit of one entry means for the commands that a replica has proposed. A command is *undecided* until it
@@ -43,6 +53,7 @@ pub struct Proposals {
     appended: VecDeque<(LogPosition, ProposalBatch)>,
     bytes: usize,
     footprint: usize,
+    retypes: usize,
 }
 
 impl Proposals {
@@ -51,8 +62,9 @@ impl Proposals {
         self.footprint
     }
 
-    pub fn is_full(&self) -> bool {
-        self.bytes > MAX_UNDECIDED_BYTES
+    pub fn has_room_for(&self, command: &Command) -> bool {
+        self.bytes <= MAX_UNDECIDED_BYTES
+            && (self.retypes < MAX_UNDECIDED_RETYPES || !matches!(command, Command::Write(_)))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -60,8 +72,7 @@ impl Proposals {
     }
 
     pub fn push(&mut self, term: u64, reply_to: Option<ReplyAddress>, command: Command) {
-        if self.queued.back().is_none_or(|(its_term, batch)| *its_term != term || batch.bytes >= ENTRY_BYTES)
-        {
+        if self.queued.back().is_none_or(|(its_term, batch)| *its_term != term || batch.is_full()) {
             self.queued.push_back((term, ProposalBatch::default()));
         }
         let (_, batch) = self.queued.back_mut().expect("a batch was just added");
@@ -69,6 +80,8 @@ impl Proposals {
         self.bytes += command.size();
         batch.footprint += command.footprint();
         self.footprint += command.footprint();
+        batch.retypes += command.retypes();
+        self.retypes += command.retypes();
         batch.commands.push(command);
         batch.reply_addresses.push(reply_to);
     }
@@ -85,6 +98,7 @@ impl Proposals {
         if !batch.reply_addresses.is_empty() {
             self.bytes += batch.bytes;
             self.footprint += batch.footprint;
+            self.retypes += batch.retypes;
             self.appended.push_back((position, batch));
         }
     }
@@ -123,11 +137,15 @@ impl Proposals {
     fn subtract_size(&mut self, batch: &ProposalBatch) {
         self.bytes -= batch.bytes;
         self.footprint -= batch.footprint;
+        self.retypes -= batch.retypes;
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use liana_model::catalog::LinkType;
+    use liana_model::command::{LinkEdit, Operation, Write};
+
     use super::*;
 
     fn client(request: u64) -> ReplyAddress {
@@ -152,6 +170,21 @@ mod tests {
         assert_eq!(decided.committed, [Some(client(5))]);
         assert_eq!(decided.superseded, []);
         assert_eq!(proposals.abandon_appended(), [client(6), client(7)]);
+    }
+
+    #[test]
+    fn retypes_fill_an_entry_and_the_queue_long_before_their_size_would() {
+        let kind = LinkType { id: 1, inverse: None };
+        let operation = Operation::Link { id1: 1, kind, id2: 2, edit: LinkEdit::Retype(kind) };
+        let retype = Command::Write(Write { operation, once: None, expires: 0 });
+        let mut proposals = Proposals::default();
+        while proposals.has_room_for(&retype) {
+            proposals.push(1, None, retype.clone());
+        }
+        assert_eq!(proposals.retypes, MAX_UNDECIDED_RETYPES);
+        assert!(proposals.has_room_for(&Command::Barrier));
+        assert_eq!(proposals.pop_queued().unwrap().1.commands.len(), RETYPES_PER_BATCH);
+        assert!(proposals.has_room_for(&retype));
     }
 
     #[test]

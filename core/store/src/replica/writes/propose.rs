@@ -30,7 +30,7 @@ impl Replica {
         if self.members().awaits_voters && command != Command::Barrier {
             return Err(Refusal::NoPrimary);
         }
-        if self.proposals.is_full() {
+        if !self.proposals.has_room_for(&command) {
             return Err(Refusal::Overloaded);
         }
         self.proposals.push(primary.term, reply_to, command);

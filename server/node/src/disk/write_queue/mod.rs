@@ -27,8 +27,9 @@ use self::snapshots::{DeferredSnapshot, OverlaySnapshot, find_in_batches, table_
 
 /// A larger batch always goes to the write thread.
 const MAX_KEYS_IN_DIRECT_WRITE: usize = 128;
-/// With this many tasks waiting, the worker is told to stop making batches.
+/// With this many tasks or bytes waiting, the worker is told to stop making batches.
 const BACKED_UP_TASKS: usize = 8;
+const BACKED_UP_BYTES: usize = 16 << 20;
 /// With this many tasks waiting, a write blocks. Only a worker that cannot postpone its batches reaches this limit.
 const MAX_TASKS: usize = 64;
 
@@ -48,6 +49,8 @@ struct Shared {
 struct State {
     /// A task stays in the queue until it has finished, so that reads find its rows in the meantime.
     tasks: VecDeque<Task>,
+    /// The size of the values in the tasks' batches.
+    bytes: usize,
     /// The first error. Nothing is written after it, because a batch must never be saved without all earlier batches.
     failure: Option<DiskError>,
     is_closed: bool,
@@ -70,7 +73,8 @@ impl WriteQueue {
     }
 
     pub fn is_backed_up(&self) -> bool {
-        self.shared.state().tasks.len() >= BACKED_UP_TASKS
+        let state = self.shared.state();
+        state.tasks.len() >= BACKED_UP_TASKS || state.bytes >= BACKED_UP_BYTES
     }
 
     /// Blocks until the engine has every batch that has been written so far.
@@ -119,12 +123,18 @@ impl Shared {
                     deferred.resolve(outcome.clone().map(|()| self.engine.snapshot()))
                 }
             }
+            let bytes = if let Task::Write(batch) = &task { value_bytes(batch) } else { 0 };
             let mut state = self.state();
+            state.bytes -= bytes;
             state.tasks.pop_front();
             state.failure = outcome.clone().err();
             self.changed.notify_all();
         }
     }
+}
+
+fn value_bytes(batch: &Batch) -> usize {
+    batch.values.values().flatten().map(Bytes::len).sum()
 }
 
 impl State {
@@ -177,6 +187,7 @@ impl Engine for WriteQueue {
             }
             state = self.shared.state();
         }
+        state.bytes += value_bytes(&batch);
         state.tasks.push_back(Task::Write(batch));
         self.shared.changed.notify_all();
         Ok(())

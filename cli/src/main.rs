@@ -89,16 +89,17 @@ fn run(command: Command) -> anyhow::Result<()> {
     }
 }
 
+const SIGPIPE_EXIT_STATUS: u8 = 128 + 13;
+
 /// Exits silently when the reader of standard output has closed it, as in `liana check | head`.
 ///
 /// SIGPIPE would end most programs then, but it must stay ignored here because of the sockets, so `println!` panics
 /// instead. This hook turns that panic into the exit status that SIGPIPE gives.
 fn exit_quietly_on_broken_pipe() {
-    const SIGPIPE_EXIT_STATUS: i32 = 128 + 13;
     let default_hook = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| match panic.payload().downcast_ref::<String>() {
         Some(text) if text.starts_with("failed printing to") && text.contains("Broken pipe") => {
-            std::process::exit(SIGPIPE_EXIT_STATUS)
+            std::process::exit(SIGPIPE_EXIT_STATUS.into())
         }
         _ => default_hook(panic),
     }));
@@ -108,6 +109,7 @@ fn main() -> ExitCode {
     exit_quietly_on_broken_pipe();
     match run(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if error.is::<liana_data::changes::OutputClosed>() => SIGPIPE_EXIT_STATUS.into(),
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE

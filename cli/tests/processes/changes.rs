@@ -1,6 +1,7 @@
 //! `liana changes` keeps a copy of the graph in step, whenever it is killed and whichever follower is lost.
 
 use std::collections::BTreeMap;
+use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::Signal;
@@ -114,4 +115,17 @@ fn a_checkpoint_that_is_trimmed_or_is_another_clusters_stops_the_command() {
     std::fs::remove_dir_all(env.path("data")).unwrap();
     let _server = env.serve("");
     assert!(env.run_failing(&command).contains("a checkpoint of another cluster"));
+}
+
+#[test]
+fn the_command_ends_quietly_when_its_reader_has_gone() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    Client::connect(&env.address()).write_all((0..2000).map(|id| format!("OBJ.PUT {id} note text")));
+    for start in ["oldest", "snapshot"] {
+        let script = format!("\"$0\" changes --connect {} --from {start} | head -n 1", env.address());
+        let output = Command::new("sh").args(["-c", &script, env!("CARGO_BIN_EXE_liana")]).output().unwrap();
+        assert_eq!(events(&String::from_utf8_lossy(&output.stdout)).len(), 1);
+        assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+    }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use redis::Value;
 use rustix::process::Signal;
 
-use crate::harness::{Client, DevCluster, TestEnv, eventually, timed, wait_for};
+use crate::harness::{Client, DevCluster, TestEnv, eventually, scrape, timed, wait_for};
 
 /// An entry's id, and its fields and values joined with spaces.
 type Entry = (String, String);
@@ -115,6 +115,28 @@ fn a_consumer_that_falls_behind_the_retention_is_told_so_and_can_start_at_the_ol
     assert!((55..=64).contains(&kept.len()), "{}", kept.len());
     assert_eq!(info(&mut db, &stream, "length"), kept.len().to_string());
     assert_eq!(entries(&db.call(&format!("XRANGE {stream} - +"))), kept);
+
+    let http = db.http_addresses("follower").remove(0);
+    eventually("the metrics count those reads", || {
+        scrape(&http, r#"liana_feed_reads_total{result="TRIMMED"}"#) == 1
+            && scrape(&http, "liana_feed_entries_total") >= 2 * kept.len() as u64
+    });
+}
+
+#[test]
+fn a_command_of_redis_that_liana_lacks_is_answered_with_an_alternative() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    for (command, hint) in
+        [("xreadgroup GROUP g c", "XREAD,"), ("XLEN s", "XINFO"), ("SCAN 0", "export"), ("HUH", "COMMAND")]
+    {
+        let error = db.try_call::<Value>(command).unwrap_err();
+        assert!(
+            error.detail().is_some_and(|text| text.starts_with("unknown command") && text.contains(hint)),
+            "{error}"
+        );
+    }
 }
 
 #[test]

@@ -57,6 +57,10 @@ impl PendingCommand {
         }
     }
 
+    pub fn entries(&self) -> usize {
+        self.streams.iter().map(|stream| stream.entries.len()).sum()
+    }
+
     pub fn held_bytes(&self) -> usize {
         self.held_bytes
     }

@@ -58,6 +58,7 @@ impl FeedReads {
         let streams = job.request.streams.len();
         if self.commands.len() >= MAX_COMMANDS || self.streams + streams > MAX_STREAMS {
             let error = Code::Overloaded.because("too many reads of the feed are waiting; try again later");
+            context.activity.read_feed(Err(error.code));
             return answer(&job, Err(error), context);
         }
         self.streams += streams;
@@ -100,6 +101,7 @@ impl FeedReads {
         self.held_bytes -= command.held_bytes();
         command.cancel_requests(&mut self.requests);
         let reply = command.reply(&context.shared.schema().catalog);
+        context.activity.read_feed(reply.as_ref().map(|_| command.entries()).map_err(|error| error.code));
         answer(&command.job, reply, context);
     }
 }

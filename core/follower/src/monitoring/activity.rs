@@ -23,6 +23,10 @@ pub struct Activity {
     pub read_errors: BTreeMap<&'static str, u64>,
     /// The writes that failed, by error code.
     pub write_errors: BTreeMap<&'static str, u64>,
+    /// The reads of the change feed, by their error code, or `ok`.
+    pub feed_reads: BTreeMap<&'static str, u64>,
+    /// The entries in their replies.
+    pub feed_entries: u64,
     /// The changes that arrived on streams.
     pub changes: u64,
     /// The watermarks that arrived on streams.
@@ -78,6 +82,11 @@ impl Activity {
         if let Some(code) = error {
             *self.read_errors.entry(code.as_str()).or_default() += items as u64;
         }
+    }
+
+    pub(crate) fn read_feed(&mut self, entries: Result<usize, Code>) {
+        *self.feed_reads.entry(entries.map_or_else(Code::as_str, |_| "ok")).or_default() += 1;
+        self.feed_entries += entries.unwrap_or(0) as u64;
     }
 
     pub(crate) fn wrote(&mut self, waited: Millis, error: Option<Code>) {

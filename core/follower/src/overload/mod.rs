@@ -200,6 +200,13 @@ impl Overload {
             && self.is_below_threshold(priority, load, now)
     }
 
+    /// A consumer of the change feed loses nothing by waiting, so its reads have the lowest priority. They are refused
+    /// whenever the thread sheds other reads, unless it sheds only those of connections that ask for too much.
+    pub fn refuses_feed_read(&self, now: Now) -> bool {
+        self.refused_read_at.is_some_and(|at| now.since(at) < QUIET_PERIOD)
+            && (self.with_priority.is_above(0) || self.without_priority.is_above(0))
+    }
+
     #[inline]
     fn is_below_threshold(&self, priority: Option<Priority>, load: &ClientLoad, now: Now) -> bool {
         match priority {

@@ -4,8 +4,9 @@
 //! connection may have only a few of these commands unanswered, and the more it has, the smaller their pages are. A deep
 //! pipeline then has about as many bytes in flight as one consumer has.
 
-use liana_protocol::resp::FeedRequest;
+use liana_protocol::resp::{Code, FeedRequest};
 
+use super::reads::too_busy;
 use super::state::Session;
 use super::thread_state::ThreadState;
 use crate::job::{FeedJob, JobKind, PartitionJob};
@@ -19,6 +20,11 @@ impl Session {
     pub(super) fn read_feed(&mut self, request: FeedRequest, thread: &mut ThreadState) -> bool {
         if !self.own_writes.is_empty() || self.feed_reads.len() >= MAX_UNANSWERED {
             return false;
+        }
+        if thread.overload.refuses_feed_read(thread.now) {
+            thread.activity.read_feed(Err(Code::Overloaded));
+            self.reply().error(&too_busy());
+            return true;
         }
         let reply_id = self.output.reserve();
         self.feed_reads.insert(reply_id);

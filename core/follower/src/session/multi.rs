@@ -41,8 +41,10 @@ struct QueuedBlock {
     read_items: usize,
     /// Once `EXEC` has begun to answer the reads, how many of their bytes it has taken.
     answered_bytes: Option<usize>,
-    /// The first reason to refuse the block. Such a block keeps no commands.
-    failure: Option<InvalidBlock>,
+    /// How many commands have been queued.
+    commands: usize,
+    /// The reply to `EXEC`, with the first reason to refuse the block. Such a block keeps no commands.
+    failure: Option<Error>,
 }
 
 impl MultiBlock {
@@ -70,8 +72,11 @@ impl MultiBlock {
 }
 
 impl QueuedBlock {
-    fn fail(&mut self, reason: InvalidBlock) {
-        *self = QueuedBlock { failure: self.failure.or(Some(reason)), ..QueuedBlock::default() };
+    /// `words` are those of the command that the block cannot take.
+    fn fail(&mut self, reason: InvalidBlock, words: &[&[u8]]) {
+        let failure =
+            self.failure.take().unwrap_or_else(|| reason.error(Some((self.commands + 1, words[0]))));
+        *self = QueuedBlock { failure: Some(failure), ..QueuedBlock::default() };
     }
 
     fn push(
@@ -81,8 +86,8 @@ impl QueuedBlock {
         items: usize,
         has_tickets: bool,
     ) -> Result<(), InvalidBlock> {
-        if let Some(failure) = self.failure {
-            return Err(failure);
+        if self.failure.is_some() {
+            return Ok(());
         }
         match request {
             Request::Write(write) => self.writes.push(*write)?,
@@ -104,6 +109,7 @@ impl QueuedBlock {
         } else if has_tickets && self.read_items > MAX_ITEMS_WITH_TICKETS {
             Err(InvalidBlock::TooManyItems)
         } else {
+            self.commands += 1;
             Ok(())
         }
     }
@@ -151,27 +157,27 @@ impl Session {
             }
             Ok(request) => {
                 if let Err(reason) = block.push(request, words, read.items.len(), self.output.gives_tickets) {
-                    block.fail(reason);
+                    block.fail(reason, words);
                 }
                 self.reply().status("QUEUED");
             }
             Err(ParseError::Invalid(error)) => {
                 self.reply().error(&error);
-                block.fail(InvalidBlock::BadCommand);
+                block.fail(InvalidBlock::BadCommand, words);
             }
             Err(ParseError::NoTokenKey) => {
                 if !self.no_token_key(thread) {
                     self.multi.queued = Some(block);
                     return false;
                 }
-                block.fail(InvalidBlock::BadCommand);
+                block.fail(InvalidBlock::BadCommand, words);
             }
             Err(ParseError::UndefinedType(name)) => {
                 if !self.undefined_type(&name, view, thread) {
                     self.multi.queued = Some(block);
                     return false;
                 }
-                block.fail(InvalidBlock::BadCommand);
+                block.fail(InvalidBlock::BadCommand, words);
             }
         }
         self.multi.queued = Some(block);
@@ -185,8 +191,8 @@ impl Session {
         view: &mut NodeView,
         thread: &mut ThreadState,
     ) -> bool {
-        if let Some(reason) = block.failure {
-            self.abort_block(reason);
+        if let Some(error) = &block.failure {
+            self.reply().error(error);
         } else if block.writes.is_empty() {
             // The reads are counted and timed one by one, so the `EXEC` is accounted for before they reserve replies.
             if block.answered_bytes.is_none() {
@@ -204,7 +210,7 @@ impl Session {
     fn submit_block(&mut self, writes: BlockBuilder, view: &NodeView, thread: &mut ThreadState) {
         let blocks_later_reads = writes.has_write_without_session();
         match writes.finish(view.topology(), |placement, once| place(placement, once, view, thread)) {
-            Err(reason) => self.abort_block(reason),
+            Err(reason) => _ = self.reply().error(&reason.error(None)),
             Ok(request) if self.sheds_write(&request, thread) => _ = self.reply().error(&too_busy()),
             Ok(request) => self.submit_write(Box::new(request), blocks_later_reads, view, thread),
         }
@@ -232,9 +238,5 @@ impl Session {
         block.answered_bytes = Some(end);
         self.multi.queued = Some(block);
         false
-    }
-
-    fn abort_block(&mut self, reason: InvalidBlock) {
-        self.reply().error(&Code::ExecAbort.because(format!("the block was discarded, because {reason}")));
     }
 }

@@ -8,16 +8,17 @@ use liana_model::token::Token;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::arguments::Priority;
+use super::error::{Code, Error, quoted};
 use super::write::{ObjectPlacement, WriteRequest};
 
 /// Why a block must fail with `EXECABORT`. The messages are shown to clients.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidBlock {
     /// One of the commands was answered with an error.
-    #[error("one of its commands had an error")]
+    #[error("that command had an error")]
     BadCommand,
     /// The block has a command such as `LINK.DEFINE`.
-    #[error("it has a command that cannot be in a block; send that command by itself")]
+    #[error("that command cannot be in a block; send it by itself")]
     ForbiddenCommand,
     /// The block has both reads and writes.
     #[error("it has both writes and other commands, such as reads or PING; send those by themselves")]
@@ -33,6 +34,15 @@ pub enum InvalidBlock {
         "its conditional writes (IFVERSION, KEEPTYPE, OBJ.MERGE) must all name ids of one shard; see NEAR"
     )]
     ConditionsOnTwoShards,
+}
+
+impl InvalidBlock {
+    /// The reply to `EXEC`. `found_at` is the number, from 1, and the name of the command that made the block invalid.
+    pub fn error(self, found_at: Option<(usize, &[u8])>) -> Error {
+        let place = found_at.map(|(number, name)| format!(" at its command {number}, {}", quoted(name)));
+        Code::ExecAbort
+            .because(format!("the block was discarded{}, because {self}", place.unwrap_or_default()))
+    }
 }
 
 /// The writes of a block that is still open.

@@ -22,6 +22,7 @@ mod diagnostics;
 mod error;
 mod feed;
 mod frame;
+mod hints;
 mod read;
 mod reply;
 mod reply_reader;

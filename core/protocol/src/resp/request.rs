@@ -12,7 +12,7 @@ use super::admin::{self, ScanRequest};
 use super::arguments::{Arguments, Keyword, Parsed, unexpected};
 use super::cluster::{self, ClusterRequest, CommandRequest};
 use super::diagnostics::{self, ClientRequest, SlowLogRequest};
-use super::error::{Code, ParseError, invalid, quoted};
+use super::error::{Code, ParseError, invalid};
 use super::feed::{self, FeedRequest};
 use super::read::{ReadKind, ReadRequest};
 use super::reply::Protocol;
@@ -106,7 +106,7 @@ impl<'w> Request<'w> {
             return Ok(Request::Feed(Box::new(request)));
         }
         let control = control(keyword.as_bytes(), &mut arguments)?;
-        let control = control.ok_or_else(|| invalid(format!("unknown command {}", quoted(name))))?;
+        let control = control.ok_or_else(|| super::hints::unknown_command(name, keyword.as_bytes()))?;
         arguments.end().map(|()| Request::Control(control))
     }
 

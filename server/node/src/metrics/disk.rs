@@ -16,6 +16,7 @@ pub struct DiskMetrics {
     written_bytes: IntCounter,
     pub table_bytes: IntGauge,
     pub nearly_full: IntGauge,
+    pub feed_bytes: IntGauge,
     pub compaction_backlog: IntGauge,
     pub write_stalls: IntCounter,
     pub scrubbed_bytes: IntCounter,
@@ -50,6 +51,10 @@ impl DiskMetrics {
             nearly_full: gauge(
                 "liana_disk_nearly_full",
                 "1 while this leader keeps the rest of its disk's space for deletes",
+            ),
+            feed_bytes: gauge(
+                "liana_feed_table_bytes",
+                "The part of liana_store_bytes that holds change feeds",
             ),
             compaction_backlog: gauge(
                 "liana_store_compaction_backlog_bytes",

@@ -24,6 +24,8 @@ pub struct RequestMetrics {
     shed: IntCounterVec,
     writes_answered: IntCounter,
     errors: IntCounterVec,
+    feed_reads: IntCounterVec,
+    feed_entries: IntCounter,
     changes: IntCounter,
     watermarks: IntCounter,
     audits: IntCounter,
@@ -52,6 +54,8 @@ impl RequestMetrics {
         );
         let late_reads = register(registry, IntCounterVec::new(late_reads, &["stage"]));
         let shed = Opts::new("liana_shed_total", "Items and writes that were refused in order to shed load");
+        let feed_reads =
+            Opts::new("liana_feed_reads_total", "Reads of the change feed, by their error code, or ok");
         let requests = RequestMetrics {
             reads: histogram("liana_read_duration_seconds", "How long each item read spent in the follower"),
             writes: histogram("liana_write_duration_seconds", "How long each write took to answer"),
@@ -64,6 +68,11 @@ impl RequestMetrics {
             shed: register(registry, IntCounterVec::new(shed, &["reason"])),
             writes_answered: counter("liana_writes_total", "Writes answered, including those that failed"),
             errors: register(registry, IntCounterVec::new(errors, &["operation", "code"])),
+            feed_reads: register(registry, IntCounterVec::new(feed_reads, &["result"])),
+            feed_entries: counter(
+                "liana_feed_entries_total",
+                "Entries of the change feed that consumers were sent",
+            ),
             changes: counter(
                 "liana_changes_total",
                 "Changes to items that this follower received from leaders",
@@ -95,6 +104,9 @@ impl RequestMetrics {
         // Reading the error counters creates their series at zero. Prometheus sees no increase in a series that
         // starts at one.
         requests.failures();
+        for result in ["ok", Code::Trimmed.as_str(), Code::Unavailable.as_str(), Code::Overloaded.as_str()] {
+            requests.feed_reads.with_label_values(&[result]);
+        }
         requests
     }
 
@@ -109,6 +121,10 @@ impl RequestMetrics {
                 self.errors.with_label_values(&[operation, code]).inc_by(count);
             }
         }
+        for (&result, &count) in &activity.feed_reads {
+            self.feed_reads.with_label_values(&[result]).inc_by(count);
+        }
+        self.feed_entries.inc_by(activity.feed_entries);
         self.changes.inc_by(activity.changes);
         self.watermarks.inc_by(activity.watermarks);
         self.audits.inc_by(activity.audits);

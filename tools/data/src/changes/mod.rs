@@ -62,6 +62,16 @@ enum Start {
     Snapshot,
 }
 
+/// The reader of standard output has closed it, as in `liana changes | head`.
+#[derive(Debug)]
+pub struct OutputClosed;
+
+impl std::fmt::Display for OutputClosed {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        formatter.write_str("standard output has been closed")
+    }
+}
+
 /// Standard output, with the checkpoint that says how much has been written to it.
 struct Output {
     out: File,
@@ -168,7 +178,10 @@ impl Output {
             lines.push(b'\n');
             self.has_unsaved_lines = true;
         }
-        self.out.write_all(&lines).context("cannot write the changes")
+        match self.out.write_all(&lines) {
+            Err(error) if error.kind() == std::io::ErrorKind::BrokenPipe => bail!(OutputClosed),
+            result => result.context("cannot write the changes"),
+        }
     }
 
     fn save(&mut self) -> Result<()> {

@@ -67,6 +67,7 @@ impl Instance {
         let total =
             |property| Space::ALL.map(|space| self.property(space, property)).iter().sum::<u64>() as i64;
         metrics.table_bytes.set(total(LIVE_SST_FILES_SIZE));
+        metrics.feed_bytes.set(self.property(Space::Feed, LIVE_SST_FILES_SIZE) as i64);
         metrics.compaction_backlog.set(total(ESTIMATE_PENDING_COMPACTION_BYTES));
     }
 

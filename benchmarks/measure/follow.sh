@@ -5,6 +5,7 @@
 #   RATE        rows a second                   10000
 #   LENGTH      seconds of writes               60
 #   USERS       rows to copy                    500000
+#   BACKLOG     rows that are then written while the command is stopped, to show its highest rate    400000
 #   DEV_FLAGS   more flags for `liana dev`
 packages=postgres
 . "$(dirname "$0")/../lib/compare.sh"
@@ -59,13 +60,21 @@ start_server dev --dir "$scratch/dev" --port "$port" ${DEV_FLAGS:-}
 "${follow[@]}" >"$scratch/follow.log" 2>&1 &
 follow_pid=$!
 # A process that a script starts in the background ignores SIGINT, so stop_other_servers could not stop it.
-trap 'trap "" INT TERM; kill "$follow_pid" 2>/dev/null || true; stop_other_servers; stop_server; rm -rf "$scratch"' EXIT
+trap 'trap "" INT TERM; { kill "$follow_pid"; kill -CONT "$follow_pid"; } 2>/dev/null || true; stop_other_servers; stop_server; rm -rf "$scratch"' EXIT
 await_line 'Creating the replication slot' "$scratch/follow.log"
 "${follow[@]}" --wait >/dev/null
 
 pgbench --no-vacuum --client 8 --jobs 2 --time "${LENGTH:-60}" --rate $((${RATE:-10000} / 10)) --max-tries 3 \
     --file "$scratch/transaction.sql" "$url" | awk '$1 == "tps" { printf "PostgreSQL wrote %.0f rows a second\n", 10 * $3 }'
 "${follow[@]}" --wait
+
+backlog=${BACKLOG:-400000}
+kill -STOP "$follow_pid"
+pgbench --no-vacuum --client 8 --jobs 2 --transactions $((backlog / 80)) --max-tries 3 --file "$scratch/transaction.sql" "$url" >/dev/null
+began=$(date +%s%3N)
+kill -CONT "$follow_pid"
+"${follow[@]}" --wait >/dev/null
+echo "A backlog of $backlog rows took $(($(date +%s%3N) - began)) ms"
 cat "$scratch/follow.log"
 echo "liana follow used $(ps -o time= -p "$follow_pid") of CPU, and $(awk '$1 == "VmHWM:" { print int($2 / 1024) }' "/proc/$follow_pid/status") MiB"
 "${follow[@]}" --compare

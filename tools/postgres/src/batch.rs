@@ -5,9 +5,11 @@ use std::collections::{HashMap, HashSet, VecDeque};
 use crate::changes::{Change, StreamPosition};
 use crate::projection::{Field, Key, PartialValue};
 
-/// Only one batch is written at a time, and that takes a second or two when the regions are far apart. So this limit
-/// also bounds the rows per second.
-const MAX_ITEMS: usize = 50_000;
+/// Only one batch is written at a time. When the regions are far apart, the cluster then has little to do for over a
+/// second between two batches. So while the stream has a backlog, each batch may be twice as large as the last, within
+/// these limits.
+const FIRST_MAX_ITEMS: usize = 50_000;
+const MAX_ITEMS: usize = 200_000;
 const MAX_BYTES: usize = 32 << 20;
 /// PostgreSQL leaves a large (TOASTed) column out of an update that did not change it. Its value is then read from an
 /// item in Liana, the *source*, and may be as large as 1 MiB.
@@ -29,6 +31,7 @@ pub struct Batch {
     /// The number of changes that were merged into the batch.
     pub changes: u64,
     bytes: usize,
+    items_of_last_batch: usize,
 }
 
 /// Cuts the stream into batches.
@@ -83,7 +86,8 @@ impl Batcher {
             self.batch.end = end;
             self.repeat_until = None;
         }
-        let next = Batch { end: self.batch.end, ..Batch::default() };
+        let next =
+            Batch { end: self.batch.end, items_of_last_batch: self.batch.writes.len(), ..Batch::default() };
         let batch = std::mem::replace(&mut self.batch, next);
         for (position, change) in std::mem::take(&mut self.waiting) {
             self.push(position, change);
@@ -98,7 +102,8 @@ impl Batch {
             Change::Progress => true,
             Change::Truncate(_) => self.changes == 0,
             Change::Put(key, _) | Change::Delete(key) => {
-                let has_room = self.writes.len() < MAX_ITEMS
+                let has_room = self.writes.len()
+                    < (2 * self.items_of_last_batch).clamp(FIRST_MAX_ITEMS, MAX_ITEMS)
                     && self.bytes < MAX_BYTES
                     && self.sources.len() < MAX_SOURCES;
                 has_room && self.truncated.is_empty() && !self.moved_sources.contains(key)
@@ -223,8 +228,16 @@ mod tests {
     #[test]
     fn a_large_transaction_is_split() {
         let mut batcher = Batcher::new(at(0), at(0));
-        push_all(&mut batcher, (0..=MAX_ITEMS as u64).map(|id| Change::Delete(key(id))));
+        push_all(&mut batcher, (0..=FIRST_MAX_ITEMS as u64).map(|id| Change::Delete(key(id))));
         assert!(batcher.is_full());
-        assert_eq!(batcher.take().unwrap().end, at(MAX_ITEMS as u64));
+        assert_eq!(batcher.take().unwrap().end, at(FIRST_MAX_ITEMS as u64));
+    }
+
+    #[test]
+    fn batches_grow_up_to_a_limit_while_there_is_a_backlog() {
+        let mut batcher = Batcher::new(at(0), at(0));
+        push_all(&mut batcher, (0..600_000).map(|id| Change::Delete(key(id))));
+        let sizes = [(); 5].map(|()| batcher.take().unwrap().writes.len());
+        assert_eq!(sizes, [50_000, 100_000, 200_000, 200_000, 50_000]);
     }
 }

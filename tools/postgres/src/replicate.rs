@@ -128,7 +128,12 @@ impl<'r> Replicator<'r> {
         let sources: Vec<Key> = batch.sources.iter().copied().collect();
         let values = self.target.read(&sources, Freshness::Latest).await?;
         let stored: HashMap<_, _> = sources.into_iter().zip(values).collect();
-        for (&key, value) in &batch.writes {
+        // A link with an inverse takes two commits, so those go first, and the batch ends with the quicker writes.
+        let (slow, quick): (Vec<_>, Vec<_>) = batch
+            .writes
+            .iter()
+            .partition(|(key, _)| schema.projections[key.projection].rule.inverse.is_some());
+        for (&key, value) in slow.into_iter().chain(quick) {
             let projection = &schema.projections[key.projection];
             let value = value.as_ref().map(|value| projection.complete(value, &stored)).transpose();
             writer.send(key, value.with_context(|| schema.describe(key))?).await?;

@@ -54,6 +54,53 @@ Blocks with the same coordinator do take the same path, so they now go together,
 turns, and an answer is still due in 5 seconds. So a long enough line of them ends in `UNAVAILABLE`. The simulator accepts that refusal only after 2.8 s, and only for a write that had an unanswered block or write
 to wait for.
 
+## Blocks that move much data
+
+A block's limits count what the client sends. A `LINK.RETYPE` is a few bytes, but moves up to 64 KiB, so a legal block of 64 KB can move 64 MB. Every queue that was bounded by the size of
+commands, or by a count of rows, was then a thousand times too long. We ran three regions with `--leader-memory 64MiB --threads 2` on four cores, and pipelined blocks that each retype 1,000 links of 64 KiB.
+These are the peaks of the largest leader in MiB, from about 65 before the blocks.
+
+| Blocks | Before | With bounded queues | And with a limit on uncommitted retypes |
+|---|---|---|---|
+| 1, on all shards | 303 | 242 | Not run |
+| 1, on one shard | Not run | 531 | Not run |
+| 16, on all shards | 791 | 408 | 353 |
+| 16, with inverses | 943 | 567 | 442 |
+| 16, on one shard | 1,884 | 843 | 704 |
+| 64, on one shard | Not run | Not run | 723 |
+| 16,000 retypes in no block | 611 | 382 | 401 |
+
+The bounds are these. A log entry and a delivery end at 64 retypes, a flush at 4 MiB, the write queue at 16 MiB, and an outbox's window at 2 MiB. A reply that waits for a large inverse write
+keeps no copy of it. With those alone, most of the blocks were committed, waited too long to be applied, and ended in `UNKNOWN`. So a shard also refuses writes while it has 2,000 uncommitted retypes, which turns
+most of them into refusals. That limit is for each shard, so retypes that are spread over many shards can still time out.
+
+| Option that we did not build | Why not |
+|---|---|
+| Refuse a block that would move over 4 MiB | A participant cannot refuse, and the contract allows such a block. |
+| Count each retype as 64 KiB in every budget | Ordinary retypes have little data, and a leader would admit only 256 of them at a time. |
+| Apply a part in several steps | A block on one shard must take effect in one step. |
+
+So one block on one shard still costs about seven times the data that it moves: the links that were read, and then their rows and their feed entries in our batch, in RocksDB's batch and in its write buffers.
+
+## Backups
+
+A backup opened each shard's read view when that shard's turn came. A test with nine writers in three regions restored a post with 5 of its 20 links at the first try. A restored
+cluster also had the links that an unfinished purge had not reached, and no purge to delete them.
+
+| Option | Result |
+|---|---|
+| Open all views at once | Not enough, since a part is in an outbox for a round trip and a commit. |
+| A Chandy-Lamport snapshot, with a marker on every delivery and confirmation | Not built. Nothing would wait, but a restore would have to replay the parts that were in flight, and a view would have to open in the middle of a log entry. |
+| Complete the blocks from the change feed | Not built. The feed may be off, and does not say which changes form a block. |
+| Pause blocks and purges, drain the outboxes, and open the views | **Kept** ([cut.rs](../tools/data/src/backup/cut.rs)). Single writes, and blocks within a shard, go on. |
+
+The pause ends by itself, but the backup's correctness does not rest on that timer: each shard counts those writes, and the backup starts again if a count has changed. The backup saves
+the side of a link that orders it, so it need not wait for a part's inverse writes. It does not record a purge, since repeating one after the restore would also delete the links that were added since. It leaves
+out the links that the purge has yet to delete.
+
+There are two prices. All views stay open until the backup ends, so overwritten rows stay on disk for that long. And if every replica of a shard loses its view, the whole backup starts again, where
+only that shard did.
+
 ## How it is checked
 
 The simulator's model puts a block's parts in its own outbox, and a run ends only when that outbox is empty and every replica agrees with the model. Six planted defects show that this can fail, among them `half-a-block`.

@@ -54,6 +54,20 @@ The checkpoint is an object in Liana, and not the slot's position. PostgreSQL ma
 - **`--compare` waited out the lag three times for every 1,000 suspects.** On two busy cores the lag was 15 s, and the fault test's comparison missed its minute. It now waits once for all
   suspects, and again only for those that still look wrong. The test is unchanged.
 
+## Why five regions did not always keep up
+
+It was partly the design. Between two batches, the cluster idles for the slowest write and for the checkpoint, which is about 1.4 s across the world. With batches of 50,000 items, 12,000 items a second then need a
+cluster that can save 18,000. To see that without running out of CPU, we used three far regions (`DEV_FLAGS="--regions virginia,singapore,sao-paulo --followers 1 --threads 1"`), and timed a backlog of 400,000 rows.
+The lag report showed exactly two batches every five seconds, however busy the machine was.
+
+| Version | The backlog took, s | Rows a second | Memory, MiB |
+|---|---|---|---|
+| Batches of 50,000 | 25.4, 24.1 and 21.2 | 16,000 to 19,000 | 194 |
+| Batches that double up to 200,000, with the links that have inverses first | 14.8 and 14.6 | 27,000 | 259 |
+
+The machine was busier in the first two runs, and the third was next to the last run of the new version. To overlap two batches would remove the pause altogether. But after a crash, repeating the first would
+take an item back to an older value once its `ONCE` key has expired, so we kept one batch at a time.
+
 ## Do the tests catch defects?
 
 We planted four defects by hand, since the simulator does not run this client. All the tests are in [faults.rs](../cli/tests/processes/follow/faults.rs).

@@ -163,6 +163,9 @@ async fn the_rust_client_logs_in_over_tls_and_tells_each_refusal_apart() {
         "OUTBOX.DRAIN 0 1",
         "SHARD.PAUSE 0 0",
         "SHARD.REPLICAS 0",
+        "SLOWLOG GET",
+        "SLOWLOG RESET",
+        "CLIENT LIST",
     ] {
         assert_eq!(cluster.client(&cluster.passwords[1]).error_code(command), "NOPERM");
     }

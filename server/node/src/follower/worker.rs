@@ -301,10 +301,13 @@ impl<'a> Worker<'a> {
             }
         });
         let ended = clock::now();
-        self.thread_state.note_iteration(ended.since(self.thread_state.now.steady), &self.node.shared);
+        let length = ended.since(self.thread_state.now.steady);
+        self.thread_state.note_iteration(length, &self.node.shared);
         let stall = std::mem::take(&mut self.thread_state.stall);
         if hit_counts.hits > 0 {
-            let took_us = ended.wall_us.saturating_sub(self.thread_state.now.wall_us);
+            // Only the wall clock has microseconds, and its jumps must not make reads look late.
+            let took_us =
+                ended.wall_us.saturating_sub(self.thread_state.now.wall_us).min((length + 1) * 1000);
             self.time_hits(hit_counts.hits, took_us + stall * 1000);
         }
     }

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::command::Refusal;
+use liana_model::command::{AdminCommand, Refusal};
 use liana_model::purge::PurgeTarget;
 
+use super::writes::receipt;
 use super::*;
 use crate::engine::{Engine, ReadableRows};
 use crate::read::Reader;
@@ -96,4 +97,29 @@ fn a_shard_with_too_many_unfinished_purges_refuses_more() {
     assert!(matches!(shard.purge(id), CommandResult::Final(Outcome::Refused(Refusal::Overloaded))));
     shard.step_purge(10);
     assert!(matches!(shard.purge(id), CommandResult::Final(Outcome::Done(_))));
+}
+
+#[test]
+fn a_pause_holds_purges_back_until_it_runs_out_and_the_count_then_shows_that_they_went_on() {
+    let mut shard = Shard::new(0);
+    let id = shard.some_id();
+    let count = |shard: &mut Shard, duration| {
+        let operation = Operation::AdminCommand { shard: 0, admin_command: AdminCommand::Pause(duration) };
+        receipt(shard.apply(Command::Write(Write { operation, once: None, expires: Millis::MAX }))).result
+    };
+    shard.add_link(id, LIKES, 1, 1);
+    shard.purge(id);
+    let before = count(&mut shard, 1000);
+
+    shard.restart();
+    shard.step_purge(10);
+    assert!(matches!(shard.purge(id), CommandResult::Final(Outcome::Refused(Refusal::Overloaded))));
+    assert_eq!(receipt(shard.add_link(id, LIKES, 2, 2)).result, 1, "other writes go on");
+    assert_eq!(shard.link_versions(Key::list(id, LIKES.id)).len(), 2);
+    assert_eq!(count(&mut shard, 1000), before);
+
+    shard.apply_entry(EntryPayload { elapsed: 1000, ..EntryPayload::default() });
+    shard.step_purge(10);
+    assert_eq!(shard.link_versions(Key::list(id, LIKES.id)).len(), 1);
+    assert_ne!(count(&mut shard, 0), before);
 }

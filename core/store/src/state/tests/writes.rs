@@ -17,7 +17,7 @@ impl Shard {
     }
 }
 
-fn receipt(result: CommandResult) -> Receipt {
+pub(super) fn receipt(result: CommandResult) -> Receipt {
     match result {
         CommandResult::Final(Outcome::Done(receipt)) => receipt,
         other => panic!("the write did not succeed: {other:?}"),

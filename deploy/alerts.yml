@@ -132,6 +132,13 @@ groups:
           summary: "Only {{ $value | humanizePercentage }} of the disk of {{ $labels.instance }} is free."
           action: A rebuild or a compaction may no longer fit. Grow the disk, add a leader, or shorten the change feed.
 
+      - alert: LianaFeedConsumerBehind
+        expr: increase(liana_feed_reads_total{result="TRIMMED"}[15m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A consumer of {{ $labels.instance }} asked for changes that the feed no longer has."
+          action: Start that consumer again from a snapshot. Raise --feed-age and --feed-size if it recurs.
+
       - alert: LianaCacheMismatch
         expr: increase(liana_audit_mismatches_total[1h]) > 0
         labels: {severity: page}

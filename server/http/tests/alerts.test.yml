@@ -76,6 +76,16 @@ tests:
           - {labels: '{alertname="LianaDiskSlow", instance="slow"}', value: 1}
           - {labels: '{alertname="LianaDiskFilling", instance="filling"}', value: 1}
 
+  - name: only a read of the feed that was trimmed makes a ticket
+    interval: 1m
+    input_series:
+      - {series: 'liana_feed_reads_total{result="ok"}', values: 0+100x10}
+      - {series: 'liana_feed_reads_total{result="TRIMMED"}', values: 0x4 1x5}
+    promql_expr_test:
+      - expr: 'count by (alertname, result) (ALERTS{alertstate="firing"})'
+        eval_time: 9m
+        exp_samples: [{labels: '{alertname="LianaFeedConsumerBehind", result="TRIMMED"}', value: 1}]
+
   - name: everything is wrong, and stays so
     interval: 15s
     input_series:

@@ -52,7 +52,8 @@ To see the steady state with trimming, we shrank the feed's buffers and tables, 
 | Leveled, with tables cut at each shard's boundary | 4.5 | No gain. |
 | Universal | 2.6 | By its design it may hold three times the retention, and a fourth copy while it merges all of it in one job. The retention is meant to bound the disk. |
 
-[The benchmarks](../docs/benchmarks.md#what-the-change-feed-costs) have the cost to renders.
+[The benchmarks](../docs/benchmarks.md#what-the-change-feed-costs) have the cost to renders. On a busy machine we could not reproduce the 4% with either layout, so we cannot claim to have removed it.
+What the new layout shows is fewer bytes written, no write stalls where the old one had seven, and tables of the graph that are half the size.
 
 ## Waiting for a change
 

@@ -27,12 +27,13 @@ We filled small file systems with pipelined writes of random bytes, took a backu
 | Three leaders, 64 MiB tmpfs each, objects of 4 kB | Leaders ran out of space and restarted, and the backup failed. | Writes resumed after 10 s. One leader ran out of space once, and came back by itself. |
 | A standalone server, 128 MiB ext4, filled by `cat /dev/zero` | The backup and the deletes worked, but writes did not resume in 60 s. | Writes resumed after 10 s, once the reserve was released later. |
 
-The ten seconds are the backup's read views, which keep deleted rows alive. They used to stay open for a minute.
+Those ten seconds were the backup's read views, which keep deleted rows alive, and otherwise stay open for a minute.
 
 - **Small write buffers were not enough.** RocksDB still let dozens of tables collect at level 0, and then needed room for all of them at once. A disk under 8 GiB now compacts at two tables.
 - **A bulk load crossed the whole headroom between two checks**, which were 100 ms apart. The interval now shrinks with the free space, down to 10 ms.
 - **The reserve went to the wrong program.** We released it as soon as space was short, while `cat` was still running, and `cat` took it. It is now released after two seconds.
+- **Ten seconds were too few.** A backup renewed its views every 15 s, so the first backup that took longer than that failed: 3 GiB of objects on a tmpfs of 8 GiB. It now renews them every 4 s, and a nearly full leader keeps them for 16 s.
 
 ## What is left
 
-Disks of 8 GiB and more keep RocksDB's usual settings, and we did not fill one. Their headroom is an estimate of the largest compaction. A compaction that does not fit fails and is tried again.
+Disks of 8 GiB and more keep RocksDB's usual settings, and we filled only that one. Their headroom is an estimate of the largest compaction. A compaction that does not fit fails and is tried again.

@@ -22,7 +22,7 @@ pub const SLOW_QUERY_EXPIRY: Millis = 4600;
 /// A read view that nobody has scanned for this long is closed, so that the engine can drop old rows.
 pub const READ_VIEW_EXPIRY: Millis = 60_000;
 /// Deletes free no space while a backup's read view is open, so on a nearly full disk it is closed sooner.
-pub const READ_VIEW_EXPIRY_ON_FULL_DISK: Millis = 10_000;
+pub const READ_VIEW_EXPIRY_ON_FULL_DISK: Millis = 4 * liana_model::scan::KEEP_OPEN_INTERVAL;
 
 // Hot items.
 

@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 use crate::list::LinkPosition;
 use crate::{Key, ShardId};
 
+/// A tool that will need a read view later must scan it this often. A leader whose disk is nearly full keeps an unused view
+/// for only a few times as long.
+pub const KEEP_OPEN_INTERVAL: crate::Millis = 4000;
+
 /// The index of the log entry that opened a read view.
 pub type ReadViewId = u64;
 

@@ -20,8 +20,7 @@ use crate::cluster::{Cluster, ReadView, ScannedList, Shard};
 
 /// How long each attempt may pause a shard. An attempt fails if a pause has run out, and a write has then been made.
 const PAUSES: [Duration; 3] = [Duration::from_secs(4), Duration::from_secs(10), Duration::from_secs(30)];
-/// A replica closes a view that has been unused for a minute.
-const KEEP_OPEN_EVERY: Duration = Duration::from_secs(15);
+const KEEP_OPEN_EVERY: Duration = Duration::from_millis(liana_model::scan::KEEP_OPEN_INTERVAL);
 const CONCURRENT_KEEP_OPENS: usize = 32;
 /// The cursor of an empty last page.
 const END_OF_SHARD: &str = "18446744073709551615:65535:0:0";

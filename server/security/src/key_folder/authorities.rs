@@ -95,7 +95,7 @@ impl KeyFolder {
 impl Authority {
     /// Each authority has a name of its own, by which TLS libraries find a certificate's issuer in `ca.pem`.
     fn generate(signs: bool) -> Result<Authority> {
-        let name = format!("Liana CA {:08x}", rand::random::<u32>());
+        let name = format!("Liana cluster authority {:08x}", rand::random::<u32>());
         let mut certificate = CertificateParams::default();
         certificate.distinguished_name.push(DnType::CommonName, &name);
         certificate.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));

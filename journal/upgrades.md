@@ -48,6 +48,9 @@ a new epoch. A leader with 100 peers could so have spent a quarter of a second o
 A node now asks two peers at a time. With 50 nodes and 1,200 shards on one busy machine (`liana dev --format 8 --leaders 4 --followers 6 --shards 1200`), under load, the config
 reached all nodes in 0.6 s, and all 6,005 replicas had reported the format after 1.5 s.
 
+A leader that heard of a new epoch from a follower also dialled every other leader at once, since it may not take a follower's config. With 200 leaders, one finalisation
+could have opened 20,000 connections that nothing closes. It now dials one leader for each heartbeat of one such follower.
+
 ## Freezing
 
 Hand-written samples of each message would miss the variant that somebody adds later. `serde-reflection` derives the shape of every stored and sent type instead, and the test
@@ -65,7 +68,7 @@ The old build is this source with format 9 compiled out. An earlier commit would
 | Run, at 3,000 renders a second on a busy machine | Renders on time | Wrong answers | `liana verify` |
 |---|---|---|---|
 | 1, for 200 s | 99.98%, and none failed | 0 | 26 kept, 0 violated |
-| 2, for 120 s | 100%, and none failed | 0 | 26 kept, 0 violated |
+| 2 and 3, for 120 s each | 100%, and none failed | 0 | 26 kept, 0 violated |
 
 In the second run we sorted the errors that `liana verify` recorded. Apart from its deliberate conflicts, all were broken connections, which a follower's restart causes. None was
 `UNAVAILABLE` or `OVERLOADED`. The benchmark does not retry a write, so 52 of its 7,253 failed for the same reason.

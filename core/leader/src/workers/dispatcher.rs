@@ -23,8 +23,10 @@ pub struct Dispatcher {
     pub users: Option<Arc<Users>>,
     me: NodeId,
     assignment: WorkerAssignment,
-    /// The latest epoch of the cluster config that any follower has claimed to have.
-    followers_epoch: u64,
+    /// The connected followers that claim to have a later cluster config, each with its epoch.
+    followers_ahead: BTreeMap<NodeId, u64>,
+    /// The last node that was tried in the search for that config.
+    last_sought: NodeId,
 }
 
 impl Dispatcher {
@@ -41,7 +43,8 @@ impl Dispatcher {
             users: None,
             me,
             assignment,
-            followers_epoch: 0,
+            followers_ahead: BTreeMap::new(),
+            last_sought: me,
         }
     }
 
@@ -66,8 +69,12 @@ impl Dispatcher {
         }
         match message {
             Message::Epoch(epoch) if epoch > self.mux.topology().epoch() => {
-                self.followers_epoch = self.followers_epoch.max(epoch);
-                self.seek_later_config();
+                self.followers_ahead.insert(follower, epoch);
+                self.seek_later_config(follower);
+            }
+            Message::Ping | Message::HeartbeatRequest { .. } => {
+                self.seek_later_config(follower);
+                self.route(follower, message);
             }
             // A follower could have made the config up. It has also sent its epoch.
             Message::ClusterConfig(_) => {}
@@ -91,16 +98,25 @@ impl Dispatcher {
             .send(follower, &Message::Outcome { shard, origin: follower, request, outcome });
     }
 
-    /// Dials the other leaders while a follower claims a later config than this node has. Any of them that has such a
-    /// config will send it. Leaders that share no shard might otherwise never talk to each other.
-    fn seek_later_config(&mut self) {
-        if self.followers_epoch <= self.mux.topology().epoch() {
+    /// Dials one more leader while a follower claims a later config than this node has. A leader that has such a config
+    /// will send it, and leaders that share no shard might otherwise never talk to each other.
+    ///
+    /// Most leaders hear of a new config from a follower first, and get it from a peer a moment later. If they dialled
+    /// everyone, each change would connect all leaders to all. So the regular messages of one such follower set the pace.
+    fn seek_later_config(&mut self, follower: NodeId) {
+        let epoch = self.mux.topology().epoch();
+        self.followers_ahead.retain(|_, claimed| *claimed > epoch);
+        if self.followers_ahead.keys().next() != Some(&follower) {
             return;
         }
         let topology = self.mux.topology().clone();
-        for (id, node) in (0..).zip(topology.nodes()) {
-            if node.role == Role::Leader && id != self.me && !topology.is_removed(id) {
-                self.mux.connections().want(id);
+        let nodes = topology.nodes().len() as NodeId;
+        for _ in 0..nodes {
+            self.last_sought = (self.last_sought + 1) % nodes;
+            let node = self.last_sought;
+            let is_other_leader = topology.node(node).role == Role::Leader && node != self.me;
+            if is_other_leader && !topology.is_removed(node) && !self.mux.connections().want(node) {
+                return;
             }
         }
     }
@@ -108,8 +124,6 @@ impl Dispatcher {
     fn route(&mut self, peer: NodeId, message: Message) {
         match message {
             Message::HeartbeatRequest { stamp, shards } => {
-                // These requests come regularly, so a dial that has failed is repeated.
-                self.seek_later_config();
                 self.divide_heartbeat_request(peer, stamp, &shards)
             }
             Message::SharedHeartbeat(heartbeat) => self.divide_shared_heartbeat(peer, heartbeat),
@@ -142,6 +156,7 @@ impl Dispatcher {
     /// the followers of that region which of them it is connected to.
     fn connection_changed(&mut self, peer: NodeId, up: bool) {
         self.mux.connection_changed(peer, up);
+        self.followers_ahead.remove(&peer);
         let topology = self.mux.topology().clone();
         let connections = self.mux.connections();
         if topology.node(peer).role == Role::Follower {
@@ -236,6 +251,22 @@ mod tests {
     fn output(connections: &mut Connections, message: &Message) -> Output {
         connections.send(FOLLOWER, message);
         Output { outgoing: connections.take_outgoing(), ..Output::default() }
+    }
+
+    #[test]
+    fn a_leader_dials_one_other_at_a_time_however_many_followers_claim_a_later_config() {
+        let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 9, 3, Survive::Nothing)).unwrap());
+        let mut dispatcher =
+            Dispatcher::new(0, topology, WorkerAssignment::from_table(&[0, 0]), Arc::default());
+        let mut all_followers_send = |message: Message| {
+            for follower in 9..12 {
+                dispatcher.handle(follower, ConnectionEvent::Message(message.clone())).unwrap();
+            }
+            dispatcher.mux.connections().take_wanted()
+        };
+        assert_eq!(all_followers_send(Message::Ping), [].into());
+        assert_eq!(all_followers_send(Message::Epoch(1)), [1].into());
+        assert_eq!(all_followers_send(Message::Ping), [2].into());
     }
 
     #[test]

@@ -6,7 +6,8 @@
 #   RESULTS   a folder for this machine's logs and reports
 #
 # Each line of machines.txt is `HOST REGION ROLE CORES`. A `server` runs one node on each of its cores, a `generator`
-# offers load, and the one `observer` reads the servers' metrics. A script does nothing on a machine of another role.
+# offers renders, a `celebrity` machine reads one post, and the one `observer` reads the servers' metrics and runs
+# `liana verify`. Run each script on every machine, and it does what belongs to that machine's role.
 set -euo pipefail
 here=$(dirname "${BASH_SOURCE[0]}")
 machines=$PLAN/machines.txt
@@ -26,6 +27,10 @@ follower_memory=10MiB
 nodes_with_ports() {
     awk -F'"' '/^name/ { name = $2 } /^http/ { sub(":", " ", $2); print name, $2 }' "$cluster"
 }
+
+own_nodes() { nodes_with_ports | awk -v host="$HOST" '$2 == host { print $1 }'; }
+
+sleep_until() { sleep "$(awk -v time="$1" -v now="$EPOCHREALTIME" 'BEGIN { print (time > now ? time - now : 0) }')"; }
 
 # part_among PATTERN prints this machine's place among the machines whose lines match, as I/N.
 part_among() {

@@ -10,15 +10,15 @@ shift 5
 
 # A trial's late answers must have arrived before the next trial begins.
 pause=3
-# Half of a generator's cores are left to the kernel, so that handling packets does not delay a render's start.
-threads=$(((cores + 1) / 2))
+# Most of a generator's cores are left to handle its packets, which would otherwise delay the renders.
+threads=$(((cores + 3) / 4))
 step=0
 for rate in $rates; do
     trial=$RESULTS/$name-$((++step))-$rate
     case $role in
     generator) flags=(--rate $((rate * nodes_in_region)) --part "$(part_among " $region generator ")" --threads "$threads" --no-metrics) ;;
     observer) flags=(--rate 1) ;;
-    server) flags=() ;;
+    *) flags=() ;;
     esac
     "$here/record_stalls.py" $((start + warm_up)) "$seconds" >"$trial.stalls" &
     if ((${#flags[@]})); then
@@ -26,6 +26,6 @@ for rate in $rates; do
             --json "$trial.json" "$@" >"$trial.txt" 2>&1 &
     fi
     start=$((start + warm_up + seconds + pause))
-    sleep $((start - EPOCHSECONDS > 2 ? start - EPOCHSECONDS - 2 : 0))
+    sleep_until $((start - 2))
 done
 wait

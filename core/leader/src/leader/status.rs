@@ -56,12 +56,17 @@ impl Leader {
 
     /// A number that changes whenever a compaction may have become able to free more space: when the graph has changed,
     /// a feed has been trimmed, or a read view has been closed.
-    pub fn garbage_marker(&self) -> u64 {
+    ///
+    /// It is `None` while a read view is open. A compaction must keep all that the view can see, so it would need room for
+    /// a copy of the deleted rows, and would free nothing.
+    pub fn garbage_marker(&self) -> Option<u64> {
+        if self.scans.read_views() > 0 {
+            return None;
+        }
         let feeds = self.store().replicas().map(|replica| replica.feed_info());
-        let views = self.scans.read_views() as u64;
-        feeds.fold(views << 48, |sum, feed| {
+        Some(feeds.fold(0u64, |sum, feed| {
             sum.wrapping_add(feed.entries_added).wrapping_add(feed.trimmed_through.version)
-        })
+        }))
     }
 
     /// The condition of each of the worker's replicas, for `liana status` and the console.

@@ -141,7 +141,10 @@ fn run_maintenance(node: &LeaderNode, tasks: Receiver<MaintenanceTask>) -> Resul
 fn garbage_marker_if_nearly_full(node: &LeaderNode) -> Option<u64> {
     node.leaders.iter().try_fold(0u64, |sum, leader| {
         let leader = leader.lock();
-        leader.store().disk_is_nearly_full().then(|| sum.wrapping_add(leader.garbage_marker()))
+        leader
+            .garbage_marker()
+            .filter(|_| leader.store().disk_is_nearly_full())
+            .map(|it| sum.wrapping_add(it))
     })
 }
 

@@ -42,4 +42,5 @@ Disks of 8 GiB and more keep RocksDB's usual settings, and we filled only that o
 
 `deletes_make_room_on_a_disk_that_another_program_has_filled` failed 8 of 35 runs on a busy machine: writes never resumed. In the failed runs that we looked into, the graph's tables still held the deleted rows. In some, a
 compaction had run out of space, and RocksDB then refused every flush. Repeating the failed pass did not help. The test's backup leaves read views open, and a pass must then copy the deleted rows instead of dropping them, so a
-nearly full leader now waits for its views to close. After that change, 2 of 36 runs failed. We have not found the remaining cause.
+nearly full leader now waits for its views to close. After that change, 2 of 36 runs failed. In one, a compaction ran out of space all the same, and the store needs a way to clear that error. In the other, a
+compaction made room before the test had seen a refusal, which is a race in the test.

@@ -73,7 +73,38 @@ seems, since the simulator follows the runbook: it gives out new cluster files, 
 
 ## What growth costs the renders
 
-`make measure-growth` measures it.
+We ran `USERS=10000 make measure-growth` with `START=dev` for 40 s a step, and from a standalone server with `SPAN=20`. The graph has 92 MiB, each cache holds a quarter of it, each node has one thread, and each region with
+clients is offered 2,000 renders/s. `liana verify` ran throughout, and found no violation. No render or write failed, and the first write's token still worked at the end.
+**The machine's 32 cores were shared with other work**, and the table gives its load average. Each figure is the worst region's, from one run.
+
+| Step | With delays between regions | Load | From a standalone server, with no delays | Load |
+|---|---|---|---|---|
+| Nothing changes, in one region and in five | 100%, 100% | 25 to 50 | 100%, 99.995% | 75 to 115 |
+| The second region is added | 100% | 25 to 50 | 100% | 115 |
+| The third | 100% | 25 to 50 | 100% | 115 |
+| `survive region` | 100% | 25 to 50 | **99.658%** | 110 |
+| The fourth region | 100% | 25 to 50 | 99.953% | 110 |
+| The fifth | 100% | 25 to 50 | 99.995% | 100 |
+| `copies 2` | **99.708%** | 30 to 45 | **99.786%** | 65 |
+| `copies 1` | 99.965% | 60 to 85 | 100% | 55 |
+| The first region is retired | **99.809%** | 100 to 115 | 100% | 45 |
+
+Four figures miss 99.9%. In two earlier runs, at loads of up to 140, even steps in which nothing changed had only 78% to 99.6%, so at first we blamed the machine for all four. Three further trials
+of a retirement or of `survive region` alone each had 100%.
+
+**For the second copy that guess was wrong.** Its late renders came in the very seconds of the copying, every time. Each region's only serving leader then sends its whole store to a neighbour, at up to 200 MiB/s and on
+the thread that answers misses. With that step alone, in five regions:
+
+| `--snapshot-rate` | Load | Renders on time, in each 22 s trial | The step took |
+|---|---|---|---|
+| 200 MiB/s, the default | 40 to 60 | 99.962%, 99.145% | 6 to 7 s |
+| 200 MiB/s | 80 to 120 | 97.8%, 99.0%, 98.6%, 96.1%, 95.1% | 7 to 9 s |
+| 10 MiB/s | 100 | 100%, 99.976% | 14 to 24 s |
+
+So a leader that is short of CPU needs a lower rate, and the runbook says so. We kept the default, because it also decides how long a shard stays under-replicated after a failure. We have not
+measured this step on a machine with cores to spare.
+
+In one more trial, three regions of `liana dev` gained two regions and a second copy, and lost a region, with a leader killed during each step. `liana verify` found no violation, and `liana check` no difference.
 
 ## Limits
 

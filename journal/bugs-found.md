@@ -516,3 +516,11 @@ These were the only failures in the 40,000 damage seeds from 610000. In each, th
 - **Fix.** Each replica now records the highest of its cursors, and `liana recover` starts the outbox above the highest in the cluster. One number for the whole cluster is enough, because a sequence number that is too high does no harm.
 - **Not chosen.** Each delivery could carry its history id, and a higher id could reset the cursor. That needs no report from other nodes. But history ids follow the clock too, so the same fault could then have blocked deliveries for good.
 - **Left.** If no reachable replica holds the high cursor at the time of the recovery, the fault can still happen.
+
+## Leaders that lost their disks never learned the cluster config again
+
+- **Symptom.** 96 of about 19,000 damage seeds failed, in several ways. In 21017206 and 21004228, a follower went on answering reads of a lost shard. In 21014631, a recovered shard took no writes. In most, a change of the cluster config never ended.
+- **Cause.** Every leader of the first config had lost its disk, and gone back to its cluster file. Such leaders refuse the nodes that were added since. They used to learn the present config from the older followers, but [we had just stopped that](followers-and-strangers.md), in case a follower's key is stolen. So the cluster stayed split in two. The new nodes took themselves to be cut off, and a recovery on one side never reached the other.
+- **Fix.** A leader takes a follower's config if its own copy of the catalog has been rebuilding since the process started, and too few other voters are intact. "The catalog is lost" would not have done as a condition: a follower's false report can make the catalog count as diverged, and the recovery that follows empties the other voters.
+- **Not chosen.** Leaders could sign each config with their certificates, which would need no exception. But a config can be older than any valid certificate, and the formats would change. To admit new leaders as strangers does not help if only followers have the config. To ask the operator for new cluster files leaves a new follower serving a lost shard until then.
+- **Left.** Leaders that all return on old but undamaged disks from before a config, or whose catalog is recovered before any follower reaches them, still need [a fresh cluster file](../docs/runbook.md).

@@ -18,6 +18,7 @@ The simulator asserts that no working follower is ever refused.
 Gossip was a second way to change the config. We first meant just to ignore a follower's config. But with `--survive nothing`, leaders that share no shard have no
 connection to each other, and followers had been carrying the configs between them. A follower's later epoch now makes the leader dial the other leaders.
 On three such leaders, which had no links before, a new config reached all three.
+We overlooked that followers may have the last copy of the config. [The simulator found that](bugs-found.md#leaders-that-lost-their-disks-never-learned-the-cluster-config-again), and there is now one exception.
 
 One power remains. A follower tells leaders how far it has seen a shard, and a false report can make the shard refuse to serve. Promise 9 depends on those reports,
 so we kept them, and list this as a limit.

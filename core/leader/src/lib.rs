@@ -48,6 +48,7 @@ mod feed;
 mod fills;
 mod forwarding;
 mod leader;
+mod lost_config;
 mod outbox;
 mod purges;
 mod reads;

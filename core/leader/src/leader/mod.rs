@@ -18,6 +18,7 @@ use crate::blocks::BlockCollector;
 use crate::feed::FeedReads;
 use crate::fills::Fills;
 use crate::forwarding::Router;
+use crate::lost_config::LostConfigDetector;
 use crate::outbox::OutboxSender;
 use crate::purges::PurgeDriver;
 use crate::reads::{ReadBatch, ReadResults};
@@ -44,6 +45,7 @@ pub struct Leader {
     shutdown: Shutdown,
     /// A cluster config that the catalog's replica has committed here, and that the dispatcher may not have yet.
     committed_config: Option<Arc<Topology>>,
+    pub(crate) lost_config: LostConfigDetector,
     /// Finished reads and writes of snapshot chunks. They wait for the next flush, which knows the time.
     chunks_read: Option<ChunkReadResult>,
     chunks_written: Vec<ChunkWriteResult>,
@@ -82,6 +84,7 @@ impl Leader {
             lag_meters: vec![LagMeter::default(); topology.shards().len()],
             topology,
             committed_config: None,
+            lost_config: LostConfigDetector::default(),
             chunks_read: None,
             chunks_written: Vec::new(),
             is_deletion_due: false,
@@ -218,6 +221,7 @@ impl Leader {
         if std::mem::take(&mut self.is_deletion_due) {
             self.adopt_config(self.topology.clone())?;
         }
+        self.lost_config.update(&self.router.store, now);
         self.flush_outbox(now)?;
         Ok(self.start_reads(now))
     }
@@ -240,6 +244,7 @@ impl Leader {
         let Router { connections, local, .. } = &mut self.router;
         Output {
             config: self.committed_config.take(),
+            config_may_be_lost: self.lost_config.take_change(),
             outgoing: connections.take_outgoing(),
             wanted: connections.take_wanted(),
             local: std::mem::take(local),

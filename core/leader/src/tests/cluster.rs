@@ -34,6 +34,8 @@ pub struct Cluster {
     held_reads: Option<Vec<(NodeId, ReadBatch)>>,
     /// The messages between leaders for which this returns true are lost.
     pub loses: fn(&Message) -> bool,
+    /// Whether any leader has ever been ready to take a follower's cluster config.
+    pub has_trusted_followers: bool,
     leaders: BTreeMap<NodeId, (Leader, Arc<MemoryEngine>)>,
     /// What each follower has been sent, and the test has not yet taken.
     inboxes: BTreeMap<NodeId, Vec<Message>>,
@@ -60,10 +62,13 @@ impl Cluster {
             topology: topology.clone(),
             held_reads: None,
             loses: |_| false,
+            has_trusted_followers: false,
             inboxes: BTreeMap::new(),
             now: Now { steady: 0, wall_us: 1 << 50 },
         };
         for leader in leader_ids {
+            let (worker, _) = cluster.leaders.get_mut(&leader).unwrap();
+            operator::bootstrap(&mut [worker], HistoryId(2)).unwrap().unwrap();
             for peer in nodes.clone().filter(|&peer| peer != leader) {
                 cluster.handle(leader, peer, ConnectionEvent::Up);
             }
@@ -73,6 +78,18 @@ impl Cluster {
             assert!(leader.store().replicas().all(|replica| replica.health(cluster.now) == Health::Current));
         }
         cluster
+    }
+
+    /// Restarts these leaders together, with empty disks.
+    pub fn restart_empty(&mut self, nodes: &[NodeId]) {
+        for &node in nodes {
+            self.leaders.insert(node, open_leader(&self.topology, node));
+            for peer in self.leaders.keys().copied().filter(|&peer| peer != node).collect::<Vec<_>>() {
+                self.handle(peer, node, ConnectionEvent::Down);
+                self.handle(peer, node, ConnectionEvent::Up);
+                self.handle(node, peer, ConnectionEvent::Up);
+            }
+        }
     }
 
     pub fn leader(&self, node: NodeId) -> &Leader {
@@ -225,6 +242,7 @@ impl Cluster {
         let (leader, disk) = self.leaders.get_mut(&node).unwrap();
         let was_busy = leader.store().is_busy();
         let batches = leader.flush(self.now).unwrap();
+        self.has_trusted_followers |= leader.lost_config.take_change() == Some(true);
         let has_read = !batches.is_empty();
         for batch in batches {
             match &mut self.held_reads {
@@ -272,9 +290,8 @@ fn open_leader(topology: &Arc<Topology>, me: NodeId) -> (Leader, Arc<MemoryEngin
     };
     let disk = Arc::new(MemoryEngine::default());
     let nonce = u64::from(me) + 1;
-    let mut leader =
+    let leader =
         Leader::open(disk.clone(), topology.clone(), (me, ShardSet::all()), nonce, settings).unwrap();
-    operator::bootstrap(&mut [&mut leader], HistoryId(2)).unwrap().unwrap();
     (leader, disk)
 }
 

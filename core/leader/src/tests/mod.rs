@@ -4,6 +4,7 @@ mod cluster;
 mod fills;
 mod forwarding;
 mod idle;
+mod lost_config;
 mod outbox;
 mod replay;
 mod subscriptions;

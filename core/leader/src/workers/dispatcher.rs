@@ -27,6 +27,8 @@ pub struct Dispatcher {
     followers_ahead: BTreeMap<NodeId, u64>,
     /// The last node that was tried in the search for that config.
     last_sought: NodeId,
+    /// The leaders may have [lost the cluster config](crate::lost_config), so a follower's is accepted.
+    config_may_be_lost: bool,
 }
 
 impl Dispatcher {
@@ -45,6 +47,7 @@ impl Dispatcher {
             assignment,
             followers_ahead: BTreeMap::new(),
             last_sought: me,
+            config_may_be_lost: false,
         }
     }
 
@@ -77,7 +80,7 @@ impl Dispatcher {
                 self.route(follower, message);
             }
             // A follower could have made the config up. It has also sent its epoch.
-            Message::ClusterConfig(_) => {}
+            Message::ClusterConfig(_) if !self.config_may_be_lost => {}
             Message::ProposeAsAdmin(request) => self.route(follower, Message::Propose(request.proposal)),
             message => self.route(follower, message),
         }
@@ -108,6 +111,10 @@ impl Dispatcher {
         self.followers_ahead.retain(|_, claimed| *claimed > epoch);
         if self.followers_ahead.keys().next() != Some(&follower) {
             return;
+        }
+        if self.config_may_be_lost {
+            // A node asks for a config by sending its own, earlier epoch.
+            self.mux.connections().send(follower, &Message::Epoch(epoch));
         }
         let topology = self.mux.topology().clone();
         let nodes = topology.nodes().len() as NodeId;
@@ -144,6 +151,9 @@ impl Dispatcher {
             && config.epoch() > self.mux.topology().epoch()
         {
             self.mux.adopt(config);
+        }
+        if let Some(may_be_lost) = output.config_may_be_lost {
+            self.config_may_be_lost = may_be_lost;
         }
         self.mux.forward(output.outgoing, output.wanted);
         for message in output.local {

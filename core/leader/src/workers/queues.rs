@@ -26,6 +26,8 @@ pub enum Input {
 pub struct Output {
     /// A cluster config that the catalog has committed.
     pub(crate) config: Option<Arc<Topology>>,
+    /// Whether the leaders may have [lost the cluster config](crate::lost_config), if that has changed.
+    pub(crate) config_may_be_lost: Option<bool>,
     /// The encoded messages for other nodes.
     pub(crate) outgoing: Vec<Outgoing>,
     /// The peers to which the worker needs a connection.
@@ -66,6 +68,10 @@ impl Input {
 impl Output {
     /// Whether there is nothing for the dispatcher to do, so that it need not be woken.
     pub fn is_empty(&self) -> bool {
-        self.config.is_none() && self.outgoing.is_empty() && self.wanted.is_empty() && self.local.is_empty()
+        self.config.is_none()
+            && self.config_may_be_lost.is_none()
+            && self.outgoing.is_empty()
+            && self.wanted.is_empty()
+            && self.local.is_empty()
     }
 }

@@ -18,6 +18,7 @@ mod growth;
 mod hedging;
 mod idle;
 mod logs;
+mod lost_config;
 mod membership_changes;
 mod moves;
 mod prefetch;

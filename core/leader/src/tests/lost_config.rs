@@ -1,0 +1,37 @@
+//! A follower's config is trusted only after damage that a follower cannot cause.
+
+use liana_model::history::ShardPosition;
+use liana_model::recovery::Loss;
+use liana_model::{NodeId, Now};
+use liana_protocol::peer::Message;
+
+use super::cluster::*;
+
+const SECOND_LEADER: NodeId = 3;
+
+#[test]
+fn one_empty_disk_does_not_make_a_leader_trust_followers_but_a_majority_does() {
+    let mut cluster = Cluster::three_regions();
+    cluster.restart_empty(&[LEADER]);
+    cluster.wait(3000);
+    assert!(!cluster.has_trusted_followers);
+
+    cluster.restart_empty(&[LEADER, SECOND_LEADER]);
+    cluster.wait(3000);
+    assert!(cluster.has_trusted_followers);
+}
+
+#[test]
+fn a_false_report_that_makes_the_catalog_count_as_lost_earns_a_follower_no_trust() {
+    let mut cluster = Cluster::three_regions();
+    let shard = cluster.topology.catalog_shard();
+    let real = cluster.replica(LEADER, shard).position();
+    let position = ShardPosition { nonce: !real.nonce, ..real };
+    cluster.send(FOLLOWER, LEADER, Message::FurthestSeen { shard, position });
+    cluster.wait(3000);
+    assert_eq!(cluster.replica(LEADER, shard).loss(Now::default()), Some(Loss::Divergence));
+
+    cluster.restart_empty(&[LEADER]);
+    cluster.wait(3000);
+    assert!(!cluster.has_trusted_followers);
+}

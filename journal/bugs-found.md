@@ -524,3 +524,10 @@ These were the only failures in the 40,000 damage seeds from 610000. In each, th
 - **Fix.** A leader takes a follower's config if its own copy of the catalog has been rebuilding since the process started, and too few other voters are intact. "The catalog is lost" would not have done as a condition: a follower's false report can make the catalog count as diverged, and the recovery that follows empties the other voters.
 - **Not chosen.** Leaders could sign each config with their certificates, which would need no exception. But a config can be older than any valid certificate, and the formats would change. To admit new leaders as strangers does not help if only followers have the config. To ask the operator for new cluster files leaves a new follower serving a lost shard until then.
 - **Left.** Leaders that all return on old but undamaged disks from before a config, or whose catalog is recovered before any follower reaches them, still need [a fresh cluster file](../docs/runbook.md).
+
+## A recovered shard answered `TRIMMED` to a true position
+
+- **Symptom.** In damage seed 21006495, a consumer was told to start again from an export, although its position was that of the shard's newest change. Another failure had been hiding this one, by ending the seed earlier.
+- **Cause.** A recovered shard took a position for a lost one if it lay ten seconds above the watermark of a current replica. The shard had just had no primary for ten seconds, so its next version leapt by as much. A replica that lacked only the last 300 ms was current, and ten seconds of versions behind.
+- **Fix.** The follower now commits a barrier, and believes such a report only from a replica that has reached the barrier. No other read of the feed waits for one.
+- **Not chosen.** The replica could compare the position with its own clock. That covers an outage, but not a primary whose clock jumps.

@@ -84,6 +84,6 @@ We first did that by starting the new history above every version that a survivo
 | Put the history in an entry's id | Not possible, since the contract fixes both numbers. |
 | Always start far above the clock | Not built. No distance is certain to be enough, and versions that are ahead of the clock slow the tokens that cover many shards. |
 | Skip 2³² versions if they are already ahead of the clock | **Kept**, for the second case. |
-| A recovered shard accepts only a position at a change, or just before one | **Kept**, for the first case ([feed.rs](../core/store/src/read/feed.rs)). A position far above a current replica's watermark is refused at once. |
+| A recovered shard accepts only a position at a change, or just before one | **Kept**, for the first case ([feed.rs](../core/store/src/read/feed.rs)). A position far above a current replica's watermark is refused once [a barrier](../core/follower/src/feed/barrier.rs) has shown that the replica is not just behind. |
 
 A lost position still passes if a new change has its version or the next, to the microsecond, before the consumer asks again. For a shard with 100 changes a second, that is about one such consumer in 5,000.

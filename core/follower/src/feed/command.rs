@@ -8,7 +8,7 @@
 
 use liana_model::catalog::Catalog;
 use liana_model::feed::{FeedEntry, FeedPage};
-use liana_model::{Millis, Now};
+use liana_model::{Millis, Now, Version};
 use liana_protocol::peer::Message;
 use liana_protocol::resp::{Code, Error, FeedCommand, stream_name};
 
@@ -114,6 +114,10 @@ impl PendingCommand {
             return;
         }
         if matches!(command, FeedCommand::Read { .. }) && page.is_position_lost {
+            if stream.may_be_ahead_of(&page) {
+                let request = stream.barrier.send_if_due(stream.shard, context);
+                return requests.extend(request.map(|request| (request, (self.number, index))));
+            }
             self.trimmed = Some(Code::Trimmed.because(format!(
                 "{} has been recovered, and has no change at that position; start again from an export",
                 stream_name(stream.shard)
@@ -138,6 +142,11 @@ impl PendingCommand {
         if self.unanswered == 0 && self.begin_second_round() {
             self.send_due_requests(requests, context);
         }
+    }
+
+    /// Takes the version of the barrier of the stream at `index`. The next tick asks for the page again.
+    pub fn barrier_committed(&mut self, index: usize, version: Version) {
+        self.streams[index].barrier.committed(version);
     }
 
     /// Returns whether any stream must be asked again.
@@ -183,6 +192,7 @@ impl PendingCommand {
             if let Progress::Sent { request, .. } = stream.progress {
                 requests.remove(&request);
             }
+            stream.barrier.requests.iter().for_each(|request| _ = requests.remove(request));
         }
     }
 

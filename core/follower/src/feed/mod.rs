@@ -19,14 +19,17 @@
 //!
 //! - [`command`]: one command's progress through its streams, and when it is ready to be answered.
 //! - [`stream`]: the requests for one stream.
+//! - [`barrier`]: confirms that a position was lost in a recovery.
 //! - [`reply`]: Redis's replies.
 
+mod barrier;
 mod command;
 mod reply;
 mod stream;
 
 use std::collections::BTreeMap;
 
+use liana_model::Version;
 use liana_model::feed::FeedPage;
 use liana_protocol::resp::{Code, Error};
 
@@ -40,7 +43,7 @@ const MAX_STREAMS: usize = 65_536;
 /// Once a partition's commands hold this many bytes of entries, they stop waiting for their other streams.
 const MAX_HELD_BYTES: usize = 8 << 20;
 
-/// For each request that awaits its page: the number of its command, and the index of its stream in that command.
+/// For each request that awaits its page or its barrier: the number of its command, and the index of its stream in it.
 type Requests = BTreeMap<u64, (u64, usize)>;
 
 /// A partition's unanswered reads of the feed.
@@ -92,6 +95,14 @@ impl FeedReads {
         let must_free_memory = self.held_bytes > MAX_HELD_BYTES && command.held_bytes() > 0;
         if must_free_memory || command.is_ready(context.now) {
             self.finish(number, context);
+        }
+    }
+
+    /// Notes that the command of `request` was committed at or before `version`. Only the feed's own barriers matter.
+    pub fn committed(&mut self, request: u64, version: Version) {
+        if let Some((number, stream)) = self.requests.remove(&request) {
+            let command = self.commands.get_mut(&number).expect("a command's requests end with it");
+            command.barrier_committed(stream, version);
         }
     }
 

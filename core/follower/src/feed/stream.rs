@@ -5,6 +5,7 @@ use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedPage, FeedQ
 use liana_model::{Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::resp::{FeedCommand, FeedRequest, FeedStart};
 
+use super::barrier::Barrier;
 use crate::shared::RouteStatus;
 use crate::timeouts::FEED_RESEND_AFTER;
 
@@ -17,6 +18,7 @@ pub(super) struct Stream {
     /// The feed's extent as of the latest page. It is `None` until the stream has been reached.
     pub info: Option<FeedInfo>,
     pub progress: Progress,
+    pub barrier: Barrier,
 }
 
 #[derive(Clone, Copy)]
@@ -31,7 +33,14 @@ pub(super) enum Progress {
 
 impl Stream {
     pub fn new(shard: ShardId, start: FeedStart) -> Stream {
-        Stream { shard, start, entries: Vec::new(), info: None, progress: Progress::Due }
+        Stream {
+            shard,
+            start,
+            entries: Vec::new(),
+            info: None,
+            progress: Progress::Due,
+            barrier: Barrier::default(),
+        }
     }
 
     /// Whether the shard's source should be asked now. A command that `is_waiting` for its first entry asks again
@@ -63,6 +72,12 @@ impl Stream {
     pub fn has_gap_before(&self, page: &FeedPage) -> bool {
         fail::fail_point!("feed-hides-trimming", |_| false);
         matches!(self.start, FeedStart::After(position) if position < page.info.trimmed_through)
+    }
+
+    /// Whether the page's replica may simply be yet to reach the stream's position.
+    pub fn may_be_ahead_of(&self, page: &FeedPage) -> bool {
+        matches!(self.start, FeedStart::After(position) if position.version > page.watermark)
+            && !self.barrier.is_reached_by(page.watermark)
     }
 
     /// Appends the page's entries, and moves the position past them.

@@ -14,7 +14,8 @@ use crate::engine::{CopyPrefix, Result, Space, keys};
 use crate::read::Reader;
 use crate::state::feed_row;
 
-/// A replica that is current has every version that is this far above both its watermark and its primary's clock.
+/// A position that is this far above both a current replica's watermark and its primary's clock is reported as lost. The
+/// versions may just have leapt, so the follower believes that report only after a barrier.
 const MAX_LEAD_US: u64 = 10_000_000;
 
 /// A replica's feed as it was after one flush. It must be read through a [`Reader`] that was taken at the same moment.

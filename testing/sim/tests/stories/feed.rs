@@ -7,7 +7,7 @@ use liana_model::feed::FeedId;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{Expectations, FeedRead, PIN, Reply, TAG};
-use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_sim::{Checked, Cluster, EPOCH, MS, SECOND};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -187,5 +187,36 @@ fn a_lost_position_is_trimmed_even_if_both_histories_were_ahead_of_the_clock() -
     let (mut cluster, id, last_seen) = lose_change_of_fast_clock(600 * SECOND, 0)?;
     put_many(&mut cluster, id, 20..120)?;
     assert_eq!(read_after(&mut cluster, HOME.follower, last_seen)?, "TRIMMED");
+    Ok(())
+}
+
+/// Versions follow the clock, so the first change after a long outage, or after the clocks jump, is far above the
+/// watermark of a replica that lags by only a moment.
+#[test]
+fn a_recovered_shard_accepts_a_position_that_has_leapt_ahead_of_a_current_replica() -> Checked {
+    let (mut cluster, id) = start_cluster(voter_and_learner())?;
+    put_many(&mut cluster, id, 0..1)?;
+    flip_bit_in_object(&mut cluster, HOME.leader, id);
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, NEAR.leader, CopyState::Live)?;
+    put_many(&mut cluster, id, 1..2)?;
+    cluster.run_for(SECOND)?;
+
+    cluster.world.nodes().into_iter().for_each(|node| cluster.world.set_clock(node, 60 * SECOND as i64));
+    // The primary corrects its clock until it has heard that the others have jumped too.
+    while cluster.world.clocks(HOME.leader).wall_us < EPOCH + cluster.world.now() + 30 * SECOND {
+        cluster.run_for(MS)?;
+    }
+    cluster.world.block_packets(&[HOME.leader], &[NEAR.leader]);
+    put_many(&mut cluster, id, 2..3)?;
+    let position = id_of_entry(&cluster, 1);
+    assert!(position.version > id_of_entry(&cluster, 0).version + 30 * SECOND);
+    let client = cluster.connect(NEAR.follower);
+    let read = cluster.send_feed_read(client, FeedRead::after(SHARD, position));
+    cluster.keep_reply(read);
+    cluster.run_for(100 * MS)?;
+
+    cluster.world.heal()?;
+    assert_eq!(cluster.reply(read)?, Reply::Nil);
     Ok(())
 }

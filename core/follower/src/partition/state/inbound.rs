@@ -95,6 +95,7 @@ impl PartitionState {
                 &view.watermark(shard),
             );
             self.shards_to_check.insert(shard);
+            self.feed_reads.committed(request, receipt.watermark);
         }
         self.writes.on_outcome(shard, request, outcome, &mut self.context);
     }

@@ -106,6 +106,7 @@ roll "$old" "${all[@]}"
 
 step "Upgrade every node again, and finalise"
 roll "$new" "${all[@]}"
+! "$old" upgrade finalize --connect "$follower" || fail "the old program claimed to have finalised the upgrade"
 upgrade finalize
 upgrade status
 expect_folders_in_format $((old_format + 1))

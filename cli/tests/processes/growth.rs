@@ -79,7 +79,14 @@ fn a_cluster_gains_a_region_and_a_second_copy_and_resumes_with_both() {
     dev.client("a").write_all((0..40).map(|id| format!("OBJ.PUT {id} note kept")));
     dev.fault("add-region b --leaders 2 --followers 1");
     reconfigure(&env, "zone east a-leader-1 b-leader-1 --no-wait");
+    let advises_resume = || {
+        let mut status = env.spawn(&format!("status --connect {}", env.address()));
+        status.wait();
+        status.output().contains("run `liana reconfigure resume`")
+    };
+    eventually("the status says that the change is unfinished", advises_resume);
     reconfigure(&env, "copies 2");
+    eventually("the status no longer says so", || !advises_resume());
     assert!(dev.process.stop(Signal::TERM).success());
 
     let dev = DevCluster::start(&env, &["a"], 0, flags);
@@ -115,6 +122,7 @@ fn a_standalone_server_with_keys_is_advertised_and_joined_and_then_restarts_as_a
     let port = port_of(&env, 1);
     let nodes = format!("--follower 127.0.0.1:{port} --leader 127.0.0.1:{}", port + 2);
     attempt(&format!("reconfigure add-region r1 {nodes} --rtt local=2 --no-wait")).unwrap();
+    assert!(env.run_failing("keys node r1-leader-1").contains("liana reconfigure file"));
     let _nodes = ["r1-leader-1", "r1-follower-1"].map(|node| {
         env.run(&format!("keys --keys cluster.keys node {node} --cluster r1.toml"));
         env.spawn(&format!("serve --cluster r1.toml --node {node} --data {node} {flags}"))

@@ -18,11 +18,19 @@ pub const NO_HISTORY: &str = "no node has a history, so no shard serves: run `li
     if it is not, its disks are missing";
 
 /// Returns the node's worst problem. It has no figures in it, so that nodes with the same problem can share a line.
+///
+/// A wrong clock is named as well, because it may be the cause: certificates look expired by a clock that is far ahead.
 pub fn of_node(report: &Report) -> Option<String> {
+    let clock = report.clock_error().map(|error| format!("its clock is {error} the other nodes' clocks"));
+    match (clock, worst_but_clock(report)) {
+        (Some(clock), Some(worst)) => Some(format!("{clock}; {worst}")),
+        (clock, worst) => clock.or(worst),
+    }
+}
+
+fn worst_but_clock(report: &Report) -> Option<String> {
     let any = |condition| report.replicas.iter().any(|replica| replica.condition == condition);
     let follower = report.follower.clone().unwrap_or_default();
-    let wrong_clock =
-        format!("its clock is {} the other nodes' clocks", report.clock_error().unwrap_or_default());
     let problems = [
         (report.is_stuck(), "stuck"),
         (report.keys.as_ref().is_some_and(|keys| keys.days_left().is_none()), "its certificate has expired"),
@@ -38,7 +46,6 @@ pub fn of_node(report: &Report) -> Option<String> {
         (any(Condition::CatchingUp), "some replicas are not current"),
         (report.lag_ms() > Some(TOO_FAR_BEHIND), "over 2 s behind"),
         (follower.remote > 0, "cache misses go to another region"),
-        (report.clock_error().is_some(), &wrong_clock),
         (report.traffic.failures > 0.0, "requests are failing"),
     ];
     let worst = problems.into_iter().find(|&(is_present, _)| is_present).map(|(_, problem)| problem.into());
@@ -52,6 +59,23 @@ fn late_reads(report: &Report) -> Option<String> {
         _ => "the follower's threads",
     };
     Some(format!("reads are late, waiting for {waiting_for}"))
+}
+
+/// No node moves shards by itself, so a change that was interrupted, or recorded with `--no-wait`, waits for an operator.
+pub fn unfinished_change(reports: &[(&Member, &Report)]) -> Option<String> {
+    let warning = "a change of the cluster is unfinished; unless `liana reconfigure` is running, \
+        run `liana reconfigure resume`";
+    reports.iter().any(|(_, report)| report.has_unfinished_change).then(|| warning.into())
+}
+
+/// A node with an empty data folder has only its cluster file. If every leader in that file is gone, the node refuses the
+/// present ones as strangers, and never learns the later config. It then has no fault of its own to report.
+pub fn outdated_files(reports: &[(&Member, &Report)]) -> Option<String> {
+    let latest = reports.iter().map(|(_, report)| report.epoch).max()?;
+    let outdated = reports.iter().filter(|(_, report)| !report.has_history && report.epoch < latest);
+    let warning = "has no data and an outdated cluster config; if that lasts, restart it with a file from \
+        `liana reconfigure file`";
+    line(warning, "node", &outdated.map(|(member, _)| member.name.clone()).collect::<Vec<_>>())
 }
 
 /// Explains a high latency that is no fault of the cluster's, because the clients have asked for it.

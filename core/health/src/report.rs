@@ -41,6 +41,9 @@ pub struct Report {
     pub known_formats: Formats,
     /// The format in the node's cluster config.
     pub format: Format,
+    /// The epoch of the node's cluster config.
+    #[serde(default)]
+    pub epoch: u64,
     /// How many shards the cluster has, the catalog's included.
     pub shards: usize,
     /// How long the process has run.
@@ -65,6 +68,9 @@ pub struct Report {
     /// Whether the node holds, or has seen, any part of any shard's history. This is false on every node until `liana
     /// bootstrap` has been run.
     pub has_history: bool,
+    /// Whether a reconfiguration has steps left. Only the leader that [has the catalog's primary](Self::leads_catalog) says so.
+    #[serde(default)]
+    pub has_unfinished_change: bool,
     /// Whether a leader keeps the rest of its disk's space for deletes.
     pub disk_is_nearly_full: bool,
     /// The damage that a leader has found on its disk.
@@ -178,6 +184,12 @@ impl Report {
     pub fn clock_error(&self) -> Option<&'static str> {
         let is_wrong = self.clock_offset_ms.unsigned_abs() > liana_model::ClockBounds::TOLERANCE;
         is_wrong.then_some(if self.clock_offset_ms > 0 { "ahead of" } else { "behind" })
+    }
+
+    /// Whether the node has the primary of the catalog, and so the latest cluster config.
+    pub fn leads_catalog(&self) -> bool {
+        let is_catalog = |replica: &ReplicaReport| usize::from(replica.shard) + 1 == self.shards;
+        self.replicas.iter().any(|replica| is_catalog(replica) && replica.primary_term.is_some())
     }
 
     /// Each lag of the node, with the home region of its shards. A region may appear more than

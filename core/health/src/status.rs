@@ -104,7 +104,11 @@ impl Status {
             problems,
             upgrade,
             notes: problems::note_on_consistent_reads(&reports).into_iter().collect(),
-            warnings: keys::warnings(&nodes),
+            warnings: keys::warnings(&nodes)
+                .into_iter()
+                .chain(problems::unfinished_change(&reports))
+                .chain(problems::outdated_files(&reports))
+                .collect(),
             awaits_bootstrap,
             takes_writes: takes_writes(&shards, &reports),
             damage: nodes.iter().fold(DamageReport::default(), |sum, node| sum.plus(node.damage)),

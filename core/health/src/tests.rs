@@ -41,6 +41,29 @@ fn an_unreachable_leader_leaves_its_shards_under_replicated() {
 }
 
 #[test]
+fn a_wrong_clock_is_named_beside_the_problem_that_it_may_have_caused() {
+    let mut cluster = cluster();
+    report(&mut cluster[1]).clock_offset_ms = 60_000;
+    report(&mut cluster[1]).replicas[0].condition = Condition::CatchingUp;
+    assert_eq!(
+        Status::new(&cluster).nodes[1].problem.as_deref(),
+        Some("its clock is ahead of the other nodes' clocks; some replicas are not current")
+    );
+}
+
+#[test]
+fn an_empty_node_that_has_not_learned_the_latest_config_is_named() {
+    let mut cluster = cluster();
+    report(&mut cluster[0]).epoch = 7;
+    assert_eq!(Status::new(&cluster).warnings, [""; 0], "a node that has data also knows its peers");
+    cluster[2].1 = Ok(Report { shards: 1, ..Report::default() });
+    let warnings = Status::new(&cluster).warnings;
+    assert!(
+        matches!(&warnings[..], [only] if only.starts_with("node south-leader: has no data and an outdated"))
+    );
+}
+
+#[test]
 fn of_two_nodes_that_claim_a_shard_the_later_term_is_believed() {
     let mut cluster = cluster();
     report(&mut cluster[1]).replicas[0].primary_term = Some(2);

@@ -34,6 +34,7 @@ impl Reporter {
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: clock::now().steady / 1000,
             keys: self.metrics.security.keys_report(),
+            has_unfinished_change: report.leads_catalog() && self.metrics.reports.is_cluster_changing(),
             ..report
         });
         let mut reports: Vec<_> = published.collect();

@@ -163,10 +163,14 @@ fn certify(folder: &KeyFolder, name: &str, file: &Path, validity: Duration) -> R
     let read = || -> Result<ClusterSpec> { Ok(toml::from_str(&std::fs::read_to_string(file)?)?) };
     let cluster = read().with_context(|| format!("the cluster file {}", file.display()))?;
     let node = cluster.nodes.iter().find(|node| node.name == name);
-    folder.certify(
-        node.with_context(|| format!("there is no node '{name}' in {}", file.display()))?,
-        validity,
-    )?;
+    let node = node.with_context(|| {
+        let file = file.display();
+        format!(
+            "there is no node '{name}' in {file}; if it was added later, name a newer file with --cluster, \
+             such as one from `liana reconfigure file`"
+        )
+    })?;
+    folder.certify(node, validity)?;
     println!(
         "Wrote {}. Copy it to that node, and send the node SIGHUP if it is running.",
         folder.node(name).display()

@@ -91,6 +91,7 @@ async fn commit_format(
         let config = reconciler.fetch().await?;
         Formats::KNOWN.check(config.format()).map_err(|unknown| anyhow!("the cluster {unknown}"))?;
         if config.format() == format {
+            check_program(format, &connect.nodes_of(config.spec())?.status().await.upgrade)?;
             println!("Format {format} is finalised.");
             return Ok(config);
         }
@@ -102,6 +103,22 @@ async fn commit_format(
         let proposed = reconciler.propose(&config.finalized(format)?).await;
         proposed.context("the upgrade may have been finalised or not; run the command again")?;
     }
+}
+
+/// Fails if the nodes run a newer release than this program, which would otherwise report its own format as finalised.
+fn check_program(format: Format, status: &UpgradeStatus) -> Result<()> {
+    let newest = newest_known(status, format);
+    ensure!(
+        newest == format,
+        "nothing has changed: some nodes know format {newest}, but this program is older, and knows nothing after \
+         format {format}. Run the command with the new program"
+    );
+    Ok(())
+}
+
+/// The newest format that any node knows, or `format` if that is newer.
+fn newest_known(status: &UpgradeStatus, format: Format) -> Format {
+    status.releases.iter().map(|release| release.known_formats.newest).fold(format, Format::max)
 }
 
 /// Fails unless every node says that it knows the format. Among a thousand nodes, one is often slow to answer, so those
@@ -165,7 +182,7 @@ fn render(status: &UpgradeStatus) -> Result<String> {
 }
 
 fn advice(status: &UpgradeStatus, format: Format) -> String {
-    let newest = status.releases.iter().map(|release| release.known_formats.newest).fold(format, Format::max);
+    let newest = newest_known(status, format);
     let rollback = format!("Any release that knows format {format} can still replace any node.");
     if newest == format {
         return match status.unfinished(format).join("; ") {
@@ -180,5 +197,21 @@ fn advice(status: &UpgradeStatus, format: Format) -> String {
             )
         }
         obstacles => format!("{rollback}\nFormat {newest} cannot be finalised yet: {obstacles}."),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_health::Release;
+
+    use super::*;
+
+    #[test]
+    fn a_program_that_is_older_than_the_nodes_does_not_report_an_upgrade_as_finalised() {
+        let known_formats = Formats { oldest: Format(8), newest: Format(9) };
+        let releases = vec![Release { version: "2".into(), known_formats, nodes: vec!["a-leader-1".into()] }];
+        let status = UpgradeStatus { format: Some(Format(8)), releases, ..UpgradeStatus::default() };
+        assert!(check_program(Format(8), &status).unwrap_err().to_string().contains("with the new program"));
+        assert!(check_program(Format(9), &status).is_ok());
     }
 }

@@ -68,6 +68,11 @@ impl Topology {
         self.shards().filter(|&shard| self.placement(shard).is_moving())
     }
 
+    /// Whether a reconfiguration has steps left. This may plan every shard's placement, so an event loop must not call it.
+    pub fn is_changing(&self) -> bool {
+        self.moving().next().is_some() || self.next_step(&BTreeMap::new(), 1).is_some()
+    }
+
     /// Returns the next config of a reconfiguration, or `None` if there is nothing to do for now.
     ///
     /// It ends the moves of the `arrivals`, which are the shards that have reported in this epoch that they have

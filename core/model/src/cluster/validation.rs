@@ -188,7 +188,9 @@ impl ClusterSpec {
         );
         let needed = self.survive.leaders_needed(self.copies);
         let why = match self.survive {
-            Survive::Node => "to survive the loss of a node; add leaders, or survive 'nothing'",
+            Survive::Node => {
+                "to survive the loss of a node; add leaders (only a new cluster may survive 'nothing')"
+            }
             _ => "to hold its copies of each shard; add leaders",
         };
         for (index, region) in self.regions.iter().enumerate().filter(|&(id, _)| !is_exempt(id as RegionId)) {

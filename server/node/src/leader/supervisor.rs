@@ -178,6 +178,8 @@ impl<'a> Supervisor<'a> {
             disk_is_nearly_full: context.metrics.disk.nearly_full.get() == 1,
             ..Report::default()
         };
-        context.metrics.reports.publish_report(&self.node.topology(), context.me, report);
+        let topology = self.node.topology();
+        context.metrics.reports.publish_config(&topology);
+        context.metrics.reports.publish_report(&topology, context.me, report);
     }
 }

@@ -2,7 +2,7 @@
 //! requests, so neither waits for the other.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use liana_health::Report;
 use liana_model::cluster::{Role, Topology};
@@ -20,10 +20,18 @@ pub const REPORT_INTERVAL: Millis = 500;
 pub struct LatestReports {
     /// The last report of each tier, by the name of its role, with the time at which it was published.
     reports: Mutex<BTreeMap<&'static str, (Millis, Report)>>,
+    /// A leader's latest cluster config.
+    config: Mutex<Option<Arc<PublishedConfig>>>,
     lag: GaugeVec,
     clock_offset: Gauge,
     degraded_shards: IntGaugeVec,
     sent: IntCounterVec,
+}
+
+/// A cluster config, for the main thread to examine. That can take too long for an event loop.
+struct PublishedConfig {
+    topology: Arc<Topology>,
+    is_changing: OnceLock<bool>,
 }
 
 impl LatestReports {
@@ -36,6 +44,7 @@ impl LatestReports {
         let sent = Opts::new("liana_peer_sent_bytes_total", "Bytes sent to other nodes, by their region");
         LatestReports {
             reports: Mutex::default(),
+            config: Mutex::default(),
             lag: register(registry, GaugeVec::new(lag, &["tier", "home"])),
             clock_offset: register(
                 registry,
@@ -68,11 +77,27 @@ impl LatestReports {
             node: node.name.clone(),
             shards: topology.shards().len(),
             format: topology.format(),
+            epoch: topology.epoch(),
             known_formats: Formats::KNOWN,
             clock_offset_ms: clock::offset_ms(),
             ..report
         };
         lock(&self.reports).insert(node.role.as_str(), (clock::now().steady, report));
+    }
+
+    /// Publishes a leader's cluster config.
+    pub fn publish_config(&self, topology: &Arc<Topology>) {
+        let mut config = lock(&self.config);
+        if config.as_ref().is_none_or(|config| config.topology.epoch() != topology.epoch()) {
+            *config =
+                Some(Arc::new(PublishedConfig { topology: topology.clone(), is_changing: OnceLock::new() }));
+        }
+    }
+
+    /// Whether the published config has a reconfiguration with steps left.
+    pub fn is_cluster_changing(&self) -> bool {
+        let config = lock(&self.config).clone();
+        config.is_some_and(|config| *config.is_changing.get_or_init(|| config.topology.is_changing()))
     }
 
     /// Returns the report of each tier that has started, with the leader's first.

@@ -66,9 +66,12 @@ impl<'a> Reconciler<'a> {
     /// write, so success also proves that the shard has a working majority.
     pub async fn probe(&self, shard: ShardId, config: &Topology) -> Result<Option<LogPosition>> {
         let reply = self.client.call(cmd("SHARD.ARRIVED").arg(shard).arg(config.epoch())).await;
-        let (index, term, _): (u64, u64, Value) = reply.with_context(|| {
-            format!("shard {shard} cannot be changed without a working majority; see liana status")
-        })?;
+        let (index, term, _): (u64, u64, Value) = match reply {
+            Err(error @ (Error::Invalid(_) | Error::NoPermission(_))) => return Err(error.into()),
+            reply => reply.with_context(|| {
+                format!("shard {shard} cannot be changed without a working majority; see liana status")
+            })?,
+        };
         if index == 0 { Ok(None) } else { Ok(Some(LogPosition { term, index })) }
     }
 

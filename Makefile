@@ -11,7 +11,7 @@ SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests::
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo help lint check test test-cluster-clients planted-defects upgrade-trial fuzz disk-trials model-check
+.PHONY: build demo help lint check test test-cluster-clients planted-defects upgrade-trial audit fuzz disk-trials model-check
 .PHONY: dist test-dist bench bench-disk bench-stalls
 
 ##@ Build and try
@@ -71,6 +71,11 @@ planted-defects: ## Show that the simulator catches each planted defect
 upgrade-trial: build ## Upgrade a cluster from the previous format's build, and roll it back, under load
 	@scripts/build-previous.sh
 	@scripts/test/upgrade.sh
+
+audit: build ## Record clients' histories under faults, disk damage and load, and check them independently
+	@scripts/install.sh postgres
+	@scripts/build-previous.sh
+	testing/audit/audit.py $(AUDIT)
 
 fuzz: build ## Send random tokens, client commands and peer messages
 	for target in tokens clients peers; do target/release/liana-fuzz $$target || exit; done

@@ -1,0 +1,1 @@
+"""Runs clusters through faults, and writes down what clients send and get. It judges nothing."""

@@ -460,3 +460,51 @@ The story for 415411 still passes if only its comparison of bare indexes is remo
 
 The other seeds got no new test. In 402359, 416739, 611162, 616526, 619968 and 623971 the simulator was wrong. The fixes for 21429, 1659415, 1794327, 2010531, 2975227, 3131148 and 3238447 were to the old
 ways of choosing a source, which [one rule](source-selection-rule.md) has since replaced. That rule has unit tests and the stories in `fallback.rs`, but we did not stage those seven races against it.
+
+## An audit that can be repeated
+
+Every earlier auditor threw the recorder away, and none had covered blocks, the feed, purges, backups as a cut, `liana follow`, signed tokens or upgrades together under faults.
+This auditor listed the promises afresh, and wrote [a recorder and a checker that stay in the repository](../testing/audit). Its README maps each promise to a check, and lists those that it leaves to other tests.
+
+**The checker takes the order of writes from the change feed.** Versions in replies would order only the acknowledged writes, and only one side of each link. The feed also places the writes that ended
+in `UNKNOWN`, which are the interesting ones for blocks. The price is that the feed must itself be checked, in both directions: every acknowledged write is in it, and every entry was asked for, once.
+**Each run falsifies its own history for each check**, because a check that could fail when it was written may stop being able to. That caught two checks in the first run of `churn`, which had only one consumer to compare, and no quiet period.
+
+### The results
+
+This is `make audit AUDIT="--at-once 6 --seed 605399"` on the server of 3fbf97ec. It took 4 minutes and 12 minutes of CPU, on 32 cores that other work kept at a load of about 90.
+All 144 verdicts, of 39 checks in six scenarios, were *kept*, and each check caught its falsified history.
+
+| Promise | Cases |
+|---|---|
+| 1, saved; refused writes never appear | 154,822; 1,927 |
+| 2, by token; by connection | 71,859; 51,205 |
+| 3 and 5, a read is the state at its version; 8 | 402,265; 303,279 |
+| 4; 6; 7 | 64,695; 479; 1,708 |
+| 9, refusals; items that a recovery changed in warm caches | 1,345; 3,354 |
+| An answer in 5 s | 217,654. The slowest took 4.71 s. |
+| Blocks are atomic | 12,225. Of these, 640 met `UNKNOWN` or a broken connection. Of those that were never acknowledged, 236 took effect whole, and 126 not at all. |
+| Pages of the feed; `TRIMMED` in place of a gap; old positions after a recovery | 73,610; 211; 6,162 |
+| Purges | 377, of which 152 were made during a fault |
+| Backups | 32 were restored, and compared with 74,151 blocks and 2,914 purges. |
+| `liana follow` | 10,871 rows and 19,949 changes, through 47 kills of the command and 15 of PostgreSQL |
+| Genuine tokens; altered or foreign ones | 77,138; 23,252 |
+
+### What it found
+
+No run found a wrong answer or a lost write. The documents were silent or vague on two things, and now state them.
+
+- **A backup's "few commits" are seconds.** With no fault, blocks took up to 1.5 s while a backup began in three regions, and up to 3.9 s in five, where they otherwise take 0.9 s.
+  None was refused, but the margin to the deadline is under a second. The five regions were a run by hand, with the audit's clients.
+- **A valid block can get `EXECABORT`.** A follower that restarts while it is cut off does not know the link types, so it answers a command with `UNAVAILABLE` in place of `QUEUED`. Redis then aborts the block too.
+
+### Four alarms that were the audit's own
+
+Three earlier runs, with seeds 1 to 3, raised these while the audit was being written. Each was traced in its history before the check was changed.
+
+| Alarm | Cause | Change |
+|---|---|---|
+| The end state had broken connections | The recorder reused a connection from before the kills. | It reconnects first. |
+| A backup lacked six links that the feed never deleted | A purge had begun, and the links were added again, after the cut, before their turn came. A backup is documented to lack the links that a purge has yet to delete. | Those links may be absent. Another check still demands all of them or none. |
+| Five blocks, sent over 5 s after a leader was paused, took up to 2.4 s | A backup had begun 5.5 s into the fault. Writes had resumed after 3 s. The limit of 2 s is the audit's, and not a promise. | A block that overlaps a backup must still succeed within 5 s, but need not do so before the fault ends. |
+| `liana follow` exited twice | It had been *started* while its follower was down, and said that it could not connect. | That first line is excused during a fault. Any other exit is still a violation. |

@@ -48,6 +48,8 @@ impl Replica {
         if self.raft.has_ready() {
             needs_sync = self.handle_ready(sync, context)?;
         }
+        // Damage discards the rows that this flush has applied, so it must come to light before their effects are announced.
+        self.raft.log().take_read_error()?;
         self.prefetch(prefetches);
         self.apply_committed(sync, context)?;
         // Applying has freed memory for later entries, and may allow a withheld acknowledgment.
@@ -60,7 +62,6 @@ impl Replica {
             needs_sync = true;
         }
         self.announce_changes(context);
-        self.raft.log().take_read_error()?;
         Ok(needs_sync)
     }
 

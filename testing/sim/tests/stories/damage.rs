@@ -3,9 +3,10 @@
 
 use liana_model::ShardId;
 use liana_model::cluster::{Edit, Role, Survive};
+use liana_model::command::{ObjectEdit, Operation};
 use liana_model::recovery::CopyState;
 use liana_protocol::peer::Health;
-use liana_sim::clients::Expectations;
+use liana_sim::clients::{CommandId, Expectations};
 use liana_sim::world::{BadBlock, Setup, World};
 use liana_sim::{Checked, Cluster, MS, Promise, SECOND, add_node};
 use liana_store::engine::Space;
@@ -310,5 +311,58 @@ fn a_snapshot_from_voters_with_old_disks_does_not_overwrite_a_later_write_on_a_l
         assert_eq!(learner_version(&cluster), before, "with syncs of {sync} us and seed {seed}");
         assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD));
     }
+    Ok(())
+}
+
+/// Sends a write at home, and lets the primary append it. Returns the command, whose reply is kept.
+fn append(cluster: &mut Cluster, operation: Operation) -> Checked<CommandId> {
+    let client = cluster.connect(HOME.follower);
+    let write = cluster.model.registry.register(operation, false).unwrap();
+    let command = cluster.send_write(client, write, None);
+    cluster.keep_reply(command);
+    cluster.run_for(5 * MS)?;
+    Ok(command)
+}
+
+/// In one iteration, the paused primary learns that a write is committed, and that a peer needs the entries in a bad block.
+/// The model must be able to account for the reply.
+#[test]
+fn a_primary_that_has_met_damage_in_its_log_applies_and_decides_nothing_more() -> Checked {
+    for delay in (100..500).step_by(10) {
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        cluster.world.kill(FAR.leader);
+        save(&mut cluster, HOME.follower, put(id, "missed"))?;
+        let log = rows(&cluster, HOME.leader, SHARD, Space::Log);
+        cluster.world.start(FAR.leader)?;
+        cluster.run_for(delay * MS)?;
+
+        let if_absent = Operation::Object { id, if_version: Some(0), edit: ObjectEdit::Delete };
+        let write = append(&mut cluster, if_absent)?;
+        cluster.run_for(30 * MS)?;
+        cluster.world.pause(HOME.leader);
+        cluster.world.damage(HOME.leader, BadBlock::between(Space::Log, &log[0], &log[log.len() - 1]));
+        cluster.run_for(30 * MS)?;
+        cluster.world.resume(HOME.leader);
+        cluster.reply(write)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_write_is_answered_at_once_if_the_entry_after_it_meets_damage() -> Checked {
+    let mut setup = three_regions();
+    setup.leader.store.prefetch_bytes = 0;
+    let (mut cluster, id) = start_cluster(setup)?;
+    let other = cluster.ids_on(SHARD).nth(1).unwrap();
+    save(&mut cluster, HOME.follower, put(other, "saved"))?;
+    let row = rows(&cluster, HOME.leader, SHARD, Space::Graph).pop().expect("the object is the last row");
+
+    let write = append(&mut cluster, put(id, "first"))?;
+    append(&mut cluster, put(other, "second"))?;
+    cluster.world.pause(HOME.leader);
+    cluster.world.damage(HOME.leader, BadBlock::between(Space::Graph, &row, &row));
+    cluster.run_for(100 * MS)?;
+    cluster.world.resume(HOME.leader);
+    assert!(cluster.run_until(SECOND, |cluster| cluster.clients.kept_replies[&write].is_some())?);
     Ok(())
 }

@@ -44,7 +44,10 @@ impl Replica {
             && self.can_apply()
             && let Some(entry) = self.apply_backlog.pop_front()
         {
-            self.apply_entry(entry, sync, &mut effects, context)?;
+            if let Err(error) = self.apply_entry(entry, sync, &mut effects, context) {
+                self.abandon_effects(effects, context);
+                return Err(error);
+            }
         }
         self.raft.set_applied(self.state.applied());
         if self.applied() != applied_before {
@@ -107,9 +110,7 @@ impl Replica {
     fn announce_effects(&self, effects: Effects, version_before: Version, context: &mut Context) {
         if self.inventory.diverged {
             // The operator may yet choose another copy, so these writes are neither shown nor acknowledged.
-            let reply_addresses = effects.results.into_iter().map(|(reply_to, _)| reply_to);
-            self.report_outcome(reply_addresses, &Outcome::Unknown, context.events);
-            return;
+            return self.abandon_effects(effects, context);
         }
         let shard = self.shard;
         if self.watermark().version != version_before {
@@ -118,6 +119,12 @@ impl Replica {
         let decided =
             effects.results.into_iter().map(|(reply_to, result)| Event::Decided { shard, reply_to, result });
         context.events.extend(decided);
+    }
+
+    /// The replica no longer holds these commands as proposals, so nothing else would answer them.
+    fn abandon_effects(&self, effects: Effects, context: &mut Context) {
+        let reply_addresses = effects.results.into_iter().map(|(reply_to, _)| reply_to);
+        self.report_outcome(reply_addresses, &Outcome::Unknown, context.events);
     }
 
     /// Writes the batch early, because the later entries of this flush must not show in the view. That is safe between

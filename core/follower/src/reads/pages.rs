@@ -16,12 +16,13 @@ use liana_model::{Millis, Version};
 use liana_protocol::resp::Reply;
 
 use crate::job::{ReadJob, ReplyBytes};
+use crate::timeouts::READ_TIMEOUT;
 
 /// A remote leader's pages grow by one local page for each multiple of this many milliseconds in the round
 /// trip.
 const ROUND_TRIP_PER_PAGE: u64 = 4;
 /// Pages double in size each time that the leader has spent this long on them, so that a slow leader still
-/// finishes in time.
+/// finishes in time. If the read has spent part of its time waiting, the period is shorter in proportion.
 const DOUBLING_TIME: Millis = 400;
 /// A link takes about this many more bytes in a reply than in a list.
 const ENCODING_BYTES: usize = 64;
@@ -63,11 +64,12 @@ impl Pages {
     }
 
     /// The most bytes that the next page may have.
-    pub fn next_page_limit(&self, page_bytes: usize, round_trip: u64) -> usize {
+    pub fn next_page_limit(&self, page_bytes: usize, round_trip: u64, time_left: Millis) -> usize {
         let first = page_bytes * (1 + round_trip / ROUND_TRIP_PER_PAGE) as usize;
         // The first page is small, because many queries may be sent at once before any is known to be large.
         let first = if self.bytes == 0 && self.restarts == 0 { first / 4 } else { first };
-        let doublings = 2 * self.restarts + (self.taken / DOUBLING_TIME) as u32;
+        let doubling_time = DOUBLING_TIME * (self.taken + time_left) / READ_TIMEOUT;
+        let doublings = 2 * self.restarts + (self.taken / doubling_time.max(1)) as u32;
         first.saturating_mul(2usize.saturating_pow(doublings)).min(MAX_ANSWER)
     }
 

@@ -110,7 +110,12 @@ impl Misses {
 }
 
 fn page_limit(read: &ReadJob, pages: &Pages, context: &PartitionContext) -> usize {
-    pages.next_page_limit(context.shared.settings.page_bytes, context.source(read.shard).round_trip())
+    let time_left = read.deadline.saturating_sub(context.now.steady);
+    pages.next_page_limit(
+        context.shared.settings.page_bytes,
+        context.source(read.shard).round_trip(),
+        time_left,
+    )
 }
 
 fn send_query(request: u64, read: &ReadJob, pages: &Pages, context: &mut PartitionContext) -> RequestStatus {

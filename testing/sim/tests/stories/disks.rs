@@ -1,10 +1,11 @@
 //! Power cuts, old disks and full disks lose no acknowledged write.
 
+use liana_model::Key;
 use liana_model::cluster::Survive;
-use liana_model::command::{ObjectEdit, Operation};
-use liana_sim::clients::Reply;
+use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_sim::clients::{Read, Reply, TAG};
 use liana_sim::world::{Latencies, Setup};
-use liana_sim::{Checked, Cluster, SECOND};
+use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_store::engine::MemoryEngine;
 
 use crate::fixtures::*;
@@ -136,4 +137,29 @@ fn a_shard_takes_only_deletes_while_the_voters_with_room_are_no_majority() -> Ch
     cluster.run_for(SECOND)?;
     save(&mut cluster, HOME.follower, put(id, "two have room again"))?;
     cluster.audit()
+}
+
+/// The read waits for its connection's write, which times out, and so has 400 ms left for all of its pages.
+#[test]
+fn a_long_list_is_read_in_time_from_a_slow_disk_after_a_write_that_timed_out() -> Checked {
+    let mut setup = three_regions();
+    setup.follower_page_bytes = 400;
+    setup.leader.cache_bytes = 1024;
+    setup.latencies.read = 40 * MS;
+    let (mut cluster, id) = start_cluster(setup)?;
+    let link = |id2: u64| {
+        let edit = LinkEdit::Add { time: None, data: id2.to_string().into() };
+        Operation::Link { id1: id, kind: TAG, id2, edit }
+    };
+    (1..=1400).try_for_each(|id2| save(&mut cluster, HOME.follower, link(id2)))?;
+    let list = Read::whole(Key::list(id, TAG.id));
+
+    cluster.world.isolate(&HOME.nodes());
+    let client = cluster.connect(HOME.follower);
+    let write = cluster.model.registry.register(put(id, "never committed"), false).unwrap();
+    cluster.send_write(client, write, None);
+    let read = cluster.send_read(client, list);
+    let reply = format!("{:?}", cluster.reply(read)?);
+    assert!(!reply.contains("OVERLOADED"), "{reply}");
+    Ok(())
 }

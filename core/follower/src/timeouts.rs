@@ -57,6 +57,14 @@ pub const INVERSE_OUTAGE: Millis = 1000;
 /// that nothing was written, whereas a timeout leaves the outcome unknown.
 pub const TIME_TO_COMMIT: Millis = 1400;
 
+/// The same, for a block of several shards that has waited for its connection's earlier writes. A link is committed
+/// in two shards, one after the other, but a link in a block may need three: the coordinator, its own and its inverse's.
+pub const TIME_TO_COMMIT_BLOCK: Millis = 1800;
+
+/// How long a handover may pause a shard's writes: a second for the writes in progress, and then four round trips. A
+/// write that reaches its shard with less time than this is not refused in the shard's name.
+pub const HANDOVER_PAUSE: Millis = 2000;
+
 /// A shard that has had no route for this long is not just holding an election, so its writes are refused at
 /// once.
 pub const LONG_OUTAGE: Millis = 4000;

@@ -157,7 +157,7 @@ pub(crate) struct WriteJob {
     /// The connection has few bytes of unanswered writes, so this write may use the memory that is reserved
     /// for such connections.
     pub has_few_pending_writes: bool,
-    /// The write spent most of the time in which it could be sent waiting for its connection's earlier writes.
+    /// The write waited so long for its connection's earlier writes that it has too little time left to outlast a handover.
     pub has_waited_long: bool,
     /// The client's password, if the leader will want proof that the client is an admin.
     pub admin_password: Option<Box<Password>>,

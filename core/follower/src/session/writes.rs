@@ -12,7 +12,7 @@ use super::thread_state::ThreadState;
 use crate::job::{JobKind, PartitionJob, ReplyId, WriteJob, error_reply};
 use crate::monitoring::Trace;
 use crate::shared::NodeView;
-use crate::timeouts::{TIME_TO_COMMIT, WRITE_TIMEOUT};
+use crate::timeouts::{HANDOVER_PAUSE, TIME_TO_COMMIT, TIME_TO_COMMIT_BLOCK, WRITE_TIMEOUT};
 
 /// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
 const FEW_PENDING_BYTES: usize = 16 << 10;
@@ -78,9 +78,9 @@ impl Session {
     ) {
         let mut released = VecDeque::from(self.fill_write_reply(reply_id, reply, trace, thread));
         while let Some(mut job) = released.pop_front() {
-            let time_to_send = job.deadline.saturating_sub(thread.now.steady + TIME_TO_COMMIT);
-            if time_to_send > 0 {
-                job.has_waited_long = time_to_send < (WRITE_TIMEOUT - TIME_TO_COMMIT) / 2;
+            let time_needed = if job.block_shards.len() > 1 { TIME_TO_COMMIT_BLOCK } else { TIME_TO_COMMIT };
+            if job.deadline > thread.now.steady + time_needed {
+                job.has_waited_long = job.deadline < thread.now.steady + HANDOVER_PAUSE + TIME_TO_COMMIT;
                 thread.jobs.push(PartitionJob(JobKind::Write(job)));
                 continue;
             }

@@ -216,11 +216,11 @@ impl WriteQueue {
         let route = self.route(context, now);
         let is_routed = route.is_some_and(|route| self.in_flight.values().all(|(taken, _)| *taken == route));
         for write in late {
-            let error = if !is_routed {
-                no_primary(self.shard, view, context)
-            } else if write.write.has_waited_long {
-                // The shard has had too little time for the refusal to show that it is overloaded.
+            let error = if write.write.has_waited_long {
+                // The shard has had too little time to be blamed. An ordinary handover takes longer.
                 WriteJob::waited_too_long()
+            } else if !is_routed {
+                no_primary(self.shard, view, context)
             } else {
                 too_busy(self.shard)
             };

@@ -2,8 +2,9 @@
 
 use liana_model::block::{Block, BlockWrite};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
-use liana_model::{Id, Key};
+use liana_model::{Id, Key, NodeId};
 use liana_sim::clients::{CommandId, FRIEND, Options, Read};
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
@@ -131,6 +132,61 @@ fn a_block_that_used_up_its_time_behind_others_does_not_call_its_shard_overloade
         cluster.world.begin_shutdown(NEAR.leader);
         for command in commands {
             assert_ne!(cluster.reply(command)?.code(), Some("OVERLOADED"), "after {delay} ms");
+        }
+    }
+    Ok(())
+}
+
+/// Three regions that are all 280 ms apart.
+fn far_apart() -> Setup {
+    let mut setup = three_regions();
+    setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = 280.0);
+    setup
+}
+
+/// Sends the writes on one connection, without waiting for their replies.
+fn send_pipeline(cluster: &mut Cluster, follower: NodeId, operations: Vec<Operation>) -> Vec<CommandId> {
+    let client = cluster.connect(follower);
+    let send = |operation| {
+        let write = cluster.model.registry.register(operation, false).unwrap();
+        let command = cluster.send_write(client, write, None);
+        cluster.keep_reply(command)
+    };
+    operations.into_iter().map(send).collect()
+}
+
+/// The put waits over a second for the block, and the change of primary then takes longer than the put has left.
+#[test]
+fn a_write_that_used_up_its_time_behind_a_block_does_not_report_an_outage() -> Checked {
+    let (mut cluster, _) = start_cluster(far_apart())?;
+    let [home, near, _] = ids_in_each_region(&cluster);
+    let writes = vec![block([put(near, "block"), put(home, "block")]), put(home, "after")];
+    let commands = send_pipeline(&mut cluster, FAR.follower, writes);
+    cluster.run_for(920 * MS)?;
+    cluster.world.kill(HOME.leader);
+    assert_eq!(cluster.reply(commands[0])?.code(), None);
+    let reply = cluster.reply(commands[1])?;
+    assert!(format!("{reply:?}").contains("waited too long"), "{reply:?}");
+    Ok(())
+}
+
+/// The last block's link goes by way of three shards, which takes six round trips. The writes before it take a varying time.
+#[test]
+fn a_block_that_has_too_little_time_left_for_all_of_its_shards_is_refused_and_not_left_unknown() -> Checked {
+    for writes_ahead in 0..10 {
+        let (mut cluster, _) = start_cluster(far_apart())?;
+        let [home, near, far] = ids_in_each_region(&cluster);
+        let edit = LinkEdit::Add { time: None, data: "friends".into() };
+        let link = |id2| Operation::Link { id1: near, kind: FRIEND, id2, edit: edit.clone() };
+        let is_ordered_near = |link: &Operation| cluster.world.topology().shards_for(link).unwrap().0 == 1;
+        let link = cluster.ids_on(2).map(link).find(is_ordered_near).unwrap();
+        let mut writes = Vec::new();
+        for number in 0..writes_ahead {
+            writes.push(if number % 2 == 0 { put(far, number) } else { block([put(far, number)]) });
+        }
+        writes.push(block([put(home, "last"), put(far, "last"), link]));
+        for command in send_pipeline(&mut cluster, FAR.follower, writes) {
+            assert_ne!(cluster.reply(command)?.code(), Some("UNKNOWN"), "behind {writes_ahead} writes");
         }
     }
     Ok(())

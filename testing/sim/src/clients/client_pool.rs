@@ -160,11 +160,13 @@ impl Clients {
         let write = &model.registry.writes[id];
         let connection = self.connections.get_mut(&client).expect("the client is connected");
         let mut writes_ahead = 0;
+        let mut follows_unpromised_write = false;
         for sent in connection.unanswered() {
             if let Command::Write(earlier) = &sent.command
                 && must_wait_for(&model.registry.writes[earlier.id].operation, &write.operation)
             {
                 writes_ahead = writes_ahead.max(earlier.writes_ahead + 1);
+                follows_unpromised_write |= sent.must_succeed.is_none();
             }
         }
         let (token, covers) = user.map(|user| self.observations.sessions[user].token()).unzip();
@@ -186,12 +188,21 @@ impl Clients {
             words.option("ONCE", once).option("SESSION", token);
             words
         };
-        let writable = match shards_needed(&write.operation, world.topology()) {
-            (shards, false) => self.are_writable(client, shards.into_iter()),
-            (_, true) => self.are_writable(client, world.topology().shards()),
+        let (shards, may_need_any) = shards_needed(&write.operation, world.topology());
+        let writable = if may_need_any {
+            self.are_writable(client, world.topology().shards())
+        } else {
+            self.are_writable(client, shards.iter().copied())
         };
         let is_block = matches!(write.operation, Operation::Block(_));
-        let command = Command::Write(SentWrite { id, is_block, writes_ahead, session: user.zip(covers) });
+        let command = Command::Write(SentWrite {
+            id,
+            is_block,
+            may_span_shards: may_need_any || shards.iter().any(|&shard| shard != shards[0]),
+            writes_ahead,
+            follows_unpromised_write,
+            session: user.zip(covers),
+        });
         self.send(client, &words, command, writable.then_some(Promise::WritesResume), world)
     }
 
@@ -355,9 +366,12 @@ impl Clients {
 fn is_refused_for_waiting(write: &SentWrite, reply: &Reply, waited: Micros) -> bool {
     /// The follower's timeout for a write, less the time that it allows for a commit and a millisecond of rounding.
     const LEAST_WAIT: Micros = 2799 * MS;
-    /// A single earlier write is no excuse, because it must not take that long.
+    /// The follower allows more time for the commit of a block of several shards.
+    const LEAST_WAIT_OF_BLOCK: Micros = 2399 * MS;
+    /// A single earlier write is no excuse, because it must not take that long, unless a fault allows it to fail.
     const SHORTEST_LINE: u64 = 2;
-    write.writes_ahead >= SHORTEST_LINE
-        && waited >= LEAST_WAIT
+    let least_wait = if write.is_block && write.may_span_shards { LEAST_WAIT_OF_BLOCK } else { LEAST_WAIT };
+    (write.writes_ahead >= SHORTEST_LINE || write.follows_unpromised_write)
+        && waited >= least_wait
         && matches!(reply, Reply::Error(text) if text.starts_with("UNAVAILABLE the write waited too long"))
 }

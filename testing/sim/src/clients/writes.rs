@@ -17,9 +17,12 @@ const MAX_TOKEN_BYTES: usize = 1024;
 pub struct SentWrite {
     pub id: WriteId,
     pub is_block: bool,
+    pub may_span_shards: bool,
     /// The length of the longest line of its connection's writes that it may have to wait for, of which each waits for
     /// the one before. See [`must_wait_for`].
     pub writes_ahead: u64,
+    /// Whether it may have to wait for a write that a fault allows to fail, and so to use up all of its time.
+    pub follows_unpromised_write: bool,
     /// The user whose token went with the write, and the serial number of the newest token that was joined
     /// into it.
     pub session: Option<(User, u64)>,

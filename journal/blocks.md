@@ -52,7 +52,7 @@ and that later writes wait for the block. Ten of the first 10,000 simulator seed
 
 Blocks with the same coordinator do take the same path, so they now go together, and a story sends 100 of them in under a second. Blocks with different coordinators, and single writes between blocks, must still take
 turns, and an answer is still due in 5 seconds. So a long enough line of them ends in `UNAVAILABLE`. The simulator accepts that refusal only after 2.8 s, and only for a write that had an unanswered block or write
-to wait for.
+to wait for. Later seeds [refined both conditions](bugs-found.md#writes-that-had-waited-for-a-block).
 
 ## Blocks that move much data
 

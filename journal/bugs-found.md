@@ -531,3 +531,28 @@ These were the only failures in the 40,000 damage seeds from 610000. In each, th
 - **Cause.** A recovered shard took a position for a lost one if it lay ten seconds above the watermark of a current replica. The shard had just had no primary for ten seconds, so its next version leapt by as much. A replica that lacked only the last 300 ms was current, and ten seconds of versions behind.
 - **Fix.** The follower now commits a barrier, and believes such a report only from a replica that has reached the barrier. No other read of the feed waits for one.
 - **Not chosen.** The replica could compare the position with its own clock. That covers an outage, but not a primary whose clock jumps.
+
+## A primary announced entries after it had met damage
+
+- **Symptom.** In damage seed 21012557, a block got a `CONFLICT` that the model could not account for. The answer was true.
+- **Cause.** Raft had met a bad block in the log, while it served a slow peer. The flush looked at that error only at its end, when it had applied the next entry and announced the results. The quarantine then discarded that entry's rows, so for a moment no replica held a state that a client had been told of.
+- **Fix.** The flush looks at the error before it applies anything.
+- **Found nearby.** If the second entry of a flush met damage, the first entry's commands got no outcome at all, and their clients waited for the timeout. They now get `UNKNOWN` at once.
+
+## Writes that had waited for a block
+
+A write waits for its connection's earlier blocks to the same items, and its five seconds run meanwhile. With round trips of 250 ms, one block takes up to 1.7 s. Eight of 100,000 seeds, all with such round trips, and three damage seeds failed for that reason.
+
+| Seeds | What happened | The correction |
+|---|---|---|
+| 20021407, 20082409 | A block was released with 1.5 to 1.7 s left, and was sent, because any write was taken to need 1.4 s. Its links went by way of three shards, so it ended in `UNKNOWN`. | A block of several shards that is released with under 1.8 s left is refused, which tells the client that nothing was written. The simulator accepts that refusal from 2.4 s on. |
+| 20013802 and five others | A write was released late, and then met a handover, which pauses writes for up to 2 s at these round trips. The refusal said that no primary could be reached. | If a write has waited so long that it could not outlast a handover, the refusal names that wait. **The write is still refused.** |
+| 21014664, 21006249, 21001674 | The simulator was wrong. It demanded that a write to a healthy shard succeed, although the write had to follow a block that included the damaged shard. | It accepts the same refusal, after the same wait, behind a single write if a fault allows that write to fail. |
+
+**Not done.** A handover also waits for the trimming of the outbox, and for other shards' inverse writes, though it needs neither. In one trace that was about 0.4 s of the pause. Saving it would make these refusals rarer, and would not end them.
+
+## A long list was read in small pages with no time left
+
+- **Symptom.** In seed 11725, a region that was cut off answered a read of a long list with `OVERLOADED`.
+- **Cause.** The read had waited 4.1 s for its connection's write, which could not be committed. Its pages then doubled only for each 400 ms that the slow leader spent on them, as if the read still had all of its time.
+- **Fix.** That period is now in proportion to the time that the read has. We did not count the wait itself as the leader's time, because every read that had queued under overload would then ask for its whole answer in one piece.

@@ -556,3 +556,9 @@ A write waits for its connection's earlier blocks to the same items, and its fiv
 - **Symptom.** In seed 11725, a region that was cut off answered a read of a long list with `OVERLOADED`.
 - **Cause.** The read had waited 4.1 s for its connection's write, which could not be committed. Its pages then doubled only for each 400 ms that the slow leader spent on them, as if the read still had all of its time.
 - **Fix.** That period is now in proportion to the time that the read has. We did not count the wait itself as the leader's time, because every read that had queued under overload would then ask for its whole answer in one piece.
+
+## The model expected inverse writes from a retry whose first attempt was lost
+
+In damage seed 21002736, the retry of a block reached a shard that had been recovered without the block's first attempt. The shard had no reply to repeat, so it did nothing, which is right.
+The model remembered the first attempt, and numbered five empty inverse writes, so it rejected the next real one. The model now takes a recovered shard's `ONCE` keys from the recovered copy.
+Its check of a shard that was never recovered is unchanged.

@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use liana_model::command::Digest;
 use liana_model::feed::FeedId;
 use liana_model::format::Format;
 use liana_model::{Id, Key, ShardId, TypeId, Version};
@@ -75,6 +76,17 @@ impl Replica {
             Some(row) => decode(&row),
             None => Ok(OutboxCursor::default()),
         }
+    }
+
+    /// The `ONCE` keys that the shard remembers.
+    pub fn once_keys(&self, reader: &Reader) -> Result<Vec<Digest>> {
+        let range = self.prefix().once_before(u64::MAX);
+        let mut digests = Vec::new();
+        reader.view.scan(Space::Graph, keys::borrow(&range), &mut |key, _| {
+            digests.extend(key.last_chunk().copied());
+            true
+        })?;
+        Ok(digests)
     }
 
     /// The id2 and the version of each of a list's links.

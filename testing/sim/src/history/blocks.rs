@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::block::{Block, BlockPart};
+use liana_model::block::{Block, BlockPart, digest_of_write};
 use liana_model::command::{ObjectEdit, Operation};
 use liana_model::{Id, Key, ShardId, Version};
 
@@ -52,9 +52,22 @@ impl Model {
 
     /// Executes a part as the log gives it, because the model never saw it issued.
     pub(super) fn apply_logged_part(&mut self, shard: ShardId, part: BlockPart) {
-        let writes: Vec<_> =
+        let mut writes: Vec<_> =
             part.writes.iter().map(|(_, write)| self.registry.adopt(write.to_operation())).collect();
+        self.track_once_keys(shard, &part, &mut writes);
         self.apply_part(shard, &writes, part.is_retry);
+    }
+
+    /// A recovery can lose a part's first attempt together with its keys. A retry of those writes does nothing at all,
+    /// so they are removed from `writes`. A shard that was never recovered must know every key.
+    pub(super) fn track_once_keys(&mut self, shard: ShardId, part: &BlockPart, writes: &mut Vec<WriteId>) {
+        let (Some(known), Some(once)) = (self.keys_since_recovery.get_mut(&shard), part.once) else { return };
+        let mut keys = part.writes.iter().map(|&(index, _)| digest_of_write(once, index));
+        if part.is_retry {
+            writes.retain(|_| keys.next().is_none_or(|key| known.contains(&key)));
+        } else {
+            known.extend(keys);
+        }
     }
 
     /// Each condition sees the block's earlier writes to its object.

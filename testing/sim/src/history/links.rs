@@ -106,7 +106,13 @@ impl Model {
         for (number, logged) in (first..).zip(sent).filter(is_new) {
             let version_before = self.shards[usize::from(to)].version;
             if number > base {
-                self.apply_pending((from, to), self.outboxes[&(from, to)].issued[&number].clone());
+                let mut pending = self.outboxes[&(from, to)].issued[&number].clone();
+                if let (Pending::BlockPart { writes, .. }, OutboxPayload::BlockPart(part)) =
+                    (&mut pending, &logged.payload)
+                {
+                    self.track_once_keys(to, part, writes);
+                }
+                self.apply_pending((from, to), pending);
             } else {
                 self.apply_logged_row((from, to), logged.payload)?;
             }

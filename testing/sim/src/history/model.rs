@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use liana_model::cluster::Topology;
-use liana_model::command::{Command, ObjectEdit, Operation, Write};
+use liana_model::command::{Command, Digest, ObjectEdit, Operation, Write};
 use liana_model::history::HistoryId;
 use liana_model::{Id, Key, Millis, ShardId, Version};
 use liana_store::EntryPayload;
@@ -53,6 +53,8 @@ pub struct Model {
     /// By source shard and destination shard.
     pub(super) outboxes: BTreeMap<(ShardId, ShardId), Outbox>,
     pub(super) purges: Purges,
+    /// For each shard that has been recovered, the `ONCE` keys of its recovered copy and of the block parts since.
+    pub(super) keys_since_recovery: BTreeMap<ShardId, BTreeSet<Digest>>,
     /// The shard and version of each write that came through an outbox: an inverse write, a block's part, or a purge's delete.
     pub(super) inverse_write_versions: BTreeSet<(ShardId, Version)>,
     /// When the entry that is being executed was first applied.
@@ -76,6 +78,7 @@ impl Model {
             topology,
             outboxes: BTreeMap::new(),
             purges: Purges::default(),
+            keys_since_recovery: BTreeMap::new(),
             inverse_write_versions: BTreeSet::new(),
             now: 0,
             types: BTreeSet::new(),

@@ -172,6 +172,8 @@ impl Model {
             incoming.done = cursor.received;
             incoming.done_before_jump = cursor.received_before_jump;
         }
+        let keys = replica.once_keys(reader).expect("a recovered shard is readable");
+        self.keys_since_recovery.insert(shard, keys.into_iter().collect());
         self.continue_purges_from(replica, reader);
         self.restart_feed(shard, watermark.version);
         self.data_loss.begin_history(shard);

@@ -2,11 +2,13 @@
 
 use liana_model::block::{Block, BlockWrite};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::recovery::CopyState;
 use liana_model::{Id, Key, NodeId};
 use liana_sim::clients::{CommandId, FRIEND, Options, Read};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
+use crate::damage_fixtures::*;
 use crate::fixtures::*;
 
 fn block(operations: impl IntoIterator<Item = Operation>) -> Operation {
@@ -190,4 +192,28 @@ fn a_block_that_has_too_little_time_left_for_all_of_its_shards_is_refused_and_no
         }
     }
     Ok(())
+}
+
+/// The recovered shard has lost the block's writes together with their `ONCE` keys, so it has no reply to repeat.
+#[test]
+fn a_block_s_retry_does_not_write_again_on_a_shard_that_was_recovered_without_its_part() -> Checked {
+    let (mut cluster, home) = start_cluster(voter_and_learner())?;
+    let topology = cluster.world.topology().clone();
+    let link = |id1, data: &'static str| {
+        let edit = LinkEdit::Add { time: None, data: data.into() };
+        Operation::Link { id1, kind: FRIEND, id2: home, edit }
+    };
+    let is_ordered_there = |&id: &Id| topology.shards_for(&link(id, "")) == Some((1, Some(SHARD)));
+    let near = cluster.ids_on(1).find(is_ordered_there).unwrap();
+    let (write, first_attempt) = send_once(&mut cluster, block([put(home, "block"), link(near, "lost")]));
+    assert_eq!(cluster.reply(first_attempt)?.code(), None);
+
+    wipe(&mut cluster, &[NEAR.leader])?;
+    assert_refuses(&mut cluster, near)?;
+    recover_all(&mut cluster, NEAR.leader, CopyState::Rebuilding)?;
+
+    let retry = cluster.call(NEAR.follower, |cluster, client| cluster.send_write(client, write, None))?;
+    assert_eq!(retry.code(), Some("UNKNOWN"));
+    save(&mut cluster, NEAR.follower, link(near, "later"))?;
+    cluster.audit()
 }

@@ -17,6 +17,9 @@
 //! Because every read passes through it, the file system has two more jobs. It tells a thread pool when one of its
 //! threads is about to wait for the disk ([`WaitObserver`]). And it pads the write-ahead log with zeros, so that a
 //! sync seldom has to save a new file length (`file_system.cc`).
+//!
+//! This crate has all of Liana's C++, so it also has the listener that lets a full disk be compacted
+//! ([`options_for_full_disks`]).
 
 #[cfg(target_os = "linux")]
 mod linux;
@@ -25,9 +28,13 @@ mod portable;
 mod waits;
 
 #[cfg(target_os = "linux")]
-pub use linux::{batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment};
+pub use linux::{
+    batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
+    options_for_full_disks,
+};
 #[cfg(not(target_os = "linux"))]
 pub use portable::{
     batched, batched_together, bypass_page_cache, check_direct_io, check_io_uring, environment,
+    options_for_full_disks,
 };
 pub use waits::{WaitObserver, observe_waits, waiting};

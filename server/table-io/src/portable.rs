@@ -3,11 +3,16 @@
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
-use rocksdb::{Env, Error};
+use rocksdb::{Env, Error, Options};
 
 /// Returns RocksDB's default environment.
 pub fn environment() -> Result<Env, Error> {
     Env::new()
+}
+
+/// Returns the default options. A compaction that has run out of space may then block others until the next restart.
+pub fn options_for_full_disks() -> Result<Options, Error> {
+    Ok(Options::default())
 }
 
 /// Returns `get(0)` to `get(count - 1)`, running the gets one after another.

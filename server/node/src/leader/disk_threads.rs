@@ -112,7 +112,8 @@ fn run_maintenance(node: &LeaderNode, tasks: Receiver<MaintenanceTask>) -> Resul
     let mut last_marker = None;
     loop {
         let marker = garbage_marker_if_nearly_full(node);
-        if std::mem::replace(&mut last_marker, marker) != marker && marker.is_some() {
+        let has_changed = std::mem::replace(&mut last_marker, marker) != marker;
+        if marker.is_some() && (has_changed || full_compaction.has_failed()) {
             catch_up(node)?;
             full_compaction.request();
         }
@@ -137,7 +138,7 @@ fn run_maintenance(node: &LeaderNode, tasks: Receiver<MaintenanceTask>) -> Resul
     }
 }
 
-/// A nearly full disk is compacted again only when this has changed, since it would free nothing otherwise.
+/// After a complete pass, a nearly full disk is compacted again only when this has changed, since it would free nothing otherwise.
 fn garbage_marker_if_nearly_full(node: &LeaderNode) -> Option<u64> {
     node.leaders.iter().try_fold(0u64, |sum, leader| {
         let leader = leader.lock();

@@ -6,9 +6,9 @@ use std::io;
 use std::mem::ManuallyDrop;
 use std::os::unix::ffi::OsStrExt;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Once};
 
-use rocksdb::{Env, Error};
+use rocksdb::{Env, Error, Options};
 use rustix::io::Errno;
 
 use super::batch;
@@ -16,6 +16,7 @@ use super::table::Table;
 
 unsafe extern "C" {
     safe fn liana_table_env() -> *mut librocksdb_sys::rocksdb_env_t;
+    safe fn liana_register_compaction_errors();
 }
 
 /// Returns RocksDB's default environment, except that it reads tables through this crate and pads its write-ahead
@@ -23,6 +24,13 @@ unsafe extern "C" {
 pub fn environment() -> Result<Env, Error> {
     // SAFETY: the handle is newly allocated, and nothing else keeps it.
     Ok(unsafe { Env::from_raw(liana_table_env()) })
+}
+
+/// Returns options under which a compaction that runs out of space fails alone, and may be tried again at once.
+pub fn options_for_full_disks() -> Result<Options, Error> {
+    static REGISTERED: Once = Once::new();
+    REGISTERED.call_once(|| liana_register_compaction_errors());
+    Options::default().get_options_from_string("listeners=LianaCompactionErrors")
 }
 
 fn negative_errno(error: &io::Error) -> i32 {

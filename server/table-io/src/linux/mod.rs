@@ -9,6 +9,6 @@ mod table;
 mod tests;
 
 pub use batch::{batched, batched_together};
-pub use ffi::environment;
+pub use ffi::{environment, options_for_full_disks};
 pub use ring::check_io_uring;
 pub use table::{bypass_page_cache, check_direct_io};

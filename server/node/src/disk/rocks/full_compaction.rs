@@ -11,7 +11,7 @@
 //!
 //! Every row that was deleted before that time is then gone, unless an open snapshot of the engine still needed it.
 //!
-//! A nearly full disk also asks for a pass whenever something has been deleted.
+//! A nearly full disk also asks for a pass whenever something has been deleted, and after a pass that has failed.
 //!
 //! RocksDB's own periodic compaction is not enough. It moves a table down only one level in each period, and it does
 //! not tell how far it has come.
@@ -39,6 +39,7 @@ pub struct FullCompaction {
     last_began: SystemTime,
     /// Another pass must begin as soon as the present one has ended.
     is_requested: bool,
+    has_failed: bool,
     pass: Option<Pass>,
 }
 
@@ -65,6 +66,7 @@ impl FullCompaction {
             wait: draw_wait(interval),
             last_began,
             is_requested: false,
+            has_failed: false,
             pass: None,
         }
     }
@@ -72,6 +74,11 @@ impl FullCompaction {
     /// Asks for a pass that covers every delete so far.
     pub fn request(&mut self) {
         self.is_requested = true;
+    }
+
+    /// Whether the last pass has failed, and no other has begun.
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
     }
 
     pub fn is_running(&self) -> bool {
@@ -89,12 +96,14 @@ impl FullCompaction {
         };
         if let Err(error) = result {
             tracing::warn!("a full compaction failed, and will be tried again: {error}");
+            self.has_failed = true;
             self.wait = self.interval / 16;
         }
     }
 
     fn begin_pass(&mut self, rocks: &RocksEngine) -> Result<()> {
         self.is_requested = false;
+        self.has_failed = false;
         self.last_began = SystemTime::now();
         self.wait = draw_wait(self.interval);
         let instance = &rocks.view().instance;

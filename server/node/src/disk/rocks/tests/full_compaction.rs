@@ -1,5 +1,6 @@
 //! Full compactions, which take deleted rows off the disk.
 
+use std::process::Command;
 use std::time::Duration;
 
 use super::*;
@@ -52,4 +53,55 @@ fn a_pass_in_many_slices_erases_deleted_rows_from_the_last_level_and_keeps_the_o
     let mut compaction = FullCompaction::new(&rocks, WEEK);
     (0..3).for_each(|_| compaction.advance(&rocks));
     assert_eq!(rocks.view().instance.tables().unwrap(), tables);
+}
+
+/// Runs a pass to its end, and returns whether it succeeded. RocksDB deletes a failed compaction's output only a second
+/// later, so this also waits for that.
+fn run_pass(compaction: &mut FullCompaction, rocks: &RocksEngine) -> bool {
+    compaction.request();
+    compaction.advance(rocks);
+    while compaction.is_running() {
+        compaction.advance(rocks);
+    }
+    rocks.view().instance.db.wait_for_compact(&Default::default()).unwrap();
+    !compaction.has_failed()
+}
+
+/// A small file system that is unmounted when dropped.
+struct Volume<'a>(&'a Path);
+
+impl Drop for Volume<'_> {
+    fn drop(&mut self) {
+        _ = Command::new("umount").arg("--lazy").arg(self.0).output();
+    }
+}
+
+#[test]
+fn a_compaction_that_has_run_out_of_space_does_not_stop_the_one_that_would_make_room() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().to_owned();
+    let mount = Command::new("mount").args(["-t", "tmpfs", "-o", "size=64m", "tmpfs"]).arg(&path).output();
+    if !mount.is_ok_and(|mount| mount.status.success()) {
+        return eprintln!("skipped: this user may not mount a tmpfs");
+    }
+    let mut disk = TestDisk { folder, expected: Rows::new() };
+    let _volume = Volume(&path);
+    SyncedPosition::NoStore.reset(&path).unwrap();
+    let mut budget = crate::memory::LeaderBudget::new(0, 0).store;
+    // Each write-ahead log takes this much of the disk at once.
+    budget.write_buffer = 256 << 10;
+    let rocks = RocksEngine::open(&path, budget, false, DiskMetrics::new(&Registry::new())).unwrap();
+    disk.ingest(&rocks, 0, 0..50_000, 1);
+    let mut compaction = FullCompaction::new(&rocks, WEEK);
+    assert!(run_pass(&mut compaction, &rocks));
+
+    let filler = disk.path("filler");
+    assert!(fs::write(&filler, vec![1; 64 << 20]).is_err());
+    open_for_writing(&filler).set_len(file_length(&filler) - (2 << 20)).unwrap();
+    assert!(!run_pass(&mut compaction, &rocks), "there is no room for a copy of the tables");
+
+    disk.write(&rocks, Batch { cleared: vec![(Space::Graph, key(0, ROWS)..key(1, 0))], ..Batch::default() });
+    assert!(run_pass(&mut compaction, &rocks));
+    assert!(rocks.view().instance.tables().unwrap().iter().map(|(_, size)| size).sum::<u64>() < 1 << 20);
+    disk.assert_intact(&rocks);
 }

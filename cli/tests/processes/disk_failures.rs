@@ -1,6 +1,7 @@
 //! Disks that fill up, fail to sync or lose power.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -86,6 +87,17 @@ impl Volume {
         let mount = Command::new("mount").args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(&self.0).output();
         mount.is_ok_and(|mount| mount.status.success())
     }
+
+    /// Takes whatever a compaction has freed since the volume was filled, because a server with room is right to accept
+    /// writes. The server is again left with only the space of its reserve, whether or not it has released that.
+    fn fill_again(&self) {
+        const RESERVE: u64 = 8 << 20;
+        let held = fs::metadata(self.0.join("data/reserve")).map_or(0, |reserve| reserve.len());
+        let volume = rustix::fs::statvfs(&self.0).unwrap();
+        let freed = (volume.f_bavail * volume.f_frsize + held).saturating_sub(RESERVE);
+        let mut filler = fs::File::options().append(true).open(self.0.join("filler")).unwrap();
+        _ = filler.write_all(&vec![1; freed as usize]);
+    }
 }
 
 impl Drop for Volume {
@@ -146,10 +158,12 @@ fn a_backup_and_deletes_work_on_a_full_disk(is_filled_by_another_file: bool) {
     });
     if is_filled_by_another_file {
         assert!(fs::write(volume.0.join("filler"), vec![1; 64 << 20]).is_err());
-        let refusal =
-            |db: &mut Client| db.try_call::<redis::Value>(&put(0)).err().map(|error| error.to_string());
-        eventually("only deletes are taken", || {
-            refusal(&mut db).is_some_and(|text| text.contains("takes only deletes"))
+        eventually("only deletes are taken", || match db.try_call::<redis::Value>(&put(0)) {
+            Ok(_) => {
+                volume.fill_again();
+                false
+            }
+            Err(error) => error.to_string().contains("takes only deletes"),
         });
     }
 

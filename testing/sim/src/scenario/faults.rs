@@ -90,8 +90,16 @@ impl Injection {
             }),
             Fault::ClockJump => {
                 let most = random.pick(&[SECOND, 600 * SECOND]);
-                victims
-                    .for_each(|node| world.set_clock(node, random.in_range(..2 * most) as i64 - most as i64));
+                let mut skew = 0;
+                for node in victims {
+                    skew = random.in_range(..2 * most) as i64 - most as i64;
+                    world.set_clock(node, skew);
+                }
+                // A few wrong clocks are outvoted, so only a jump of all of them is sure to reach the versions.
+                if skew % 2 != 0 {
+                    self.victims = world.nodes();
+                    self.victims.iter().for_each(|&node| world.set_clock(node, skew));
+                }
             }
             Fault::ClockYearAhead => {
                 self.victims.truncate(1);

@@ -40,10 +40,22 @@ fn versions_rise_and_sessions_retries_and_failover_work_whatever_the_clocks_say(
         );
     }
 
-    // This shows that the clocks really were shifted, since a link's default time is what most clocks say.
-    dev.cluster.nodes.iter().for_each(|node| shift_clock(&dev.data_folder(&node.name), YEAR));
+    // Each of those clocks may have been outvoted. So now all of them jump together, and a link's default time shows that
+    // the primary has followed them.
     dbs[1].call::<()>("LINK.DEFINE likes");
-    eventually("links are dated a year ahead", || error_of_a_new_links_time(&mut dbs[1], post) > YEAR / 2);
+    for offset in [2 * YEAR, -20 * YEAR] {
+        dev.cluster.nodes.iter().for_each(|node| shift_clock(&dev.data_folder(&node.name), offset));
+        eventually("links are dated by the shifted clocks", || {
+            (error_of_a_new_links_time(&mut dbs[1], post) - offset).abs() < YEAR / 2
+        });
+        let (_, version, token) = dbs[0].write_with_retries(&format!("OBJ.UPDATE {post} {offset}"));
+        assert!(version > newest);
+        newest = version;
+        assert_eq!(dbs[1].data(format!("{post} SESSION {token}")).unwrap(), offset.to_string());
+        assert_eq!(dbs[2].data(format!("{post} FRESH")).unwrap(), offset.to_string());
+        let retry = dbs[1].write_with_retries("OBJ.ADD post once ONCE key");
+        assert_eq!((retry.0, retry.1), (first_try.0, first_try.1));
+    }
 }
 
 /// Adds a link, and returns by how many seconds its default time is ahead of the true time.

@@ -12,7 +12,7 @@ use liana_model::feed::FeedRetention;
 use liana_model::history::HistoryId;
 use liana_model::token_keys::TokenKey;
 use liana_model::{NodeId, Now};
-use liana_protocol::peer::{self, ConnectionEvent, Connections, Message};
+use liana_protocol::peer::{self, ConnectionEvent, Connections, Forbidden, Message};
 use liana_store::WorkerAssignment;
 use liana_store::engine::{self, MemoryEngine};
 
@@ -114,12 +114,21 @@ impl Harness {
         self.run_until_idle();
     }
 
-    pub fn deliver(&mut self, from: NodeId, to: NodeId, event: ConnectionEvent) {
-        match self.leaders.get_mut(usize::from(to)) {
-            // Many of the invalid messages are forbidden, which is as good an answer as any.
-            Some(leader) => _ = leader.dispatcher.handle(from, event),
-            None => self.follower.dispatcher.handle(from, event),
+    /// Delivers a message that no node has sent. A leader may refuse it as forbidden.
+    pub fn inject(&mut self, from: NodeId, to: NodeId, message: Message) {
+        _ = self.try_deliver(from, to, ConnectionEvent::Message(message));
+    }
+
+    fn deliver(&mut self, from: NodeId, to: NodeId, event: ConnectionEvent) {
+        self.try_deliver(from, to, event).expect("no input makes a follower send a forbidden message");
+    }
+
+    fn try_deliver(&mut self, from: NodeId, to: NodeId, event: ConnectionEvent) -> Result<(), Forbidden> {
+        if let Some(leader) = self.leaders.get_mut(usize::from(to)) {
+            return leader.dispatcher.handle(from, event);
         }
+        self.follower.dispatcher.handle(from, event);
+        Ok(())
     }
 
     /// Restarts a leader with an empty disk, as an operator would after a forged message has stopped it.

@@ -115,3 +115,15 @@ fn nodes(machines: &[MachineInRegion], role: Role) -> impl Iterator<Item = NodeS
         machine.node(region, role, number)
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_machine_is_given_with_its_region() {
+        let parse = |text: &str| text.parse().map(|it: MachineInRegion| it.region);
+        assert_eq!(parse("eu=db1:9000"), Ok("eu".into()));
+        assert!(parse("db1").is_err() && parse("eu=").is_err());
+    }
+}

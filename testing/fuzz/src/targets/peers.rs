@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use liana_model::NodeId;
 use liana_model::cluster::Survive;
 use liana_model::command::{Command, Operation, Outcome, Write};
-use liana_protocol::peer::{self, ConnectionEvent, Hello, Message, Proposal};
+use liana_protocol::peer::{self, Hello, Message, Proposal};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -50,7 +50,7 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
         let bytes = [&length.to_le_bytes()[..], &body].concat();
         round.input(|| {
             let Ok(Some(message)) = peer::decode(&mut &bytes[..]) else { return false };
-            harness.deliver(from, to, ConnectionEvent::Message(message));
+            harness.inject(from, to, message);
             // Half the time the nodes do not run yet, so that several forged messages arrive in one
             // iteration.
             if random.random() {

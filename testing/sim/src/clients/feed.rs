@@ -120,6 +120,12 @@ impl SentFeedRead {
             Promise::NoSilentLoss,
             "shard {shard} is lost, but its feed gave {entries:?}"
         );
+        check!(
+            model.data_loss.recovering.contains(&shard) || !model.is_lost_position(shard, position),
+            Promise::Feed,
+            "a recovery has lost {position} of shard {shard}, but {:?} got {entries:?}",
+            self.read
+        );
         let is_next_in = |feed: &Feed| {
             let truth = feed.after(position).iter().take(entries.len()).map(|it| encode(&it.entry));
             position >= feed.start && truth.eq(entries.iter().cloned())

@@ -266,7 +266,9 @@ fn a_follower_that_returns_to_its_own_region_keeps_its_cache_and_stops_asking_th
     cluster.world.take_captured();
     cluster.run_for(2 * SECOND)?;
     let leaves_region = |(from, to, message): &(NodeId, NodeId, Message)| {
-        *from == FAR.follower && *to != FAR.leader && !message.is_periodic()
+        let is_upkeep =
+            matches!(message, Message::Ping | Message::ClockRequest { .. } | Message::ClockReading { .. });
+        *from == FAR.follower && *to != FAR.leader && !is_upkeep
     };
     assert!(!cluster.world.take_captured().iter().any(leaves_region));
     Ok(())

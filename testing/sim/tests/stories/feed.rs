@@ -150,6 +150,7 @@ fn lose_change_of_fast_clock(earlier_skew: u64, skew: u64) -> Checked<(Cluster, 
     cluster.world.set_clock(HOME.leader, skew as i64);
     put_many(&mut cluster, id, 1..20)?;
     let last_seen = id_of_entry(&cluster, 19);
+    assert!(last_seen.version > EPOCH + skew.max(earlier_skew), "the fast clock was outvoted");
 
     cluster.world.set_clock(HOME.leader, 0);
     cluster.world.lose_writes(HOME.leader, old_disk);

@@ -508,3 +508,28 @@ Three earlier runs, with seeds 1 to 3, raised these while the audit was being wr
 | A backup lacked six links that the feed never deleted | A purge had begun, and the links were added again, after the cut, before their turn came. A backup is documented to lack the links that a purge has yet to delete. | Those links may be absent. Another check still demands all of them or none. |
 | Five blocks, sent over 5 s after a leader was paused, took up to 2.4 s | A backup had begun 5.5 s into the fault. Writes had resumed after 3 s. The limit of 2 s is the audit's, and not a promise. | A block that overlaps a backup must still succeed within 5 s, but need not do so before the fault ends. |
 | `liana follow` exited twice | It had been *started* while its follower was down, and said that it could not connect. | That first line is excused during a fault. Any other exit is still a violation. |
+
+## The checks that upgrades, growth, keys and clocks changed
+
+A reviewer who had written none of the code read the changes to existing tests, and to the checks of the simulator, the fuzzer, `liana verify` and the disk trials, from e338428 to 98883f1.
+The verdicts come from reading. No product code was broken on purpose to test them.
+
+| Check | Verdict |
+|---|---|
+| The end of the process test of jumping clocks (e3e68d3) | **Weaker, and restored.** Its clocks can now be outvoted, so nothing showed that a primary's time had ever gone back. All clocks now jump two years ahead and then twenty back. Each time, versions, sessions, `FRESH` and `ONCE` must still work. |
+| The simulator's `ClockJump` (e3e68d3) | **Unchanged, and therefore weaker. Restored.** It moved a few clocks, which the rest now outvote, so versions seldom jumped. Half of the jumps now move every clock. |
+| Three stories in `damage.rs` and `recovery.rs` shift every clock (e3e68d3) | As strict. Their fixture asserts that no node corrects its clock, and its wait of 11 s is small beside a shift of 600 s. Two stories in `feed.rs` shift only the leader's clock, and now assert that the versions followed it. |
+| A follower that has returned home sends nothing to other regions (e3e68d3) | As strict, since only the clock exchange joined `Ping`. But a function of the product decided what was excused. The story now lists the three messages itself. |
+| The fuzzer ignored every refusal of a forbidden message (ed4ad12) | **Too lenient, and tightened.** That is right for forged messages. But it also hid a follower's own message being refused, which some client's input might cause. That now fails the run. |
+| At most three tables after a compaction, instead of two (4b767e9) | As strict. There are three spaces, and the test writes to each, so the limit is still one table for each. |
+| The store's count of a list's rows (4b767e9) | Stricter. It no longer leaves any range out. |
+| The simulator accepts `TRIMMED` for a lost position (7bf618e) | Sound, since the position must be the exact id of a change that only a former history had. **Tightened:** the new answer was allowed but not required. Entries after such a position are now a violation, once the recovery has ended. |
+| Every documented metric is served (6c40701) | Slightly wider, and sound. A leader may now be the one that serves it, because the documents name metrics that only leaders have. The commit changed no other check. |
+| The simulator rolls back only a minority of the *fewest* voters that a shard has had (53709ec) | **Narrower, and left so.** A former sole voter that starts from an old disk *and* an old cluster file does serve old data. The runbook states that limit, and the growth runs lift the restriction once they have renewed the files. |
+| A simulated node may refuse its data folder, or stop as outdated (3ae594d) | Sound. Only the previous release may do so, and `check_formats` fails if a format appears before an operator has asked for it. A quarter of the seeds now have their first faults in the old format. |
+| The test of `liana init`'s `REGION=HOST` moved to the model (53709ec) | **Weaker, and restored.** The cases about the region were lost on the way. |
+| Another cluster's token is refused (e3e68d3) | Rightly replaced by a test of another key. |
+| `liana verify` leaves the probes that only cover a leader out of its 99% (cf14b0b) | As strict. Those probes are new, and the earlier ones are polled and judged as before. |
+| 20 shards in a standalone server, unknown format 200 instead of 9, a third space in the disk tests, and the first batch of `liana follow` | As strict. Only constants changed. |
+
+One gap remains. `MAXAGE` is judged with the run's largest clock offset as its slack, so it is not judged once a clock has been a year ahead, just as after a jump of minutes.

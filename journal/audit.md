@@ -490,6 +490,9 @@ All 144 verdicts, of 39 checks in six scenarios, were *kept*, and each check cau
 | `liana follow` | 10,871 rows and 19,949 changes, through 47 kills of the command and 15 of PostgreSQL |
 | Genuine tokens; altered or foreign ones | 77,138; 23,252 |
 
+A second run, with seed 257525 at 98883f1f, kept all 144 again. The nodes' logs show that they met the damage in each scenario that overwrites files, `retention` apart, which had not drawn that fault.
+Both runs drew the faults between an upgrade's steps at random, which could have left promises 6 and 7 untested. That scenario now shuffles a fixed list, and passed with seed 272756.
+
 ### What it found
 
 No run found a wrong answer or a lost write. The documents were silent or vague on two things, and now state them.

@@ -65,9 +65,11 @@ def upgrade(run):
     old, new = f"{run.program}-previous", run.program
     with under_full_load(run, THREE_REGIONS, old) as faults:
         first, second, third = faults.random.sample(faults.cluster.regions, 3)
+        mixed = [faults.empty_disk, faults.damaged_disk, faults.isolate_region, faults.pause_leader]
+        faults.random.shuffle(mixed)
         for target, program in [(first, new), (second, new), (first, old), (third, new)]:
             faults.change_program([target], program)
-            faults.random.choice([faults.empty_disk, faults.damaged_disk, faults.isolate_region])()
+            mixed.pop()()
         faults.change_program([first], new)
         with faults.during("kill while finalising", faults.cluster.leaders):
             delay = faults.random.uniform(0.05, 0.5)

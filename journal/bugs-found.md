@@ -549,6 +549,8 @@ A write waits for its connection's earlier blocks to the same items, and its fiv
 | 20013802 and five others | A write was released late, and then met a handover, which pauses writes for up to 2 s at these round trips. The refusal said that no primary could be reached. | If a write has waited so long that it could not outlast a handover, the refusal names that wait. **The write is still refused.** |
 | 21014664, 21006249, 21001674 | The simulator was wrong. It demanded that a write to a healthy shard succeed, although the write had to follow a block that included the damaged shard. | It accepts the same refusal, after the same wait, behind a single write if a fault allows that write to fail. |
 
+**Left.** To make such cases common, we temporarily ran only the reconfiguration without faults, in three regions with round trips of 200 to 280 ms. Of seeds 0 to 1,799, 45 failed before these corrections, and 11 after. Seven of the 11 were refused behind a single earlier write, which the simulator does not excuse, and three of those are blocks that the new limit refuses. Four ended in `UNKNOWN`. So about 2 in 100,000 ordinary seeds should still fail (a projection).
+
 **Not done.** A handover also waits for the trimming of the outbox, and for other shards' inverse writes, though it needs neither. In one trace that was about 0.4 s of the pause. Saving it would make these refusals rarer, and would not end them.
 
 ## A long list was read in small pages with no time left

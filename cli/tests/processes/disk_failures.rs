@@ -150,7 +150,9 @@ fn a_backup_and_deletes_work_on_a_full_disk(is_filled_by_another_file: bool) {
     eventually("the disk is nearly full", || {
         while last_id < 400 || !is_filled_by_another_file {
             if let Err(error) = db.try_call::<redis::Value>(&put(last_id + 1)) {
-                return error.to_string().contains("takes only deletes");
+                // The disk can be nearly full for a moment while compactions lag. If the load ended there, and the other
+                // file took their garbage's space, deleting all of the objects might not make enough room.
+                return !is_filled_by_another_file && error.to_string().contains("takes only deletes");
             }
             last_id += 1;
         }

@@ -36,11 +36,32 @@ Those ten seconds were the backup's read views, which keep deleted rows alive, a
 
 ## What is left
 
-Disks of 8 GiB and more keep RocksDB's usual settings, and we filled only that one. Their headroom is an estimate of the largest compaction. A compaction that does not fit fails and is tried again.
+Disks of 8 GiB and more keep RocksDB's usual settings, and we filled only that one. Their headroom is an estimate of the largest compaction. A compaction that does not fit fails and is tried again. Its partial output
+fills the disk for a second, so a delete that arrives then can make the leader reopen its store.
 
-## An open defect
+## A disk that stayed full
 
 `deletes_make_room_on_a_disk_that_another_program_has_filled` failed 8 of 35 runs on a busy machine: writes never resumed. In the failed runs that we looked into, the graph's tables still held the deleted rows. In some, a
 compaction had run out of space, and RocksDB then refused every flush. Repeating the failed pass did not help. The test's backup leaves read views open, and a pass must then copy the deleted rows instead of dropping them, so a
-nearly full leader now waits for its views to close. After that change, 2 of 36 runs failed. In one, a compaction ran out of space all the same, and the store needs a way to clear that error. In the other, a
+nearly full leader now waits for its views to close. After that change, 2 of 36 runs failed. In one, a compaction ran out of space all the same, and RocksDB kept that error. In the other, a
 compaction made room before the test had seen a refusal, which is a race in the test.
+
+RocksDB clears the error only when as much space is free as the failed compaction's input takes. So the error blocks the very compaction that would free that space.
+
+| Option | Why not |
+|---|---|
+| `DB::Resume` | It is not in the C interface, and it refuses while RocksDB's own recovery waits for space. |
+| Reopen the store | It stops reads for a moment and ends a running backup, although nothing was lost. |
+| **A listener that discards this one error, and a new pass after a failed one while the disk is nearly full** | **Chosen.** A failed flush or log write still reopens the store. Only Linux has the listener. |
+
+A unit test on a tmpfs stages the case. It passed 36 of 36 runs, and none of 12 without the listener.
+
+The process tests had three races of their own. All come from a server that rightly takes writes again once a compaction has made room.
+
+- If room appeared before the first refusal, the test waited for ever. It now fills the disk again, down to the same 8 MiB.
+- A brief refusal could end the test's load early, at as few as 144 of its 400 objects. Deleting so few need not free the 18 MiB that writes need. We suspect this in one failure in 300 runs, whose
+  files we did not have. A load of 60 objects gives the same symptom. The load now always completes.
+- The test of a real file system of 8 MiB called any acknowledgment after the first refusal false, and failed 2 of 13 runs. It now waits for five refusals with no acknowledgment between them, and as before
+  checks every acknowledged write after a kill. It then passed 48 of 48 runs. The tests with injected faults still allow no acknowledgment at all.
+
+The first test then passed 60 of 60 runs with 15 at a time, and 60 of 60 with 20 at a time on two cores. One earlier run does not count, because its server was stopped by a signal that the test had not sent.

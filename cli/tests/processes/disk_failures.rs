@@ -121,8 +121,19 @@ fn a_real_file_system_that_fills_up_loses_nothing_and_is_used_again_once_it_has_
     // The next line of the log will need a new page.
     let log = fs::File::options().write(true).open(volume.0.join("log")).unwrap();
     log.set_len(64 << 10).unwrap();
-    while writes.try_write(&mut db).is_none() {}
-    await_refusals(&mut writes, &mut db);
+    // A compaction may make room after a refusal, and the node is then right to acknowledge writes again. Those must
+    // survive the kill, as all others must.
+    let mut refusals_in_a_row = 0;
+    eventually("five clear refusals with no acknowledgment between them", || {
+        loop {
+            let Some(error) = writes.try_write(&mut db) else {
+                refusals_in_a_row = 0;
+                continue;
+            };
+            refusals_in_a_row += usize::from(error.contains("cannot write to its disk"));
+            return refusals_in_a_row == 5;
+        }
+    });
 
     dev.fault("kill a");
     assert!(volume.mount("remount,size=9m"));

@@ -12,6 +12,7 @@ pub mod admin;
 
 mod figures;
 mod hot;
+mod key_warnings;
 mod keys;
 mod lag;
 mod latencies;

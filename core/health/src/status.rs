@@ -7,7 +7,8 @@ use serde::Serialize;
 
 use crate::figures::Figures;
 use crate::hot::HotItem;
-use crate::keys::{self, KeysReport};
+use crate::key_warnings;
+use crate::keys::KeysReport;
 use crate::problems;
 use crate::report::{DamageReport, Member, Report};
 use crate::shards::{self, ShardState, ShardStatus};
@@ -100,11 +101,13 @@ impl Status {
             problems::of_cluster(&shards, names_and_problems([unreachable, answering].concat()))
         };
         problems.splice(..0, upgrade.problem());
+        let keys: Vec<_> =
+            nodes.iter().filter_map(|node| Some((&*node.member.name, node.keys.as_ref()?))).collect();
         Status {
             problems,
             upgrade,
             notes: problems::note_on_consistent_reads(&reports).into_iter().collect(),
-            warnings: keys::warnings(&nodes)
+            warnings: key_warnings::of_nodes(&keys)
                 .into_iter()
                 .chain(problems::unfinished_change(&reports))
                 .chain(problems::outdated_files(&reports))

@@ -56,7 +56,7 @@ impl UpgradeStatus {
     /// The reasons why an upgrade to the format may not be finalised now. Every node must say that it knows the format.
     pub fn obstacles(&self, format: Format) -> Vec<String> {
         let too_old =
-            problems::line(&format!("cannot use format {format}"), "node", &self.ignorant_of(format));
+            problems::line(&format!("cannot use format {format}"), "node", &self.nodes_without(format));
         too_old.into_iter().chain(problems::line("no answer", "node", &self.unreachable)).collect()
     }
 
@@ -94,11 +94,11 @@ impl UpgradeStatus {
     pub(crate) fn problem(&self) -> Option<String> {
         let format = self.format?;
         let problem = format!("cannot use the cluster's format, {format}; run a newer release");
-        problems::line(&problem, "node", &self.ignorant_of(format))
+        problems::line(&problem, "node", &self.nodes_without(format))
     }
 
     /// The nodes whose release does not know the format.
-    pub fn ignorant_of(&self, format: Format) -> Vec<String> {
+    pub fn nodes_without(&self, format: Format) -> Vec<String> {
         let releases = self.releases.iter().filter(|release| !release.known_formats.contains(format));
         releases.flat_map(|release| release.nodes.iter().cloned()).collect()
     }

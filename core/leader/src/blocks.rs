@@ -14,28 +14,15 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::block::{BlockReceipt, WriteIndex};
+use liana_model::block::BlockReceipt;
 use liana_model::command::{Outcome, Receipt};
 use liana_model::{Map, Millis, Now, ShardId};
 use liana_store::{CommandResult, PendingBlock, ReplyAddress};
 
+use crate::block_progress::{BlockProgress, CollectionId, PartId};
 use crate::forwarding::Router;
 use crate::outbox::{OutboxSender, Waiter};
 use crate::timeouts::OUTBOX_REPLY_EXPIRY;
-
-/// Names a collection within one worker. The numbers rise with time.
-pub type CollectionId = u64;
-
-/// A part, named by its coordinator, its participant and its sequence number in the outbox between them.
-pub type PartId = (ShardId, ShardId, u64);
-
-/// Something that a collection has been waiting for.
-pub enum BlockProgress {
-    /// A write's inverse has been confirmed, or given up.
-    Write(CollectionId, WriteIndex, Outcome),
-    /// A participant has finished its part. It has no receipt if some write's reply is unknown.
-    Part(PartId, Option<BlockReceipt>),
-}
 
 /// The blocks and parts of one worker whose replies are not complete.
 #[derive(Default)]

@@ -42,6 +42,7 @@
 //! 2. Call [`Leader::flush`] once, and run the [`ReadBatch`]es that it returns on any thread.
 //! 3. Give [`Leader::take_output`] to the [`Dispatcher`], which holds the node's connections.
 
+mod block_progress;
 mod blocks;
 mod damage;
 mod feed;

@@ -126,7 +126,7 @@ fn newest_known(status: &UpgradeStatus, format: Format) -> Format {
 async fn check_nodes(format: Format, mut nodes: Nodes) -> Result<()> {
     let mut status = nodes.status().await.upgrade;
     for _ in 1..MAX_ATTEMPTS {
-        if status.unreachable.is_empty() || !status.ignorant_of(format).is_empty() {
+        if status.unreachable.is_empty() || !status.nodes_without(format).is_empty() {
             break;
         }
         nodes.keep_only(&status.unreachable);

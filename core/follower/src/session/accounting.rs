@@ -2,17 +2,15 @@
 //!
 //! A hit is only counted. Only a command that leaves a pending reply is timed by itself, and has its text kept.
 
-use std::sync::Arc;
-
 use liana_health::Waits;
 use liana_model::Millis;
 use liana_protocol::resp::CommandId;
 
 use super::state::Session;
 use super::thread_state::ThreadState;
-use super::unanswered::{UnansweredCommand, UnansweredCommands};
+use super::unanswered::UnansweredCommand;
 use crate::job::ReplyId;
-use crate::monitoring::{ClientIdentity, ClientListing, CommandText, SlowCommand, Trace, micros};
+use crate::monitoring::{CommandText, SlowCommand, Trace, micros};
 
 /// A command's words, and where it lies in the input.
 #[derive(Clone, Copy)]
@@ -21,32 +19,6 @@ pub(super) struct RawCommand<'a> {
     pub input: &'a [u8],
     pub start: usize,
     pub end: usize,
-}
-
-/// What a session knows of its client and its commands, for the operator's sake.
-#[derive(Default)]
-pub(super) struct Account {
-    pub identity: Arc<ClientIdentity>,
-    /// `None` until the session has been [listed](Session::enter_client_list).
-    pub listing: Option<ClientListing>,
-    pub opened_at: Millis,
-    /// The session may have changed since its listing was last updated.
-    pub has_changed: bool,
-    pub last_command: Option<CommandId>,
-    pub commands: u64,
-    pub slow_commands: u64,
-    pub unanswered: UnansweredCommands,
-    /// When a hit last entered the slow log.
-    logged_hit_at: Option<Millis>,
-}
-
-impl Account {
-    /// Notes that the session has taken this many commands, the last of which is given.
-    #[inline]
-    pub fn note_taken(&mut self, count: usize, last: CommandId) {
-        self.commands += count as u64;
-        self.last_command = Some(last);
-    }
 }
 
 impl Session {

@@ -2,33 +2,18 @@
 
 use std::sync::Arc;
 
-use liana_model::Millis;
 use liana_model::command::Operation;
 use liana_protocol::peer::needs_admin;
 use liana_protocol::resp::{
-    Access, Code, Control, Error, Login, MAX_LOGIN_DELAY, ParseError, Password, ReadRequest, Request, User,
-    Users, failed_login_delay,
+    Access, Code, Control, Error, Login, MAX_LOGIN_DELAY, ParseError, Password, ReadRequest, Request, Users,
+    failed_login_delay,
 };
 
 use super::config::SessionConfig;
+use super::login_state::LoginState;
 use super::state::Session;
 use super::thread_state::ThreadState;
 use crate::shared::NodeView;
-
-/// What a session remembers of its client's attempts to log in.
-#[derive(Default)]
-pub(super) struct LoginState {
-    /// The entry of the file of users that the client's password matched.
-    user: Option<Box<User>>,
-    /// Only an admin's password is kept, because leaders ask for it.
-    admin_password: Option<Box<Password>>,
-    failures: u32,
-    /// When the wrong password that is waiting in the input will be refused.
-    refuse_at: Option<Millis>,
-    /// A login that arrived before this time cannot have its whole delay and still be answered in time. It is refused
-    /// without a look at its password, so that pipelining gains a guesser nothing.
-    checks_from: Millis,
-}
 
 impl Session {
     /// Whether the client must still log in.

@@ -24,6 +24,7 @@
 //! input, and TCP holds the client back. The caller must call [`Session::resume`] until the session is no
 //! longer paused.
 
+mod account;
 mod accounting;
 mod batch;
 mod block_order;
@@ -36,7 +37,9 @@ mod diagnostics;
 mod feed;
 mod input;
 mod login;
+mod login_state;
 mod multi;
+mod multi_block;
 mod pipeline_limits;
 mod read_ahead;
 mod reads;

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use liana_model::Millis;
 use liana_protocol::resp::{Access, Error, Protocol, Reply};
 
-use super::accounting::Account;
+use super::account::Account;
 use super::block_order::BlockOrder;
 use super::config::{SessionConfig, SizeLimits};
-use super::login::LoginState;
-use super::multi::MultiBlock;
+use super::login_state::LoginState;
+use super::multi_block::MultiBlock;
 use super::read_ahead::ReadAheadBuffer;
 use super::reply_buffer::ReplyBuffer;
 use crate::job::{ClientId, ReadJob, ReplyId};

@@ -22,7 +22,7 @@ pub(super) struct UnansweredCommand {
 
 struct Entry {
     first_reply: ReplyId,
-    /// An entry with none left is dead. It stays for a while, because removing it would move the others.
+    /// An entry with no replies left is finished. It stays for a while, because removing it would move the others.
     replies_left: u32,
     command: UnansweredCommand,
 }

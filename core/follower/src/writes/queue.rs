@@ -217,7 +217,7 @@ impl WriteQueue {
         let is_routed = route.is_some_and(|route| self.in_flight.values().all(|(taken, _)| *taken == route));
         for write in late {
             let error = if write.write.has_waited_long {
-                // The shard has had too little time to be blamed. An ordinary handover takes longer.
+                // The write has waited for less time than an ordinary handover takes, so the refusal does not name the shard.
                 WriteJob::waited_too_long()
             } else if !is_routed {
                 no_primary(self.shard, view, context)

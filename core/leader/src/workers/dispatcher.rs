@@ -79,7 +79,7 @@ impl Dispatcher {
                 self.seek_later_config(follower);
                 self.route(follower, message);
             }
-            // A follower could have made the config up. It has also sent its epoch.
+            // A follower could have forged the config, so only the epoch that it has also sent is used.
             Message::ClusterConfig(_) if !self.config_may_be_lost => {}
             Message::ProposeAsAdmin(request) => self.route(follower, Message::Propose(request.proposal)),
             message => self.route(follower, message),

@@ -3,9 +3,8 @@
 use super::changes::{ConfigChanges, LogPosition, Placement};
 use super::failure_domains::FailureDomains;
 use super::group::Group;
-use super::regions;
 use super::spec::{ClusterSpec, Survive};
-use crate::{NodeId, RegionId};
+use crate::{NodeId, RegionId, ShardId};
 
 /// Splits a shard's replicas, which are in the order of their ranks, into voters and learners.
 pub(super) fn group_of(survive: Survive, mut replicas: Vec<NodeId>) -> Group {
@@ -33,6 +32,15 @@ pub(super) fn copies_in_region(spec: &ClusterSpec, is_home: bool) -> usize {
     if is_home { spec.survive.leaders_needed(spec.copies) } else { spec.copies }
 }
 
+/// A shard's home in a new cluster. The shards of the regions that are only planned are dealt to the others in turn.
+pub(super) fn initial_home(shard: ShardId, regions: usize, planned: usize) -> RegionId {
+    let (round, owner) = (usize::from(shard) / planned, usize::from(shard) % planned);
+    match owner.checked_sub(regions) {
+        None => owner as RegionId,
+        Some(spare) => ((round * (planned - regions) + spare) % regions) as RegionId,
+    }
+}
+
 /// Places the shards of a new cluster.
 ///
 /// It is a pure function of the first cluster file, so the nodes agree on it without talking. Each leader gets a run of
@@ -43,7 +51,7 @@ pub(super) fn initial(spec: &ClusterSpec) -> ConfigChanges {
     let first_regions = spec.regions.len();
     let shards_per_home = usize::from(spec.shards).div_ceil(first_regions);
     let place = |shard| {
-        let home = regions::initial_home(shard, first_regions, spec.planned_regions.unwrap_or(first_regions));
+        let home = initial_home(shard, first_regions, spec.planned_regions.unwrap_or(first_regions));
         let replicas_in = |region: RegionId| {
             let ring = &rings[usize::from(region)];
             let start = usize::from(shard) / first_regions * ring.len() / shards_per_home.max(ring.len());

@@ -16,15 +16,6 @@ use super::validation::{InvalidCluster, require};
 use crate::graph::hash::mix64;
 use crate::{RegionId, ShardId};
 
-/// A shard's home in a new cluster. The shards of the regions that are only planned are dealt to the others in turn.
-pub(super) fn initial_home(shard: ShardId, regions: usize, planned: usize) -> RegionId {
-    let (round, owner) = (usize::from(shard) / planned, usize::from(shard) % planned);
-    match owner.checked_sub(regions) {
-        None => owner as RegionId,
-        Some(spare) => ((round * (planned - regions) + spare) % regions) as RegionId,
-    }
-}
-
 impl Topology {
     /// The shards among which a `ONCE` key chooses for a new object in this region. They are the same in every config.
     pub fn key_shards(&self, region: RegionId) -> Vec<ShardId> {
@@ -137,10 +128,10 @@ pub(super) fn retire(
     changes.retired.insert(region);
     changes.drained.remove(&region);
     changes.joining.remove(&region);
-    let heir = placement::regions_by_distance(spec, region).into_iter().find(|&it| changes.is_active(it));
-    let heir = heir.ok_or_else(|| InvalidCluster("no other region could take its shards".into()))?;
+    let new_home = placement::regions_by_distance(spec, region).into_iter().find(|&it| changes.is_active(it));
+    let new_home = new_home.ok_or_else(|| InvalidCluster("no other region could take its shards".into()))?;
     for placement in changes.shards.iter_mut().filter(|placement| placement.home == region) {
-        placement.home = heir;
+        placement.home = new_home;
     }
     Ok(())
 }

@@ -6,9 +6,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::changes::{ConfigChanges, Placement};
 use super::group::Group;
+use super::placement;
 use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::validation::InvalidCluster;
-use super::{placement, regions};
 use crate::format::Format;
 use crate::graph::hash::mix64;
 use crate::slot::{SLOTS, Slot, slot_of};
@@ -40,7 +40,7 @@ impl Topology {
         // In a single region it does not matter how shards are grouped, so they are grouped by their future homes.
         let homes = if changes.first_regions == 1 { planned } else { changes.first_regions };
         let first_homes =
-            (0..=spec.shards).map(|shard| regions::initial_home(shard, homes, planned)).collect();
+            (0..=spec.shards).map(|shard| placement::initial_home(shard, homes, planned)).collect();
         let salt = xxh3_64(spec.id.as_bytes());
         let homed = vec![Vec::new(); spec.regions.len()];
         let mut topology = Topology { salt, spec, regions_of_nodes, changes, first_homes, homed };

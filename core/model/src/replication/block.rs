@@ -77,7 +77,7 @@ pub struct BlockPart {
     pub is_retry: bool,
 }
 
-/// What came of the writes of a block, or of one part.
+/// The results of the writes of a block, or of one part.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockReceipt {
     /// The result and the version in each write's reply.

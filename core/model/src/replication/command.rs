@@ -243,7 +243,7 @@ pub enum Refusal {
     Expired,
     /// The write would rewrite much data, and the earlier writes of its log entry have reached the limit for one entry.
     Costly,
-    /// The write would add data, and too few of the shard's voters have room for it. This is one of those that have not.
+    /// The write would add data, and too few of the shard's voters have room for it. The node is one of the voters that lack room.
     DiskFull(NodeId),
 }
 

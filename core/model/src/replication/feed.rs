@@ -83,7 +83,7 @@ pub struct FeedRetention {
 /// The extent of a shard's feed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedInfo {
-    /// The oldest position that has all of its successors. The entries up to this id are gone.
+    /// The oldest position after which every entry is still kept. The entries up to this id are gone.
     pub trimmed_through: FeedId,
     /// The position after the newest change, whether or not its entry is still kept.
     pub last: FeedId,

@@ -6,7 +6,7 @@
 //! A large cluster's config has hundreds of kilobytes, and all of a node's peers announce it at about the same moment. So
 //! a node asks only a few of them at a time.
 //!
-//! Only a leader's word counts. A leader's dispatcher does not pass on a config that a follower has sent, unless the
+//! Only a leader's config is trusted. A leader's dispatcher does not pass on a config that a follower has sent, unless the
 //! leaders have lost the catalog with their disks.
 
 use std::cmp::Ordering;

@@ -228,7 +228,7 @@ pub enum Message {
     /// The driver handles this message, and the logic never sees it.
     Certificate(Box<CertificateProof>),
 
-    /// A leader tells the other leaders whether its disk is nearly full. A new connection begins with a disk that is not.
+    /// A leader tells the other leaders whether its disk is nearly full. A new connection assumes that it is not.
     DiskSpace {
         /// Whether the room that is left must be kept for deletes.
         is_nearly_full: bool,

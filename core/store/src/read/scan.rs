@@ -10,8 +10,9 @@ use liana_model::{Id, Key};
 
 use crate::engine::{CopyPrefix, Result, Space, keys};
 use crate::read::Reader;
+use crate::state::Purges;
 use crate::state::list_rows::Head;
-use crate::state::purges::{Purges, is_newer_than_purge};
+use crate::state::purges::is_newer_than_purge;
 
 /// A page ends once it has this many items and links, or this many bytes.
 const PAGE_ENTRIES: usize = 4096;

@@ -48,7 +48,7 @@ impl Replica {
         if self.raft.has_ready() {
             needs_sync = self.handle_ready(sync, context)?;
         }
-        // Damage discards the rows that this flush has applied, so it must come to light before their effects are announced.
+        // Damage discards the rows that this flush has applied, so it must be detected before their effects are announced.
         self.raft.log().take_read_error()?;
         self.prefetch(prefetches);
         self.apply_committed(sync, context)?;

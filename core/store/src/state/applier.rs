@@ -9,12 +9,12 @@ use liana_model::{Id, ShardId, Version, Watermark};
 
 use super::AppliedState;
 use super::entry::{CommandResult, EntryPayload, PendingInverse};
-use super::feed::FeedWriter;
-use super::ids::UpcomingIds;
+use super::feed_state::FeedWriter;
 use super::members::Members;
-use super::outbox::OutboxBacklog;
+use super::outbox_backlog::OutboxBacklog;
 use super::prefetch::Rows;
-use super::purges::Purges;
+use super::unfinished_purges::Purges;
+use super::upcoming_ids::UpcomingIds;
 use crate::engine::{CopyPrefix, Result};
 
 /// The state machine's fields and outputs, borrowed while one entry is applied.

@@ -17,7 +17,7 @@ use crate::engine::Result;
 /// A block's merges may produce this much data in all. They run in one step, during which the shard does nothing else.
 const MAX_MERGED_BYTES: usize = 16 << 20;
 
-/// What the check has made of the coordinator's writes.
+/// The result of checking the coordinator's writes.
 pub enum Verdict {
     /// The writes, with each merge replaced by an update. `None` stands for a merge that finds nothing.
     Accepted(Vec<(WriteIndex, Option<BlockWrite>)>),

@@ -19,60 +19,19 @@
 //! Each log entry carries the retention of the primary that proposed it, and time is the shard's age. Every replica
 //! therefore trims at the same log entry, whatever its own settings and its own clock say.
 
-use std::collections::VecDeque;
-
+use liana_model::Version;
 use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedRetention};
 use liana_model::format::Format;
-use liana_model::{Millis, Version};
-use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
 use super::applier::Applier;
 use super::feed_row;
+use super::feed_state::{FeedCounters, FeedWriter, Segment};
 use crate::engine::{Space, WriteBatch};
 
 const SEGMENTS_PER_RETENTION: u64 = 16;
 /// A row ends once its entries have this [size](FeedEntry::size), because a reader must decode a whole row.
 const ROW_BYTES: usize = 32 << 10;
-
-/// The part of the feed's bookkeeping that every write changes. It is saved with the state machine's other counters.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct FeedCounters {
-    pub info: FeedInfo,
-    /// The size of the rows of all segments.
-    bytes: u64,
-    open: Segment,
-    /// The shard's age when the open segment got its first entry.
-    opened_at: Millis,
-}
-
-/// A run of consecutive rows.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(super) struct Segment {
-    /// The id of the segment's last entry, and the shard's age when that entry was written.
-    last: FeedId,
-    written_at: Millis,
-    entries: u64,
-    bytes: u64,
-}
-
-/// The rest of what the state machine holds in memory about its feed.
-#[derive(Default)]
-pub(super) struct FeedWriter {
-    /// Oldest first. They are one row, which is rewritten only when a segment is closed or dropped.
-    closed: VecDeque<Segment>,
-    /// The entries of the row that is being filled. There are none between two log entries.
-    unsaved: Vec<FeedEntry>,
-    unsaved_bytes: usize,
-    /// The retention of the log entry that is being applied. Changes made outside a log entry are not recorded.
-    retention: Option<FeedRetention>,
-}
-
-impl FeedWriter {
-    pub fn new(closed: VecDeque<Segment>) -> FeedWriter {
-        FeedWriter { closed, ..FeedWriter::default() }
-    }
-}
 
 impl Applier<'_> {
     /// Must come before the commands of a log entry.

@@ -23,7 +23,7 @@ pub enum Row<'a> {
     Compact(u8, &'a [FeedEntry]),
 }
 
-/// Makes the row in place, so the entries are of no use afterwards.
+/// Makes the row in place, so the entries must not be used afterwards.
 pub fn encode(entries: &mut [FeedEntry], format: Format) -> Row<'_> {
     if !KNOWS_COMPACT_ROWS || format < Format::COMPACT_FEED {
         return Row::Plain(entries);

@@ -4,41 +4,13 @@
 //! shard's lists are made at once. The rest go, in the same batch, into the [outbox](super::outbox) as one inverse
 //! write.
 
-use bytes::Bytes;
-use liana_model::catalog::LinkType;
-use liana_model::command::{
-    Digest, InverseWrite, LinkAssignment, LinkEdit, Operation, Receipt, VersionRequest,
-};
-use liana_model::{Id, Key, ShardId};
-use smallvec::{SmallVec, smallvec};
+use liana_model::command::{Digest, InverseWrite, LinkEdit, Operation, Receipt, VersionRequest};
+use liana_model::{Key, ShardId};
 
 use super::applier::Applier;
+use super::assignments::{Assignments, LinkId, both_directions};
 use super::entry::CommandResult;
 use crate::engine::Result;
-
-/// A link's id1, type and id2.
-pub type LinkId = (Id, LinkType, Id);
-/// A change of type makes the most assignments: it removes a link and its inverse, and adds another pair.
-type Assignments = SmallVec<[LinkAssignment; 4]>;
-
-/// Assigns `value` to the link and to its inverse, if it has one. A symmetric link from an id to itself is its own
-/// inverse.
-pub fn both_directions((id1, kind, id2): LinkId, value: Option<(u64, Bytes)>) -> Assignments {
-    let list = Key::list(id1, kind.id);
-    let mut assignments: Assignments =
-        smallvec![LinkAssignment { list, inverse: kind.inverse, id2, value: value.clone() }];
-    if let Some(inverse) = kind.inverse
-        && Key::list(id2, inverse) != list
-    {
-        assignments.push(LinkAssignment {
-            list: Key::list(id2, inverse),
-            inverse: Some(kind.id),
-            id2: id1,
-            value,
-        });
-    }
-    assignments
-}
 
 impl Applier<'_> {
     /// `inverse_shard` is the shard of the link's other list, if that is not this shard. The list that the client named

@@ -20,11 +20,13 @@
 
 mod admin_commands;
 mod applier;
+mod assignments;
 mod blocks;
 mod conditions;
 mod entry;
 pub(crate) mod feed;
 pub(crate) mod feed_row;
+mod feed_state;
 mod ids;
 mod links;
 pub(crate) mod list_rows;
@@ -33,13 +35,17 @@ mod members;
 mod new_history;
 mod objects;
 mod once;
+mod once_periods;
 mod outbox;
+mod outbox_backlog;
 mod pause;
 pub mod prefetch;
 pub(crate) mod purges;
 mod salvage;
 #[cfg(test)]
 mod tests;
+mod unfinished_purges;
+mod upcoming_ids;
 
 use std::collections::BTreeMap;
 
@@ -53,15 +59,16 @@ use serde::{Deserialize, Serialize};
 
 use self::applier::Applier;
 pub use self::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse};
-use self::feed::{FeedCounters, FeedWriter};
-use self::ids::UpcomingIds;
+use self::feed_state::{FeedCounters, FeedWriter};
 pub use self::members::Members;
 pub use self::new_history::NewHistory;
-pub use self::outbox::{OutboxBacklog, OutboxCursor};
+pub use self::outbox::OutboxCursor;
+pub use self::outbox_backlog::OutboxBacklog;
 use self::pause::Pause;
 pub use self::prefetch::{FetchedRows, PrefetchQueue};
 use self::prefetch::{Lookahead, Rows};
-pub use self::purges::Purges;
+pub use self::unfinished_purges::Purges;
+use self::upcoming_ids::UpcomingIds;
 use crate::engine::{CopyPrefix, RawKey, Read, Result, Space, WriteBatch, decode};
 
 /// A command of a few bytes, such as a merge, can rewrite a megabyte, so the *cost* of an entry is counted in bytes of
@@ -119,7 +126,7 @@ impl StateMachine {
             members: members.unwrap_or_else(|| Members::first(topology.first_group(prefix.shard))),
             applied: load(engine, &prefix.applied_state())?.unwrap_or_default(),
             failover_log: load(engine, &prefix.failover_log())?.unwrap_or_default(),
-            backlogs: outbox::read_backlogs(engine, prefix)?,
+            backlogs: outbox_backlog::read_backlogs(engine, prefix)?,
             purges: Purges::read(engine, prefix)?,
             ids: UpcomingIds::new(prefix.shard),
             feed: FeedWriter::new(load(engine, &prefix.feed_segments())?.unwrap_or_default()),

@@ -9,25 +9,14 @@ use liana_model::{Millis, Version};
 use serde::{Deserialize, Serialize};
 
 use super::applier::Applier;
+use super::once_periods::{period_of, periods_remembered};
 use crate::engine::Result;
-use crate::timeouts::ONCE_KEY_PERIOD;
 
 /// The reply to the first attempt of a write, which every retry gets too.
 #[derive(Serialize, Deserialize)]
 pub struct FirstAttempt {
     pub result: u64,
     pub version: Version,
-}
-
-fn period_of(age: Millis) -> u64 {
-    fail::fail_point!("once-key-expires-early", |_| age / 60_000);
-    age / ONCE_KEY_PERIOD
-}
-
-/// The periods whose keys a shard of this age still has, newest first.
-pub fn periods_remembered(age: Millis) -> impl Iterator<Item = u64> {
-    let period = period_of(age);
-    (period.saturating_sub(1)..=period).rev()
 }
 
 impl Applier<'_> {

@@ -47,16 +47,8 @@ use serde::{Deserialize, Serialize};
 use super::StateMachine;
 use super::applier::Applier;
 use super::entry::{CommandResult, PendingInverse};
-use crate::engine::{CopyPrefix, Read, Result, Space, keys};
-
-/// The rows that a source's outbox holds for one destination. They have the numbers `settled + 1..=issued`.
-#[derive(Clone, Copy, Debug)]
-pub struct OutboxBacklog {
-    /// The inverse writes up to this number have been applied at the destination, and trimmed from the outbox.
-    pub settled: u64,
-    /// The number of the newest inverse write.
-    pub issued: u64,
-}
+use super::outbox_backlog::OutboxBacklog;
+use crate::engine::Result;
 
 /// How far a destination has applied the inverse writes of one source.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -69,29 +61,6 @@ pub struct OutboxCursor {
     pub received_before_jump: u64,
     /// Every inverse write that had this version or a lower one on the source has been applied.
     pub source_version: Version,
-}
-
-impl OutboxBacklog {
-    fn empty_at(sequence: u64) -> OutboxBacklog {
-        OutboxBacklog { settled: sequence, issued: sequence }
-    }
-
-    /// How many inverse writes the outbox holds for the destination.
-    pub fn count(&self) -> u64 {
-        self.issued - self.settled
-    }
-}
-
-/// Finds the backlogs by scanning the outbox, which is normally almost empty.
-pub fn read_backlogs(engine: &dyn Read, prefix: CopyPrefix) -> Result<BTreeMap<ShardId, OutboxBacklog>> {
-    let range = prefix.outbox();
-    let mut backlogs = BTreeMap::new();
-    engine.scan(Space::Graph, keys::borrow(&range), &mut |key, _| {
-        let (to, sequence) = keys::parse_outbox_key(key);
-        backlogs.entry(to).or_insert(OutboxBacklog::empty_at(sequence.saturating_sub(1))).issued = sequence;
-        true
-    })?;
-    Ok(backlogs)
 }
 
 impl StateMachine {

@@ -1,40 +1,19 @@
 //! Starts purges, and applies their steps and their deletes. [`liana_model::purge`] has the design.
 
-use std::collections::BTreeMap;
-
 use liana_model::command::{InverseWrite, ObjectEdit, OutboxPayload, Outcome, Refusal};
 use liana_model::purge::{Purge, PurgeCursor, PurgeDelete, PurgeStep, PurgeTarget};
 use liana_model::{Key, ShardId, Version};
 
 use super::applier::Applier;
-use super::links::{LinkId, both_directions};
+use super::assignments::{LinkId, both_directions};
+use super::unfinished_purges::Purges;
 use super::{OutboxCursor, StateMachine};
-use crate::engine::{CopyPrefix, Read, Result, Space, decode, keys};
+use crate::engine::Result;
 
 /// A shard with this many unfinished purges refuses further ones. Every replica holds them all in memory.
 pub const MAX_PURGES: usize = 16_384;
 /// Deleting a link rewrites its list's head, so it counts for this much of an entry's cost.
 const COST_PER_LINK: usize = 1 << 10;
-
-/// A shard's unfinished purges, each of which is also a row.
-#[derive(Default)]
-pub struct Purges {
-    /// By their versions, and so oldest first.
-    pub unfinished: BTreeMap<Version, Purge>,
-    /// How many commands with steps this replica has applied since it was opened.
-    pub commands_applied: u64,
-}
-
-impl Purges {
-    pub(crate) fn read(engine: &dyn Read, prefix: CopyPrefix) -> Result<Purges> {
-        let mut rows = Vec::new();
-        engine.scan(Space::Graph, keys::borrow(&prefix.purges()), &mut |key, value| {
-            rows.push(decode(value).map(|purge| (keys::version_of_purge(key), purge)));
-            true
-        })?;
-        Ok(Purges { unfinished: rows.into_iter().collect::<Result<_>>()?, commands_applied: 0 })
-    }
-}
 
 impl StateMachine {
     pub fn purges(&self) -> &Purges {

@@ -1,6 +1,6 @@
 //! Keeps the last of the voters' disk space for deletes and backups.
 //!
-//! A delete and a backup each need a log entry, so a shard whose disks were quite full could never shrink again. Each
+//! A delete and a backup each need a log entry, so a shard whose disks were completely full could never shrink again. Each
 //! leader therefore tells the others when its disk is *nearly full*. A primary refuses the writes that add data unless
 //! the voters with room are a majority. So one small disk among three stops no write, and is allowed to fill up, just as
 //! one voter is allowed to fail.
@@ -55,7 +55,7 @@ impl Store {
         }
     }
 
-    /// All of a node's workers share one disk, so the first speaks for them.
+    /// All of a node's workers share one disk, so only the first worker reports it.
     fn announce_disk_space(&self, peer: NodeId, connections: &mut Connections) {
         if self.shards.worker() == 0 {
             connections.send(peer, &Message::DiskSpace { is_nearly_full: self.disk_space.is_nearly_full });

@@ -118,7 +118,7 @@ impl Identity {
         Ok(())
     }
 
-    /// Returns the format that a file names, even if another release wrote it and its other fields mean nothing to us.
+    /// Returns the format that a file names, even if another release wrote it and its other fields are unknown to this one.
     fn format_in(file: &Path) -> Option<Format> {
         let table: toml::Table = fs::read_to_string(file).ok()?.parse().ok()?;
         let named: Format = table.get("format")?.clone().try_into().ok()?;

@@ -3,7 +3,7 @@
 //! RocksDB frees space only by writing: first a tombstone, and then new tables without the deleted rows. So the disk counts
 //! as *nearly full* well before it is full, and the shards then take only deletes.
 //!
-//! That does not help if another program fills the disk, or if this node is outvoted by voters that have room. For those
+//! That does not help if another program fills the disk, or if a majority of the voters has room and goes on writing. For those
 //! cases the node holds a *reserve*, a file of preallocated blocks like CockroachDB's ballast file, and deletes it when
 //! the space has run out. A disk with much free space has no reserve yet, so that small trials cost little.
 

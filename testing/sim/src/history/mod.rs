@@ -17,15 +17,17 @@ mod items;
 mod links;
 mod model;
 mod outbox;
+mod purge_state;
 mod purges;
 mod recovery;
 mod registry;
 mod replica_checker;
+mod true_feed;
 
 pub use data_loss::DataLoss;
-pub use feed::{Feed, TrueEntry};
 pub use items::WriteId;
 pub use items::{Items, Link, State, Value};
 pub use model::Model;
 pub use registry::{Effect, RegisteredWrite, WriteRegistry};
 pub use replica_checker::ReplicaChecker;
+pub use true_feed::{Feed, TrueEntry};

@@ -10,12 +10,12 @@ use liana_model::{Id, Key, Millis, ShardId, Version};
 use liana_store::EntryPayload;
 
 use super::data_loss::DataLoss;
-use super::feed::Feed;
 use super::items::WriteId;
 use super::items::{Items, Value};
 use super::outbox::{Outbox, Pending};
-use super::purges::Purges;
+use super::purge_state::Purges;
 use super::registry::{Effect, WriteRegistry};
+use super::true_feed::Feed;
 use crate::time::Micros;
 use crate::violation::Checked;
 

@@ -6,56 +6,19 @@
 //! a store that deletes any other link disagrees with the model, and a store that skips a doomed link leaves it
 //! behind for [`Model::doomed_links`] to find.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use liana_model::catalog::LinkType;
 use liana_model::command::ObjectEdit;
-use liana_model::purge::{PurgeCursor, PurgeDelete, PurgeStep, PurgeTarget};
+use liana_model::purge::{PurgeDelete, PurgeStep, PurgeTarget};
 use liana_model::{Id, Key, ShardId, Version};
 use liana_store::{Reader, Replica};
 
 use super::links::list_edits;
 use super::model::Model;
 use super::outbox::Pending;
+use super::purge_state::{ListedLink, Purge};
 use super::registry::Effect;
-
-/// A list, and the id2 of one of its links.
-type ListedLink = (Key, Id);
-
-/// The model's state for purges.
-#[derive(Default)]
-pub(super) struct Purges {
-    /// By shard and version.
-    unfinished: BTreeMap<(ShardId, Version), Purge>,
-    /// For each link of each list, the shard's version when it was last set. Only the deletes that cross shards use it.
-    written_at: BTreeMap<ListedLink, Version>,
-    /// By source and destination: the source's version at the last inverse write that the destination has applied.
-    delivered: BTreeMap<(ShardId, ShardId), Version>,
-}
-
-#[derive(Default)]
-struct Purge {
-    doomed: BTreeSet<ListedLink>,
-    /// These two tell which steps the store ignores, because they are stale or the purge has ended.
-    cursor: PurgeCursor,
-    has_sent_deletes: bool,
-    has_ended: bool,
-}
-
-impl Purges {
-    /// Must be called for every change to a list.
-    pub fn note_write(&mut self, link: ListedLink, version: Version) {
-        self.written_at.insert(link, version);
-        for purge in self.unfinished.values_mut() {
-            purge.doomed.remove(&link);
-        }
-    }
-
-    pub fn note_delivery(&mut self, from: ShardId, to: ShardId, source_version: Version) {
-        let delivered = self.delivered.entry((from, to)).or_default();
-        *delivered = source_version.max(*delivered);
-    }
-}
 
 impl Model {
     /// How many links are doomed and not yet deleted.

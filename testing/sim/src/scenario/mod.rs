@@ -12,7 +12,7 @@
 //! | `failover` | A trial in which one node or region is lost, and writes must resume |
 //! | `partition_after_faults` | A trial in which a region is cut off before it has caught up |
 //! | `reconfiguration` | A trial in which the `operator` changes the cluster config |
-//! | `upgrade` | A trial in which nodes change their release, and an operator finalises a new format |
+//! | `upgrade` | A trial in which nodes change their release, and the `upgrader` finalises a new format |
 //! | `growth` | A second run for some seeds, in which a small cluster goes through `stages` of growth |
 //! | `damage` | The trials of `liana-sim --damage` |
 
@@ -34,6 +34,7 @@ mod state;
 mod totals;
 mod traffic;
 mod upgrade;
+mod upgrader;
 
 pub use damage::simulate_damage;
 pub use operator::{Operator, add_node};

@@ -4,7 +4,7 @@ use super::damage::minority_damage::MinorityDamage;
 use super::operator::Operator;
 use super::totals::Totals;
 use super::traffic::Traffic;
-use super::upgrade::Upgrader;
+use super::upgrader::Upgrader;
 use crate::cluster::Cluster;
 use crate::random::Random;
 use crate::time::{MS, Micros};

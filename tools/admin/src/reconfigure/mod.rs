@@ -10,6 +10,7 @@
 //!
 //! `liana reconfigure resume` runs only the second phase.
 
+mod names;
 mod new_region;
 pub(crate) mod reconciler;
 mod request;

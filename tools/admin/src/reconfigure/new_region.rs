@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use liana_model::cluster::{Edit, Machine, NodeSpec, Role, Topology};
 
-use super::request::find_region;
+use super::names::find_region;
 
 #[derive(clap::Args)]
 pub struct NewRegion {

@@ -2,12 +2,14 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use liana_model::cluster::{Edit, NodeSpec, Role, Survive, Topology};
-use liana_model::{NodeId, RegionId, ShardId};
+use liana_model::{RegionId, ShardId};
 
+use super::names::{find_node, find_region};
 use super::new_region::NewRegion;
 use super::standalone;
+use anyhow::Context;
 
 #[derive(clap::Subcommand)]
 pub enum Request {
@@ -178,15 +180,4 @@ impl NewNode {
             self.cluster_address.clone().or_else(|| node.usual_cluster_client(config.nodes()));
         NodeSpec { cluster_client, ..node }
     }
-}
-
-fn find_node(name: &str, config: &Topology) -> Result<NodeId> {
-    config.find_node(name).with_context(|| format!("there is no node '{name}'"))
-}
-
-pub fn find_region(name: &str, config: &Topology) -> Result<RegionId> {
-    config.find_region(name.as_bytes()).with_context(|| {
-        let regions: Vec<_> = config.present_regions().map(|(_, name)| name).collect();
-        format!("'{name}' is not one of the regions: {}", regions.join(", "))
-    })
 }

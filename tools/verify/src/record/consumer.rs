@@ -10,10 +10,10 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::commands::args;
-use super::discover::shard_count;
 use super::payload::{self, OBJECT_TYPE};
 use super::recorder::Recorder;
 use super::replies::fields;
+use super::request::shard_count;
 use super::resp::Value::{self, Nil, Text};
 use super::socket::Socket;
 use crate::history::{

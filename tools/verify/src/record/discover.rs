@@ -11,6 +11,7 @@ use super::commands::args;
 use super::keys::Keys;
 use super::probe_choice::choose_probes;
 use super::replies::fields;
+use super::request::request;
 use super::resp::Value::{self, Text};
 use super::socket::Socket;
 use crate::history::{Clock, LinkType, Node, Setup, Survive};
@@ -79,25 +80,9 @@ fn split_off_unwatched(nodes: &mut Vec<Node>, limit: usize) -> Vec<Node> {
     unwatched
 }
 
-/// The number of shards, not counting the catalog.
-pub async fn shard_count(socket: &mut Socket) -> anyhow::Result<usize> {
-    let Text(info) = request(socket, args!["INFO"]).await? else { bail!("INFO is not a text") };
-    let shards = info.lines().find_map(|line| line.strip_prefix("shards:")?.parse().ok());
-    shards.context("INFO does not count the shards")
-}
-
 /// The nodes that the `TOPOLOGY` command lists.
 pub async fn nodes(socket: &mut Socket) -> anyhow::Result<Vec<Node>> {
     fields(&request(socket, args!["TOPOLOGY"]).await?).iter().map(node).collect()
-}
-
-/// Sends a command that must succeed.
-pub async fn request(socket: &mut Socket, args: Vec<String>) -> anyhow::Result<Value> {
-    socket.send(std::slice::from_ref(&args)).await;
-    match socket.receive().await.map_err(|failure| failure.text) {
-        Err(text) | Ok(Value::Error(text)) => bail!("`{}` failed: {text}", args.join(" ")),
-        Ok(value) => Ok(value),
-    }
 }
 
 fn node(row: &Value) -> anyhow::Result<Node> {

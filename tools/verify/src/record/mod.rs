@@ -27,6 +27,7 @@ mod recent_writes;
 mod recorder;
 mod removals;
 mod replies;
+mod request;
 mod resp;
 mod socket;
 mod tickets;

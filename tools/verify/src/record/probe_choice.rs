@@ -11,9 +11,9 @@ use tokio::time::{Instant, sleep};
 
 use super::Options;
 use super::commands::args;
-use super::discover::shard_count;
 use super::keys::Keys;
 use super::replies::fields;
+use super::request::shard_count;
 use super::resp::Value::{Number, Text};
 use super::socket::Socket;
 use crate::history::{Node, Probe, Setup};

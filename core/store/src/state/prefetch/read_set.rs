@@ -12,7 +12,7 @@ use liana_model::purge::PurgeStep;
 use liana_model::{Id, Key, Millis};
 
 use crate::engine::{CopyPrefix, RawKey};
-use crate::state::{StateMachine, links, once};
+use crate::state::{StateMachine, assignments, once_periods};
 
 pub enum Lookup {
     Row(RawKey),
@@ -131,7 +131,7 @@ impl ReadSet<'_> {
     }
 
     fn add_local_directions(&mut self, link: (Id, LinkType, Id)) {
-        for direction in links::both_directions(link, None) {
+        for direction in assignments::both_directions(link, None) {
             if self.topology.shard_of(direction.list.id) == self.prefix.shard {
                 self.add_link(direction.list, direction.id2);
             }
@@ -148,8 +148,8 @@ impl ReadSet<'_> {
     }
 
     fn add_once(&mut self, digest: &Digest) {
-        let rows =
-            once::periods_remembered(self.age).map(|period| Lookup::Row(self.prefix.once(period, digest)));
+        let rows = once_periods::periods_remembered(self.age)
+            .map(|period| Lookup::Row(self.prefix.once(period, digest)));
         self.lookups.extend(rows);
     }
 }

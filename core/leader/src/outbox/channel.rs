@@ -1,85 +1,57 @@
-//! Delivers the inverse writes in each shard's outbox, and holds a client's reply until its inverse is committed.
-//!
-//! A link and its inverse may lie on different shards. Liana keeps them in step with a transactional outbox:
-//!
-//! 1. The *source* shard commits the link. The same log entry adds an inverse write to the shard's outbox, with the
-//!    next sequence number for the *destination* shard.
-//! 2. This module proposes the outbox's writes to the destination, in order, as [`Command::OutboxWrites`].
-//! 3. The destination applies each sequence number once, and replies with the highest that it has applied.
-//! 4. This module answers the clients of the confirmed writes, and later proposes [`Command::TrimOutbox`] to the
-//!    source, which deletes those writes from the outbox.
-//!
-//! The outbox is replicated, so a new primary continues where the old one stopped. The sequence numbers make it
-//! harmless to deliver a write twice, or from two nodes at once. So any failure is handled by sending again from
-//! the last confirmed write, and a former primary keeps delivering while it still has clients to answer.
-//!
-//! The parts of [blocks](crate::blocks) are rows of the same outbox, and are delivered in the same way.
-//!
-//! The sender's state for one source and one destination is a [`Channel`]. It is only in memory, and exists only
-//! while the source has a backlog for the destination.
+//! The delivery of one shard's outbox to one destination, and the replies that wait for it.
 
 use std::collections::VecDeque;
 
 use liana_model::block::WriteIndex;
 use liana_model::command::{Command, OutboxPayload, OutboxWrite, Outcome, RETYPES_PER_BATCH, Receipt};
 use liana_model::recovery::Loss;
-use liana_model::{Map, Millis, Now, ShardId, Version};
+use liana_model::{Millis, Now, ShardId, Version};
 use liana_protocol::peer::Proposal;
-use liana_store::engine::{DiskError, Result};
+use liana_store::engine::Result;
 use liana_store::{OutboxBacklog, PendingInverse, Replica, ReplyAddress, Store};
 
-use crate::blocks::{BlockProgress, CollectionId};
+use crate::block_progress::{BlockProgress, CollectionId};
 use crate::forwarding::{OutboxRequest, Router};
 use crate::timeouts::{OUTBOX_REPLY_EXPIRY, OUTBOX_RESEND};
 
 /// How many inverse writes, and how many bytes of them, a channel may have sent without a confirmation.
 const WINDOW: u64 = 8192;
 const WINDOW_BYTES: usize = 2 << 20;
-/// A held reply keeps a copy of its inverse write only up to this size. A larger write is read from the outbox.
-const MAX_COPY_BYTES: usize = 4 << 10;
 /// A proposal takes no more inverse writes once it has this many bytes.
 const BATCH_BYTES: usize = 256 << 10;
 
 /// A source shard and a destination shard.
-type ShardPair = (ShardId, ShardId);
-
-/// Sends the outboxes of all of a worker's replicas.
-#[derive(Default)]
-pub struct OutboxSender {
-    channels: Map<ShardPair, Channel>,
-    /// The channels that may have something to send. A channel may be listed twice.
-    due: Vec<ShardPair>,
-}
+pub type ShardPair = (ShardId, ShardId);
 
 /// The progress of delivery from one shard to another.
 #[derive(Default)]
-struct Channel {
+pub struct Channel {
     /// The highest sequence number that has been sent in this attempt.
-    sent: u64,
+    pub sent: u64,
     /// The highest sequence number that the destination is known to have committed.
-    confirmed: u64,
+    pub confirmed: u64,
     /// The last sequence number and the size of each batch of this attempt that may still be unconfirmed.
     batches_in_flight: VecDeque<(u64, usize)>,
     /// When `confirmed` last rose, or when an idle channel began to send.
     progress_at: Millis,
     /// Counts the times that delivery has started again from the last confirmed write. The count selects the replica to
     /// send through, and tells a new refusal from an old one.
-    attempt: u16,
+    pub attempt: u16,
     /// The channel's last proposal has just been refused, so it sends nothing before the next tick.
-    is_backing_off: bool,
+    pub is_backing_off: bool,
     /// The last call of [`Channel::send`] sent everything that the window allowed.
-    has_sent_all: bool,
+    pub has_sent_all: bool,
     /// The replies that wait for a confirmation, in the order of their sequence numbers.
-    held_replies: VecDeque<HeldReply>,
+    pub held_replies: VecDeque<HeldReply>,
 }
 
 /// The reply to a write that the source has committed, and whose inverse is not yet confirmed.
-struct HeldReply {
-    waiter: Waiter,
-    inverse: PendingInverse,
+pub struct HeldReply {
+    pub waiter: Waiter,
+    pub inverse: PendingInverse,
     /// Whether `inverse` still has its assignments.
-    has_copy: bool,
-    since: Millis,
+    pub has_copy: bool,
+    pub since: Millis,
 }
 
 /// Who wants the outcome of a write with an inverse.
@@ -92,7 +64,7 @@ pub enum Waiter {
 }
 
 impl Waiter {
-    fn answer(self, source: ShardId, outcome: Outcome, router: &mut Router) {
+    pub fn answer(self, source: ShardId, outcome: Outcome, router: &mut Router) {
         match self {
             Waiter::Proposer(reply_to) => router.reply(source, reply_to, outcome),
             Waiter::Block(id, index) => router.block_progress.push(BlockProgress::Write(id, index, outcome)),
@@ -100,117 +72,14 @@ impl Waiter {
     }
 }
 
-impl OutboxSender {
-    /// Schedules the delivery of rows that `source` has just put in its outbox, and for which no reply is held.
-    pub fn wake(&mut self, source: ShardId, destination: ShardId) {
-        self.channels.entry((source, destination)).or_default();
-        self.due.push((source, destination));
-    }
-
-    /// Holds the reply to a write that `source` has just committed, and schedules the delivery of its inverse.
-    pub fn hold_reply(&mut self, source: ShardId, waiter: Waiter, mut inverse: PendingInverse, now: Now) {
-        let has_copy = inverse.write.size() <= MAX_COPY_BYTES;
-        if !has_copy {
-            inverse.write.assignments.clear();
-        }
-        let pair = (source, inverse.to);
-        // With many shards, a channel usually carries one write and is then dropped.
-        let new_channel = || Channel { held_replies: VecDeque::with_capacity(1), ..Channel::default() };
-        let channel = self.channels.entry(pair).or_insert_with(new_channel);
-        channel.held_replies.push_back(HeldReply { waiter, inverse, has_copy, since: now.steady });
-        self.due.push(pair);
-    }
-
-    /// Drops the channels of a replica that was deleted or started again from another copy, because its
-    /// sequence numbers may now mean other writes.
-    pub fn abandon(&mut self, source: ShardId, router: &mut Router) {
-        for (_, channel) in self.channels.extract_if(|&(shard, _), _| shard == source) {
-            for held in channel.held_replies {
-                held.waiter.answer(source, Outcome::Unknown, router);
-            }
-        }
-    }
-
-    pub fn tick(&mut self, is_heartbeat_tick: bool, router: &mut Router, now: Now) {
-        for (&(source, destination), channel) in &mut self.channels {
-            channel.check_timeouts(source, router, now);
-            if !channel.has_sent_all {
-                self.due.push((source, destination));
-            }
-        }
-        // Trimming is not urgent, so it waits for a heartbeat tick, and shares a log entry with other work.
-        if is_heartbeat_tick {
-            self.reconcile_with_outboxes(&mut router.store);
-        }
-    }
-
-    /// Handles the outcomes that have arrived, and sends what is due. It must be called after the store's flush.
-    pub fn flush(&mut self, router: &mut Router, now: Now) -> Result<()> {
-        self.handle_outcomes(router, now);
-        self.due.sort_unstable();
-        self.due.dedup();
-        for pair in self.due.drain(..) {
-            let Some(channel) = self.channels.get_mut(&pair) else { continue };
-            if channel.is_backing_off {
-                continue;
-            }
-            match channel.send(pair, router, now) {
-                // The store quarantines the copy on its next tick, and the next primary delivers these writes.
-                Err(DiskError::Damaged(_)) => channel.restart(),
-                result => result?,
-            }
-        }
-        Ok(())
-    }
-
-    fn handle_outcomes(&mut self, router: &mut Router, now: Now) {
-        for (destination, request, outcome) in std::mem::take(&mut router.outbox_outcomes) {
-            let OutboxRequest { source, attempt } = OutboxRequest::decode(request);
-            if let Outcome::PartApplied { sequence, receipt } = outcome {
-                router.block_progress.push(BlockProgress::Part((source, destination, sequence), receipt));
-                continue;
-            }
-            let pair = (source, destination);
-            let Some(channel) = self.channels.get_mut(&pair) else { continue };
-            if let Outcome::OutboxApplied { through, watermark, versions } = outcome {
-                channel.confirm(pair, through, watermark, &versions, router, now);
-                self.due.push(pair);
-            } else if attempt == channel.attempt {
-                channel.restart();
-            }
-        }
-    }
-
-    /// Makes the channels match the primaries' outboxes. It trims what has been confirmed, opens a channel for any
-    /// backlog that an earlier primary left, and drops the channels that are finished.
-    fn reconcile_with_outboxes(&mut self, store: &mut Store) {
-        let mut previous = std::mem::take(&mut self.channels);
-        let mut trims = Vec::new();
-        self.channels.reserve(previous.len());
-        for replica in store.replicas().filter(|replica| replica.is_primary()) {
-            for (&to, backlog) in replica.outbox_backlogs() {
-                let pair = (replica.shard(), to);
-                let channel = previous.remove(&pair).unwrap_or_else(|| Channel::for_inherited(backlog));
-                if channel.confirmed > backlog.settled {
-                    trims.push((replica.shard(), Command::TrimOutbox { to, through: channel.confirmed }));
-                }
-                if channel.sent < backlog.issued {
-                    self.due.push(pair);
-                }
-                self.channels.insert(pair, channel);
-            }
-        }
-        self.channels.extend(previous.into_iter().filter(|(_, channel)| !channel.held_replies.is_empty()));
-        for (shard, trim) in trims {
-            // A trim that is refused is proposed again on the next heartbeat tick.
-            _ = store.propose(shard, None, None, trim);
-        }
-    }
-}
-
 impl Channel {
+    /// With many shards, a channel usually carries one write and is then dropped.
+    pub fn for_one_reply() -> Channel {
+        Channel { held_replies: VecDeque::with_capacity(1), ..Channel::default() }
+    }
+
     /// A channel for a backlog that an earlier primary left. None of its writes is known to have arrived.
-    fn for_inherited(_backlog: &OutboxBacklog) -> Channel {
+    pub fn for_inherited(_backlog: &OutboxBacklog) -> Channel {
         fail::fail_point!("inherited-outbox-not-sent", |_| Channel {
             confirmed: _backlog.issued,
             ..Channel::default()
@@ -219,7 +88,7 @@ impl Channel {
     }
 
     /// Proposes the next batch of inverse writes, if the window has room for any.
-    fn send(&mut self, (source, destination): ShardPair, router: &mut Router, now: Now) -> Result<()> {
+    pub fn send(&mut self, (source, destination): ShardPair, router: &mut Router, now: Now) -> Result<()> {
         let Some(replica) = router.store.replica(source) else { return Ok(()) };
         // A replica that has diverged may have applied writes that the rest of its group never committed.
         if replica.loss(now) == Some(Loss::Divergence) {
@@ -281,7 +150,7 @@ impl Channel {
     }
 
     /// Records that the destination has committed every write up to `through`, and sends their held replies.
-    fn confirm(
+    pub fn confirm(
         &mut self,
         (source, destination): ShardPair,
         through: u64,
@@ -317,7 +186,7 @@ impl Channel {
     }
 
     /// Begins a new attempt, which will send again everything after the last confirmed write.
-    fn restart(&mut self) {
+    pub fn restart(&mut self) {
         self.sent = self.confirmed;
         self.batches_in_flight.clear();
         self.attempt = self.attempt.wrapping_add(1);
@@ -325,7 +194,7 @@ impl Channel {
         self.has_sent_all = false;
     }
 
-    fn check_timeouts(&mut self, source: ShardId, router: &mut Router, now: Now) {
+    pub fn check_timeouts(&mut self, source: ShardId, router: &mut Router, now: Now) {
         let is_stalled = now.since(self.progress_at) > OUTBOX_RESEND;
         if is_stalled && self.sent > self.confirmed {
             self.restart();

@@ -1,5 +1,7 @@
 //! One thread's clients, and the steps of its iteration.
 
+mod metrics;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,8 +9,7 @@ use std::time::Duration;
 use liana_follower::{
     Answer, NodeView, PipelineLimits, Session, SessionConfig, SizeLimits, TICK, ThreadState,
 };
-use liana_health::{LATE_AFTER, Latencies, Stage};
-use liana_model::Millis;
+use liana_health::Latencies;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Events, Registry, Token};
@@ -22,7 +23,6 @@ use super::mailbox::{Mailbox, NewClient, Origin};
 use super::memory_budget::MemoryBudget;
 use super::partitions::PartitionRunner;
 use super::quota::Quota;
-use super::timeouts::MIN_STALL;
 use crate::clock::{self, Ticker};
 use crate::context::NodeContext;
 use crate::net::{READ_BUFFER_BYTES, Socket};
@@ -123,17 +123,6 @@ impl<'a> Worker<'a> {
             self.tick();
         }
         is_tick
-    }
-
-    /// The wait in a socket cannot be measured. But a tick that is late shows how long the thread has not looked at its
-    /// sockets, as when it had no CPU, and that is how long the commands of this iteration may have waited.
-    fn note_tick_delay(&mut self, overdue: Millis) {
-        let mut delay = Latencies::default();
-        delay.record(overdue * 1000, 1);
-        self.context.metrics.requests.stalls.add(&delay);
-        if overdue >= MIN_STALL {
-            self.thread_state.stall = overdue;
-        }
     }
 
     /// Reports metrics, enforces the limits on memory and idle time, and retries paused sessions.
@@ -309,38 +298,6 @@ impl<'a> Worker<'a> {
             let took_us =
                 ended.wall_us.saturating_sub(self.thread_state.now.wall_us).min((length + 1) * 1000);
             self.time_hits(hit_counts.hits, took_us + stall * 1000);
-        }
-    }
-
-    /// Every hit had arrived at the start of the iteration and has been sent by its end, so one latency serves for all.
-    #[inline]
-    fn time_hits(&mut self, hits: u64, took_us: u64) {
-        self.latencies.record(took_us, hits);
-        self.thread_state.commands.end_iteration(took_us);
-        if took_us > LATE_AFTER * 1000 {
-            self.thread_state.activity.late_reads[Stage::Follower as usize] += hits;
-        }
-    }
-
-    fn report_failed_logins(&mut self) {
-        for id in self.thread_state.failed_logins.drain(..) {
-            let client = self.clients.get(client_id::slab_key_of(id)).filter(|client| client.id == id);
-            let address = client.and_then(|client| client.socket.peer_address());
-            self.context.metrics.security.note_failed_login("resp", address.map(|address| address.ip()));
-        }
-    }
-
-    fn report(&mut self) {
-        let requests = &self.context.metrics.requests;
-        requests.reads.add(&std::mem::take(&mut self.latencies));
-        requests.add(&std::mem::take(&mut self.thread_state.activity));
-        self.context.metrics.commands.add(self.thread_state.commands.take());
-        // If a health report holds the lock, the samples wait for the next tick.
-        if let Ok(mut samples) = requests.read_samples.try_lock() {
-            self.thread_state
-                .sampler
-                .drain()
-                .for_each(|(key, reads)| samples.add(self.thread_state.now.steady, key, reads));
         }
     }
 }

@@ -1,0 +1,147 @@
+//! Delivers the inverse writes in each shard's outbox, and holds a client's reply until its inverse is committed.
+//!
+//! A link and its inverse may lie on different shards. Liana keeps them in step with a transactional outbox:
+//!
+//! 1. The *source* shard commits the link. The same log entry adds an inverse write to the shard's outbox, with the
+//!    next sequence number for the *destination* shard.
+//! 2. This module proposes the outbox's writes to the destination, in order, as [`Command::OutboxWrites`].
+//! 3. The destination applies each sequence number once, and replies with the highest that it has applied.
+//! 4. This module answers the clients of the confirmed writes, and later proposes [`Command::TrimOutbox`] to the
+//!    source, which deletes those writes from the outbox.
+//!
+//! The outbox is replicated, so a new primary continues where the old one stopped. The sequence numbers make it
+//! harmless to deliver a write twice, or from two nodes at once. So any failure is handled by sending again from
+//! the last confirmed write, and a former primary keeps delivering while it still has clients to answer.
+//!
+//! The parts of [blocks](crate::blocks) are rows of the same outbox, and are delivered in the same way.
+//!
+//! The sender's state for one source and one destination is a [`Channel`]. It is only in memory, and exists only
+//! while the source has a backlog for the destination.
+
+mod channel;
+
+use liana_model::command::{Command, Outcome};
+use liana_model::{Map, Now, ShardId};
+use liana_store::engine::{DiskError, Result};
+use liana_store::{PendingInverse, Store};
+
+pub use self::channel::Waiter;
+use self::channel::{Channel, HeldReply, ShardPair};
+use crate::block_progress::BlockProgress;
+use crate::forwarding::{OutboxRequest, Router};
+
+/// A held reply keeps a copy of its inverse write only up to this size. A larger write is read from the outbox.
+const MAX_COPY_BYTES: usize = 4 << 10;
+/// Sends the outboxes of all of a worker's replicas.
+#[derive(Default)]
+pub struct OutboxSender {
+    channels: Map<ShardPair, Channel>,
+    /// The channels that may have something to send. A channel may be listed twice.
+    due: Vec<ShardPair>,
+}
+
+impl OutboxSender {
+    /// Schedules the delivery of rows that `source` has just put in its outbox, and for which no reply is held.
+    pub fn wake(&mut self, source: ShardId, destination: ShardId) {
+        self.channels.entry((source, destination)).or_default();
+        self.due.push((source, destination));
+    }
+
+    /// Holds the reply to a write that `source` has just committed, and schedules the delivery of its inverse.
+    pub fn hold_reply(&mut self, source: ShardId, waiter: Waiter, mut inverse: PendingInverse, now: Now) {
+        let has_copy = inverse.write.size() <= MAX_COPY_BYTES;
+        if !has_copy {
+            inverse.write.assignments.clear();
+        }
+        let pair = (source, inverse.to);
+        let channel = self.channels.entry(pair).or_insert_with(Channel::for_one_reply);
+        channel.held_replies.push_back(HeldReply { waiter, inverse, has_copy, since: now.steady });
+        self.due.push(pair);
+    }
+
+    /// Drops the channels of a replica that was deleted or started again from another copy, because its
+    /// sequence numbers may now mean other writes.
+    pub fn abandon(&mut self, source: ShardId, router: &mut Router) {
+        for (_, channel) in self.channels.extract_if(|&(shard, _), _| shard == source) {
+            for held in channel.held_replies {
+                held.waiter.answer(source, Outcome::Unknown, router);
+            }
+        }
+    }
+
+    pub fn tick(&mut self, is_heartbeat_tick: bool, router: &mut Router, now: Now) {
+        for (&(source, destination), channel) in &mut self.channels {
+            channel.check_timeouts(source, router, now);
+            if !channel.has_sent_all {
+                self.due.push((source, destination));
+            }
+        }
+        // Trimming is not urgent, so it waits for a heartbeat tick, and shares a log entry with other work.
+        if is_heartbeat_tick {
+            self.reconcile_with_outboxes(&mut router.store);
+        }
+    }
+
+    /// Handles the outcomes that have arrived, and sends what is due. It must be called after the store's flush.
+    pub fn flush(&mut self, router: &mut Router, now: Now) -> Result<()> {
+        self.handle_outcomes(router, now);
+        self.due.sort_unstable();
+        self.due.dedup();
+        for pair in self.due.drain(..) {
+            let Some(channel) = self.channels.get_mut(&pair) else { continue };
+            if channel.is_backing_off {
+                continue;
+            }
+            match channel.send(pair, router, now) {
+                // The store quarantines the copy on its next tick, and the next primary delivers these writes.
+                Err(DiskError::Damaged(_)) => channel.restart(),
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_outcomes(&mut self, router: &mut Router, now: Now) {
+        for (destination, request, outcome) in std::mem::take(&mut router.outbox_outcomes) {
+            let OutboxRequest { source, attempt } = OutboxRequest::decode(request);
+            if let Outcome::PartApplied { sequence, receipt } = outcome {
+                router.block_progress.push(BlockProgress::Part((source, destination, sequence), receipt));
+                continue;
+            }
+            let pair = (source, destination);
+            let Some(channel) = self.channels.get_mut(&pair) else { continue };
+            if let Outcome::OutboxApplied { through, watermark, versions } = outcome {
+                channel.confirm(pair, through, watermark, &versions, router, now);
+                self.due.push(pair);
+            } else if attempt == channel.attempt {
+                channel.restart();
+            }
+        }
+    }
+
+    /// Makes the channels match the primaries' outboxes. It trims what has been confirmed, opens a channel for any
+    /// backlog that an earlier primary left, and drops the channels that are finished.
+    fn reconcile_with_outboxes(&mut self, store: &mut Store) {
+        let mut previous = std::mem::take(&mut self.channels);
+        let mut trims = Vec::new();
+        self.channels.reserve(previous.len());
+        for replica in store.replicas().filter(|replica| replica.is_primary()) {
+            for (&to, backlog) in replica.outbox_backlogs() {
+                let pair = (replica.shard(), to);
+                let channel = previous.remove(&pair).unwrap_or_else(|| Channel::for_inherited(backlog));
+                if channel.confirmed > backlog.settled {
+                    trims.push((replica.shard(), Command::TrimOutbox { to, through: channel.confirmed }));
+                }
+                if channel.sent < backlog.issued {
+                    self.due.push(pair);
+                }
+                self.channels.insert(pair, channel);
+            }
+        }
+        self.channels.extend(previous.into_iter().filter(|(_, channel)| !channel.held_replies.is_empty()));
+        for (shard, trim) in trims {
+            // A trim that is refused is proposed again on the next heartbeat tick.
+            _ = store.propose(shard, None, None, trim);
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! What the state machine keeps in memory about its [change feed](super::feed).
+
+use std::collections::VecDeque;
+
+use liana_model::Millis;
+use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedRetention};
+use serde::{Deserialize, Serialize};
+
+/// The part of the feed's bookkeeping that every write changes. It is saved with the state machine's other counters.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct FeedCounters {
+    pub info: FeedInfo,
+    /// The size of the rows of all segments.
+    pub bytes: u64,
+    pub open: Segment,
+    /// The shard's age when the open segment got its first entry.
+    pub opened_at: Millis,
+}
+
+/// A run of consecutive rows.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Segment {
+    /// The id of the segment's last entry, and the shard's age when that entry was written.
+    pub last: FeedId,
+    pub written_at: Millis,
+    pub entries: u64,
+    pub bytes: u64,
+}
+
+/// The rest of what the state machine holds in memory about its feed.
+#[derive(Default)]
+pub(super) struct FeedWriter {
+    /// Oldest first. They are one row, which is rewritten only when a segment is closed or dropped.
+    pub closed: VecDeque<Segment>,
+    /// The entries of the row that is being filled. There are none between two log entries.
+    pub unsaved: Vec<FeedEntry>,
+    pub unsaved_bytes: usize,
+    /// The retention of the log entry that is being applied. Changes made outside a log entry are not recorded.
+    pub retention: Option<FeedRetention>,
+}
+
+impl FeedWriter {
+    pub fn new(closed: VecDeque<Segment>) -> FeedWriter {
+        FeedWriter { closed, ..FeedWriter::default() }
+    }
+}

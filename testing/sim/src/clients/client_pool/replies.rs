@@ -1,0 +1,131 @@
+//! Checks that each reply is right and on time, and that a command which had to succeed did.
+
+use liana_model::NodeId;
+use liana_protocol::resp::Value as Reply;
+
+use super::Clients;
+use crate::clients::connection::{Command, Connection, Sent};
+use crate::clients::writes::SentWrite;
+use crate::history::Model;
+use crate::time::{MS, Micros};
+use crate::violation::{Checked, Promise, check, violated};
+use crate::world::World;
+
+impl Clients {
+    /// Parses and checks the replies that the follower has written. Call this after each of its iterations.
+    pub fn receive(&mut self, follower: NodeId, world: &mut World, model: &mut Model) -> Checked {
+        for (client, bytes) in world.take_replies(follower) {
+            let mut connection =
+                self.connections.remove(&client).expect("a follower answers only its clients");
+            connection.input.extend(bytes);
+            let input = std::mem::take(&mut connection.input);
+            // A failed parse moves `ahead`, so `rest` marks the end of the last whole reply.
+            let mut rest = &input[..];
+            let mut ahead = rest;
+            while let Some(reply) = Reply::take(&mut ahead) {
+                world.trace(follower, format_args!("to client {client}: {reply:?}"));
+                if matches!(reply, Reply::Push(_)) {
+                    self.counts.tickets += 1;
+                }
+                connection.receive(reply)?;
+                while let Some((sent, reply)) = connection.next_to_check() {
+                    self.check(sent, reply, &mut connection, world, model)?;
+                }
+                rest = ahead;
+            }
+            connection.input = rest.to_vec();
+            self.connections.insert(client, connection);
+        }
+        Ok(())
+    }
+
+    /// Fails if a command has waited for too long. The wait starts again while a follower is paused or slow,
+    /// so this must be called often, and just before such a fault ends.
+    pub fn check_deadlines(&mut self, world: &World) -> Checked {
+        self.connections.retain(|_, connection| connection.is_open(world));
+        for connection in self.connections.values_mut() {
+            if world.is_paused_or_slow(connection.follower) {
+                connection.unanswered().for_each(|sent| sent.since = world.now());
+            }
+            let follower = connection.follower;
+            if let Some(oldest) = connection.unanswered().next() {
+                oldest.check_deadline(follower, world)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn check(
+        &mut self,
+        sent: Sent,
+        reply: Reply,
+        connection: &mut Connection,
+        world: &World,
+        model: &mut Model,
+    ) -> Checked {
+        let reply = connection.note_block_reply(&sent.command, reply)?;
+        let Connection { follower, versions, write_order, .. } = connection;
+        if !world.is_paused_or_slow(*follower) {
+            sent.check_deadline(*follower, world)?;
+        }
+        let succeeded = match &sent.command {
+            Command::Admin | Command::Queued => true,
+            Command::Handshake => {
+                check!(reply.code().is_none(), Promise::Answers, "a handshake at {follower} got {reply:?}");
+                true
+            }
+            Command::Read(read) => {
+                self.counts.items_read += read.read.items.len() as u64;
+                read.check(&reply, world.skew(), versions, &mut self.observations, model)?
+            }
+            Command::Feed(read) => {
+                let entries = read.check(&reply, sent.must_succeed.is_some(), world.now(), model)?;
+                self.counts.feed_entries += entries.unwrap_or(0) as u64;
+                entries.is_some()
+            }
+            Command::Write(write) if write.is_uncheckable(&reply, world.topology(), model)? => false,
+            Command::Write(write) => {
+                self.counts.writes += 1;
+                let told = (&mut versions.written, write_order);
+                write.check(&reply, told, &mut self.observations, &mut model.registry, world.now())?
+            }
+        };
+        if !succeeded {
+            self.counts.failed += 1;
+        }
+        let mut is_excused = false;
+        if let Command::Read(read) = &sent.command {
+            // Promise 7 has two exceptions: a replica that is unproven, and a reader that is ahead of its region.
+            let is_exception = read.check_restarts(&reply, *follower, world)?
+                || (self.may_be_ahead.contains(follower)
+                    && read.is_refused_only_where_ahead(&reply, *follower, world));
+            is_excused = is_exception && sent.must_succeed == Some(Promise::ReadsOutliveTheWan);
+        }
+        if let Command::Write(write) = &sent.command {
+            is_excused = is_refused_for_waiting(write, &reply, world.now() - sent.since);
+        }
+        if !succeeded
+            && !is_excused
+            && let Some(promise) = sent.must_succeed
+        {
+            violated!(promise, "command {} at {follower} had no cause to get {reply:?}", sent.command_id);
+        }
+        self.kept_replies.entry(sent.command_id).and_modify(|kept| *kept = Some(reply));
+        Ok(())
+    }
+}
+
+/// A write that waits for a connection's earlier blocks must still be answered in five seconds, so a long enough queue of
+/// them ends in a refusal. The refusal must give that reason, and must not come while the write could still be sent.
+fn is_refused_for_waiting(write: &SentWrite, reply: &Reply, waited: Micros) -> bool {
+    /// The follower's timeout for a write, less the time that it allows for a commit and a millisecond of rounding.
+    const LEAST_WAIT: Micros = 2799 * MS;
+    /// The follower allows more time for the commit of a block of several shards.
+    const LEAST_WAIT_OF_BLOCK: Micros = 2399 * MS;
+    /// A single earlier write is no excuse, because it must not take that long, unless a fault allows it to fail.
+    const SHORTEST_QUEUE: u64 = 2;
+    let least_wait = if write.is_block && write.may_span_shards { LEAST_WAIT_OF_BLOCK } else { LEAST_WAIT };
+    (write.writes_ahead >= SHORTEST_QUEUE || write.follows_unpromised_write)
+        && waited >= least_wait
+        && matches!(reply, Reply::Error(text) if text.starts_with("UNAVAILABLE the write waited too long"))
+}

@@ -1,0 +1,65 @@
+//! The entries that the change feed of one history of one shard must have.
+
+use liana_model::feed::{FeedEntry, FeedId, FeedRetention};
+use liana_model::{Millis, Version};
+
+use crate::time::Micros;
+
+/// The store may trim this share of its retention at once.
+const SEGMENTS: u64 = 16;
+
+/// The feed of one history of one shard.
+#[derive(Clone, Default)]
+pub struct Feed {
+    /// The position before the history's first change.
+    pub start: FeedId,
+    /// Every change of the history, in order.
+    pub entries: Vec<TrueEntry>,
+    /// The retention in the shard's latest log entry, and the shard's age after that entry.
+    pub(super) retention: FeedRetention,
+    pub(super) age: Millis,
+}
+
+/// An entry that the feed must have.
+#[derive(Clone)]
+pub struct TrueEntry {
+    /// The id and the change.
+    pub entry: FeedEntry,
+    /// When the first replica applied the change.
+    pub committed_at: Micros,
+    /// The shard's age at the change.
+    pub(super) age: Millis,
+    /// An upper bound on the size of all the entries of earlier log entries, and on the size up to this entry.
+    pub(super) bytes_before_log_entry: u64,
+    pub(super) bytes_through: u64,
+}
+
+impl Feed {
+    /// The entries after a position.
+    pub fn after(&self, position: FeedId) -> &[TrueEntry] {
+        &self.entries[self.entries.partition_point(|it| it.entry.id <= position)..]
+    }
+
+    /// Whether a replica may lack some of the changes that follow the position.
+    pub fn may_be_trimmed_after(&self, position: FeedId) -> bool {
+        if position < self.start {
+            return true;
+        }
+        let Some(next) = self.after(position).first() else { return false };
+        let bytes = self.bytes() - next.bytes_before_log_entry + self.retention.bytes / SEGMENTS;
+        self.age - next.age >= self.retention.age || bytes > self.retention.bytes
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.entries.last().map_or(0, |last| last.bytes_through)
+    }
+
+    pub(super) fn next_id(&self, version: Version) -> FeedId {
+        assert!(
+            self.entries.last().is_none_or(|last| last.entry.id.version <= version),
+            "versions never fall"
+        );
+        let earlier = self.entries.iter().rev().take_while(|it| it.entry.id.version == version);
+        FeedId { version, sequence: earlier.count() as u64 }
+    }
+}

@@ -126,7 +126,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [Running a cluster on one machine: `liana dev`](local-cluster.md): how a TCP relay injects delays and network partitions.
 - [Running on real machines](real-machines.md): why 100 nodes carried less than 25, and what power cuts and wrong clocks found.
 - [The feed benchmark's graph and traffic](benchmark-workload.md): what a render is, and how every answer is checked.
-- [Making the code readable by a stranger](readable-code.md): the layout, four readings by newcomers, and a target that we missed.
+- [Making the code readable by a stranger](readable-code.md): the layout, four readings by newcomers, import cycles, and a target that we missed.
 - [Earlier benchmark figures](earlier-figures.md): the results that later runs replaced, and those that have not been repeated.
 - [Making the comparison with Redis and PostgreSQL fair](benchmark-baselines.md): how the baseline is configured, and what the load generator costs.
 

@@ -29,8 +29,13 @@ Each reader samples other files, and finds about one such word in every seven fi
 
 The readers were also useful for something else. They found about twenty statements that the code contradicted, most of them simplifications in the glossary and the tour.
 
+## Import cycles
+
+Blocks, the feed, purges, upgrades and keys left nine groups of files that imported each other. Most had one cause. A type such as `Session` or `Applier` has its methods spread over several files, and a feature's file
+both added methods to that type and defined a field's type for it. We moved each such field's type into a file of its own, and no cycle is left among sibling files. The cost is some fields that their parent module can now see.
+The fingerprints of 300 seeds, and of 100 with `--damage`, did not change.
+
 ## What is left
 
 - *Source*, *rank*, *window*, *position*, *backlog* and *history* each have more than one meaning, which the glossary gives.
 - The log lines "link up" and "link down", and the file `shape.toml`, keep their old words, because scripts that read the logs, and the disk format, depend on them.
-- A few types have their methods spread over several files, which makes those files import each other.

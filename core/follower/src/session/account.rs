@@ -12,7 +12,7 @@ use crate::monitoring::{ClientIdentity, ClientListing};
 #[derive(Default)]
 pub(super) struct Account {
     pub identity: Arc<ClientIdentity>,
-    /// `None` until the session has been [listed](Session::enter_client_list).
+    /// `None` until the session has been [listed](super::Session::enter_client_list).
     pub listing: Option<ClientListing>,
     pub opened_at: Millis,
     /// The session may have changed since its listing was last updated.

@@ -53,7 +53,7 @@ impl Caller {
         self.is_known.load(Relaxed)
     }
 
-    /// Records that it has, or that it needs neither.
+    /// Records that the caller has logged in, or need not.
     pub fn set_known(&self) {
         self.is_known.store(true, Relaxed);
     }

@@ -18,7 +18,7 @@ pub struct SentWrite {
     pub id: WriteId,
     pub is_block: bool,
     pub may_span_shards: bool,
-    /// The length of the longest line of its connection's writes that it may have to wait for, of which each waits for
+    /// The length of the longest chain of its connection's writes that it may have to wait for, of which each waits for
     /// the one before. See [`must_wait_for`].
     pub writes_ahead: u64,
     /// Whether it may have to wait for a write that a fault allows to fail, and so to use up all of its time.

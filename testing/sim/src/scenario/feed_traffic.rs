@@ -26,7 +26,7 @@ impl FeedTraffic {
         self.connections = followers.iter().map(|&follower| (follower, 0)).collect();
     }
 
-    /// Sends a read in one of a few calls.
+    /// Sends a read at random, in only some of its calls.
     pub fn sometimes_read(&mut self, cluster: &mut Cluster) {
         if !self.random.one_in(4) {
             return;

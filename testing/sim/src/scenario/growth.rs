@@ -18,7 +18,7 @@ use crate::violation::Checked;
 
 const MAX_REGIONS: usize = 5;
 
-/// Draws the cluster to start from, which is mostly as small as a standalone server.
+/// Draws the cluster to start from, which is usually as small as a standalone server.
 pub fn spec(random: &mut Random) -> ClusterSpec {
     let (regions, survive) = random.pick(&[
         (1, Survive::Nothing),

@@ -137,7 +137,7 @@ impl Operator {
         }
     }
 
-    /// Returns the config that begins the next stage. Mostly it waits for the last stage's moves, but not always.
+    /// Returns the config that begins the next stage. It usually waits for the last stage's moves first.
     fn next_stage(&mut self, config: &Topology) -> Option<Topology> {
         let stage = self.stages.front()?;
         if stage.has_begun(config) {

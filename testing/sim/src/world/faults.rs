@@ -97,7 +97,7 @@ impl World {
         self.skew_range = (self.skew_range.0.min(skew), self.skew_range.1.max(skew));
     }
 
-    /// Puts a clock a year ahead, and returns its node. That is the node of the run's first call.
+    /// Puts a clock a year ahead, and returns its node. Every call of a run uses the same node as the first.
     pub fn put_one_clock_a_year_ahead(&mut self, node: NodeId) -> NodeId {
         let node = *self.node_with_bad_clock.get_or_insert(node);
         self.set_clock(node, crate::time::YEAR as i64);

@@ -155,7 +155,7 @@ impl Cluster {
     }
 
     /// Makes the shard refuse purges and blocks that reach other shards, and waits for its outbox to drain. Returns how
-    /// many such writes it has ever made, and how many of its purges are unfinished. No time at all ends the pause.
+    /// many such writes it has ever made, and how many of its purges are unfinished. A duration of 0 ends the pause.
     pub async fn pause(&self, shard: Shard, time: Duration) -> Result<(u64, u64)> {
         let (writes, purges, _token): (_, _, Value) =
             self.client.call(cmd("SHARD.PAUSE").arg(shard).arg(time.as_millis() as u64)).await?;

@@ -2,7 +2,7 @@
 //! of the links again, so that those race with the background deletes.
 //!
 //! It has link types and ids of its own. The other checkers explain every change of an item by a client's write,
-//! and no client's write stands behind a background delete.
+//! and a background delete is no client's write.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -88,6 +88,27 @@ fn a_snapshot_joins_the_feed_with_no_gap_although_the_command_is_killed_under_wr
 }
 
 #[test]
+fn a_change_is_not_appended_to_a_line_that_a_kill_has_cut_short() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    let file = env.path("changes.jsonl");
+    std::fs::write(&file, r#"{"op":"u","bef"#).unwrap();
+    let script = format!(
+        "\"$0\" changes --connect {} --checkpoint at.json --from oldest --until-caught-up >> changes.jsonl",
+        env.address()
+    );
+    for id in [7, 8] {
+        db.write(&format!("OBJ.PUT {id} user alice"));
+        let mut shell = Command::new("sh");
+        shell.args(["-c", &script, env!("CARGO_BIN_EXE_liana")]).current_dir(env.path(""));
+        assert!(shell.status().unwrap().success());
+    }
+    let output = std::fs::read_to_string(&file).unwrap();
+    assert_eq!((events(&output).len(), output.lines().count()), (2, 3), "{output}");
+}
+
+#[test]
 fn the_command_carries_on_when_its_region_is_lost() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a", "b", "c"], 20, "--shards 3 --followers 1");

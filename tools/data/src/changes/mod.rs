@@ -20,6 +20,7 @@ use std::cell::RefCell;
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
@@ -164,9 +165,22 @@ async fn wait_unless_fatal(error: anyhow::Error) -> Result<()> {
     Ok(())
 }
 
+/// A kill may have cut the file's last line short. A change that was appended to that line would be lost with it.
+fn end_unfinished_line(stdout: &mut File) -> std::io::Result<()> {
+    let metadata = stdout.metadata()?;
+    if !metadata.is_file() || metadata.len() == 0 {
+        return Ok(());
+    }
+    // A shell opens the file only for writing. If it cannot be read either, an empty line does less harm than a lost one.
+    let mut last = [0];
+    let read = File::open("/dev/stdout").and_then(|file| file.read_exact_at(&mut last, metadata.len() - 1));
+    if read.is_ok() && last == *b"\n" { Ok(()) } else { stdout.write_all(b"\n") }
+}
+
 impl Output {
     fn new(checkpoint: Checkpoint, path: Option<PathBuf>) -> Result<Output> {
-        let out = std::io::stdout().as_fd().try_clone_to_owned()?.into();
+        let mut out = std::io::stdout().as_fd().try_clone_to_owned()?.into();
+        end_unfinished_line(&mut out).context("cannot write the changes")?;
         Ok(Output { out, checkpoint, path, saved_at: Instant::now(), has_unsaved_lines: false })
     }
 

@@ -46,10 +46,18 @@ fn worst_but_clock(report: &Report) -> Option<String> {
         (any(Condition::CatchingUp), "some replicas are not current"),
         (report.lag_ms() > Some(TOO_FAR_BEHIND), "over 2 s behind"),
         (follower.remote > 0, "cache misses go to another region"),
-        (report.traffic.failures > 0.0, "requests are failing"),
     ];
     let worst = problems.into_iter().find(|&(is_present, _)| is_present).map(|(_, problem)| problem.into());
-    worst.or_else(|| late_reads(report))
+    worst.or_else(|| of_traffic(report))
+}
+
+/// Failures do not hide late reads, because a follower sheds commands when its reads wait, and the wait is the cause.
+fn of_traffic(report: &Report) -> Option<String> {
+    let failing = (report.traffic.failures > 0.0).then(|| "requests are failing".to_owned());
+    match (failing, late_reads(report)) {
+        (Some(failing), Some(late)) => Some(format!("{failing}; {late}")),
+        (failing, late) => failing.or(late),
+    }
 }
 
 fn late_reads(report: &Report) -> Option<String> {

@@ -171,6 +171,19 @@ fn late_reads_are_a_problem_once_they_reach_the_99th_percentile() {
 }
 
 #[test]
+fn a_node_that_sheds_commands_still_says_what_its_reads_wait_for() {
+    let mut cluster = cluster();
+    report(&mut cluster[0]).traffic.failures = 5.0;
+    assert_eq!(Status::new(&cluster).problems, ["node east-leader: requests are failing"]);
+
+    let traffic = &mut report(&mut cluster[0]).traffic;
+    traffic.read_latencies.record(300_000, 100);
+    traffic.late_reads[Stage::Leader as usize] = 100;
+    let both = "node east-leader: requests are failing; reads are late, waiting for a leader";
+    assert_eq!(Status::new(&cluster).problems, [both]);
+}
+
+#[test]
 fn reads_that_wait_for_the_freshness_that_they_asked_for_are_noted_and_are_no_problem() {
     let status = with_late_reads(1000, 500, Stage::Freshness);
     assert!(status.problems.is_empty() && status.notes[0].contains("FRESH"));

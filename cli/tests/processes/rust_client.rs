@@ -7,7 +7,7 @@ use futures_util::TryStreamExt;
 use futures_util::future::try_join_all;
 use liana_client::{Client, Config, Error, Result, Session, item};
 
-use crate::harness::{DevCluster, TestEnv};
+use crate::harness::{self, DevCluster, TestEnv, eventually};
 
 async fn connect(dev: &DevCluster<'_>, follower: &str) -> Result<Client> {
     Client::connect(dev.node(follower).client.as_ref().unwrap()).await
@@ -165,5 +165,17 @@ async fn a_shed_read_is_tried_again_unless_it_has_a_priority() -> Result<()> {
         Err(Error::Overloaded(_))
     ));
     assert!(began.elapsed() > 2 * retry_for);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_operator_finds_a_named_client_in_the_list_of_clients() -> Result<()> {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let db = Client::connect(Config::new(&env.address()).name("export-job")).await?;
+    db.read(item::object(1)).await?;
+
+    let mut operator = harness::Client::connect(&env.address());
+    eventually("the name is listed", || operator.call::<String>("CLIENT LIST").contains(" name=export-job "));
     Ok(())
 }

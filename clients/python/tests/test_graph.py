@@ -2,8 +2,10 @@ import json
 import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from time import monotonic, sleep
 
 import pytest
+import redis
 from conftest import ADDRESS
 
 import liana
@@ -126,3 +128,12 @@ def test_the_readme_runs():
         r"```python\n(.*?)```", (Path(__file__).parent.parent / "README.md").read_text(), re.S
     )
     exec("".join(examples).replace("127.0.0.1:7379", ADDRESS), {})
+
+
+def test_an_operator_finds_a_named_client_in_the_list_of_clients(connect, id):
+    connect(client_name=f"job-{id}").topology()
+    deadline = monotonic() + 60
+    with redis.Redis.from_url(f"redis://{ADDRESS}") as operator:
+        while not any(client["name"] == f"job-{id}" for client in operator.client_list()):
+            assert monotonic() < deadline
+            sleep(0.05)

@@ -13,6 +13,7 @@ pub struct Config {
     pub(crate) user: Option<String>,
     pub(crate) password: Option<String>,
     pub(crate) authority: Option<Vec<u8>>,
+    pub(crate) name: Option<String>,
     pub(crate) retry_for: Duration,
     pub(crate) gather_reads: bool,
     pub(crate) spread_hot_ids: bool,
@@ -28,6 +29,7 @@ impl Config {
             user: None,
             password: None,
             authority: None,
+            name: None,
             retry_for: DEFAULT_RETRY_TIME,
             gather_reads: true,
             spread_hot_ids: true,
@@ -47,6 +49,11 @@ impl Config {
     /// Uses TLS, and trusts this certificate authority (in PEM) in place of the system's.
     pub fn authority(self, pem: impl Into<Vec<u8>>) -> Config {
         Config { authority: Some(pem.into()), ..self }
+    }
+
+    /// Names the client's connections in `SLOWLOG` and `CLIENT LIST`.
+    pub fn name(self, name: impl Into<String>) -> Config {
+        Config { name: Some(name.into()), ..self }
     }
 
     /// Sends each read at once. By default, while 64 or more batches are in flight, reads are delayed so that many

@@ -17,6 +17,8 @@ export interface SocketOptions {
   username?: string;
   password?: string;
   tls?: ConnectionOptions;
+  /** Names the connections in `SLOWLOG` and `CLIENT LIST`. */
+  connectionName?: string;
   /** In milliseconds: 2,000 by default. */
   connectTimeout?: number;
   /** In milliseconds: 6,000 by default, since a follower answers within five seconds. */
@@ -73,12 +75,14 @@ export class Connection {
 
   constructor(
     public origin: Origin,
-    { username, password, tls, connectTimeout = 2000, socketTimeout = SOCKET_TIMEOUT_MS }: SocketOptions,
+    { connectTimeout = 2000, socketTimeout = SOCKET_TIMEOUT_MS, ...options }: SocketOptions,
     private readonly progress: Progress,
   ) {
+    const { username, password, tls, connectionName } = options;
     const { host, port } = split(origin.address);
     const login = password ? [["AUTH", ...(username ? [username] : []), password]] : [];
-    const handshake = [...login, ["HELLO", "3"], ["CLIENT", "TICKETS"]];
+    const name = connectionName ? ["SETNAME", connectionName] : [];
+    const handshake = [...login, ["HELLO", "3", ...name], ["CLIENT", "TICKETS"]];
     const servername = isIP(host) ? undefined : host;
     this.#timeout = socketTimeout;
     this.#handshakeRepliesLeft = handshake.length;

@@ -3,8 +3,9 @@ import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import { test } from "node:test";
 import { promisify } from "node:util";
+import { Redis } from "ioredis";
 import { Conflict, InvalidCommand, InvalidToken, query } from "../src/index.js";
-import { LIANA_ADDR, connect, graph, newId, newIds } from "./cluster.js";
+import { LIANA_ADDR, connect, graph, newId, newIds, until } from "./cluster.js";
 
 test("an object is added, changed and deleted", async () => {
   const session = graph.session();
@@ -133,4 +134,13 @@ test("the README runs, and then lets the process end", async () => {
   }
   match(outputs[0]!, /^Hello 1 true\n7n \d+n\n$/);
   match(outputs[1]!, /^0 failed\n(.*\n)*put \d+n post\n$/);
+});
+
+test("an operator finds a named client in the list of clients", async (t) => {
+  const connectionName = `job-${newId()}`;
+  await connect({ connectionName }).topology();
+  const operator = new Redis(LIANA_ADDR);
+  t.after(() => operator.disconnect());
+  const clients = async () => String(await operator.client("LIST"));
+  await until("the name is listed", async () => (await clients()).includes(` name=${connectionName} `));
 });

@@ -74,6 +74,7 @@ impl Connection {
 pub struct Dialer {
     info: ConnectionInfo,
     authority: Option<Vec<u8>>,
+    name: Option<String>,
 }
 
 impl Dialer {
@@ -92,7 +93,7 @@ impl Dialer {
         let tcp = info.tcp_settings().clone().set_nodelay(true);
         let info = info.set_redis_settings(settings).set_tcp_settings(tcp);
         let address = info.addr().to_string();
-        Dialer { info, authority: config.authority.clone() }.at(&address)
+        Dialer { info, authority: config.authority.clone(), name: config.name.clone() }.at(&address)
     }
 
     /// Returns a dialer with the same settings for another `HOST:PORT`.
@@ -136,6 +137,9 @@ impl Dialer {
             .set_pipeline_buffer_size(MAX_QUEUED_COMMANDS);
         let open = async {
             let mut shared = client.get_multiplexed_async_connection_with_config(&config).await?;
+            if let Some(name) = &self.name {
+                shared.send_packed_command(redis::cmd("CLIENT").arg("SETNAME").arg(name)).await?;
+            }
             // If the follower refuses tickets, its replies simply come in order.
             shared.send_packed_command(redis::cmd("CLIENT").arg("TICKETS")).await?;
             Ok(Connection { shared, tickets })

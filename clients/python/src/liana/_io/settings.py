@@ -12,6 +12,7 @@ class Settings:
 
     username: str | None = None
     password: str | None = None
+    client_name: str | None = None
     ssl: bool | tls.SSLContext = False
     ssl_ca_certs: str | None = None
     # A follower answers within five seconds, whatever has failed behind it.
@@ -27,7 +28,8 @@ class Settings:
     def handshake(self) -> list[tuple[str, ...]]:
         user = (self.username,) if self.username else ()
         login = [("AUTH", *user, self.password)] if self.password else []
-        return [*login, ("HELLO", "3"), ("CLIENT", "TICKETS")]
+        name = ("SETNAME", self.client_name) if self.client_name else ()
+        return [*login, ("HELLO", "3", *name), ("CLIENT", "TICKETS")]
 
 
 def seeds_of(addresses: str | Sequence[str]) -> list[str]:

@@ -132,7 +132,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 
 ### Clients and operations
 
-- [A new operator's trial of growth, upgrades and keys](operator-trial.md): one cluster taken through all of them from the documents, and nine things that misled.
+- [A new operator's trial of growth, upgrades and keys](operator-trial.md): one cluster taken through all of them from the documents, and nine things that misled. A second trial covers slow reads, moving in and the packages.
 - [`liana bootstrap` and `liana recover`: what an operator sees of a lost shard](bootstrap-and-recover.md): why a command makes the decision, and why the copy with the highest version is not the best.
 - [Packages, the compose file and the Helm chart](packaging.md): who may bootstrap, why an upgrade restarts nothing, and which names were taken.
 - [The Python and TypeScript clients](app-clients.md): connections, retries, partitioned followers, and the cost of one call.

@@ -68,3 +68,27 @@ These mistakes already got a clear refusal: `bootstrap` with a new region's file
 - Two leaders that cannot connect to each other, because one lacks the new CA, do not make the status fail while their shards are current. It shows only its warning about `ca.pem`.
 - `liana keys revoke` counts the certificates of a retired CA too, so it may print a higher number than `REVOKED` in the status.
 - A certificate's real expiry, delays between regions, and separate machines were not tried.
+
+## A second trial: slow reads, moving in, and the packages
+
+Somebody else tried the diagnostics, the application's features and the packages, again from the documents alone. The cluster was a `liana dev` of three regions with one follower each,
+under `liana bench run --users 3000 --rate 300 --route`. The migration and the cookbook used a standalone server. The machine was busy with other work.
+
+| What was tried | Result |
+|---|---|
+| Slow reads from `slow-disk`, `starve` and `kill` on a leader, from `stall` on a follower, from `FRESH`, and from a job that pipelined deep offsets | The status, the slow log and the leader's log led to each cause, with the exceptions below. The status stayed healthy for `FRESH`, as documented. No answer was wrong. |
+| redis-py's default `pipeline()`, in RESP2 and RESP3 | Blocks of writes and of reads worked. A mixed block, and one with an undefined link type, changed nothing. |
+| A block through Python, TypeScript, Rust and HTTP | Each worked. A post and 500 inbox links took 261 ms from Python, and its token showed them all in another region. A failed condition over HTTP changed nothing. |
+| `liana changes --from snapshot`, killed three times, during a purge of 100,000 links and a leader's crash | Its 653,005 lines gave the same 126,115 objects and links as a new snapshot. No purged link or inverse was left. |
+| The migration guide, against PostgreSQL 15 under writes, as a user who does not own the tables. The command, Liana and PostgreSQL each crashed once. | None of 34,908 objects and links differed. `--compare` found a planted difference, a new column stopped the command, and `--copy-again` repaired both. |
+| All six recipes of the cookbook | Each gave the documented result. |
+| `make dist`, the image under Podman, the three clients' packages in new projects, and the Debian package and the archive under systemd | Each worked, but for the reload below. Docker, the compose file and the chart were not tried. |
+
+| What went wrong | The change |
+|---|---|
+| A kill may cut short the last line of `liana changes >> FILE`. The next run appended its first change to that line, so that a reader lost the change. No real kill hit that moment; the cut line was made by hand. The tests gave each run a file of its own. | The command first ends an unfinished line. |
+| With a slow disk or a starved leader, the follower shed commands. The status then said only "requests are failing", which hid "reads are late, waiting for a leader" when it mattered most. The table of symptoms lacked those words. | The status says both, and the table has the row. |
+| The slow log names a client only after `CLIENT SETNAME`, which none of Liana's own clients could send. | All three have an option for the name. |
+| `systemctl reload` failed after an installation from the archive, because a minimal Debian has no `/bin/kill`. | The unit uses the shell's `kill`, and the Debian package no longer depends on procps. |
+| The reference gave every command `--user` and `--ca`, which `status` and `recover` refuse. | It names `LIANA_CA`, and the installation page has the command. |
+| A miss that is under way while its follower stalls is logged as waiting for `leader`. | The troubleshooting page says so. The status named the right stage. |

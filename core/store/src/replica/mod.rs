@@ -112,6 +112,8 @@ pub struct Replica {
     // Recovery.
     /// The replica's disk may be old, so [its votes and acknowledgments do not count](recovery::quorum).
     recovering: bool,
+    /// The term in which the replica was elected while it was recovering, or 0 if it never was.
+    term_won_while_recovering: u64,
     /// The replica has been rebuilt, and stops recovering when the sync with this number has saved that fact.
     recovered_after_sync: Option<u64>,
     /// The position that, according to a follower, this replica had reported before it restarted.
@@ -162,6 +164,7 @@ impl Replica {
             confirmation: None,
             healthy_since: None,
             recovering,
+            term_won_while_recovering: 0,
             recovered_after_sync: None,
             reported_before_restart: None,
             evidence,
@@ -247,7 +250,7 @@ impl Replica {
             Health::Lost
         } else if self.node.settings.start == StartMode::ReadOnly {
             Health::ReadOnly
-        } else if self.recovering {
+        } else if !self.has_caught_up() {
             Health::Recovering
         } else if self.freshness.is_current(now) {
             Health::Current

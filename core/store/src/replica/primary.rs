@@ -79,6 +79,9 @@ impl Replica {
             recent_commit_indexes: [self.raft.last_index(); COMMIT_INDEXES_KEPT],
             ..PrimaryState::default()
         });
+        if self.recovering {
+            self.term_won_while_recovering = term;
+        }
         // A recovering candidate can only have won with every vote, so no voter knows of an entry that it lacks. If it
         // was also rebuilding, the next flush must first record on disk that it no longer is.
         if !self.is_rebuilding() {

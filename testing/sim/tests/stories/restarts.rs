@@ -37,6 +37,29 @@ fn a_restarted_replica_does_not_serve_its_old_copy_while_the_other_voters_are_pa
     Ok(())
 }
 
+/// A commit index is not synced, so after a power cut the last write is in every log, but is applied nowhere.
+#[test]
+fn a_restarted_replica_that_wins_an_election_applies_its_log_before_it_answers() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "overwritten"))?;
+    save(&mut cluster, HOME.follower, put(id, "last"))?;
+    let nodes = cluster.world.nodes();
+    nodes.iter().for_each(|&node| cluster.world.cut_power(node));
+    nodes.iter().try_for_each(|&node| cluster.world.start(node))?;
+
+    assert!(cluster.run_until(5 * SECOND, |cluster| cluster.world.primary_of(SHARD).is_some())?);
+    let others = cluster.world.others(&HOME.nodes());
+    others.iter().for_each(|&node| cluster.world.pause(node));
+    cluster.run_for(300 * MS)?;
+    let client = cluster.connect(HOME.follower);
+    let read = cluster.send_read(client, get(id));
+    cluster.keep_reply(read);
+    cluster.run_for(300 * MS)?;
+    others.iter().for_each(|&node| cluster.world.resume(node));
+    assert_eq!(data_or_error(cluster.reply(read)?), "last");
+    Ok(())
+}
+
 #[test]
 fn a_restarted_region_that_is_cut_off_answers_nothing_however_many_reads_come() -> Checked {
     let (mut cluster, id) = far_region_down()?;

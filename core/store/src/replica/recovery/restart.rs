@@ -4,7 +4,8 @@
 //! item go back in time. So after a restart it answers nothing until one of these is true:
 //!
 //! - It has applied an entry that was proposed after it started, which also makes its [vote](super::quorum) count
-//!   again.
+//!   again. To win an election is not enough: the winner's log is complete, but it cannot tell how much of that log is
+//!   committed until it has committed an entry of its own term.
 //! - It has reached the position that it had last reported before the restart. A follower of its region remembers that
 //!   position and sends it back as a *reminder*. This lets a region that is cut off survive a restart of its leader.
 //! - It is the shard's only voter, so no other disk can hold more. A disk from before the shard gained other voters
@@ -37,6 +38,12 @@ impl Replica {
 
     pub(crate) fn is_recovering(&self) -> bool {
         self.recovering
+    }
+
+    /// Whether the replica has applied all that was committed before it started.
+    pub(crate) fn has_caught_up(&self) -> bool {
+        fail::fail_point!("new-primary-answers-early", |_| !self.recovering);
+        !self.recovering && self.applied().term >= self.term_won_while_recovering
     }
 
     /// The replica now holds all that it ever acknowledged. If it was rebuilding, it stays recovering until the sync
@@ -100,7 +107,7 @@ impl Replica {
 
     fn knows_disk_is_not_old(&self) -> bool {
         fail::fail_point!("answer-before-catching-up", |_| true);
-        !self.recovering || self.holds_what_it_reported() || self.is_still_majority_alone()
+        self.has_caught_up() || self.holds_what_it_reported() || self.is_still_majority_alone()
     }
 
     fn is_still_majority_alone(&self) -> bool {

@@ -13,14 +13,18 @@ def writes_resume(history):
             # A write must have had time to succeed while the fault lasted.
             is_due = fault["in_force"] + DEADLINE <= event["start"] <= fault["until"] - LONGEST_WRITE
             if is_due and event["follower"] not in fault["nodes"] and error != "BROKEN":
-                is_in_time = event["end"] <= fault["until"] or is_held_by_a_backup(history, event)
-                is_answered = error in (None, "CONFLICT") and is_in_time
-                took = event["end"] - event["start"]
-                yield None if is_answered else f"{fault['kind']}: {error or 'success'} after {took:.2f} s"
+                has_succeeded, took = error in (None, "CONFLICT"), event["end"] - event["start"]
+                if has_succeeded and event["end"] <= fault["until"]:
+                    yield None
+                elif not (has_succeeded and is_held_by_a_backup(history, event)):
+                    yield f"{fault['kind']}: {error or 'success'} after {took:.2f} s"
 
 
 def is_held_by_a_backup(history, write):
-    """A backup makes blocks wait while it begins. They must still succeed, and within the deadline."""
+    """A backup makes blocks wait while it begins. They must still succeed, and within the deadline.
+
+    One that succeeds after the fault shows nothing about promise 6, so it does not count as a case.
+    """
     return len(write["commands"]) > 1 and any(
         backup["start"] <= write["end"] and write["start"] <= backup["end"] for backup in history.of("backup")
     )

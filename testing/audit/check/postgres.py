@@ -51,4 +51,5 @@ def follow_never_stops_by_itself(history):
 def could_not_begin(history, event):
     """It was started while its follower was down. A wrong address looks the same, so it must say so."""
     is_first_line = event["output"].startswith("error: cannot connect to")
-    return is_first_line and history.faults_during(event["start"], event["end"])
+    faults = history.faults_during(event["start"], event["end"])
+    return is_first_line and any(event["follower"] in fault["nodes"] for fault in faults)

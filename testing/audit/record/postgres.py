@@ -50,6 +50,7 @@ class Migration(Client):
         mapping = self.cluster.folder / "mapping.toml"
         mapping.write_text(MAPPING)
         self.arguments = ["follow", self.url, mapping, "--connect", self.cluster.address]
+        self.follower = next(name for name, port in self.cluster.ports.items() if port == self.cluster.port)
         self.start_follow()
 
     def control(self, *words):
@@ -92,7 +93,8 @@ class Migration(Client):
             self.start_postgres()
         elif dice < 0.06 or self.follow.poll() is not None:
             status, output = self.follow.poll(), self.log.read_text()
-            self.recorder.note("killed", what="follow", start=self.started, status=status, output=output)
+            outcome = {"start": self.started, "status": status, "output": output}
+            self.recorder.note("killed", what="follow", follower=self.follower, **outcome)
             self.follow.kill()
             self.follow.wait()
             self.start_follow()

@@ -9,6 +9,9 @@
 //!
 //! - Its own copy of the catalog has been empty, damaged or rolled back ever since the process started.
 //! - Too few of the catalog's other voters are intact to restore it.
+//!
+//! A follower can make use of that state once it has arisen, and every new cluster starts in it. So `liana bootstrap`
+//! checks the leaders' epochs. `docs/security.md` lists what remains.
 
 use liana_model::Now;
 use liana_model::recovery::Loss;

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::{Context, Result, bail, ensure};
 use liana_health::admin::Action;
 use liana_http::survey::ask_each;
-use liana_model::cluster::{ClusterSpec, Role};
+use liana_model::cluster::{ClusterSpec, Role, Topology};
 use liana_model::history::HistoryId;
 use liana_security::{Credentials, KeyFolder};
 
@@ -35,8 +35,11 @@ pub fn run(args: Args) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let nodes = connect(&cluster, credentials).await?;
         let surveyed = await_nodes(&nodes, |surveyed| choose_history(surveyed).map(drop)).await?;
+        let epoch = Topology::new(cluster.clone())?.epoch();
+        check_no_later_config(&nodes, epoch).await?;
         start_history(&nodes, &surveyed, choose_history(&surveyed)?).await?;
         await_shards(&nodes).await;
+        check_no_later_config(&nodes, epoch).await?;
         println!("Bootstrapped the cluster {}. All {} shards take writes.", cluster.id, cluster.shards);
         Ok(())
     })
@@ -114,6 +117,19 @@ fn list_unreachable(unreachable: &[UnreachableNode]) -> String {
         0 => named,
         more => format!("{named} and {more} more"),
     }
+}
+
+/// Until its history starts, a leader cannot tell a new cluster from one that has lost its disks, so it takes a cluster
+/// config from any follower. That config may be forged.
+async fn check_no_later_config(nodes: &Nodes, epoch: u64) -> Result<()> {
+    for (leader, its_epoch) in nodes.leaders_epochs().await {
+        ensure!(
+            its_epoch <= epoch,
+            "{leader} has a later cluster config than the cluster file. Either the cluster is not new, or a node's \
+             key has been misused. If it is new, replace the keys, and start every node with an empty folder"
+        );
+    }
+    Ok(())
 }
 
 /// Returns the history to start, or fails if the cluster is not new.

@@ -81,6 +81,13 @@ impl Nodes {
         survey::status(self.members.clone(), &self.node_client).await
     }
 
+    /// The epoch of the cluster config at each leader that answers, by the leader's name.
+    pub(crate) async fn leaders_epochs(&self) -> Vec<(String, u64)> {
+        let leaders = self.members.iter().filter(|member| member.role == Role::Leader).cloned().collect();
+        let reports = survey::reports(leaders, &self.node_client).await;
+        reports.into_iter().filter_map(|(leader, report)| Some((leader.name, report.ok()?.epoch))).collect()
+    }
+
     /// Fetches every node's inventory. Fails only if a node rejects the credentials.
     pub(crate) async fn survey(&self) -> Result<Survey> {
         let ask = |member: Member| async move { (self.inventory(&member).await, member) };

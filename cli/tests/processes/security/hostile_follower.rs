@@ -11,7 +11,7 @@ use liana_security::{Identity, KeyFolder};
 use rustix::process::Signal;
 
 use super::peer::{FOLLOWER, LEADER, Peer};
-use super::{Cluster, LEADER_HTTP_PORT, send_sighup, serve};
+use super::{Cluster, LEADER_HTTP_PORT, init, send_sighup, serve};
 use crate::harness::{TestEnv, eventually, wait_for};
 
 const FORBIDDEN: &str = "liana_forbidden_messages_total";
@@ -139,6 +139,26 @@ fn a_followers_key_can_neither_gossip_a_config_nor_take_part_in_raft() {
     let mut admin = cluster.client(&cluster.passwords[2]);
     admin.write_with_retries("OBJ.PUT 1 post again");
     assert_eq!(Topology::decode(&admin.call::<Vec<u8>>("CONFIG.GET")).unwrap().epoch(), 0);
+}
+
+#[test]
+fn a_config_that_was_forged_before_the_bootstrap_stops_it() {
+    let env = TestEnv::new();
+    let passwords = init(&env, "cluster.toml");
+    let nodes = ["a-leader-1", "a-follower-1"].map(|node| serve(&env, node, "--keys cluster.keys"));
+    let mut cluster = Cluster { env: &env, passwords, nodes };
+    eventually("the leader waits", || cluster.nodes[0].output().contains("run `liana bootstrap"));
+    let keys = steal_keys(&mut cluster);
+    let forged = Message::ClusterConfig(with_another_follower(&cluster.topology()).encode().into());
+    eventually("the leader's report shows the forged config", || {
+        let mut thief = connect(&cluster, &keys);
+        thief.send(&forged).unwrap();
+        let report = keys.credentials().get(cluster.socket(LEADER_HTTP_PORT), "/v1/report");
+        thief.is_served() && report.is_ok_and(|report| report.contains(r#""epoch":1"#))
+    });
+
+    cluster.nodes[1] = serve(&env, "a-follower-1", "--keys cluster.keys");
+    assert!(env.run_failing("bootstrap").contains("a-leader-1 has a later cluster config"));
 }
 
 #[test]

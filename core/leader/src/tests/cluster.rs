@@ -9,6 +9,7 @@ use liana_model::change::Change;
 use liana_model::cluster::{ClusterSpec, Role, Survive, Topology};
 use liana_model::command::{Command, LinkEdit, ObjectEdit, Operation, Outcome, Receipt, Write};
 use liana_model::history::{HistoryId, ShardPosition};
+use liana_model::recovery::Recovery;
 use liana_model::subscriptions::Subscriptions;
 use liana_model::{Id, Key, Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{ConnectionEvent, Health, Message, Proposal, StreamEvent, decode};
@@ -90,6 +91,11 @@ impl Cluster {
                 self.handle(node, peer, ConnectionEvent::Up);
             }
         }
+    }
+
+    pub fn recover(&mut self, node: NodeId, order: Recovery) {
+        let (leader, _) = self.leaders.get_mut(&node).unwrap();
+        operator::recover(&mut [leader], order, self.now).unwrap().unwrap();
     }
 
     pub fn leader(&self, node: NodeId) -> &Leader {

@@ -1,7 +1,7 @@
 //! A follower's config is trusted only after damage that a follower cannot cause.
 
 use liana_model::history::ShardPosition;
-use liana_model::recovery::Loss;
+use liana_model::recovery::{Loss, Recovery, Unreadable};
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::Message;
 
@@ -32,6 +32,20 @@ fn a_false_report_that_makes_the_catalog_count_as_lost_earns_a_follower_no_trust
     assert_eq!(cluster.replica(LEADER, shard).loss(Now::default()), Some(Loss::Divergence));
 
     cluster.restart_empty(&[LEADER]);
+    cluster.wait(3000);
+    assert!(!cluster.has_trusted_followers);
+
+    // The recovery empties another voter, which leaves two of the three rebuilding.
+    let order = Recovery {
+        shard,
+        copy: 0,
+        above_history: real.history,
+        above_term: real.entry.term,
+        above_version: real.version,
+        above_cursor: 0,
+        accepted_damage: Unreadable::digest(&[]),
+    };
+    cluster.recover(SECOND_LEADER, order);
     cluster.wait(3000);
     assert!(!cluster.has_trusted_followers);
 }

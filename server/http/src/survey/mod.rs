@@ -62,6 +62,14 @@ async fn call(address: &str, credentials: &Credentials, arguments: &[&str]) -> a
 
 /// Fetches every member's report, and combines the reports into the cluster's status.
 pub async fn status(members: Vec<Member>, node_client: &NodeClient) -> Status {
+    Status::new(&reports(members, node_client).await)
+}
+
+/// Fetches every member's report, or the reason why there is none.
+pub async fn reports(
+    members: Vec<Member>,
+    node_client: &NodeClient,
+) -> Vec<(Member, std::result::Result<Report, String>)> {
     let ask = |member: Member| async move {
         let reports = node_client.get::<Vec<Report>>(&member.http, REPORT_PATH).await;
         let report = reports.and_then(|reports| {
@@ -69,7 +77,7 @@ pub async fn status(members: Vec<Member>, node_client: &NodeClient) -> Status {
         });
         (member, report)
     };
-    Status::new(&ask_each(members, ask).await)
+    ask_each(members, ask).await
 }
 
 /// Asks many nodes at once, and returns their answers in the order of `nodes`.

@@ -538,3 +538,33 @@ The verdicts come from reading. No product code was broken on purpose to test th
 | 20 shards in a standalone server, unknown format 200 instead of 9, a third space in the disk tests, and the first batch of `liana follow` | As strict. Only constants changed. |
 
 One gap remains. `MAXAGE` is judged with the run's largest clock offset as its slack, so it is not judged once a clock has been a year ahead, just as after a jump of minutes.
+
+## A review of the last changes
+
+Another reviewer, who had written none of the code, ran all planted defects, and read the last changes to the checks and to a follower's powers.
+
+**`make planted-defects` caught all 91 defects** at 1456ea2: 89 by the stories, and two by seeds 58 and 173.
+
+**Damage seed 22202275 showed [a bug in the server](bugs-found.md#a-restarted-primary-answered-before-it-had-applied-its-log).** The check was right, and is unchanged.
+
+### A follower's config after a loss (cd5391a)
+
+| Attack with one follower's key | Result |
+|---|---|
+| It makes the catalog count as diverged, one leader loses its disk, and an operator recovers the catalog | No leader trusts it, in the one order of events that a test now runs. We found no way to provoke the trust. |
+| One of three voters loses its disk while the others are down | No trust, by reading: a voter that is not heard counts as intact. |
+| It sends a forged config before `liana bootstrap` | **It worked, on real processes.** The command now checks the leaders' epochs before and after it starts the history, and fails. |
+| It waits until the catalog's voters have really lost their disks | **It works, and remains.** One disk is enough for a sole voter, or for a leader whose cluster file still says that it is one. [The documents](../docs/security.md#what-this-does-not-do) now say so. |
+
+We did not require two followers to agree, because only one may have the last config. Signed configs would close the gap, and need a new format.
+
+### The changed checks
+
+| Check | Verdict |
+|---|---|
+| The full-disk test fills its disk again (d6a6772) | As strict. It must still see the refusal, and it never gives the server space. |
+| That test always completes its load (a068f23) | As strict. The variant that fills the disk by writes is unchanged. |
+| A small real file system may acknowledge writes after a refusal (1a14e9d) | **Wider, and sound.** Each acknowledged write must still survive a kill, and the tests with injected faults allow none. |
+| A backup may lack the links that a purge has yet to delete | Sound, and documented. The excuse covers only that purge's old links, and another check demands all of them or none. |
+| A block that overlaps a backup may succeed after the fault | **Tightened.** It counted as evidence for promise 6, although it shows nothing. It is no longer a case, and an error is still a violation. |
+| `liana follow` may fail to connect when it starts | **Too lenient, and tightened.** Any fault excused it. The fault must now include its follower. The documents state the exit. |

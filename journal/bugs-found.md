@@ -564,3 +564,13 @@ A write waits for its connection's earlier blocks to the same items, and its fiv
 In damage seed 21002736, the retry of a block reached a shard that had been recovered without the block's first attempt. The shard had no reply to repeat, so it did nothing, which is right.
 The model remembered the first attempt, and numbered five empty inverse writes, so it rejected the next real one. The model now takes a recovered shard's `ONCE` keys from the recovered copy.
 Its check of a shard that was never recovered is unchanged.
+
+## A restarted primary answered before it had applied its log
+
+- **Symptom.** In damage seed 22202275, restarted followers lacked the last link type, and refused commands that named it once the catalog was lost.
+- **Wrong guess.** We took the type for lost in a fork, and meant to widen the check's excuse. The trace showed that every old disk had it in its log.
+- **Cause.** A commit index is not synced, so after a power cut the last writes may be in every log and applied nowhere. A restarted replica counted as caught up as soon as it had won
+  an election. It then answered from its old state until its first commit, which takes a round trip or more. No damage is needed: after a power cut of the whole cluster, a story
+  reads a value that an acknowledged write had replaced. That breaks promise 7's rule for restarted replicas. Watermarks were true, so tokens, `FRESH` and `MAXAGE` held.
+- **Why the seeds missed it.** Their check of that rule looks only at replicas that call themselves recovering, and this one no longer did.
+- **Fix.** Such a replica reports that it is recovering until it has applied an entry of the term that it won. Its vote counts at once, as before, because the first commit needs it.

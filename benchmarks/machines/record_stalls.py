@@ -45,13 +45,19 @@ def packets():
     return max(sum(int((path / f"{way}_packets").read_text()) for way in ("rx", "tx")) for path in interfaces)
 
 
+def tcp_timeouts():
+    """Returns how many retransmission timeouts there have been. They show stalls of the network, which the probes miss."""
+    names, values = (line.split() for line in Path("/proc/net/netstat").read_text().splitlines()[:2])
+    return int(values[names.index("TCPTimeouts")])
+
+
 def main():
     start, seconds = map(int, sys.argv[1:])
     cores = os.sched_getaffinity(0)
     with Pool(len(cores)) as pool:
         probes = pool.starmap_async(probe, [(core, start, start + seconds) for core in cores], chunksize=1)
         sleep_until(start)
-        before, packets_before = cpu_ticks(), packets()
+        before, packets_before, timeouts_before = cpu_ticks(), packets(), tcp_timeouts()
         stalls = sorted(stall for of_core in probes.get() for stall in of_core)
     idle, stolen, total = (after - earlier for after, earlier in zip(cpu_ticks(), before, strict=True))
     record = {
@@ -59,6 +65,7 @@ def main():
         "busy": round(1 - (idle + stolen) / total, 3),
         "stolen": round(stolen / total, 3),
         "packets_per_s": (packets() - packets_before) // seconds,
+        "tcp_timeouts": tcp_timeouts() - timeouts_before,
         "stalls": stalls,
     }
     print(json.dumps(record))

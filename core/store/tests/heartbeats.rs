@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use liana_model::cluster::{ClusterSpec, Role, Survive, Topology};
+use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::Connections;
@@ -57,7 +58,7 @@ fn empty_voter() -> (Store, Connections, [NodeId; 2]) {
 #[test]
 fn an_entry_that_does_not_decode_stops_the_store_and_quarantines_no_copy() {
     let (mut store, mut connections, [primary, _]) = empty_voter();
-    let entries = vec![(1, Bytes::new()), (1, Bytes::from_static(&[0, 0xff]))];
+    let entries = vec![(1, Bytes::new()), (1, Bytes::from(vec![Format::FIRST.0, 0, 0xff]))];
     let append = RaftMessage { entries, commit: 2, ..message(RaftMessageKind::Append, 1) };
     store.receive(primary, 0, GroupMessage::Raft(append), &mut connections, NOW).unwrap();
 

@@ -19,9 +19,10 @@ ulimit -n "$(ulimit -Hn)"
 # Every five nodes of a region are two leaders and three followers, and bring 30,000 users, which are 276 MiB.
 # Their caches hold a quarter of that in all: a leader with this setting has 3 MiB of items and 16 MiB of blocks.
 nodes_in_region=$(awk -v region="$region" '$2 == region && $3 == "server" { sum += $4 } END { print sum }' "$machines")
-users=$((nodes_in_region / 5 * 30000))
+# SHRINK divides the graph and the followers' caches, which shortens the load. The leaders' caches cannot be smaller.
+users=$((nodes_in_region / 5 * 30000 / ${SHRINK:-1}))
 leader_memory=12MiB
-follower_memory=10MiB
+follower_memory=$((10240 / ${SHRINK:-1}))KiB
 
 # nodes_with_ports prints `NAME HOST PORT` for each node. The port is that of HTTP.
 nodes_with_ports() {

@@ -33,7 +33,7 @@ restart() {
 replace_a_leader() {
     own_nodes | grep -qx oregon-leader-2 || return 0
     sleep_until $((start + 120))
-    LIANA=$(readlink "/proc/$(pgrep -f -- '--node oregon-leader-2 ')/exe") restart empty-disk KILL $((start + 130)) oregon-leader-2
+    LIANA=$(readlink "/proc/$(pgrep -f -- '--node oregon-leader-2 ')/exe" | cut -d" " -f1) restart empty-disk KILL $((start + 130)) oregon-leader-2
 }
 
 # A shard's replicas are on neighbouring leaders, which have the same numbers in every region. So each region's waves

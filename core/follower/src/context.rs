@@ -166,11 +166,25 @@ impl PartitionContext {
         for &leader in &self.local_leaders {
             self.connections.want(leader);
         }
+        self.deactivate_unused_shards();
         self.to_poll.extend(self.active_shards.shards());
         for _ in 0..INACTIVE_PER_TICK {
             self.next_inactive = (self.next_inactive + 1) % self.sources.len();
             if self.owns(self.next_inactive as ShardId) {
                 self.to_poll.insert(self.next_inactive as ShardId);
+            }
+        }
+    }
+
+    /// A shard with nothing in the cache is deactivated once its jobs have stopped, even if it is unhealthy. Otherwise
+    /// every follower that had ever written to it would keep connecting to all of its replicas, and that traffic alone
+    /// can keep them unhealthy. A lost shard stays active, because activating it again would forget the loss.
+    fn deactivate_unused_shards(&mut self) {
+        for shard in self.active_shards.unused(self.now) {
+            let source = &mut self.sources[usize::from(shard)];
+            if !source.is_lost() && self.active_shards.deactivate_if_idle(shard, self.now) {
+                source.close(&mut self.connections);
+                self.to_poll.insert(shard);
             }
         }
     }

@@ -54,3 +54,28 @@ fn in_a_region_that_is_cut_off_a_stream_opens_on_demand_at_once() -> Checked {
     assert!(cluster.world.now() - asked_at < 100 * MS);
     Ok(())
 }
+
+#[test]
+fn a_follower_stops_asking_other_regions_about_an_unhealthy_shard_that_it_only_wrote_to() -> Checked {
+    let (mut cluster, id) =
+        start_cluster(Setup { stream_policy: StreamPolicy::OnDemand { linger: 60_000 }, ..three_regions() })?;
+    save(&mut cluster, FAR.follower, put(id, "written"))?;
+    cluster.world.kill(HOME.leader);
+    cluster.world.kill(FAR.leader);
+
+    cluster.run_for(4 * SECOND)?;
+    assert!(far_follower_asks_about_the_shard(&mut cluster)?);
+    cluster.run_for(3 * SECOND)?;
+    assert!(!far_follower_asks_about_the_shard(&mut cluster)?);
+    Ok(())
+}
+
+/// Whether, in the next half second, the far follower asks for a heartbeat of the shard.
+fn far_follower_asks_about_the_shard(cluster: &mut Cluster) -> Checked<bool> {
+    cluster.world.take_captured();
+    cluster.run_for(500 * MS)?;
+    Ok(cluster.world.take_captured().into_iter().any(|(from, _, message)| match message {
+        Message::HeartbeatRequest { shards, .. } => from == FAR.follower && shards.contains(&SHARD),
+        _ => false,
+    }))
+}

@@ -544,6 +544,8 @@ One gap remains. `MAXAGE` is judged with the run's largest clock offset as its s
 Another reviewer, who had written none of the code, ran all planted defects, and read the last changes to the checks and to a follower's powers.
 
 **`make planted-defects` caught all 91 defects** at 1456ea2: 89 by the stories, and two by seeds 58 and 173.
+The fix below adds a defect and changes the seeds' runs, so all 92 were tried again. The stories caught 89, and seeds 58 and 925 one each. *heartbeat-commits-rebuilt-log* **was missed**,
+and the story that is named after it passes with the defect too. One attempt to repair that story failed. Damage seed 1301 catches the defect and is now among the stories, but the next change to the schedules may undo that.
 
 **Damage seed 22202275 showed [a bug in the server](bugs-found.md#a-restarted-primary-answered-before-it-had-applied-its-log).** The check was right, and is unchanged.
 

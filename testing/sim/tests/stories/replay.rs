@@ -40,3 +40,10 @@ fn damage_seeds_that_once_failed_pass() -> Checked {
     .into_iter()
     .try_for_each(|seed| simulate_damage(seed, false).map(drop))
 }
+
+/// Only about one damage seed in several hundred catches the planted defect `heartbeat-commits-rebuilt-log`. When
+/// `make planted-defects` misses it, search for another seed with that defect turned on.
+#[test]
+fn a_seed_in_which_a_rebuilding_replica_must_ignore_a_heartbeats_commit_passes() -> Checked {
+    simulate_damage(1301, false).map(drop)
+}

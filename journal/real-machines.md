@@ -1,6 +1,6 @@
 # Running on real machines
 
-[The figures](../docs/scale.md) are in the documents, and this entry tells how we reached them. At first we could get only two machines. One busy machine was no substitute, since runs of 100 nodes and more were starved of CPU there. Later we were granted machines a few at a time, up to 141, of which
+This entry tells how we reached [the figures of version 1](version-1-at-scale.md), and [a later entry](a-thousand-nodes.md) continues it. At first we could get only two machines. One busy machine was no substitute, since runs of 100 nodes and more were starved of CPU there. Later we were granted machines a few at a time, up to 141, of which
 four disappeared without warning. Our requests for 250 were refused, so there is no run of 1,000.
 
 ## A hundred nodes carried less than 25

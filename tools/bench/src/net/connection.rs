@@ -142,8 +142,9 @@ impl<T> Connection<T> {
         Some((self.waiting.front()?, self.unread()))
     }
 
+    /// The replies to a login may arrive in several packets, and are not for the caller.
     pub fn unread(&self) -> &[u8] {
-        &self.input[self.unread.clone()]
+        if self.connected { &self.input[self.unread.clone()] } else { &[] }
     }
 
     /// Removes the oldest request and its reply.
@@ -203,7 +204,10 @@ impl<T> Connection<T> {
     /// Continues logging in, and returns whether the connection is ready for requests.
     fn log_in(&mut self) -> bool {
         let oks = |input: &[u8]| input.windows(OK.len()).filter(|&line| line == OK).count();
-        if self.awaited_oks > 0 && self.send().is_ok() && oks(self.unread()) == self.awaited_oks {
+        if self.awaited_oks > 0
+            && self.send().is_ok()
+            && oks(&self.input[self.unread.clone()]) == self.awaited_oks
+        {
             self.awaited_oks = 0;
             self.unread = 0..0;
         }

@@ -574,3 +574,14 @@ Its check of a shard that was never recovered is unchanged.
   reads a value that an acknowledged write had replaced. That breaks promise 7's rule for restarted replicas. Watermarks were true, so tokens, `FRESH` and `MAXAGE` held.
 - **Why the seeds missed it.** Their check of that rule looks only at replicas that call themselves recovering, and this one no longer did.
 - **Fix.** Such a replica reports that it is recovering until it has applied an entry of the term that it won. Its vote counts at once, as before, because the first commit needs it.
+
+## A read-only leader ignored the evidence of a loss
+
+- **Symptom.** In damage seed 42300568, one of 16,000, a shard went on serving from an old disk, although two followers had seen the writes that it had lost.
+- **Wrong guess.** We suspected the latest change, which deactivates unused shards while they are unhealthy. But the trace shows both followers sending `FurthestSeen` with the lost position.
+- **Cause.** The sole voter came back with an old disk, and committed the first entry of a new term, whose version was above the lost ones. Its disk filled up 20 ms later, before it had saved any
+  verdict. It restarted read-only, and a read-only store dropped `FurthestSeen`, because it could not save the result. It still opened streams, so each follower advanced along the fork,
+  and replaced its furthest position. When the disk had room again, no evidence was left. That breaks promise 9.
+- **Fix.** A read-only store judges the report in memory, and refuses to serve. The followers therefore keep their positions, and report them again once the leader can save the verdict.
+  A story stages the case, and fails without the fix.
+- **What remains.** If those followers restart before the leader can write again, and no other node has the evidence, the loss is forgotten at the leader's restart.

@@ -53,12 +53,14 @@ impl Store {
     }
 
     /// Takes a follower's report that it has seen the shard at this position. That may show a loss, or a later history.
+    ///
+    /// A read-only store judges the report too, although it cannot save its verdict. If it went on serving, the follower
+    /// would advance along the fork, and forget the only evidence of the loss.
     pub fn observe_position(&mut self, shard: ShardId, position: ShardPosition) -> Result<()> {
         self.follow_history(shard, position.history)?;
-        if self.is_writable()
-            && let Some(replica) = self.replicas.get_mut(&shard)
-        {
-            replica.observe_position(position);
+        let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
+        replica.observe_position(position);
+        if self.is_writable() {
             self.needs_flush.insert(shard);
         }
         Ok(())

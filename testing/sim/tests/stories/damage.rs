@@ -176,6 +176,29 @@ fn a_follower_exposes_voters_that_have_all_gone_back_to_old_disks() -> Checked {
 
 /// The lost writes have higher terms and versions than the voters will reach for minutes.
 #[test]
+fn a_follower_exposes_an_old_disk_that_has_filled_up_since_it_forked() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    let old_disks = back_up(&cluster, &[HOME.leader]);
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "lost");
+
+    cluster.world.pause(HOME.follower);
+    restore_old_disks(&mut cluster, old_disks)?;
+    cluster.run_for(SECOND)?;
+    cluster.world.fill_disk(HOME.leader);
+    cluster.world.kill(HOME.leader);
+    cluster.world.start(HOME.leader)?;
+    cluster.run_for(SECOND)?;
+    cluster.world.resume(HOME.follower);
+    assert_refuses(&mut cluster, id)?;
+
+    // The leader could not save the proof, so the follower must still have it after the leader's restart.
+    cluster.world.free_disk(HOME.leader)?;
+    assert_refuses(&mut cluster, id)
+}
+
+#[test]
 fn a_follower_exposes_old_disks_even_if_the_lost_writes_were_made_with_fast_clocks() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     let old_disks = back_up(&cluster, &VOTERS);

@@ -45,6 +45,25 @@ Those disks give 160,000 to 230,000 random reads a second.
 
 `make compare-disk` holds Redis and PostgreSQL to the same limit. One run on a virtual machine of 8 cores gave 18,800 renders/s, and 4,800 for each core.
 
+## Before the change feed
+
+These were the last two series before the change feed, atomic blocks and purges. The first is `make bench`, with `PEAK_FLAGS="--budget 66 --warm-up 14 --seconds 5"`.
+
+| Three alternating runs of each, on 32 idle cores | Renders/s/core | Renders/s | A render's p50 and p99, ms | Resident, all nodes |
+|---|---|---|---|---|
+| Version 1 | 48,600, 50,406, 52,811 | 598,000, 689,000, 663,000 | 5 to 6; 27 to 28 | 4,080 MiB |
+| 35ca504 | 36,417, 42,842, 41,580 | 503,000, 530,000, 546,000 | 9 to 10; 28 to 31 | 2,710 MiB |
+| Ratio of medians (our worst run against version 1's best) | **0.82** (0.69) | **0.80** (0.73) | | 0.67 |
+
+In those runs, 35ca504 loaded **98,800, 92,000 and 85,800** links/s, and version 1 loaded 74,100, 78,300 and 77,900. The second series is `make bench-disk`.
+
+| Three alternating runs of each, on a virtual machine of 8 cores | Renders/s/core | Renders/s | Loading, links/s |
+|---|---|---|---|
+| Version 1, with 76 MiB for each node | 9,092, 9,853, 11,546 | 19,362, 21,798, 25,264 | 42,400, 40,900, 39,200 |
+| ed2add3, with 208 MiB for each follower and 96 for the leader | 25,428, 27,969, 35,612 | 81,744, 83,883, 99,732 | 111,100, 104,900, 119,600 |
+| Ratio of medians (our worst run against version 1's best) | **2.8** (2.2) | 3.8 (3.2) | 2.7 |
+| Target | 3 | 3.5 | 100,000 |
+
 ## Loading
 
 Virtual machines of 8 cores, on which five regions are short of CPU. The targets are for 32 cores, where this build has not been measured. [The journal](loading.md) has the limits that were found.

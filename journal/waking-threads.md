@@ -73,7 +73,7 @@ The highest rate was 0.85 times the old one, but the load generator limits that 
 
 ## Measured again, after the load generator came to behave like the client
 
-The same series at 35ca504 gave **0.82** times version 1 for each core, and 0.80 times its highest rate ([the runs](../docs/benchmarks.md#the-feed-benchmark)). Since the 0.92, the load generator had lost its
+The same series at 35ca504 gave **0.82** times version 1 for each core, and 0.80 times its highest rate ([the runs](earlier-figures.md#before-the-change-feed)). Since the 0.92, the load generator had lost its
 batches of 0.5 ms, the follower had gained time slices, and all the code had been rewritten for readability. We suspected each of those, and ran the three servers side by side on one virtual machine of 8 cores.
 Each had three regions and one thread for each node, and took 90,000 renders a second in one region, alternately.
 

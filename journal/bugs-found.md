@@ -583,5 +583,20 @@ Its check of a shard that was never recovered is unchanged.
   verdict. It restarted read-only, and a read-only store dropped `FurthestSeen`, because it could not save the result. It still opened streams, so each follower advanced along the fork,
   and replaced its furthest position. When the disk had room again, no evidence was left. That breaks promise 9.
 - **Fix.** A read-only store judges the report in memory, and refuses to serve. The followers therefore keep their positions, and report them again once the leader can save the verdict.
-  A story stages the case, and fails without the fix.
+  A story stages the case, and fails without the fix. Damage seed 42001720 had the same sequence of faults and the same violation, and passes too.
 - **What remains.** If those followers restart before the leader can write again, and no other node has the evidence, the loss is forgotten at the leader's restart.
+
+## Two damage seeds that still fail
+
+Both break `WritesResume`, and neither reported a wrong answer or a lost write. They are not fixed, and both are among [the known limits](../docs/promises.md#after-a-restart-or-a-recovery).
+Replay one with `liana-sim --damage --trace --seeds SEED`. The causes below are read from the traces, and no story confirms them yet.
+
+**Seed 40703266: neither voter of a joint consensus can be elected.** Shard 2 was moving its only vote from node 1 to node 0, when node 0's store was rolled back, so that it was rebuilding.
+Node 1 won term 2, and sent node 0 entries that it had not yet synced itself. After a power cut, node 1's log ended at entry 24, while node 0 had acknowledged entry 25. Node 1 needs node 0's vote,
+which node 0 refuses because its own log is longer. We saw no campaign by node 0, which was still rebuilding. The outgoing voter is intact, so the replicas report that they are recovering, and
+not that the shard is lost. Nothing had changed when the run ended 33 s later. A fix would change the election rules, so it needs the model check as well as a story.
+
+**Seed 40403740: a recovered shard's voter cannot reach peers that do not know it.** Node 8 had just been added, when the three other leaders of its region got other disks, and the region was cut off.
+The operator recovered shard 1 on node 8, which takes no writes until a majority of the shard's voters have joined it. But those leaders never connected to node 8 again, apparently because their cluster
+configs predate it. The follower told them of the later epoch, but a leader takes a config from a follower only if it knows that it may have lost its own. It dials the leaders that it knows instead, and
+those with the later config were across the partition. We expect writes to resume when the partition heals, but the run ends before that. The client's error, `OVERLOADED`, also names the wrong cause.

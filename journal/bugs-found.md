@@ -600,3 +600,11 @@ not that the shard is lost. Nothing had changed when the run ended 33 s later. A
 The operator recovered shard 1 on node 8, which takes no writes until a majority of the shard's voters have joined it. But those leaders never connected to node 8 again, apparently because their cluster
 configs predate it. The follower told them of the later epoch, but a leader takes a config from a follower only if it knows that it may have lost its own. It dials the leaders that it knows instead, and
 those with the later config were across the partition. We expect writes to resume when the partition heals, but the run ends before that. The client's error, `OVERLOADED`, also names the wrong cause.
+
+## The simulator did not check the iteration in which an outdated leader stopped
+
+- **Symptom.** Seeds 31106887 and 30510654, two of 410,000, reported that a leader was past an entry "which nobody applied".
+- **Cause.** The error was the simulator's. A leader with the old release applied the config that finalises the upgrade, and stopped, as it must. The simulator ended the process at once,
+  and so skipped the checks of that iteration, and the model never saw the entries that it had applied. Usually another replica applies them too, or they are still in the log after the restart.
+  But this leader was the shard's only member, and its first iteration with the new release truncated them. The disk had their effects all along.
+- **Fix.** That iteration is now checked like any other, and the process ends afterwards. No check has changed. Both seeds run as before up to the point where they failed, and then pass.

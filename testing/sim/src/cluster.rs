@@ -75,6 +75,7 @@ impl Cluster {
         self.clients.check_deadlines(&self.world)?;
         while let Some(node) = self.world.step(end)? {
             self.check_iteration(node)?;
+            self.world.stop_if_outdated(node);
         }
         self.clients.check_deadlines(&self.world)
     }

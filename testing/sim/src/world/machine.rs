@@ -53,6 +53,8 @@ pub struct Machine {
     pub paused: bool,
     /// Whether the process was started read-only, because its disk is full.
     pub read_only: bool,
+    /// Whether the leader has just learned of a format which it does not know, and is about to stop.
+    pub is_outdated: bool,
     started_at: Micros,
     /// Whether an iteration has been scheduled.
     iteration_due: bool,
@@ -78,6 +80,7 @@ impl Machine {
             powered: true,
             paused: false,
             read_only: false,
+            is_outdated: false,
             started_at: 0,
             iteration_due: false,
             next_deferred_iteration: 0,
@@ -212,7 +215,8 @@ impl Machine {
             Process::Follower(process)
                 if !self.release.contains(process.dispatcher.mux.topology().format()) =>
             {
-                return Ok(self.stop_as_outdated(environment));
+                self.stop_as_outdated(environment);
+                return Ok(false);
             }
             Process::Follower(process) => {
                 self.config_file = process.dispatcher.mux.topology().clone();
@@ -238,7 +242,9 @@ impl Machine {
                         if self.release != Formats::KNOWN
                             && reason.starts_with("the cluster is in format") =>
                     {
-                        return Ok(self.stop_as_outdated(environment));
+                        // This iteration may have applied entries, so the checks must see it before the process ends.
+                        self.is_outdated = true;
+                        return Ok(true);
                     }
                     Err(error) => violated!(Promise::NoCrash, "node {}: {error}", self.me),
                 }
@@ -257,11 +263,10 @@ impl Machine {
         Ok(true)
     }
 
-    /// Ends a process that has learned of a format which it does not know. Returns false, for [`Machine::iterate`].
-    fn stop_as_outdated(&mut self, environment: &mut Environment) -> bool {
+    /// Ends a process that has learned of a format which it does not know.
+    pub fn stop_as_outdated(&mut self, environment: &mut Environment) {
         environment.trace(self.me, format_args!("stops, because it does not know the cluster's format"));
         self.kill(environment);
-        false
     }
 
     fn schedule_disk_work(&self, operations: Vec<DiskWork>, environment: &mut Environment) {

@@ -22,6 +22,14 @@ impl World {
         Ok(())
     }
 
+    /// Stops a leader whose last iteration met a format that it does not know. Call this after that iteration's checks.
+    pub fn stop_if_outdated(&mut self, node: NodeId) {
+        let machine = &mut self.machines[usize::from(node)];
+        if std::mem::take(&mut machine.is_outdated) {
+            machine.stop_as_outdated(&mut self.environment);
+        }
+    }
+
     /// Tells the checks that an operator has asked to finalise the format, so that it may now appear.
     pub fn allow_format(&mut self, format: Format) {
         self.allowed_format = format;

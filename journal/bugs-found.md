@@ -608,3 +608,12 @@ those with the later config were across the partition. We expect writes to resum
   and so skipped the checks of that iteration, and the model never saw the entries that it had applied. Usually another replica applies them too, or they are still in the log after the restart.
   But this leader was the shard's only member, and its first iteration with the new release truncated them. The disk had their effects all along.
 - **Fix.** That iteration is now checked like any other, and the process ends afterwards. No check has changed. Both seeds run as before up to the point where they failed, and then pass.
+
+## The model expected inverse writes from a retry whose keys had expired
+
+- **Symptom.** Three of 410,000 plain seeds reported an acknowledged block with an uncommitted write (30814479), or an inverse write that was never committed (30812794 and 31408010).
+- **Cause.** The simulator was wrong. After a long pause, the retry of a block reached its coordinator, which still had the block's `ONCE` key. The retried part then reached another shard
+  9 to 26 minutes of that shard's age after the first attempt, when its keys had expired. That shard had no reply to repeat, so it did nothing and reported `UNKNOWN`, which is right:
+  no write was lost or made twice. The model never forgot a key, so it numbered an empty inverse write that the store did not, and matched every later row with the wrong write.
+- **Fix.** The model expires the keys of a delivered part by the store's documented rule, with its own copy of the period. A store that forgets a key sooner still disagrees with it.
+  The model still never forgets the key of a single write, or a block's key on its coordinator.

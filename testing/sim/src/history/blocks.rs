@@ -8,12 +8,16 @@ use std::collections::BTreeMap;
 
 use liana_model::block::{Block, BlockPart, digest_of_write};
 use liana_model::command::{ObjectEdit, Operation};
-use liana_model::{Id, Key, ShardId, Version};
+use liana_model::{Id, Key, Millis, ShardId, Version};
 
 use super::items::{Value, WriteId};
 use super::model::Model;
 use super::outbox::Pending;
 use super::registry::Effect;
+
+/// A shard keeps a `ONCE` key to the end of the period of its age that follows the key's own. The model has its own copy
+/// of this number, so that a store that forgets a key sooner disagrees with it.
+const ONCE_KEY_PERIOD: Millis = 7 * 60_000;
 
 impl Model {
     /// Executes a block on its coordinator. `block` is as the log has it, which says where each new id goes.
@@ -58,15 +62,24 @@ impl Model {
         self.apply_part(shard, &writes, part.is_retry);
     }
 
-    /// A recovery can lose a part's first attempt together with its keys. A retry of those writes does nothing at all,
-    /// so they are removed from `writes`. A shard that was never recovered must know every key.
+    /// A shard can lack the keys of a retried part in two ways. A recovery can lose the first attempt together with its
+    /// keys, and the keys can expire before the retry is delivered. A retry of those writes does nothing at all, so they
+    /// are removed from `writes`. The shard must know every other key.
     pub(super) fn track_once_keys(&mut self, shard: ShardId, part: &BlockPart, writes: &mut Vec<WriteId>) {
-        let (Some(known), Some(once)) = (self.keys_since_recovery.get_mut(&shard), part.once) else { return };
+        let Some(once) = part.once else { return };
+        let period = self.shards[usize::from(shard)].age / ONCE_KEY_PERIOD;
         let mut keys = part.writes.iter().map(|&(index, _)| digest_of_write(once, index));
         if part.is_retry {
-            writes.retain(|_| keys.next().is_none_or(|key| known.contains(&key)));
+            let is_lost =
+                |key| self.keys_since_recovery.get(&shard).is_some_and(|known| !known.contains(&key));
+            let is_expired =
+                |key| self.part_key_periods.get(&(shard, key)).is_some_and(|saved| period > saved + 1);
+            writes.retain(|_| keys.next().is_none_or(|key| !is_lost(key) && !is_expired(key)));
         } else {
-            known.extend(keys);
+            self.part_key_periods.extend(keys.clone().map(|key| ((shard, key), period)));
+            if let Some(known) = self.keys_since_recovery.get_mut(&shard) {
+                known.extend(keys);
+            }
         }
     }
 

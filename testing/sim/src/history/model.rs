@@ -55,6 +55,8 @@ pub struct Model {
     pub(super) purges: Purges,
     /// For each shard that has been recovered, the `ONCE` keys of its recovered copy and of the block parts since.
     pub(super) keys_since_recovery: BTreeMap<ShardId, BTreeSet<Digest>>,
+    /// For each `ONCE` key that a block's part has brought to a shard, the period of the shard's age in which it was saved.
+    pub(super) part_key_periods: BTreeMap<(ShardId, Digest), u64>,
     /// The shard and version of each write that came through an outbox: an inverse write, a block's part, or a purge's delete.
     pub(super) inverse_write_versions: BTreeSet<(ShardId, Version)>,
     /// When the entry that is being executed was first applied.
@@ -79,6 +81,7 @@ impl Model {
             outboxes: BTreeMap::new(),
             purges: Purges::default(),
             keys_since_recovery: BTreeMap::new(),
+            part_key_periods: BTreeMap::new(),
             inverse_write_versions: BTreeSet::new(),
             now: 0,
             types: BTreeSet::new(),

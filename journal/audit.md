@@ -570,3 +570,14 @@ We did not require two followers to agree, because only one may have the last co
 | A backup may lack the links that a purge has yet to delete | Sound, and documented. The excuse covers only that purge's old links, and another check demands all of them or none. |
 | A block that overlaps a backup may succeed after the fault | **Tightened.** It counted as evidence for promise 6, although it shows nothing. It is no longer a case, and an error is still a violation. |
 | `liana follow` may fail to connect when it starts | **Too lenient, and tightened.** Any fault excused it. The fault must now include its follower. The documents state the exit. |
+
+## The checks after the last fixes
+
+`make audit` kept all 144 of its verdicts at 0874a606. At 349c5f8b we ran 413,000 new seeds, and 81,800 with `--damage`, and eleven failed. [The list of bugs](bugs-found.md) has the traces of nine.
+
+| Seeds | Finding |
+|---|---|
+| 42300568 and 42001720, with damage | A bug in promise 9: a read-only leader ignored a follower's evidence of a loss. It is fixed. |
+| 31106887, 30510654, 30814479, 30812794 and 31408010 | Two errors in the simulator's model, both corrected. |
+| 40703266 and 40403740, with damage | Writes did not resume. These are not fixed, and are among the known limits. |
+| 30219313 and 30904940 | A write was refused for waiting behind its connection's earlier writes. We did not trace these, but they have the symptom of a known limit. |

@@ -581,3 +581,5 @@ We did not require two followers to agree, because only one may have the last co
 | 31106887, 30510654, 30814479, 30812794 and 31408010 | Two errors in the simulator's model, both corrected. |
 | 40703266 and 40403740, with damage | Writes did not resume. These are not fixed, and are among the known limits. |
 | 30219313 and 30904940 | A write was refused for waiting behind its connection's earlier writes. We did not trace these, but they have the symptom of a known limit. |
+
+A reviewer who wrote none of them read the two corrections to the model (5618b4fc and 1c2a14a7), a test's changed input (333de6a8), and the last two fixes to the server (349c5f8b and 77f95cb5), and found them sound.

@@ -174,7 +174,6 @@ fn a_follower_exposes_voters_that_have_all_gone_back_to_old_disks() -> Checked {
     Ok(())
 }
 
-/// The lost writes have higher terms and versions than the voters will reach for minutes.
 #[test]
 fn a_follower_exposes_an_old_disk_that_has_filled_up_since_it_forked() -> Checked {
     let (mut cluster, id) = start_cluster(single_server())?;
@@ -198,6 +197,7 @@ fn a_follower_exposes_an_old_disk_that_has_filled_up_since_it_forked() -> Checke
     assert_refuses(&mut cluster, id)
 }
 
+/// The lost writes have higher terms and versions than the voters will reach for minutes.
 #[test]
 fn a_follower_exposes_old_disks_even_if_the_lost_writes_were_made_with_fast_clocks() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;

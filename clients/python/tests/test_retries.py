@@ -79,9 +79,9 @@ def test_a_list_with_more_queries_than_one_command_takes_is_read_until_they_agre
 def test_a_batch_repeats_only_its_unsettled_writes_and_doubts_only_those(calls):
     writes = [Write(1, ("OBJ.DEL", n), f"key{n}", liana.Changed) for n in range(3)]
     first_round = [1, 5, b"t"], liana.UnknownOutcome(), liana.Conflict()
-    (saved, doubtful, refused), sent = play(calls.write_batch(writes, ""), *first_round, liana.Conflict())
+    (saved, unknown, refused), sent = play(calls.write_batch(writes, ""), *first_round, liana.Conflict())
     assert [request.words for request in sent[3:]] == [sent[1].words]
-    assert (saved, doubtful.once, type(refused)) == ([1, 5, b"t"], "key1", liana.Conflict)
+    assert (saved, unknown.once, type(refused)) == ([1, 5, b"t"], "key1", liana.Conflict)
 
 
 def test_a_read_gives_up_on_the_third_refusal(calls):

@@ -2,7 +2,7 @@
 //!
 //! `docs/failover.md` describes the same mechanism for operators. A replica is *local* if it is in the
 //! follower's region, and *remote* otherwise. It is *current* if it has lately confirmed, with a majority,
-//! that it lacks no committed write. It *may answer* unless its data is in doubt, as after a restart with a
+//! that it lacks no committed write. It *may answer* unless it distrusts its data, as after a restart with a
 //! disk that may be old.
 //!
 //! # Choosing a source

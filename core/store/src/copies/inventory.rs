@@ -30,7 +30,7 @@ pub struct QuarantinedCopy {
     pub number: CopyNumber,
     /// How far the copy had come. It may be the only evidence that the other replicas have lost writes.
     pub position: ShardPosition,
-    /// Rows may be missing outside the unreadable ranges too, so nothing can vouch for the copy's contents.
+    /// Rows may be missing outside the unreadable ranges too, so the copy's contents cannot be trusted.
     pub unverified: bool,
 }
 

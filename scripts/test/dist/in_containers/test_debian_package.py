@@ -13,7 +13,7 @@ def process_of(unit):
     return int(machine(f"systemctl show --value --property MainPID {unit}"))
 
 
-def test_a_cluster_runs_under_systemd_from_installation_to_purge():
+def test_the_package_installs_runs_a_cluster_under_systemd_and_is_removed():
     # systemd needs the capability to give a unit its read-only view of the file system.
     run(f"podman run -d --name debian --systemd always --cap-add SYS_ADMIN -v {DIST}:/dist:ro localhost/debian")
     eventually(inside("debian", "systemctl is-system-running"))

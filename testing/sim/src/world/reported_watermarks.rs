@@ -18,7 +18,7 @@ pub struct ReportedWatermarks {
     /// The highest watermark that each replica has reported to each follower since that follower started.
     /// Only a replica that claimed that it may answer is recorded.
     pub(super) told: BTreeMap<ReplicaAndFollower, Version>,
-    /// What followers had been told when they were restarted. Such a follower may already have vouched for a
+    /// What followers had been told when they were restarted. Such a follower may already have confirmed the log of a
     /// replica that restarted before it did.
     pub(super) forgotten: Vec<(ReplicaAndFollower, Version)>,
     /// The followers that knew each replica when its node last started, or when the replica last said that it

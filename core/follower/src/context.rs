@@ -180,7 +180,7 @@ impl PartitionContext {
     /// every follower that had ever written to it would keep connecting to all of its replicas, and that traffic alone
     /// can keep them unhealthy. A lost shard stays active, because activating it again would forget the loss.
     fn deactivate_unused_shards(&mut self) {
-        for shard in self.active_shards.unused(self.now) {
+        for shard in self.active_shards.unfilled() {
             let source = &mut self.sources[usize::from(shard)];
             if !source.is_lost() && self.active_shards.deactivate_if_idle(shard, self.now) {
                 source.close(&mut self.connections);

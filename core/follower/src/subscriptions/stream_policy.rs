@@ -125,14 +125,10 @@ impl ActiveShards {
         }
     }
 
-    /// The shards that were activated on demand, have brought no fill, and have had no recent job.
-    pub fn unused(&self, now: Now) -> Vec<ShardId> {
-        let is_unused = |activity: &ShardActivity| {
-            activity.activated_at.is_some()
-                && activity.fills == 0
-                && now.since(activity.last_job) > UNFILLED_STREAM_LINGER
-        };
-        self.shards.iter().filter(|(_, activity)| is_unused(activity)).map(|(&shard, _)| shard).collect()
+    /// The shards that were activated on demand, and have brought no fill since.
+    pub fn unfilled(&self) -> Vec<ShardId> {
+        let is_unfilled = |activity: &ShardActivity| activity.activated_at.is_some() && activity.fills == 0;
+        self.shards.iter().filter(|(_, activity)| is_unfilled(activity)).map(|(&shard, _)| shard).collect()
     }
 
     /// Deactivates the shard if its stream is no longer worth keeping, and returns whether it did.

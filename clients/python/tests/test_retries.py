@@ -76,7 +76,7 @@ def test_a_list_with_more_queries_than_one_command_takes_is_read_until_they_agre
     assert set(answers) == {liana.Count(6, 2)}
 
 
-def test_a_batch_repeats_only_its_unsettled_writes_and_doubts_only_those(calls):
+def test_a_batch_repeats_only_its_unsettled_writes_and_reports_only_those_as_unknown(calls):
     writes = [Write(1, ("OBJ.DEL", n), f"key{n}", liana.Changed) for n in range(3)]
     first_round = [1, 5, b"t"], liana.UnknownOutcome(), liana.Conflict()
     (saved, unknown, refused), sent = play(calls.write_batch(writes, ""), *first_round, liana.Conflict())

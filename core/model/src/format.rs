@@ -26,6 +26,8 @@ impl Format {
     pub const FIRST: Format = Format(8);
     /// The change feed's rows hold versions and times as differences, which makes them shorter.
     pub const COMPACT_FEED: Format = Format(9);
+    /// Nodes keep and exchange more evidence of what has happened, and check more of what they are sent.
+    pub const SAFEGUARDS: Format = Format(10);
 }
 
 /// A cluster file that names no format, and a shard that has applied no entry, have the first.
@@ -49,11 +51,11 @@ impl Formats {
     pub const KNOWN: Formats = if cfg!(feature = "previous-format") {
         Formats::PREVIOUS
     } else {
-        Formats { oldest: Format::FIRST, newest: Format::COMPACT_FEED }
+        Formats { oldest: Format::FIRST, newest: Format::SAFEGUARDS }
     };
 
     /// The formats that the program knew before the newest was added. Upgrades are tested from these.
-    pub const PREVIOUS: Formats = Formats { oldest: Format::FIRST, newest: Format::FIRST };
+    pub const PREVIOUS: Formats = Formats { oldest: Format::FIRST, newest: Format::COMPACT_FEED };
 
     /// Whether the format lies in the range.
     pub const fn contains(self, format: Format) -> bool {

@@ -6,14 +6,13 @@
 
 use liana_model::Version;
 use liana_model::feed::{FeedChange, FeedEntry};
-use liana_model::format::{Format, Formats};
+use liana_model::format::Format;
 use serde::Serialize;
 
 use crate::engine::{self, Result, keys};
 
 /// A row of the first format starts with the number of its entries, which is never 0.
 const COMPACT_MARKER: u8 = 0;
-const KNOWS_COMPACT_ROWS: bool = Formats::KNOWN.contains(Format::COMPACT_FEED);
 
 /// A row that is ready to be saved.
 #[derive(Serialize)]
@@ -25,7 +24,7 @@ pub enum Row<'a> {
 
 /// Makes the row in place, so the entries must not be used afterwards.
 pub fn encode(entries: &mut [FeedEntry], format: Format) -> Row<'_> {
-    if !KNOWS_COMPACT_ROWS || format < Format::COMPACT_FEED {
+    if format < Format::COMPACT_FEED {
         return Row::Plain(entries);
     }
     let last = entries.last().expect("a row is never empty").id.version;
@@ -41,7 +40,7 @@ pub fn encode(entries: &mut [FeedEntry], format: Format) -> Row<'_> {
 /// Decodes a row of either kind.
 pub fn decode(key: &[u8], row: &[u8]) -> Result<Vec<FeedEntry>> {
     let compact = match row {
-        [COMPACT_MARKER, compact @ ..] if KNOWS_COMPACT_ROWS => compact,
+        [COMPACT_MARKER, compact @ ..] => compact,
         plain => return engine::decode(plain),
     };
     let last = keys::version_of_feed_row(key);

@@ -17,7 +17,7 @@ from .values import Added, Change, Changed, Cleared, Link, Location, Node, Put
 
 
 class Client:
-    """The followers of one region. Make one for the whole process; threads may share it.
+    """The followers of one region. Make one for the program; threads and forked children may share it.
 
     The first call finds them through any of `addresses`. The region is that of the first to answer, unless
     `region` names another. A call stops trying again after `retry_for` seconds. The other options are

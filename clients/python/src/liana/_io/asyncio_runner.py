@@ -7,6 +7,7 @@ from typing import Any, cast
 
 from .._core.monitor import Monitor
 from .._core.steps import Pause, Plan, T
+from .forks import PerProcess, keep_from_children
 from .loop import Cancellable, Receiver
 from .pool import Pool
 from .settings import Settings
@@ -15,8 +16,8 @@ from .settings import Settings
 class Runner:
     def __init__(self, settings: Settings, monitor: Monitor) -> None:
         self._settings = settings
-        self._pool = Pool(self, settings, monitor)
-        self._connecting: set[asyncio.Task[None]] = set()
+        self._pool = PerProcess(lambda: Pool(self, settings, monitor))
+        self._connecting = PerProcess(set[asyncio.Task[None]])
 
     async def run(self, plan: Plan[T]) -> T:
         outcomes: Any = None
@@ -29,13 +30,13 @@ class Runner:
                 await asyncio.sleep(step.seconds)
             else:
                 answered = asyncio.get_running_loop().create_future()
-                outcomes = self._pool.send(step, partial(_complete, answered))
+                outcomes = self._pool.get().send(step, partial(_complete, answered))
                 await answered
 
     async def close(self) -> None:
-        for task in self._connecting:
+        for task in self._connecting.get():
             task.cancel()
-        self._pool.close()
+        self._pool.get().close()
         # A transport releases its socket in the loop's next iteration.
         await asyncio.sleep(0)
 
@@ -47,14 +48,16 @@ class Runner:
 
     def connect(self, receiver: Receiver, host: str, port: int) -> None:
         task = asyncio.create_task(self._connect(receiver, host, port))
-        self._connecting.add(task)
-        task.add_done_callback(self._connecting.discard)
+        self._connecting.get().add(task)
+        task.add_done_callback(self._connecting.get().discard)
 
     async def _connect(self, receiver: Receiver, host: str, port: int) -> None:
         loop, protocol = asyncio.get_running_loop(), cast(asyncio.Protocol, receiver)
         try:
             async with asyncio.timeout(self._settings.socket_connect_timeout):
-                await loop.create_connection(lambda: protocol, host, port, ssl=self._settings.tls_context)
+                tls = self._settings.tls_context
+                transport, _ = await loop.create_connection(lambda: protocol, host, port, ssl=tls)
+            keep_from_children(transport)
         except OSError as error:
             receiver.connection_lost(error)
 

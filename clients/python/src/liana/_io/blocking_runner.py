@@ -5,13 +5,13 @@ threads that wait, one polls the sockets for all, and wakes another to take over
 This is the leader/followers pattern. One lock guards everything, and is released only to wait.
 """
 
-import os
 import threading
 from typing import Any
 
 from .._core.monitor import Monitor
 from .._core.steps import Pause, Plan, T
 from ..errors import LianaError
+from .forks import PerProcess
 from .pool import Pool
 from .selector_loop import SelectorLoop
 from .settings import Settings
@@ -31,21 +31,23 @@ class _Waiter:
 
 class Runner:
     def __init__(self, settings: Settings, monitor: Monitor) -> None:
-        self._settings, self._monitor = settings, monitor
-        self._begin()
+        self._runners = PerProcess(lambda: _ProcessRunner(settings, monitor))
 
-    def _begin(self) -> None:
-        self._process = os.getpid()
+    def run(self, plan: Plan[T]) -> T:
+        return self._runners.get().run(plan)
+
+    def close(self) -> None:
+        self._runners.get().close()
+
+
+class _ProcessRunner:
+    def __init__(self, settings: Settings, monitor: Monitor) -> None:
         self._lock = threading.Lock()
-        self._loop = SelectorLoop(self._settings, self._lock)
-        self._pool = Pool(self._loop, self._settings, self._monitor)
+        self._loop = SelectorLoop(settings, self._lock)
+        self._pool = Pool(self._loop, settings, monitor)
         self._sleepers: dict[_Waiter, threading.Condition] = {}
 
     def run(self, plan: Plan[T]) -> T:
-        if self._process != os.getpid():
-            # A forked child must leave its parent's sockets alone.
-            self._monitor.reset()
-            self._begin()
         with self._lock:
             try:
                 self._loop.catch_up()
@@ -60,9 +62,8 @@ class Runner:
                 self._wake_next_poller()
 
     def close(self) -> None:
-        if self._process == os.getpid():
-            with self._lock:
-                self._pool.close()
+        with self._lock:
+            self._pool.close()
 
     def _follow(self, plan: Plan[T]) -> T:
         outcomes: Any = None

@@ -16,6 +16,8 @@ _numbers = itertools.count(1)
 class Pool:
     def __init__(self, loop: Loop, settings: Settings, monitor: Monitor) -> None:
         self._loop, self._settings, self._monitor = loop, settings, monitor
+        # After a fork, the monitor still counts the commands of the parent's pool.
+        monitor.reset()
         self._connections: dict[tuple[str, ConnectionKind], Connection] = {}
         self._next_tick: Cancellable | None = None
         self._is_closed = False

@@ -1,0 +1,55 @@
+"""Keeps a forked child off its parent's connections, where each process would get the other's replies."""
+
+import asyncio
+import os
+import socket
+import threading
+import weakref
+from collections.abc import Callable
+from typing import Generic
+
+from .._core.steps import T
+
+# A process id can be used again, and a program in C may fork without telling Python, so both are looked at.
+_Process = tuple[int, int]
+_forks = 0
+_transports: weakref.WeakSet[asyncio.BaseTransport] = weakref.WeakSet()
+
+
+class PerProcess(Generic[T]):
+    """A value that each process makes for itself, at its first use. Any thread may ask for it."""
+
+    def __init__(self, make: Callable[[], T]) -> None:
+        self._make = make
+        # A lock that was inherited may be held by a thread that the child does not have.
+        self._locks: dict[_Process, threading.Lock] = {}
+        self._values: dict[_Process, T] = {}
+
+    def get(self) -> T:
+        process = os.getpid(), _forks
+        if process not in self._values:
+            with self._locks.setdefault(process, threading.Lock()):
+                if process not in self._values:
+                    self._values[process] = self._make()
+        return self._values[process]
+
+
+def keep_from_children(transport: asyncio.BaseTransport) -> None:
+    """A child may go on running its parent's event loop, which would read the socket without being asked."""
+    _transports.add(transport)
+
+
+def _after_fork_in_child() -> None:
+    global _forks
+    _forks += 1
+    # The descriptors stay open, so that their numbers are not given to other files while the loop knows them.
+    for transport in _transports:
+        stream = None if transport.is_closing() else transport.get_extra_info("socket")
+        if stream and stream.fileno() >= 0:
+            with socket.socket() as unconnected:
+                os.dup2(unconnected.fileno(), stream.fileno(), inheritable=False)
+    _transports.clear()
+
+
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_after_fork_in_child)

@@ -1,0 +1,73 @@
+"""A forked child never uses a connection of its parent."""
+
+import asyncio
+import os
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from conftest import ADDRESS
+
+import liana
+import liana.asyncio
+from liana import query
+from liana._io import blocking_runner
+
+
+def succeeds_in_a_child(check):
+    if (child := os.fork()) == 0:
+        status = 1
+        try:
+            status = int(not check())
+        finally:
+            os._exit(status)
+    return os.waitpid(child, 0)[1] == 0
+
+
+def test_no_thread_of_a_child_sends_before_the_child_has_connections_of_its_own(id, monkeypatch):
+    make_loop, send = blocking_runner.SelectorLoop, blocking_runner.Pool.send
+    pools, is_resetting = [], threading.Event()
+
+    def slow_loop(*args):
+        is_resetting.set()
+        time.sleep(0.2)
+        return make_loop(*args)
+
+    def read_in_two_threads():
+        parents = pools[0]
+        pools.clear()
+        monkeypatch.setattr(blocking_runner, "SelectorLoop", slow_loop)
+        first = ThreadPoolExecutor().submit(graph.session().get, query.obj(id))
+        is_resetting.wait()
+        return graph.session().get(query.obj(id)) is first.result() is None and parents not in pools
+
+    monkeypatch.setattr(
+        blocking_runner.Pool, "send", lambda pool, *rest: pools.append(pool) or send(pool, *rest)
+    )
+    with liana.Client(ADDRESS) as graph:
+        graph.session().get(query.obj(id))
+        assert succeeds_in_a_child(read_in_two_threads)
+
+
+def test_the_asyncio_client_leaves_its_parents_connections_alone(id):
+    graph = liana.asyncio.Client(ADDRESS)
+    session = graph.session()
+
+    def sockets():
+        paths = [f"/proc/self/fd/{descriptor}" for descriptor in os.listdir("/proc/self/fd")]
+        return {os.readlink(path) for path in paths if os.path.exists(path)}
+
+    async def read_and_close():
+        found = await asyncio.wait_for(session.get(query.obj(id)), 30)
+        await graph.close()
+        return found.data == b"before"
+
+    with asyncio.Runner() as runner:
+        runner.get_loop()
+        before = sockets()
+        runner.run(session.put_object(id, "post", "before"))
+        connections = sockets() - before
+        assert connections
+        assert succeeds_in_a_child(lambda: not connections & sockets() and asyncio.run(read_and_close()))
+        assert connections <= sockets()
+        assert runner.run(read_and_close())

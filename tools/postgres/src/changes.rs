@@ -7,6 +7,7 @@ use liana_data::sql::ColumnType;
 use pg_walstream::{ColumnInfo, LogicalReplicationMessage as Message, TupleData};
 use serde::{Deserialize, Serialize};
 
+use crate::continuity::Commit;
 use crate::projection::{Cell, Key, Oid, PartialValue, Projection, Schema};
 
 /// A log sequence number: an offset in PostgreSQL's write-ahead log.
@@ -39,6 +40,8 @@ pub struct Decoder<'s> {
     tables: HashMap<Oid, Vec<(&'s Projection, Vec<usize>)>>,
     /// The position of the last change, while the stream is inside a transaction.
     transaction: Option<StreamPosition>,
+    /// The transaction that the stream is inside.
+    pub commit: Option<Commit>,
 }
 
 impl StreamPosition {
@@ -50,7 +53,7 @@ impl StreamPosition {
 
 impl<'s> Decoder<'s> {
     pub fn new(schema: &'s Schema) -> Self {
-        Decoder { schema, tables: HashMap::new(), transaction: None }
+        Decoder { schema, tables: HashMap::new(), transaction: None, commit: None }
     }
 
     /// Handles a keepalive, which says that every transaction before `lsn` has been sent. Following these positions lets
@@ -61,12 +64,14 @@ impl<'s> Decoder<'s> {
 
     pub fn decode(&mut self, message: &Message) -> Result<Vec<(StreamPosition, Change)>> {
         let changes = match message {
-            Message::Begin { final_lsn, .. } => {
+            Message::Begin { final_lsn, timestamp, xid } => {
+                self.commit = Some(Commit { lsn: *final_lsn, xid: *xid, time: *timestamp });
                 self.transaction = Some(StreamPosition::at(*final_lsn));
                 return Ok(Vec::new());
             }
             Message::Commit { end_lsn, .. } => {
                 self.transaction = None;
+                self.commit = None;
                 return Ok(vec![(StreamPosition::at(*end_lsn), Change::Progress)]);
             }
             Message::Relation { relation_id, columns, .. } => {

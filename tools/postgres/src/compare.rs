@@ -62,6 +62,7 @@ impl Migration {
         };
         let mut rows = 0;
         snapshot.begin_snapshot()?;
+        snapshot.lock_tables(&schema)?;
         for projection in &schema.projections {
             let mut scan = snapshot.scan(projection)?;
             while let Some(items) = scan.next_page()? {
@@ -163,7 +164,7 @@ impl Comparison<'_> {
     async fn await_catch_up(&mut self) -> Result<()> {
         if self.is_following {
             let mark = self.postgres.mark_log()?;
-            self.is_following = self.migration.await_saved(&mut self.postgres, mark).await?;
+            self.is_following = self.migration.await_saved(&mut self.postgres, mark).await?.is_some();
             if !self.is_following {
                 println!("`liana follow` is not running, so recent changes count as differences");
             }

@@ -2,12 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use indicatif::HumanCount;
 
 use crate::changes::StreamPosition;
 use crate::lag::REPORT_INTERVAL;
+use crate::mapping::Mapping;
 use crate::projection::Projection;
+use crate::retry::Temporary;
 use crate::source::Postgres;
 use crate::target::{Checkpoint, CheckpointStore, Progress, Target, Writer};
 
@@ -23,9 +25,10 @@ pub async fn copy(
     postgres: &mut Postgres,
     target: &Target<'_>,
     checkpoints: &mut CheckpointStore,
-    name: &str,
+    mapping: &Mapping,
     is_repeat: bool,
 ) -> Result<Progress> {
+    let name = &mapping.name;
     postgres.publish(name, target.schema)?;
     target.define_link_types().await?;
     checkpoints.save(&Checkpoint::Copying).await?;
@@ -36,6 +39,14 @@ pub async fn copy(
     }
     println!("Creating the replication slot '{name}', which waits for PostgreSQL's open transactions");
     let start = StreamPosition::at(postgres.create_slot_and_begin_snapshot(name)?);
+    postgres.lock_tables(target.schema)?;
+    let fingerprints = target.schema.fingerprints();
+    let origins = postgres.read_origins(name, target.schema)?;
+    ensure!(
+        postgres.read_schema(mapping)?.fingerprints() == fingerprints
+            && postgres.is_published(name, target.schema)?,
+        Temporary("the tables or their publication changed just as the copy began".to_owned())
+    );
 
     let copy_id = rand::random();
     let mut writer = Writer::new(target, format!("{copy_id:x}"));
@@ -47,8 +58,8 @@ pub async fn copy(
     }
     postgres.end_snapshot()?;
 
-    let fingerprints = target.schema.fingerprints();
-    let progress = Progress { copy_id, fingerprints, saved: start, writing: start };
+    let progress =
+        Progress { copy_id, fingerprints, origins, last_commit: None, saved: start, writing: start };
     checkpoints.save_progress(&progress).await?;
     Ok(progress)
 }

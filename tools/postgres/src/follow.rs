@@ -4,14 +4,16 @@ use std::convert::Infallible;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use liana_client::Client;
 use pg_walstream::format_lsn;
 
+use crate::continuity::LOG_DIFFERS;
 use crate::copy::copy;
 use crate::lag::LagMeter;
 use crate::mapping::Mapping;
 use crate::monitor::{Monitor, check_schema};
+use crate::origin::Validity;
 use crate::replicate::Replicator;
 use crate::retry::is_temporary;
 use crate::source::{Postgres, Slot};
@@ -63,33 +65,39 @@ impl Migration {
         let slot = replication.read_slot(name)?;
         attempts.has_connected = true;
 
-        let progress = match checkpoint {
+        let is_repeat = checkpoint.is_some() || attempts.must_copy_again;
+        let resumed = match checkpoint {
             Some(Checkpoint::Following(progress)) if !attempts.must_copy_again => {
-                check_slot(name, slot, &progress)?;
-                check_schema(&mut replication, name, &schema, &progress.fingerprints)?;
-                progress
+                let slot = check_slot(&mut sql, name, slot, &progress)?;
+                let validity = check_schema(&mut sql, name, &schema, &progress)?;
+                (validity == Validity::Valid).then_some((slot.confirmed, progress))
             }
             None if slot.is_some() && !attempts.must_copy_again => bail!(
                 "PostgreSQL has a replication slot '{name}', but this cluster has no checkpoint for it. If the slot \
                  feeds another cluster, give the mapping another name. Otherwise run again with --copy-again"
             ),
-            _ => {
-                let is_repeat = checkpoint.is_some() || attempts.must_copy_again;
-                copy(&mut replication, &target, &mut checkpoints, name, is_repeat).await?
+            _ => None,
+        };
+        let (start, progress) = match resumed {
+            Some(resumed) => resumed,
+            None => {
+                let progress =
+                    copy(&mut replication, &target, &mut checkpoints, &self.mapping, is_repeat).await?;
+                (progress.saved.lsn, progress)
             }
         };
         attempts.must_copy_again = false;
 
-        let stream = replication.start_stream(name, progress.saved.lsn)?;
+        let stream = replication.start_stream(name, start)?;
         println!("Following PostgreSQL from {}", format_lsn(progress.saved.lsn));
         let lag = Arc::new(Mutex::new(LagMeter::new(progress.saved.lsn, Instant::now())));
         let monitor = Monitor {
             postgres: sql,
             mapping: self.mapping.clone(),
-            fingerprints: progress.fingerprints.clone(),
+            progress: progress.clone(),
             lag: Arc::downgrade(&lag),
         };
-        let replicator = Replicator::new(&target, &lag, &progress);
+        let replicator = Replicator::new(&target, &lag, start, &progress);
         tokio::select! {
             failure = replicator.read_stream(stream) => failure,
             failure = replicator.write_batches(checkpoints, progress) => failure,
@@ -99,14 +107,22 @@ impl Migration {
 }
 
 /// Checks that the slot can still send every change after the checkpoint.
-pub fn check_slot(name: &str, slot: Option<Slot>, progress: &Progress) -> Result<Slot> {
+pub fn check_slot(
+    postgres: &mut Postgres,
+    name: &str,
+    slot: Option<Slot>,
+    progress: &Progress,
+) -> Result<Slot> {
     let problem = match slot {
         None => "does not exist, as after a failover of PostgreSQL",
         Some(slot) if slot.is_lost => "fell so far behind that PostgreSQL deleted its log",
         Some(slot) if slot.confirmed > progress.saved.lsn => {
             "is ahead of this cluster's checkpoint, as after a restore of Liana"
         }
-        Some(slot) => return Ok(slot),
+        Some(slot) => {
+            ensure!(progress.writing.lsn <= postgres.current_lsn()?, LOG_DIFFERS);
+            return Ok(slot);
+        }
     };
     bail!("the replication slot '{name}' {problem}, so changes may be missing; run again with --copy-again")
 }

@@ -30,7 +30,10 @@
 //! Every temporary failure, of either side, is handled as a crash is: the command reconnects and starts from the
 //! checkpoint. The checkpoint is written with `IFVERSION`, so a process that another has replaced cannot continue.
 //!
-//! `mapping`, `projection`, `changes` and `batch` have no I/O. `source` talks to PostgreSQL and `target` to Liana.
+//! The stream does not show everything. `continuity` notices a log that has gone back, and `origin` notices the statements
+//! that change values or the publication without a message.
+//!
+//! Those two, `mapping`, `projection`, `changes` and `batch` have no I/O. `source` talks to PostgreSQL and `target` to Liana.
 //! `copy`, `replicate` and `compare` join the two sides, and `follow` decides which of them to run.
 
 #![warn(missing_docs)]
@@ -39,11 +42,13 @@ mod batch;
 mod changes;
 mod command;
 mod compare;
+mod continuity;
 mod copy;
 mod follow;
 mod lag;
 mod mapping;
 mod monitor;
+mod origin;
 mod projection;
 mod replicate;
 mod retry;

@@ -105,6 +105,11 @@ impl Rule {
         self.ids.len() == 2
     }
 
+    /// Whether the rule makes objects in the one id space that other tables can have too.
+    pub fn may_share_ids(&self) -> bool {
+        !self.is_link() && self.ids[0].space == IdSpace::default()
+    }
+
     /// Whether the link type is its own inverse, so that (a, b) and (b, a) are one link.
     pub fn is_symmetric(&self) -> bool {
         self.inverse.as_ref() == Some(&self.kind)

@@ -9,8 +9,11 @@ use anyhow::{Context, Result, ensure};
 use crate::changes::Lsn;
 use crate::lag::LagMeter;
 use crate::mapping::Mapping;
+use crate::origin::Validity;
 use crate::projection::Schema;
+use crate::retry::Temporary;
 use crate::source::Postgres;
+use crate::target::Progress;
 
 const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -19,8 +22,8 @@ const LAG_SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Monitor {
     pub postgres: Postgres,
     pub mapping: Mapping,
-    /// The schema that the tables were copied with.
-    pub fingerprints: Vec<u64>,
+    /// Has the schema that the tables were copied with.
+    pub progress: Progress,
     /// The monitor ends when the stream's owner drops the meter.
     pub lag: Weak<Mutex<LagMeter>>,
 }
@@ -32,7 +35,11 @@ impl Monitor {
             if let Some(line) = self.sample(end_of_log)? {
                 println!("{line}");
                 let schema = self.postgres.read_schema(&self.mapping)?;
-                check_schema(&mut self.postgres, &self.mapping.name, &schema, &self.fingerprints)?;
+                let validity = check_schema(&mut self.postgres, &self.mapping.name, &schema, &self.progress)?;
+                ensure!(
+                    validity == Validity::Valid,
+                    Temporary("a mapped column's values were rewritten".to_owned())
+                );
             }
             std::thread::sleep(LAG_SAMPLE_INTERVAL);
         }
@@ -48,7 +55,13 @@ impl Monitor {
 }
 
 /// Checks that the stream still leads from what was copied to what the mapping now asks for.
-pub fn check_schema(postgres: &mut Postgres, name: &str, schema: &Schema, copied: &[u64]) -> Result<()> {
+pub fn check_schema(
+    postgres: &mut Postgres,
+    name: &str,
+    schema: &Schema,
+    progress: &Progress,
+) -> Result<Validity> {
+    let copied = &progress.fingerprints;
     let fingerprints = schema.fingerprints();
     for (projection, fingerprint) in schema.projections.iter().zip(&fingerprints) {
         ensure!(
@@ -58,10 +71,18 @@ pub fn check_schema(postgres: &mut Postgres, name: &str, schema: &Schema, copied
             projection.rule.table
         );
     }
-    ensure!(fingerprints == copied, "the mapping has changed since the copy; run again with --copy-again");
+    ensure!(fingerprints == *copied, "the mapping has changed since the copy; run again with --copy-again");
     ensure!(
         postgres.is_published(name, schema)?,
         "the publication '{name}' no longer has every change to the mapped tables; run again with --copy-again"
     );
-    Ok(())
+    let origins = postgres.read_origins(name, schema)?;
+    // Nothing shows that the copy of an earlier release is still right.
+    let mut validity = if progress.origins.is_empty() { Validity::Rewritten } else { Validity::Valid };
+    for ((copied, now), projection) in progress.origins.iter().zip(&origins).zip(&schema.projections) {
+        if copied.check(now, &projection.rule.table)? == Validity::Rewritten {
+            validity = Validity::Rewritten;
+        }
+    }
+    Ok(validity)
 }

@@ -12,6 +12,7 @@ use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use crate::batch::{Batch, Batcher};
 use crate::changes::{Decoder, Lsn};
+use crate::continuity::Commits;
 use crate::lag::LagMeter;
 use crate::projection::{Key, Projection};
 use crate::source::{ChangeStream, Event};
@@ -26,21 +27,24 @@ pub struct Replicator<'r> {
     target: &'r Target<'r>,
     lag: &'r Mutex<LagMeter>,
     batcher: RefCell<Batcher>,
+    commits: RefCell<Commits>,
     has_changes: Notify,
     has_room: Notify,
-    /// The saved position of the last checkpoint that Liana acknowledged. No later position is ever confirmed.
+    /// The saved position of the last checkpoint that this stream has led to. No later position is ever confirmed.
     checkpointed: Cell<Lsn>,
 }
 
 impl<'r> Replicator<'r> {
-    pub fn new(target: &'r Target<'r>, lag: &'r Mutex<LagMeter>, progress: &Progress) -> Self {
+    /// Takes the position at which the stream starts, which may be before the checkpoint.
+    pub fn new(target: &'r Target<'r>, lag: &'r Mutex<LagMeter>, start: Lsn, progress: &Progress) -> Self {
         Replicator {
             target,
             lag,
             batcher: RefCell::new(Batcher::new(progress.saved, progress.writing)),
+            commits: RefCell::new(Commits::new(start, progress.writing, progress.last_commit)),
             has_changes: Notify::new(),
             has_room: Notify::new(),
-            checkpointed: Cell::new(progress.saved.lsn),
+            checkpointed: Cell::new(start),
         }
     }
 
@@ -67,6 +71,7 @@ impl<'r> Replicator<'r> {
             };
             let mut batcher = self.batcher.borrow_mut();
             for (position, change) in changes {
+                self.commits.borrow_mut().note(position, decoder.commit)?;
                 batcher.push(position, change);
             }
             if batcher.has_changes() {
@@ -97,6 +102,7 @@ impl<'r> Replicator<'r> {
                 assert!(batch.end >= progress.writing, "a batch ends before one that was already sent");
                 progress.saved = saved;
                 progress.writing = batch.end;
+                progress.last_commit = self.commits.borrow_mut().last_until(batch.end);
                 checkpoints.save_progress(&progress).await?;
                 self.checkpointed.set(saved.lsn);
             }
@@ -128,15 +134,28 @@ impl<'r> Replicator<'r> {
         let sources: Vec<Key> = batch.sources.iter().copied().collect();
         let values = self.target.read(&sources, Freshness::Latest).await?;
         let stored: HashMap<_, _> = sources.into_iter().zip(values).collect();
+        let (shared, others): (Vec<_>, Vec<_>) = batch.writes.iter().partition(|(key, value)| {
+            value.is_none() && schema.projections[key.projection].rule.may_share_ids()
+        });
+        self.delete_if_of_their_type(shared.into_iter().map(|(&key, _)| key).collect(), writer).await?;
         // A link with an inverse takes two commits, so those go first, and the batch ends with the quicker writes.
-        let (slow, quick): (Vec<_>, Vec<_>) = batch
-            .writes
-            .iter()
+        let (slow, quick): (Vec<_>, Vec<_>) = others
+            .into_iter()
             .partition(|(key, _)| schema.projections[key.projection].rule.inverse.is_some());
         for (&key, value) in slow.into_iter().chain(quick) {
             let projection = &schema.projections[key.projection];
             let value = value.as_ref().map(|value| projection.complete(value, &stored)).transpose();
             writer.send(key, value.with_context(|| schema.describe(key))?).await?;
+        }
+        writer.flush().await
+    }
+
+    /// A row may move to another table and keep its key. The delete of its old object must then spare the new one, and
+    /// must be saved before the new one is written.
+    async fn delete_if_of_their_type(&self, mut keys: Vec<Key>, writer: &mut Writer<'_>) -> Result<()> {
+        keys.sort_by_key(|key| key.projection);
+        for key in self.target.existing(&keys).await? {
+            writer.send(key, None).await?;
         }
         writer.flush().await
     }

@@ -2,13 +2,14 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use pg_walstream::format_lsn;
 
 use crate::changes::Lsn;
 use crate::follow::{Migration, check_slot};
 use crate::monitor::check_schema;
+use crate::origin::Validity;
 use crate::source::{Postgres, Slot};
 use crate::target::{Checkpoint, CheckpointStore, Progress};
 
@@ -44,29 +45,37 @@ impl Migration {
     pub async fn wait(&self) -> Result<()> {
         let started_at = Instant::now();
         let mut postgres = Postgres::connect(&self.connection_string)?;
-        let mark = postgres.mark_log()?;
-        ensure!(self.await_saved(&mut postgres, mark).await?, NOT_RUNNING);
-        let schema = postgres.read_schema(&self.mapping)?;
-        if let Some((_, progress)) = self.read_progress(&mut postgres).await? {
-            check_schema(&mut postgres, &self.mapping.name, &schema, &progress.fingerprints)?;
+        // After a rewrite, the running command copies the tables again as soon as it notices.
+        loop {
+            let mark = postgres.mark_log()?;
+            let progress = self.await_saved(&mut postgres, mark).await?.context(NOT_RUNNING)?;
+            let schema = postgres.read_schema(&self.mapping)?;
+            if check_schema(&mut postgres, &self.mapping.name, &schema, &progress)? == Validity::Valid {
+                break;
+            }
         }
         println!("Liana caught up in {:.2} s", started_at.elapsed().as_secs_f64());
         Ok(())
     }
 
-    /// Returns true once the checkpoint has reached `lsn`, or false if no process is running that could get it there.
-    pub async fn await_saved(&self, postgres: &mut Postgres, lsn: Lsn) -> Result<bool> {
+    /// Returns the progress once it has reached `lsn`, or `None` if no process is running that could get it there.
+    ///
+    /// It goes by the slot, which is never ahead of the checkpoint. The checkpoint alone could be a position in a log
+    /// that PostgreSQL has lost.
+    pub async fn await_saved(&self, postgres: &mut Postgres, lsn: Lsn) -> Result<Option<Progress>> {
         let mut running_at = Instant::now();
         while running_at.elapsed() < INACTIVE_TIMEOUT {
-            if self.read_progress(postgres).await?.is_some_and(|(_, progress)| progress.saved.lsn >= lsn) {
-                return Ok(true);
+            if let Some((slot, progress)) = self.read_progress(postgres).await?
+                && slot.confirmed >= lsn
+            {
+                return Ok(Some(progress));
             }
             if postgres.is_locked(&self.mapping.name)? {
                 running_at = Instant::now();
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-        Ok(false)
+        Ok(None)
     }
 
     /// Removes the slot, so that PostgreSQL stops keeping log for it, and then the publication and the checkpoint.
@@ -90,12 +99,22 @@ impl Migration {
     /// Returns `None` until the copy has finished.
     async fn read_progress(&self, postgres: &mut Postgres) -> Result<Option<(Slot, Progress)>> {
         let name = &self.mapping.name;
-        // The slot is read first, since a position is confirmed only after the checkpoint has it.
+        // The slot is read between two readings of the checkpoint. A position is confirmed only after the checkpoint has
+        // it, and a new copy replaces the slot only after the checkpoint says so.
+        let Some(earlier) = self.read_checkpoint().await? else { return Ok(None) };
         let slot = postgres.read_slot(name)?;
-        let (_, Some(Checkpoint::Following(progress))) = CheckpointStore::open(&self.client, name).await?
-        else {
-            return Ok(None);
-        };
-        Ok(Some((check_slot(name, slot, &progress)?, progress)))
+        match self.read_checkpoint().await? {
+            Some(progress) if progress.copy_id == earlier.copy_id => {
+                Ok(Some((check_slot(postgres, name, slot, &progress)?, progress)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    async fn read_checkpoint(&self) -> Result<Option<Progress>> {
+        match CheckpointStore::open(&self.client, &self.mapping.name).await? {
+            (_, Some(Checkpoint::Following(progress))) => Ok(Some(progress)),
+            _ => Ok(None),
+        }
     }
 }

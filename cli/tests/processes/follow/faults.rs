@@ -201,3 +201,24 @@ fn the_late_writes_of_a_killed_process_change_nothing() {
         migration.assert_same_data();
     }
 }
+
+#[test]
+fn it_outlives_a_restart_of_liana_during_the_scan_for_a_truncate() {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let migration = Migration::new(&env);
+    // With ids of one shard and large values, the scan has many pages of one read view.
+    let mut db = Client::connect(&env.address());
+    let mut shard_of =
+        |key: u64| db.call::<(u64, String, Option<String>)>(&format!("LOCATE {}", USERS + key)).0;
+    let keys: Vec<_> = (1..).filter(|&key| shard_of(key) == 0).take(1000).collect();
+    migration.sql(&format!("INSERT INTO users SELECT unnest(ARRAY{keys:?}), 0, repeat('u', 9000)"));
+    let _follow = migration.follow("--in-flight 1");
+
+    migration.sql("TRUNCATE users");
+    eventually("the deletes have begun", || db.data(USERS + keys[0]).is_none());
+    server.stop(Signal::KILL);
+    let _server = env.serve("");
+    migration.run("--wait");
+    migration.assert_same_data();
+}

@@ -3,6 +3,7 @@
 mod changes;
 mod faults;
 mod refusals;
+mod silent_changes;
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -49,6 +50,12 @@ const MAPPING: &str = r#"
     time = "at"
     columns = ["stars"]
 "#;
+
+#[track_caller]
+fn assert_stops_with(mut follow: Process, message: &str) {
+    assert_eq!(follow.wait().code(), Some(1));
+    assert!(follow.output().contains(message), "{}", follow.output());
+}
 
 /// A PostgreSQL with the tables above, and the commands that follow it into the test's cluster.
 struct Migration<'e> {

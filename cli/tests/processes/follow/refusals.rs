@@ -4,14 +4,8 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use super::{MAPPING, Migration, USERS};
-use crate::harness::{Client, Process, TestEnv, eventually};
-
-#[track_caller]
-fn assert_stops_with(mut follow: Process, message: &str) {
-    assert_eq!(follow.wait().code(), Some(1));
-    assert!(follow.output().contains(message), "{}", follow.output());
-}
+use super::{MAPPING, Migration, USERS, assert_stops_with};
+use crate::harness::{Client, TestEnv, eventually};
 
 #[test]
 fn a_table_that_cannot_be_followed_is_refused_before_anything_changes() {

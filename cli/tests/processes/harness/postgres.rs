@@ -49,7 +49,15 @@ impl Postgres {
 
     /// Stops the server at once, as a crash does, and starts it again. It then recovers from its log.
     pub fn crash_and_restart(&mut self) {
+        self.crash_and_run("true");
+    }
+
+    /// Does the same, and runs a shell command beside the folder `data` while the server is down.
+    pub fn crash_and_run(&mut self, command: &str) {
         self.crash();
+        assert!(
+            Command::new("sh").args(["-c", command]).current_dir(&self.folder).status().unwrap().success()
+        );
         self.server = spawn_server(&self.folder);
         self.await_ready();
     }

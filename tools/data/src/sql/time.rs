@@ -9,7 +9,7 @@ pub fn parse_link_time(text: &str) -> Result<u64, String> {
     let time = if text.bytes().all(|byte| byte.is_ascii_digit()) {
         text.parse::<i64>().ok()
     } else {
-        parse_instant(text).map(|instant| instant.timestamp_millis())
+        parse_millis(text)
     };
     time.and_then(|time| u64::try_from(time).ok()).ok_or_else(|| {
         format!(
@@ -20,13 +20,23 @@ pub fn parse_link_time(text: &str) -> Result<u64, String> {
 
 /// Rewrites a timestamp in ISO 8601, as PostgreSQL's `to_json` does. Returns `None` if the text is not a timestamp.
 pub(super) fn to_iso_8601(text: &str) -> Option<String> {
-    parse_instant(text)?;
+    parse_millis(text)?;
     let mut iso = text.replacen(' ', "T", 1);
     let offset_lacks_minutes = text.contains(':') && matches!(text.as_bytes(), [.., b'+' | b'-', _, _]);
     if offset_lacks_minutes {
         iso.push_str(":00");
     }
     Some(iso)
+}
+
+/// PostgreSQL's years go further than `chrono`'s, so this parses the same day of a nearer cycle of the calendar.
+fn parse_millis(text: &str) -> Option<i64> {
+    const CYCLE_YEARS: u32 = 400;
+    const CYCLE_MILLIS: i64 = 146_097 * 86_400_000;
+    let (year, rest) = text.split_once('-')?;
+    let year: u32 = year.parse().ok()?;
+    let instant = parse_instant(&format!("{:04}-{rest}", year % CYCLE_YEARS))?;
+    Some(instant.timestamp_millis() + i64::from(year / CYCLE_YEARS) * CYCLE_MILLIS)
 }
 
 fn parse_instant(text: &str) -> Option<DateTime<Utc>> {
@@ -58,6 +68,14 @@ mod tests {
             assert_eq!(parse_link_time(text), Ok(1_709_287_200_250), "{text}");
         }
         assert_eq!(parse_link_time("1970-01-02"), Ok(86_400_000));
+    }
+
+    #[test]
+    fn a_year_may_have_more_than_four_digits() {
+        assert_eq!(parse_link_time("10000-01-01"), Ok(253_402_300_800_000));
+        assert_eq!(to_iso_8601("5874897-12-31").as_deref(), Some("5874897-12-31"));
+        assert_eq!(to_iso_8601("20245-01-01 10:00:00+00").as_deref(), Some("20245-01-01T10:00:00+00:00"));
+        assert_eq!(to_iso_8601("20245-02-29"), None);
     }
 
     #[test]

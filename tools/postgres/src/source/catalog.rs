@@ -80,14 +80,19 @@ impl Postgres {
 
     fn read_table(&mut self, name: &str) -> Result<Table> {
         let sql = format!(
-            "SELECT oid, oid::regclass, relkind = 'r' AND relpersistence = 'p' FROM pg_class WHERE oid = to_regclass({})",
+            "SELECT oid, oid::regclass, relkind = 'r' AND relpersistence = 'p', oid IN (SELECT inhparent FROM pg_inherits)
+             FROM pg_class WHERE oid = to_regclass({})",
             quote_literal(name)?
         );
-        let [oid, sql_name, is_ordinary] =
+        let [oid, sql_name, is_ordinary, has_children] =
             self.query(&sql)?.pop().with_context(|| format!("PostgreSQL has no table {name}"))?;
         ensure!(
             is_ordinary == "t",
             "{name} is not an ordinary table; views, and partitioned or unlogged tables, cannot be followed"
+        );
+        ensure!(
+            has_children == "f",
+            "other tables inherit from {name}, so some of its rows are stored in them, and it cannot be followed"
         );
         let sql = format!(
             "SELECT attname, attnum, atttypid, relreplident = 'f' OR EXISTS (

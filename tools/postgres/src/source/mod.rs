@@ -2,6 +2,7 @@
 //! the stream is asynchronous.
 
 mod catalog;
+mod origin;
 mod rows;
 mod slot;
 mod stream;

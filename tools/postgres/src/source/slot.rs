@@ -89,13 +89,15 @@ impl Postgres {
         Ok(())
     }
 
-    /// Whether the publication has every change to every mapped table.
+    /// Whether the publication has every change to every mapped table. It does not count a table that is published only
+    /// through its schema, since that table could leave the schema and return without a trace.
     pub fn is_published(&mut self, name: &str, schema: &Schema) -> Result<bool> {
         // Only PostgreSQL 15 and later have row filters, so the query cannot name that column.
         let sql = format!(
-            "SELECT to_regclass(format('%I.%I', schemaname, tablename))::oid
-             FROM pg_publication_tables t JOIN pg_publication USING (pubname)
+            "SELECT published::oid FROM pg_publication_tables t JOIN pg_publication p USING (pubname),
+                 to_regclass(format('%I.%I', schemaname, tablename)) published
              WHERE pubname = '{name}' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
+             AND (puballtables OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = published))
              AND to_jsonb(t) ->> 'rowfilter' IS NULL"
         );
         let published = self.query(&sql)?;

@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::changes::StreamPosition;
+use crate::continuity::Commit;
+use crate::origin::Origin;
 use crate::retry::Temporary;
 
 const OBJECT_TYPE: &str = "postgres_checkpoint";
@@ -27,6 +29,12 @@ pub struct Progress {
     pub copy_id: u64,
     /// The schema that the tables were copied with.
     pub fingerprints: Vec<u64>,
+    /// What the catalog said of each projection at the copy. An earlier release did not record that.
+    #[serde(default)]
+    pub origins: Vec<Origin>,
+    /// The last transaction that changed a mapped table, up to `writing`.
+    #[serde(default)]
+    pub last_commit: Option<Commit>,
     /// Liana has saved every change up to this position.
     pub saved: StreamPosition,
     /// No change after this position has been sent to Liana.

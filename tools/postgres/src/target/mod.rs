@@ -14,6 +14,7 @@ pub use checkpoint::{Checkpoint, CheckpointStore, Progress};
 pub use writer::Writer;
 
 use crate::projection::{Key, Projection, Schema, Value};
+use crate::retry::Temporary;
 
 /// Items may be as large as 1 MiB, so a read asks for few enough to keep its reply within a follower's limits.
 const ITEMS_PER_READ: usize = 16;
@@ -54,13 +55,20 @@ impl<'s> Target<'s> {
 
     /// Returns the value of each key, in the keys' order. An object of another type counts as absent.
     pub async fn read(&self, keys: &[Key], freshness: Freshness) -> Result<Vec<Option<Value>>> {
-        let runs =
-            keys.chunk_by(|a, b| a.projection == b.projection).flat_map(|run| run.chunks(ITEMS_PER_READ));
-        stream::iter(runs)
+        stream::iter(reads_of(keys))
             .map(|keys| self.read_one_type(keys, freshness))
             .buffered(CONCURRENT_READS)
             .try_concat()
             .await
+    }
+
+    /// Returns the keys that have an item, without holding all of their values.
+    pub async fn existing(&self, keys: &[Key]) -> Result<Vec<Key>> {
+        let read = async |keys: &[Key]| {
+            let values = self.read_one_type(keys, Freshness::Latest).await?;
+            Ok(keys.iter().zip(values).filter_map(|(&key, value)| value.and(Some(key))).collect::<Vec<_>>())
+        };
+        stream::iter(reads_of(keys)).map(&read).buffered(CONCURRENT_READS).try_concat().await
     }
 
     async fn read_one_type(&self, keys: &[Key], freshness: Freshness) -> Result<Vec<Option<Value>>> {
@@ -97,7 +105,7 @@ impl<'s> Target<'s> {
     ) -> Result<()> {
         for shard in self.cluster.shards.clone() {
             let mut scan = self.cluster.start_scan(shard).await?;
-            while let Some(page) = scan.next_page().await? {
+            while let Some(page) = scan.next_page().await.map_err(lost_scan)? {
                 for projection in &self.schema.projections {
                     visit(projection, keys_on_page(projection, &page)).await?;
                 }
@@ -105,6 +113,21 @@ impl<'s> Target<'s> {
         }
         Ok(())
     }
+}
+
+/// A read view ends when its replicas restart. The error then calls the command invalid, but a new scan will work.
+fn lost_scan(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref() {
+        Some(liana_client::Error::Invalid(reason)) => {
+            Temporary(format!("the scan of Liana broke off: {reason}")).into()
+        }
+        _ => error,
+    }
+}
+
+/// Cuts the keys into those of one read each.
+fn reads_of(keys: &[Key]) -> impl Iterator<Item = &[Key]> {
+    keys.chunk_by(|a, b| a.projection == b.projection).flat_map(|run| run.chunks(ITEMS_PER_READ))
 }
 
 /// An item belongs to a projection if it has the projection's type, and its ids are in the projection's id spaces.

@@ -1,0 +1,138 @@
+//! Changes of which PostgreSQL's stream says nothing. Each is either copied or stops the command.
+
+use std::thread;
+
+use rustix::process::{Signal, kill_process};
+
+use super::{Migration, assert_stops_with};
+use crate::harness::{Client, Postgres, TestEnv, eventually};
+
+#[test]
+fn a_table_that_is_rewritten_during_the_copy_is_not_copied_as_empty() {
+    let env = TestEnv::new();
+    let server = env.serve("");
+    let migration = Migration::new(&env);
+    migration.sql("INSERT INTO users (karma) VALUES (1); INSERT INTO likes VALUES (1, 1, 10, 5)");
+    let url = migration.postgres.url.clone();
+    let sleeper = "FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    let has_row = |rest: &str| !migration.sql(&format!("SELECT 1 {rest}")).is_empty();
+
+    // An open transaction holds back the snapshot until Liana is paused, so the copy then halts at its first table.
+    thread::spawn(move || Postgres::try_sql(&url, "SELECT txid_current(), pg_sleep(600)"));
+    eventually("a transaction is open", || has_row(sleeper));
+    let follow = env.spawn(&migration.command(""));
+    eventually("the slot is being created", || has_row("FROM pg_replication_slots"));
+    kill_process(server.pid(), Signal::STOP).unwrap();
+    migration.sql(&format!("SELECT pg_terminate_backend(pid) {sleeper}"));
+    eventually("the copy has begun", || has_row("FROM pg_stat_activity WHERE query LIKE '%table\\_scan'"));
+    let rewrite = "SET lock_timeout = 200; ALTER TABLE likes ALTER post_id TYPE bigint";
+    Postgres::try_sql(&migration.postgres.url, rewrite);
+    kill_process(server.pid(), Signal::CONT).unwrap();
+
+    eventually("the stream begins", || follow.output().contains("Following PostgreSQL"));
+    migration.assert_same_data();
+}
+
+#[test]
+fn a_postgresql_that_goes_back_to_a_snapshot_stops_it_even_once_its_log_has_grown() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut migration = Migration::new(&env);
+    migration.follow("").stop(Signal::KILL);
+    migration.postgres.crash_and_run("cp -a data snapshot");
+    let mut follow = migration.follow("");
+    migration.commit(
+        "INSERT INTO users (karma) VALUES (1); CREATE TABLE other AS SELECT generate_series(1, 20000)",
+    );
+    follow.stop(Signal::KILL);
+
+    migration.postgres.crash_and_run("rm -r data && mv snapshot data");
+    let differs = "PostgreSQL's log is not the one that was followed";
+    migration.sql("INSERT INTO users (karma) VALUES (2)");
+    migration.assert_fails_with("--wait", differs);
+    migration.assert_fails_with("", differs);
+
+    migration.sql("CREATE TABLE other AS SELECT generate_series(1, 100000)");
+    migration.assert_fails_with("", differs);
+    migration.assert_fails_with("--wait", "is not running");
+
+    let _follow = migration.follow("--copy-again");
+    migration.assert_same_data();
+}
+
+#[test]
+fn a_column_that_another_has_replaced_stops_it() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let follow = migration.follow("");
+    migration.sql("ALTER TABLE posts ADD new_body text DEFAULT 'new', DROP body; ALTER TABLE posts RENAME new_body TO body");
+    migration.assert_fails_with("--wait", "a mapped column was replaced");
+    assert_stops_with(follow, "a mapped column was replaced");
+}
+
+#[test]
+fn a_gap_in_the_publication_stops_it_although_the_gap_has_closed() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let all_changes = "SET (publish = 'insert, update, delete, truncate')";
+    for (open, close) in [("DROP TABLE users", "ADD TABLE users"), ("SET (publish = 'delete')", all_changes)]
+    {
+        migration.follow("--copy-again").stop(Signal::KILL);
+        migration.sql(&format!("ALTER PUBLICATION liana {open}"));
+        migration.sql("INSERT INTO users (karma) VALUES (1)");
+        migration.sql(&format!("ALTER PUBLICATION liana {close}"));
+        migration.assert_fails_with("", "the publication of the table users has changed");
+    }
+}
+
+#[test]
+fn a_table_with_inherited_rows_is_neither_followed_nor_compared() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let follow = migration.follow("");
+    migration.sql("CREATE TABLE more_users () INHERITS (users); INSERT INTO more_users (karma) VALUES (1)");
+    assert_stops_with(follow, "other tables inherit from users");
+    for flags in ["--compare", "--copy-again"] {
+        migration.assert_fails_with(flags, "other tables inherit from users");
+    }
+}
+
+#[test]
+fn values_that_change_without_a_message_are_copied_again() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    migration.sql(
+        "CREATE TYPE mood AS ENUM ('sad'); CREATE DOMAIN moods AS mood[];
+         CREATE TABLE items (id int PRIMARY KEY, price int, moods moods); INSERT INTO items VALUES (1, 5, '{sad}')",
+    );
+    migration.set_mapping("[[objects]]\ntable = 'items'\ntype = 'item'\nid_space = 0");
+    let follow = migration.follow("");
+    let mut db = Client::connect(&env.address());
+
+    migration.commit("VACUUM FULL items");
+    assert!(!follow.output().contains("copy again"), "no value has changed");
+    migration.commit("ALTER TABLE items ALTER price TYPE int USING price * 100");
+    assert_eq!(db.data("1 FRESH").as_deref(), Some(r#"{"price":500,"moods":["sad"]}"#));
+    migration.commit("ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'");
+    assert_eq!(db.data("1 FRESH").as_deref(), Some(r#"{"price":500,"moods":["blue"]}"#));
+}
+
+#[test]
+fn a_row_that_moves_to_another_table_of_its_id_space_keeps_its_object() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    migration.sql(
+        "CREATE TABLE drafts (id int PRIMARY KEY); CREATE TABLE articles (id int PRIMARY KEY);
+         INSERT INTO drafts SELECT generate_series(1, 100)",
+    );
+    let rule = |table: &str| format!("[[objects]]\ntable = '{table}s'\ntype = '{table}'\nid_space = 0\n");
+    migration.set_mapping(&(rule("draft") + &rule("article")));
+    let _follow = migration.follow("");
+    migration.commit("DELETE FROM drafts; INSERT INTO articles SELECT generate_series(1, 100)");
+    assert!(migration.run("--compare").contains("Compared 100 objects and links: 0 differ"));
+}

@@ -11,7 +11,7 @@ SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests::
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo help lint check test test-cluster-clients planted-defects upgrade-trial audit fuzz disk-trials model-check
+.PHONY: build demo help lint check test test-cluster-clients planted-defects upgrade-trial audit promises defects fuzz disk-trials model-check
 .PHONY: dist test-dist bench bench-disk bench-stalls
 
 ##@ Build and try
@@ -40,6 +40,7 @@ lint: ## Check formatting, lints and the code's documentation
 	RUSTDOCFLAGS="-D warnings" cargo doc $(CARGO_FLAGS) --no-deps --document-private-items
 	@scripts/test/planted-defects.sh --check
 	@scripts/test/links.py
+	@scripts/test/known-issues.sh --check
 	@scripts/dist/versions.sh
 
 check: lint ## Run the lints and the fast tests, which take under a minute once built
@@ -56,6 +57,7 @@ test: build lint ## Run the lints and every test, as CI does
 	@scripts/test/conformance.sh
 	@scripts/test/http.sh
 	@scripts/test/clients.sh
+	@scripts/test/known-issues.sh
 
 ##@ Longer tests
 
@@ -76,6 +78,12 @@ audit: build ## Record clients' histories under faults, disk damage and load, an
 	@scripts/install.sh postgres
 	@scripts/build-previous.sh
 	testing/audit/audit.py $(AUDIT)
+
+promises: build ## Record clients' histories in ten kinds of cluster, and check them against the list of promises
+	@scripts/test/promises.sh $(PROFILES)
+
+defects: build ## Run the reproduction of every defect that was ever found on real processes, as root
+	@scripts/test/defects.sh $(DEFECTS)
 
 fuzz: build ## Send random tokens, client commands and peer messages
 	for target in tokens clients peers; do target/release/liana-fuzz $$target || exit; done

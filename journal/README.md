@@ -31,6 +31,10 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 10. **[Under overload, followers refuse whole pages, by priority.](overload.md)** If a follower refuses commands at random, almost no render completes. At twice the highest rate, our first design kept 2% of that rate on time.
     Each page now carries one priority, so followers refuse the same pages without coordinating.
 
+## Bugs
+
+Each file whose name starts with `bug-` is about one bug.
+
 ## All entries
 
 ### How the promises are kept

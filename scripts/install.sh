@@ -84,6 +84,11 @@ postgres)
     has initdb || compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null ||
         install PostgreSQL postgresql postgresql-server postgresql
     ;;
+defects)
+    has ip || install iproute2 iproute2 iproute iproute2mac
+    "$0" postgres
+    "$0" node
+    ;;
 deb)
     has dpkg-shlibdeps || install "Debian's packaging tools" dpkg-dev dpkg-dev dpkg
     ;;
@@ -105,6 +110,6 @@ shells)
     has fish || install fish fish fish fish
     ;;
 *)
-    fail "usage: $0 build|demo|test|venv|node|go|java|browser|disk|stalls|compare|postgres|deb|image|containers|shells"
+    fail "usage: $0 build|demo|test|venv|node|go|java|browser|disk|stalls|compare|postgres|defects|deb|image|containers|shells"
     ;;
 esac

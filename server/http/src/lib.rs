@@ -9,7 +9,7 @@
 //! ```
 //!
 //! 1. [`limit_memory`] bounds the memory that request and response bodies take together.
-//! 2. [`require_login`] checks the password and the role, if the cluster uses TLS and passwords.
+//! 2. [`require_login`] checks the password and the role, if the cluster uses passwords, and limits the logins.
 //! 3. `origin_check` keeps other web sites from using a visitor's browser to reach the node.
 //! 4. `api` turns a request into one command, and the reply into JSON. `gateway` carries the command.
 //! 5. `console` serves the web console, for which [`survey`] collects a report from every node. The operator commands,

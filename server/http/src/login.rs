@@ -5,8 +5,8 @@
 //! removed password stops working even on a connection that is open.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::extract::{Request, State};
@@ -17,6 +17,7 @@ use axum::{Extension, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use liana_protocol::resp::{Access, Code, Error, Login, Password, Users, failed_login_delay};
 use liana_security::Keyring;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::ApiError;
 use crate::origin_check::required_access;
@@ -33,37 +34,45 @@ pub struct CertificateRole(pub Access);
 pub struct Caller {
     /// Where the connection comes from.
     pub address: SocketAddr,
-    is_known: AtomicBool,
+    places: Arc<Semaphore>,
+    /// The one of `places` that the caller took when it logged in.
+    place: OnceLock<OwnedSemaphorePermit>,
     failed_logins: AtomicU32,
 }
 
 struct Guard {
-    keys: Arc<Keyring>,
+    keys: Option<Arc<Keyring>>,
     on_failure: Box<dyn Fn(IpAddr) + Send + Sync>,
 }
 
 impl Caller {
-    /// A caller that has not logged in yet.
-    pub fn new(address: SocketAddr) -> Arc<Caller> {
-        Arc::new(Caller { address, is_known: false.into(), failed_logins: 0.into() })
+    /// A caller that has not logged in yet. It can do so only while one of the `places` is free.
+    pub fn new(address: SocketAddr, places: Arc<Semaphore>) -> Arc<Caller> {
+        Arc::new(Caller { address, places, place: OnceLock::new(), failed_logins: 0.into() })
     }
 
     /// Whether the caller has shown a valid password or certificate.
     pub fn is_known(&self) -> bool {
-        self.is_known.load(Relaxed)
+        self.place.get().is_some()
     }
 
     /// Records that the caller has logged in, or need not.
-    pub fn set_known(&self) {
-        self.is_known.store(true, Relaxed);
+    fn set_known(&self) -> Result<(), Error> {
+        if !self.is_known() {
+            let full =
+                |_| Code::Overloaded.because("the node has too many HTTP connections; try again later");
+            _ = self.place.set(self.places.clone().try_acquire_owned().map_err(full)?);
+        }
+        Ok(())
     }
 }
 
 /// Requires a password or a client certificate on every route of the router, except for the health probes.
+/// Without `keys`, any other request counts as a login, because that is all that tells a client from an idle socket.
 /// `on_failure` is told where each wrong password came from.
 pub fn require_login(
     router: Router,
-    keys: Arc<Keyring>,
+    keys: Option<Arc<Keyring>>,
     on_failure: impl Fn(IpAddr) + Send + Sync + 'static,
 ) -> Router {
     let guard = Arc::new(Guard { keys, on_failure: Box::new(on_failure) });
@@ -76,7 +85,8 @@ async fn middleware(
     mut request: Request,
     next: Next,
 ) -> Response {
-    let Err(error) = check(&guard.keys.current().users, &caller, &mut request) else {
+    let users = guard.keys.as_ref().map(|keys| keys.current().users.clone());
+    let Err(error) = check(users.as_deref(), &caller, &mut request) else {
         return next.run(request).await;
     };
     if error.code == Code::WrongPass {
@@ -89,20 +99,21 @@ async fn middleware(
         response
             .headers_mut()
             .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"Liana\""));
-        // A caller whose password has been removed must not keep a place that is safe from eviction.
-        if caller.is_known() {
-            response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
-        }
+    }
+    // A caller whose password has been removed must not keep a place that is safe from eviction.
+    if (response.status() == StatusCode::UNAUTHORIZED && caller.is_known()) || error.code == Code::Overloaded
+    {
+        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
     }
     response
 }
 
-fn check(users: &Users, caller: &Caller, request: &mut Request) -> Result<(), Error> {
+fn check(users: Option<&Users>, caller: &Caller, request: &mut Request) -> Result<(), Error> {
     if PUBLIC_PATHS.contains(&request.uri().path()) {
         return Ok(());
     }
-    let access = access(users, request)?;
-    caller.set_known();
+    let access = users.map_or(Ok(Access::Admin), |users| access(users, request))?;
+    caller.set_known()?;
     access.allows(required_access(request))
 }
 

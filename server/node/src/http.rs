@@ -46,12 +46,10 @@ pub async fn serve(
         .route("/health", get(health))
         .route("/serving", get(move |node| serving(node, lifecycle.is_leaving())))
         .route("/ready", get(ready));
-    let mut router = probes.with_state(reporter).merge(guarded);
-    if let Some(keys) = context.keys.clone() {
-        let metrics = context.metrics.clone();
-        let on_failure = move |from| metrics.security.note_failed_login("http", Some(from));
-        router = liana_http::require_login(router, keys, on_failure);
-    }
+    let router = probes.with_state(reporter).merge(guarded);
+    let metrics = context.metrics.clone();
+    let on_failure = move |from| metrics.security.note_failed_login("http", Some(from));
+    let router = liana_http::require_login(router, context.keys.clone(), on_failure);
     crate::net::serve_http(listener, router, context).await
 }
 

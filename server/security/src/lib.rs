@@ -28,6 +28,7 @@ mod identity;
 mod key_folder;
 mod keyring;
 mod proof;
+mod single_certificate;
 mod trust;
 
 pub use credentials::{AsyncStream, Credentials, Stream};

@@ -13,6 +13,8 @@ use rustls::server::{ClientCertVerifierBuilder, ParsedCertificate, WebPkiClientV
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore};
 use sha2::{Digest, Sha256};
 
+use crate::single_certificate::SingleCertificate;
+
 /// Every node's certificate has this name, so a client that trusts only this cluster's authority need not know the
 /// node's host name.
 pub(crate) const ANY_NODE: &str = "any.node.invalid";
@@ -76,7 +78,10 @@ impl Trust {
             .allow_unknown_revocation_status();
         Ok(ClientConfig::builder_with_provider(provider())
             .with_safe_default_protocol_versions()?
-            .with_webpki_verifier(verifier.build().context("ca.crl is malformed")?))
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(SingleCertificate(
+                verifier.build().context("ca.crl is malformed")?,
+            ))))
     }
 
     /// Begins the check of the certificate with which a node or an operator connects.

@@ -1,11 +1,13 @@
 //! Someone who can reach the ports, but has no password, cannot keep anyone else out.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::sync::Arc;
 use std::time::Duration;
 
-use liana_security::{Identity, KeyFolder};
+use liana_security::{Credentials, Identity, KeyFolder};
 use rustix::process::Signal;
+use rustls::sign::SingleCertAndKey;
 
 use super::{CLIENT_PORT, Cluster, HTTP_PORT, LEADER_HTTP_PORT, LEADER_PEER_PORT};
 use crate::harness::{Process, TestEnv, eventually, timed};
@@ -78,4 +80,69 @@ fn wrong_passwords_are_counted_logged_and_slowed_and_delay_nobody_else() {
         cluster.client(password).write("OBJ.PUT 1 post again");
         assert_eq!(pipeline.join().unwrap().matches("-WRONGPASS").count(), 101);
     });
+}
+
+/// The first `length` bytes of a ClientHello of 64 KiB, in one TLS record.
+fn partial_hello(length: u16) -> Vec<u8> {
+    let mut record = [&[0x16, 3, 3][..], &length.to_be_bytes(), &[1, 0, 0xff, 0xf0]].concat();
+    record.resize(5 + usize::from(length), 0);
+    record
+}
+
+#[test]
+fn a_chain_of_certificates_and_a_long_handshake_are_refused() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let keys = Identity::load(&KeyFolder(env.path("cluster.keys")), "a-follower-1").unwrap();
+    let mut chain =
+        Arc::unwrap_or_clone(keys.for_outgoing.client_auth_cert_resolver.resolve(&[], &[]).unwrap());
+    chain.cert.push(b"x".to_vec().into());
+    let mut with_chain = Arc::unwrap_or_clone(keys.for_outgoing);
+    with_chain.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(chain));
+    let with_chain = Arc::new(with_chain);
+    assert!(!cluster.is_accepted_as_the_follower(with_chain.clone()));
+    let credentials = Credentials { tls: Some(with_chain), password: None };
+    assert!(credentials.get(cluster.socket(LEADER_HTTP_PORT), "/metrics").is_err());
+
+    eventually("the leader refuses a long handshake", || {
+        let mut socket = cluster.socket(LEADER_PEER_PORT);
+        _ = socket.write_all(&[b"x tls\n", &partial_hello(16_000)[..]].concat());
+        _ = socket.read(&mut [0]);
+        cluster.nodes[0].output().contains("its TLS handshake is too long")
+    });
+}
+
+#[test]
+fn strangers_that_hold_much_are_closed_long_before_a_port_is_full_and_before_any_client() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start_with(&env, "--client-memory 4MiB --threads 1");
+    let mut client = cluster.client(&cluster.passwords[1]);
+    for (port, length) in [(CLIENT_PORT, 8000), (HTTP_PORT, 16_000)] {
+        let before = cluster.metric(HTTP_PORT, EVICTED);
+        let mut strangers = Vec::new();
+        eventually("strangers are evicted", || {
+            strangers = (0..80).map(|_| cluster.socket(port)).collect();
+            strangers.iter_mut().for_each(|socket| _ = socket.write_all(&partial_hello(length)));
+            client.write_with_retries(&format!("OBJ.PUT 1 post {}", "x".repeat(256 << 10)));
+            cluster.metric(HTTP_PORT, EVICTED) > before
+        });
+    }
+}
+
+#[test]
+fn connections_that_have_logged_in_do_not_keep_out_a_probe() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start_with(&env, "--max-clients 20");
+    let credentials = Credentials::new(Some(&env.path("cluster.keys/ca.pem")), None).unwrap();
+    let request = format!("GET /none HTTP/1.1\r\nAuthorization: Bearer {}\r\n\r\n", cluster.passwords[0]);
+    let mut held = Vec::new();
+    let mut status = [0; 12];
+    for _ in 0..25 {
+        let mut stream = credentials.wrap(cluster.socket(LEADER_HTTP_PORT)).unwrap();
+        stream.write_all(request.as_bytes()).unwrap();
+        stream.read_exact(&mut status).unwrap();
+        held.push(stream);
+    }
+    assert_eq!(&status, b"HTTP/1.1 429");
+    assert_eq!(cluster.status(LEADER_HTTP_PORT, "GET /health", ""), 200);
 }

@@ -9,6 +9,7 @@ use liana_security::{KeyWatch, Keyring};
 use slab::Slab;
 
 use super::client::Client;
+use super::memory_budget::MemoryBudget;
 use crate::net::{Arrival, Tls, Unauthenticated};
 
 /// Exists only on a node that has keys.
@@ -54,13 +55,16 @@ impl Logins {
         }
     }
 
-    /// Takes a new client. If too many have not logged in, it returns the slab key of the one that must make room.
-    pub fn add(&mut self, slab_key: usize, address: IpAddr, clients: &mut Slab<Client>) -> Option<usize> {
-        clients[slab_key].arrival = Some(self.waiting.add(address, slab_key));
-        if self.waiting.count() <= self.max_waiting {
-            return None;
-        }
-        self.waiting.evict().filter(|&evicted| clients[evicted].session.is_unauthenticated())
+    /// Takes a new client.
+    pub fn add(&mut self, slab_key: usize, address: IpAddr) -> Arrival {
+        self.waiting.add(address, slab_key)
+    }
+
+    /// If the clients that have not logged in are too many or hold too much, returns the slab key of the one that must
+    /// make room. That one may have logged in since it was last looked at.
+    pub fn evict(&mut self, budget: &MemoryBudget) -> Option<usize> {
+        let is_full = self.waiting.count() > self.max_waiting || budget.strangers_hold_too_much();
+        is_full.then(|| self.waiting.evict())?
     }
 
     /// Forgets a client that has logged in or has closed.

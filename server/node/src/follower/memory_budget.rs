@@ -8,6 +8,9 @@
 //! there is also a hard limit. A single worker may use all of it. Once the node is over the limit, each worker that
 //! holds more than an equal share frees memory. At least one such worker always exists, and it notices by its next
 //! tick.
+//!
+//! Clients that have not logged in are charged for their TLS buffers too. They have a small part of the share, and are
+//! the first to be closed.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -20,6 +23,8 @@ use super::client::{Client, MemoryUsage};
 const PRECISION: usize = 64;
 /// Back-pressure never limits a connection to fewer bytes than this.
 const MIN_ALLOWANCE: usize = 256 << 10;
+/// However small a worker's share is, clients that have not logged in may hold this much, so that they can log in.
+const MIN_STRANGERS_BYTES: usize = 1 << 20;
 
 /// One worker's account of its clients' memory.
 pub struct MemoryBudget<'a> {
@@ -34,6 +39,8 @@ pub struct MemoryBudget<'a> {
     spare: usize,
     /// How many of this worker's clients hold more than half of [`MIN_ALLOWANCE`], counting their unanswered writes.
     large_clients: usize,
+    /// The part of `held` that belongs to clients that have not logged in.
+    held_by_strangers: usize,
 }
 
 impl<'a> MemoryBudget<'a> {
@@ -46,6 +53,7 @@ impl<'a> MemoryBudget<'a> {
             reported: 0,
             spare: 0,
             large_clients: 0,
+            held_by_strangers: 0,
         }
     }
 
@@ -64,6 +72,11 @@ impl<'a> MemoryBudget<'a> {
         total + bytes <= self.limit / 8 * 7 || client.memory.bytes + bytes <= self.limit / 64
     }
 
+    /// Whether some of the clients that have not logged in must be closed.
+    pub fn strangers_hold_too_much(&self) -> bool {
+        self.held_by_strangers > (self.share / 4).max(MIN_STRANGERS_BYTES)
+    }
+
     /// Recounts one client's memory and enforces the limit. Call it after anything that can make the client grow.
     #[inline]
     pub fn recount_and_enforce(&mut self, clients: &mut Slab<Client>, slab_key: usize) {
@@ -74,8 +87,9 @@ impl<'a> MemoryBudget<'a> {
         self.enforce(clients);
     }
 
-    /// Frees memory while the limit is exceeded. First all clients give up their spare capacity. Then the largest
-    /// client replaces its seen versions with one floor for each shard, and is disconnected if that is not enough.
+    /// Frees memory while the limit is exceeded. First all clients give up their spare capacity. Then those that have
+    /// not logged in are closed. Then the largest client replaces its seen versions with one floor for each shard,
+    /// and is disconnected if that is not enough.
     #[inline]
     pub fn enforce(&mut self, clients: &mut Slab<Client>) {
         while self.is_exceeded() {
@@ -85,9 +99,12 @@ impl<'a> MemoryBudget<'a> {
 
     /// Removes the client's memory from the account.
     pub fn release(&mut self, client: &mut Client) {
-        let MemoryUsage { bytes, spare, is_large } = std::mem::take(&mut client.memory);
+        let MemoryUsage { bytes, spare, is_large, is_stranger } = std::mem::take(&mut client.memory);
         self.held -= bytes;
         self.spare -= spare;
+        if is_stranger {
+            self.held_by_strangers -= bytes;
+        }
         if is_large {
             self.large_clients -= 1;
         }
@@ -100,15 +117,17 @@ impl<'a> MemoryBudget<'a> {
         }
         let (_, largest) = clients
             .iter_mut()
-            .max_by_key(|(_, client)| client.memory.bytes)
+            .max_by_key(|(_, Client { memory, .. })| (memory.is_stranger && memory.bytes > 0, memory.bytes))
             .expect("a worker that holds memory has a client");
         if largest.session.collapse_seen_versions() {
             return self.recount(largest);
         }
-        tracing::warn!(
-            bytes = largest.memory.bytes,
-            "clients hold more than --client-memory; closed the largest"
-        );
+        if !largest.memory.is_stranger {
+            tracing::warn!(
+                bytes = largest.memory.bytes,
+                "clients hold more than --client-memory; closed the largest"
+            );
+        }
         self.release(largest);
         largest.disconnect();
     }
@@ -124,12 +143,17 @@ impl<'a> MemoryBudget<'a> {
     #[inline]
     fn recount(&mut self, client: &mut Client) {
         self.release(client);
-        let used = client.session.bytes() + client.input.bytes();
+        let is_stranger = client.session.is_unauthenticated();
+        let in_tls = if is_stranger { client.socket.max_buffered_bytes() } else { 0 };
+        let used = client.session.bytes() + client.input.bytes() + in_tls;
         let spare = client.session.spare_bytes();
-        let is_large = used + client.session.write_bytes() > MIN_ALLOWANCE / 2;
-        client.memory = MemoryUsage { bytes: used + spare, spare, is_large };
+        let is_large = !is_stranger && used + client.session.write_bytes() > MIN_ALLOWANCE / 2;
+        client.memory = MemoryUsage { bytes: used + spare, spare, is_large, is_stranger };
         self.held += used + spare;
         self.spare += spare;
+        if is_stranger {
+            self.held_by_strangers += used + spare;
+        }
         if is_large {
             self.large_clients += 1;
         }

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::future::pending;
 use std::io;
 use std::net::SocketAddr;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
@@ -20,29 +20,35 @@ use liana_protocol::resp::Access;
 use liana_security::Keyring;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
+use super::strangers::{Strangers, WatchedStream};
 use super::timeouts::{ACCEPT_RETRY_DELAY, HTTP_CONNECTION_LIFETIME, HTTP_TIMEOUT};
-use super::unauthenticated::Unauthenticated;
 use crate::context::NodeContext;
-use crate::metrics::lock;
+use crate::metrics::Metrics;
 
 /// The most that is buffered of a request, which also limits the size of its headers.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// The most that TLS buffers of a response.
+const TLS_OUTPUT_BYTES: usize = 16 << 10;
+/// The limit on connections, divided by this number, is kept for those that have not logged in.
+const STRANGERS_SHARE_DIVISOR: usize = 16;
 
 /// What all connections of the HTTP port share.
 struct Server {
     router: Router,
     keys: Option<Arc<Keyring>>,
     io_timeout: Duration,
-    /// A connection stays here until it closes or its turn to be evicted comes, even if it has logged in meanwhile.
-    unauthenticated: Mutex<Unauthenticated<(Arc<Caller>, Arc<Notify>)>>,
+    metrics: Arc<Metrics>,
+    strangers: Arc<Strangers>,
+    /// A permit for each connection that may be logged in, and so be safe from eviction.
+    places: Arc<Semaphore>,
 }
 
-/// Serves `router` for ever. At the limit on connections, a new one takes the place of one that has not logged in. If
-/// all have, it is closed at once.
+/// Serves `router` for ever. At the limit on connections, a new one takes the place of one that has not logged in.
+/// Some always have not, so that a probe always gets in.
 pub async fn serve_http(
     listener: std::net::TcpListener,
     router: Router,
@@ -50,11 +56,18 @@ pub async fn serve_http(
 ) -> io::Result<()> {
     let limits = context.options.limits;
     let listener = TcpListener::from_std(listener)?;
-    let permits = Arc::new(Semaphore::new(context.connection_limits.http));
+    let connections = context.connection_limits.http.max(2);
+    let permits = Arc::new(Semaphore::new(connections));
     let io_timeout = limits.idle.min(HTTP_TIMEOUT);
     let router = liana_http::limit_memory(router, limits.memory, io_timeout);
-    let unauthenticated = Mutex::new(Unauthenticated::new());
-    let server = Arc::new(Server { router, keys: context.keys.clone(), io_timeout, unauthenticated });
+    let server = Arc::new(Server {
+        router,
+        keys: context.keys.clone(),
+        io_timeout,
+        metrics: context.metrics.clone(),
+        strangers: Strangers::new(),
+        places: Arc::new(Semaphore::new(connections - connections.div_ceil(STRANGERS_SHARE_DIVISOR))),
+    });
     loop {
         let Ok((stream, address)) = listener.accept().await else {
             // The process has most likely run out of file descriptors. Some will be freed soon.
@@ -62,10 +75,8 @@ pub async fn serve_http(
             continue;
         };
         if permits.available_permits() == 0 {
-            if !server.evict() {
-                continue;
-            }
-            context.metrics.security.evicted.inc();
+            // If there is none, then the strangers have been evicted already, and are about to close.
+            server.strangers.evict();
         }
         let permit = permits.clone().acquire_owned().await;
         let connection = server.clone().admit(stream, address);
@@ -77,33 +88,27 @@ pub async fn serve_http(
 }
 
 impl Server {
-    /// Tells a connection that has not logged in to close. Returns false if there is none.
-    fn evict(&self) -> bool {
-        let mut waiting = lock(&self.unauthenticated);
-        let found = std::iter::from_fn(|| waiting.evict()).find(|(caller, _)| !caller.is_known());
-        found.inspect(|(_, evicted)| evicted.notify_one()).is_some()
-    }
-
     /// Returns the future that serves the connection until it closes or is evicted.
     fn admit(self: Arc<Self>, stream: TcpStream, address: SocketAddr) -> impl Future<Output = ()> {
-        let (caller, evicted) = (Caller::new(address), Arc::new(Notify::new()));
-        let arrival = lock(&self.unauthenticated).add(address.ip(), (caller.clone(), evicted.clone()));
+        _ = stream.set_nodelay(true);
+        let caller = Caller::new(address, self.places.clone());
+        let stream = self.strangers.watch(stream, caller.clone());
+        let evicted = stream.evicted.clone();
         async move {
             tokio::select! {
                 () = self.handshake_and_serve(stream, caller) => {}
-                () = evicted.notified() => {}
+                () = evicted.notified() => self.metrics.security.evicted.inc(),
             }
-            lock(&self.unauthenticated).remove(arrival);
         }
     }
 
     /// Completes the TLS handshake, if there is one, and gives the requests the role of the client's certificate.
-    async fn handshake_and_serve(&self, stream: TcpStream, caller: Arc<Caller>) {
-        _ = stream.set_nodelay(true);
+    async fn handshake_and_serve(&self, stream: WatchedStream, caller: Arc<Caller>) {
         let Some(mut keys) = self.keys.as_deref().map(Keyring::watch) else {
             return self.serve_requests(stream, caller, None, pending()).await;
         };
-        let handshake = TlsAcceptor::from(keys.identity().for_http.clone()).accept(stream);
+        let handshake = TlsAcceptor::from(keys.identity().for_http.clone())
+            .accept_with(stream, |tls| tls.set_buffer_limit(Some(TLS_OUTPUT_BYTES)));
         let Ok(Ok(stream)) = timeout(self.io_timeout, handshake).await else { return };
         let Some(certificate) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned() else {
             return self.serve_requests(stream, caller, None, pending()).await;
@@ -130,10 +135,6 @@ impl Server {
         let router = TowerToHyperService::new(self.router.clone());
         let session = FollowerSession::new(caller.address);
         let service = service_fn(|mut request: Request<Incoming>| {
-            // Without keys, a request is all that tells a client from an idle socket.
-            if self.keys.is_none() {
-                caller.set_known();
-            }
             request.extensions_mut().insert(caller.clone());
             if let Some(role) = role {
                 request.extensions_mut().insert(role);

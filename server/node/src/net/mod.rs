@@ -7,7 +7,8 @@ mod addresses;
 mod https;
 mod mesh;
 mod socket;
-pub mod timeouts;
+pub mod strangers;
+mod timeouts;
 mod tls;
 mod unauthenticated;
 

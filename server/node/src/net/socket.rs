@@ -78,6 +78,11 @@ impl Socket {
         self.tls.as_ref().map(|tls| &tls.connection)
     }
 
+    /// An upper bound on the memory that TLS holds for this connection's bytes.
+    pub fn max_buffered_bytes(&self) -> usize {
+        self.tls.as_deref().map_or(0, Tls::max_buffered_bytes)
+    }
+
     /// Closes the connection, and drops any bytes that TLS still buffers.
     pub fn shut_down(&mut self) {
         self.tls = None;
@@ -118,6 +123,7 @@ impl Socket {
             let count = tls.connection.writer().write_vectored(slices)?;
             IoSlice::advance_slices(&mut slices, count);
             taken += count;
+            tls.traffic += count;
             if !tls.connection.wants_write() {
                 break;
             }

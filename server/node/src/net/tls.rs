@@ -10,6 +10,10 @@ use rustls::{ClientConnection, Connection, ServerConfig, ServerConnection};
 
 /// The first byte of every handshake.
 const HANDSHAKE: u8 = 0x16;
+/// The most that the other end may send before its handshake is complete. A real handshake takes about 3 KiB.
+pub const MAX_HANDSHAKE_BYTES: usize = 8 << 10;
+/// The most that rustls buffers in each direction.
+const MAX_BUFFER_BYTES: usize = 64 << 10;
 
 /// The TLS state of one connection.
 pub struct Tls {
@@ -19,6 +23,8 @@ pub struct Tls {
     preamble: Preamble,
     /// Whether the other end has sent `close_notify`.
     pub closed: bool,
+    /// The bytes that have been given to `connection`, from both ends.
+    pub traffic: usize,
 }
 
 /// What the other end is expected to send before the handshake.
@@ -44,6 +50,7 @@ impl Tls {
             unencrypted_output: unencrypted_output.into(),
             preamble: Preamble::Done,
             closed: false,
+            traffic: 0,
         })
     }
 
@@ -57,7 +64,7 @@ impl Tls {
 
     fn accept(config: &Arc<ServerConfig>, preamble: Preamble) -> io::Result<Tls> {
         let connection = ServerConnection::new(config.clone()).map_err(io::Error::other)?.into();
-        Ok(Tls { connection, unencrypted_output: Vec::new(), preamble, closed: false })
+        Ok(Tls { connection, unencrypted_output: Vec::new(), preamble, closed: false, traffic: 0 })
     }
 
     /// Whether the other end has presented the named node's certificate.
@@ -66,14 +73,24 @@ impl Tls {
         certificate.is_some_and(|certificate| liana_security::is_certificate_of(certificate, node))
     }
 
+    /// An upper bound on the bytes in the buffers, whose sizes rustls does not reveal. A buffer is at most twice as large
+    /// as what has passed through it.
+    pub fn max_buffered_bytes(&self) -> usize {
+        2 * self.traffic.min(2 * MAX_BUFFER_BYTES)
+    }
+
     /// Decrypts `ciphertext` into `plaintext`, and returns the number of bytes written. `plaintext` must have space for all of
     /// `ciphertext` and for one more TLS record.
     pub fn decrypt(&mut self, mut ciphertext: &[u8], plaintext: &mut [u8]) -> io::Result<usize> {
         self.skip_preamble(&mut ciphertext)?;
         let mut filled = 0;
         while !ciphertext.is_empty() && !self.closed {
-            self.connection.read_tls(&mut ciphertext)?;
+            let received = self.connection.read_tls(&mut ciphertext)?;
+            self.traffic += received;
             let state = self.connection.process_new_packets().map_err(refusal)?;
+            if self.connection.is_handshaking() && self.traffic > MAX_HANDSHAKE_BYTES {
+                return Err(refusal("its TLS handshake is too long"));
+            }
             let end = filled + state.plaintext_bytes_to_read();
             self.connection
                 .reader()

@@ -1,0 +1,14 @@
+# A stranger's chain of certificates freezes a node, or takes it to gigabytes
+
+**How it showed.** One handshake of 65 KB cost a leader's network thread up to two minutes (`stranger_handshake_freezes_leader`). A few thousand unfinished ones
+took it to 2.7 GB (`stranger_certificate_chains_exhaust_memory`).
+
+**Cause.** The verifier searched the caller's whole chain for a path before it checked any signature, and rustls kept the parsed chain until the handshake
+ended.
+
+**Fix.** The authority signs every certificate itself, so `SingleCertificate` refuses any intermediate at once. It wraps the verifiers of clients and of servers
+alike.
+
+**Test.** `security::strangers::a_chain_of_certificates_and_a_long_handshake_are_refused`.
+
+**Cost.** A proxy in front of a node cannot show the `liana` commands a chain with an intermediate under `--ca`.

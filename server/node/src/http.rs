@@ -13,12 +13,13 @@ use liana_http::{Endpoint, FollowerConnector, REPORT_PATH};
 use liana_model::Millis;
 use liana_model::cluster::Role;
 
-use crate::admin;
 use crate::context::NodeContext;
 use crate::follower::LocalAcceptor;
 use crate::reporter::Reporter;
+use crate::{admin, clock};
 
-/// A tier that has published no report for this long fails the liveness probe, so that it is restarted.
+/// A tier that has published no report for this long fails the liveness probe, so that it is restarted. So does a
+/// leader whose disk has taken this long over one read or sync.
 const HUNG_AFTER: Millis = 30_000;
 
 type Node = State<Arc<Reporter>>;
@@ -57,9 +58,11 @@ async fn metrics(node: Node) -> impl IntoResponse {
     ([(header::CONTENT_TYPE, prometheus::TEXT_FORMAT)], node.metrics.render())
 }
 
-/// The liveness probe, which passes while every tier's event loop is running.
+/// The liveness probe, which passes while every tier's event loop is running, and the disk answers.
 async fn health(node: Node) -> impl IntoResponse {
-    probe_response(node.metrics.reports.latest().all(|(_, report)| report.age_ms < HUNG_AFTER), "healthy")
+    let is_running = node.metrics.reports.latest().all(|(_, report)| report.age_ms < HUNG_AFTER);
+    let disk_answers = node.metrics.disk.watchdog.longest_wait(clock::now().steady) < HUNG_AFTER;
+    probe_response(is_running && disk_answers, "healthy")
 }
 
 /// The probe for load balancers. They must not use `/ready`, because every follower stops being ready when any region

@@ -39,6 +39,7 @@ use crate::assignment::ShardSet;
 use crate::engine::{DiskError, Engine, Result, WriteBatch};
 use crate::event::{Event, ReplyAddress};
 use crate::read::Reader;
+use crate::replica::election::slow_disk::Wait;
 use crate::replica::{Context, LocalNode, Replica};
 use crate::settings::{Settings, StartMode};
 use crate::state::PrefetchQueue;
@@ -79,6 +80,9 @@ pub struct Store {
     receiving_snapshots: BTreeSet<ShardId>,
     /// The number of the latest sync that the store has asked for.
     sync: u64,
+    /// The number of the latest sync that is done, and the wait for those that are not.
+    synced: u64,
+    sync_wait: Wait,
     /// What `sync` was on the last heartbeat tick.
     sync_at_last_heartbeat: u64,
     ticks: u64,
@@ -120,6 +124,8 @@ impl Store {
             sending_snapshots: BTreeSet::new(),
             receiving_snapshots: BTreeSet::new(),
             sync: 0,
+            synced: 0,
+            sync_wait: Wait::default(),
             sync_at_last_heartbeat: 0,
             ticks: 0,
             checks_for_damage: true,
@@ -197,6 +203,7 @@ impl Store {
 
     /// Tells the store that the sync with this number is done. Acknowledgments and votes that waited for it are sent.
     pub fn synced(&mut self, sync: u64, connections: &mut Connections) {
+        self.synced = sync;
         self.needs_flush.extend(&self.awaiting_sync);
         self.awaiting_sync.retain(|shard| {
             self.replicas.get_mut(shard).is_some_and(|replica| replica.synced(sync, connections))

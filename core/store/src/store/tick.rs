@@ -7,7 +7,7 @@ use super::Store;
 use crate::engine::{Space, keys};
 use crate::replica::replication::retention::fair_share;
 use crate::replica::{Context, Replica};
-use crate::timeouts::{HEARTBEATS_PER_IDLE_SYNC, TICK, TICKS_PER_HEARTBEAT};
+use crate::timeouts::{HEARTBEATS_PER_IDLE_SYNC, STALLED_AFTER_TICKS, TICK, TICKS_PER_HEARTBEAT};
 
 const TICKS_PER_SECOND: usize = 1000 / TICK as usize;
 
@@ -24,6 +24,9 @@ impl Store {
         self.renew_snapshot_allowance();
         for &peer in &self.peers {
             connections.want(peer);
+        }
+        if self.sync_wait.tick(self.synced, self.sync) == STALLED_AFTER_TICKS {
+            self.replicas.values_mut().for_each(Replica::test_disk_with_entry);
         }
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         for (&shard, replica) in &mut self.replicas {

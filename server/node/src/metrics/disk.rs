@@ -1,15 +1,18 @@
 //! Metrics about the disk's speed and space, RocksDB's compactions, the scrub and repairs.
 
 use std::path::Path;
+use std::sync::Arc;
 
 use prometheus::{IntCounter, IntGauge, Registry};
 
 use super::histogram::Histogram;
 use super::register;
+use super::watchdog::Watchdog;
 
 #[derive(Clone)]
 pub struct DiskMetrics {
     pub durations: Histogram,
+    pub watchdog: Arc<Watchdog>,
     pub free_bytes: IntGauge,
     pub size_bytes: IntGauge,
     read_bytes: IntCounter,
@@ -37,6 +40,7 @@ impl DiskMetrics {
         );
         DiskMetrics {
             durations: register(registry, durations),
+            watchdog: Arc::default(),
             free_bytes: gauge(
                 "liana_disk_free_bytes",
                 "Bytes available on the file system of a leader's data folder",

@@ -10,6 +10,7 @@ mod histogram;
 mod latest_reports;
 mod requests;
 mod security;
+mod watchdog;
 
 use std::sync::{Mutex, MutexGuard};
 
@@ -26,6 +27,7 @@ use self::security::SecurityMetrics;
 
 pub use self::disk::DiskMetrics;
 pub use self::latest_reports::REPORT_INTERVAL;
+pub use self::watchdog::Watch;
 
 /// Every metric of the process. The help texts in [`Metrics::new`] say what each field counts.
 pub struct Metrics {

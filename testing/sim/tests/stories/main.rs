@@ -28,6 +28,7 @@ mod recovery;
 mod replay;
 mod restarts;
 mod second_copy;
+mod slow_disks;
 mod snapshots;
 mod subscriptions;
 mod writes;

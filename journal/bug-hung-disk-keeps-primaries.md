@@ -1,0 +1,17 @@
+# A leader whose disk hung kept its primaries, so their shards took no writes
+
+**How it showed.** With the syncs or the reads of one leader in three hanging, every write to its shards ended in `UNKNOWN` for as long as the disk hung, and `/health` passed
+(`hung_disk_keeps_its_primaries`, `hung_disk_stops_writes_for_good`). A primary on a disk that was only very slow stayed too.
+
+**Cause.** A primary sends entries without waiting for its disk, so nobody campaigns. But it applies, and so answers, only what it has synced and read itself.
+
+**Fix.** [A primary that has waited a second for its disk](../core/store/src/replica/election/slow_disk.rs) to apply what is committed sends its status. A voter that has applied more, and whose own
+recent waits are at most a fifth as long, asks for a handover, which then skips the wait for writes in progress. The old primary asks for the role again only when its disk has been fast for three to six seconds.
+A store whose sync has taken a second makes its idle primaries propose an entry, so that they are judged too. `/health` fails when one read or sync has been under way for 30 s.
+
+A primary that decided alone would pass the role round for ever when all disks read slowly, since slow reads delay no commit. That is why the voter asks.
+
+**Tests.** The stories in `slow_disks.rs`, the planted defect `stalled-primary-stays`, and the watchdog's unit test.
+
+**Cost.** An idle store syncs every 1.2 s, and not every 2.4 s. No format changes. The writes that were in progress on the hung primary end in `UNKNOWN`. Hung reads show only when a write needs one, so on an idle
+shard the first write ends in `UNKNOWN`, and the later ones succeed.

@@ -1,0 +1,78 @@
+//! A primary whose disk hangs, or is far slower than the others, hands over. If every disk is slow, it stays.
+
+use liana_model::Id;
+use liana_sim::world::Latencies;
+use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
+
+use crate::fixtures::*;
+
+const FOR_EVER: Micros = 1000 * SECOND;
+
+fn usual() -> Latencies {
+    three_regions().latencies
+}
+
+fn term(cluster: &Cluster) -> Option<u64> {
+    Some(cluster.world.store(NEAR.leader)?.replica(SHARD)?.primary()?.term)
+}
+
+/// Sends two writes a second, and does not wait for their replies.
+fn keep_writing(cluster: &mut Cluster, id: Id, seconds: u64) -> Checked {
+    cluster.clients.allow_failures();
+    for _ in 0..2 * seconds {
+        let client = cluster.connect(NEAR.follower);
+        let write = cluster.model.registry.register(put(id, cluster.world.now()), false).unwrap();
+        cluster.send_write(client, write, None);
+        cluster.run_for(500 * MS)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn writes_resume_within_five_seconds_when_the_primarys_syncs_or_reads_hang() -> Checked {
+    for hung in [Latencies { sync: FOR_EVER, ..usual() }, Latencies { read: FOR_EVER, ..usual() }] {
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        cluster.world.set_latencies(HOME.leader, hung);
+        let hung_at = cluster.world.now();
+        keep_writing(&mut cluster, id, 3)?;
+        save(&mut cluster, HOME.follower, put(id, "from the same region"))?;
+        save(&mut cluster, FAR.follower, put(id, "from another region"))?;
+        assert!(cluster.world.now() - hung_at < 5 * SECOND);
+    }
+    Ok(())
+}
+
+#[test]
+fn an_idle_primary_whose_syncs_hang_hands_over_before_a_write_meets_it() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.run_for(2 * SECOND)?;
+    cluster.world.set_latencies(HOME.leader, Latencies { sync: FOR_EVER, ..usual() });
+    cluster.run_for(4500 * MS)?;
+    save(&mut cluster, HOME.follower, put(id, "the first in a while"))
+}
+
+#[test]
+fn a_primary_with_a_far_slower_disk_hands_over_once_and_returns_when_the_disk_is_fast() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    let first_term = term(&cluster);
+    cluster.world.set_latencies(HOME.leader, Latencies { sync: 1300 * MS, ..usual() });
+    keep_writing(&mut cluster, id, 40)?;
+    assert_eq!(term(&cluster), first_term.map(|term| term + 1));
+
+    cluster.world.set_latencies(HOME.leader, usual());
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(cluster.world.primary_of(SHARD), Some(HOME.leader));
+    cluster.audit()
+}
+
+#[test]
+fn a_cluster_whose_disks_are_all_slow_keeps_its_primaries() -> Checked {
+    for slow in [Latencies { sync: 3 * SECOND, ..usual() }, Latencies { read: 3 * SECOND, ..usual() }] {
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        let first_term = term(&cluster);
+        [HOME, NEAR, FAR].iter().for_each(|region| cluster.world.set_latencies(region.leader, slow));
+        keep_writing(&mut cluster, id, 60)?;
+        assert_eq!(term(&cluster), first_term);
+    }
+    Ok(())
+}

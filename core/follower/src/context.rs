@@ -197,6 +197,7 @@ impl PartitionContext {
                 source.poll(
                     view.subscriptions(shard),
                     &mut self.heartbeat_requests,
+                    &self.shared.scouts,
                     &mut self.connections,
                     self.now,
                 );

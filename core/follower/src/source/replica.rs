@@ -2,7 +2,7 @@
 
 use liana_model::cluster::Topology;
 use liana_model::history::ShardPosition;
-use liana_model::{Millis, NodeId, Now, ShardId, Version};
+use liana_model::{Millis, NodeId, Now, RegionId, ShardId, Version};
 use liana_protocol::peer::{Health, HeartbeatEntry};
 
 use crate::timeouts::{HEARTBEAT_EVERY, SILENT_AFTER};
@@ -11,6 +11,7 @@ use crate::timeouts::{HEARTBEAT_EVERY, SILENT_AFTER};
 #[derive(Clone, Copy)]
 pub struct Replica {
     pub node: NodeId,
+    pub region: RegionId,
     /// The configured round trip from the follower. It is zero within the follower's region.
     pub round_trip: Millis,
     /// The replica is moving to another node, so followers should switch to its replacement before it is
@@ -52,6 +53,7 @@ impl Replica {
             let known = earlier.iter().find(|replica| replica.node == node);
             Replica {
                 node,
+                region: topology.region_of(node),
                 round_trip: topology.distance(me, node),
                 is_leaving: !topology.group(shard).has(node),
                 is_at_home: topology.region_of(node) == topology.home(shard),

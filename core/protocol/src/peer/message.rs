@@ -185,7 +185,7 @@ pub enum Message {
     /// The reply to a `Hedge`.
     HedgeAnswer(HedgeAnswer),
 
-    /// The followers of the receiver's region that the leader is connected to. It is sent whenever they change.
+    /// The followers of the leader's own region that it is connected to. It is sent to them whenever they change.
     Followers(Vec<NodeId>),
 
     /// A follower asks a replica for a page of its change feed. The replica answers at once, and remembers nothing.

@@ -17,6 +17,7 @@ mod fixtures;
 mod growth;
 mod hedging;
 mod idle;
+mod large_clusters;
 mod logs;
 mod lost_config;
 mod membership_changes;

@@ -178,7 +178,7 @@ fn every_remote_replica_is_asked_as_soon_as_the_local_one_is_not_current_though_
         for &node in &remote {
             connections.set_connected(node, true);
         }
-        fixture.source.request_heartbeats(&mut requests, &mut connections, fixture.now);
+        fixture.source.request_heartbeats(&mut requests, &Default::default(), &mut connections, fixture.now);
         requests.send(&mut connections, fixture.now);
         assert_eq!(remote.map(|node| connections.pending(node).is_empty()), [health == Current; 2]);
     }

@@ -1,0 +1,183 @@
+//! Decides which replicas are asked for heartbeats.
+
+use std::sync::Mutex;
+
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::Connections;
+
+use super::replica::Replica;
+use super::{HeartbeatRequests, Scouts, Source};
+use crate::shared::lock;
+use crate::timeouts::{ASK_PRIMARY_AFTER, FALL_BACK_AFTER, HEARTBEAT_EVERY};
+
+/// After an election the replicas become current in any order, so one heartbeat does not make a find.
+const HEARTBEATS_OF_A_FIND: u32 = 2;
+
+impl Source {
+    /// Asks the replicas that are no further away than the nearest current one. So a healthy follower asks
+    /// only its own region. In a large cluster, remote replicas may have to wait for a turn among the [`Scouts`].
+    pub(super) fn request_heartbeats(
+        &mut self,
+        requests: &mut HeartbeatRequests,
+        scouts: &Mutex<Scouts>,
+        connections: &mut Connections,
+        now: Now,
+    ) {
+        let reach = self.reach(connections, now);
+        let current = self.replicas.iter().find(|replica| replica.is_current(now)).copied();
+        if current.is_some() || self.primary.is_none() {
+            self.lags_primary_since = now.steady;
+        }
+        let needed = [self.stream.node(), current.map(|replica| replica.node), self.overdue_primary(now)];
+        // The catalog's source tells all the others whether the region is cut off, so it must not wait for a turn.
+        let takes_turns = !self.keeps_remote_connections && !self.is_catalog;
+        for replica in &mut self.replicas {
+            if replica.round_trip > reach {
+                if self.keeps_remote_connections {
+                    connections.want(replica.node);
+                }
+            } else if replica.is_local()
+                || !takes_turns
+                || needed.contains(&Some(replica.node))
+                || lock(scouts).admit(replica, self.other_regions, now)
+            {
+                requests.add(self.shard, replica, connections, now);
+            }
+        }
+        match current {
+            Some(replica) if takes_turns && is_find(&replica) => lock(scouts).note_find(&replica, now),
+            None if takes_turns && reach > 0 => self.learn_from_finds(lock(scouts).newest_find_at(), now),
+            _ => {}
+        }
+    }
+
+    /// An inactive shard still asks its local replicas now and then, so that a replica that has restarted
+    /// gets its [reminder](Source::send_last_reported).
+    pub fn request_heartbeats_while_inactive(
+        &mut self,
+        requests: &mut HeartbeatRequests,
+        connections: &mut Connections,
+        now: Now,
+    ) {
+        for replica in self.replicas.iter_mut().filter(|replica| replica.is_local()) {
+            requests.add(self.shard, replica, connections, now);
+        }
+    }
+
+    /// The longest round trip at which a replica is worth asking.
+    fn reach(&self, connections: &Connections, now: Now) -> Millis {
+        // Local replicas get one period to answer first. Otherwise every activation would connect to every
+        // region.
+        let was_just_activated = self.awaits_first_stream && now.since(self.behind_since) < HEARTBEAT_EVERY;
+        let may_still_answer = |replica: &Replica| {
+            replica.is_local()
+                && replica.recent_heartbeat(now).is_none()
+                && (connections.is_up(replica.node) || replica.reported.version == 0)
+        };
+        let is_enough =
+            |replica: &&Replica| replica.is_current(now) || (was_just_activated && may_still_answer(replica));
+        self.replicas.iter().find(is_enough).map_or(Millis::MAX, |replica| replica.round_trip)
+    }
+
+    /// The primary, if the source has reached it for long enough to have become current, and has not. The shard is
+    /// then not holding an election, so it does not queue behind those that are.
+    fn overdue_primary(&self, now: Now) -> Option<NodeId> {
+        let primary = self.primary?.node;
+        let round_trip = self.replicas.iter().find(|replica| replica.node == primary)?.round_trip;
+        (now.since(self.lags_primary_since) >= ASK_PRIMARY_AFTER + 2 * round_trip).then_some(primary)
+    }
+
+    /// While the scouts keep making finds, a shard that has heard from no other region is probably behind too, and its
+    /// region is not cut off. So it holds its reads as if it had seen the newer replica itself.
+    fn learn_from_finds(&mut self, newest_find_at: Option<Millis>, now: Now) {
+        let mut remote = self.replicas.iter().filter(|replica| !replica.is_local());
+        let Some(round_trip) = remote.clone().next().map(|nearest| nearest.round_trip) else { return };
+        if newest_find_at.is_some_and(|at| now.since(at) < FALL_BACK_AFTER)
+            && remote.all(|replica| replica.recent_heartbeat(now).is_none())
+        {
+            self.note_contact(now.steady.saturating_sub(HEARTBEAT_EVERY), round_trip);
+            self.newer_seen_at = self.newer_seen_at.max(newest_find_at);
+        }
+    }
+}
+
+/// `nearest_current` must be the nearest of its shard's current replicas.
+fn is_find(nearest_current: &Replica) -> bool {
+    !nearest_current.is_local()
+        && nearest_current.heartbeat.is_some_and(|heartbeat| heartbeat.current_streak >= HEARTBEATS_OF_A_FIND)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use liana_model::cluster::{ClusterSpec, Survive, Topology};
+    use liana_protocol::peer::Primary;
+
+    use super::*;
+    use crate::timeouts::{HOLD_READS_AFTER, SCOUT_TURN, TICK};
+
+    /// A follower with a source for each of 60 shards, none of whose replicas answers.
+    struct Fixture {
+        sources: Vec<Source>,
+        scouts: Mutex<Scouts>,
+        now: Now,
+    }
+
+    impl Fixture {
+        fn new() -> Fixture {
+            let spec = ClusterSpec { shards: 60, ..ClusterSpec::uniform(3, 20, 1, Survive::Region) };
+            let (topology, now) = (Topology::new(spec).unwrap(), Now { steady: 10_000, wall_us: 0 });
+            let sources = (0..60).map(|shard| Source::new(&topology, shard, 20, false, now)).collect();
+            Fixture { sources, scouts: Mutex::default(), now }
+        }
+
+        /// Polls every source on each tick, and returns the remote leaders that were dialled.
+        fn run_for(&mut self, time: Millis) -> BTreeSet<NodeId> {
+            let mut connections = Connections::new(63);
+            for _ in 0..time / TICK {
+                self.now.steady += TICK;
+                for source in &mut self.sources {
+                    source.request_heartbeats(
+                        &mut Default::default(),
+                        &self.scouts,
+                        &mut connections,
+                        self.now,
+                    );
+                }
+            }
+            connections.take_wanted().split_off(&21)
+        }
+    }
+
+    #[test]
+    fn eight_remote_leaders_are_asked_at_a_time_and_each_gets_a_turn() {
+        let mut fixture = Fixture::new();
+        assert_eq!(fixture.run_for(SCOUT_TURN).len(), 8);
+        assert_eq!(fixture.run_for(6 * SCOUT_TURN).len(), 40);
+    }
+
+    #[test]
+    fn a_primary_that_the_source_reaches_in_vain_needs_no_turn() {
+        let mut fixture = Fixture::new();
+        let node = fixture.sources[59].replicas[1].node;
+        fixture.sources[59].set_primary(Some(Primary { node, term: 1 }), fixture.now);
+        assert!(!fixture.run_for(ASK_PRIMARY_AFTER).contains(&node));
+        assert!(fixture.run_for(HEARTBEAT_EVERY).contains(&node));
+    }
+
+    #[test]
+    fn a_shard_that_awaits_its_turn_holds_its_reads_only_while_the_scouts_keep_making_finds() {
+        let mut fixture = Fixture::new();
+        let is_held = |fixture: &Fixture| fixture.sources[59].reads_held().contains(&fixture.now.steady);
+        fixture.run_for(10_000);
+        for shard in [0, 3, 6] {
+            assert!(!is_held(&fixture), "the region was cut off, and has had no time to catch up");
+            lock(&fixture.scouts).note_find(&fixture.sources[shard].replicas[1], fixture.now);
+            fixture.run_for(HOLD_READS_AFTER / 3);
+        }
+        assert!(is_held(&fixture));
+        fixture.run_for(FALL_BACK_AFTER);
+        assert!(!is_held(&fixture));
+    }
+}

@@ -20,6 +20,7 @@ mod faults;
 mod feed;
 mod fixtures;
 mod follow;
+mod freezes;
 mod growth;
 mod harness;
 mod import;

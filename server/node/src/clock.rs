@@ -9,14 +9,35 @@ use liana_model::{ClockBounds, Millis, Now};
 /// The longest sleep of an event loop that has deferred some work, such as sending a hot item's changes.
 pub const DEFERRED_WORK_DELAY: Duration = Duration::from_millis(5);
 
-static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-/// The process's [`ClockBounds`]. Each bound holds by itself, so the two need not change together.
+static START: LazyLock<(Instant, Duration)> = LazyLock::new(|| (Instant::now(), since_boot()));
+/// The process's [`ClockBounds`]. Each bound holds by itself, so they need not change together.
 static EARLIEST_US: AtomicU64 = AtomicU64::new(ClockBounds::NONE.earliest_us);
 static LATEST_US: AtomicU64 = AtomicU64::new(ClockBounds::NONE.latest_us);
+static VALID_UP_TO_US: AtomicU64 = AtomicU64::new(ClockBounds::NONE.valid_up_to_us);
 
-/// The steady clock, in microseconds.
+/// A clock for timing short steps, in microseconds.
 pub fn micros() -> u64 {
-    START.elapsed().as_micros() as u64
+    START.0.elapsed().as_micros() as u64
+}
+
+/// The time since the process started. [`Instant`] alone would leave out the time for which the machine was suspended,
+/// and every deadline from before would still seem to lie ahead.
+fn steady() -> Millis {
+    let (instant, boot_time) = *START;
+    instant.elapsed().max(since_boot().saturating_sub(boot_time)).as_millis() as Millis
+}
+
+/// Reads a clock that keeps running while the machine is suspended.
+#[allow(unsafe_code)]
+fn since_boot() -> Duration {
+    #[cfg(target_os = "linux")]
+    const CLOCK: libc::clockid_t = libc::CLOCK_BOOTTIME;
+    #[cfg(not(target_os = "linux"))]
+    const CLOCK: libc::clockid_t = libc::CLOCK_MONOTONIC;
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call writes only to `time`, which outlives it.
+    unsafe { libc::clock_gettime(CLOCK, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 /// Both clocks. If the machine's wall clock is wrong, the other nodes' time takes its place.
@@ -33,15 +54,20 @@ pub fn offset_ms() -> i64 {
 pub fn set_bounds(bounds: ClockBounds) {
     EARLIEST_US.store(bounds.earliest_us, Relaxed);
     LATEST_US.store(bounds.latest_us, Relaxed);
+    VALID_UP_TO_US.store(bounds.valid_up_to_us, Relaxed);
 }
 
 fn bounds() -> ClockBounds {
-    ClockBounds { earliest_us: EARLIEST_US.load(Relaxed), latest_us: LATEST_US.load(Relaxed) }
+    ClockBounds {
+        earliest_us: EARLIEST_US.load(Relaxed),
+        latest_us: LATEST_US.load(Relaxed),
+        valid_up_to_us: VALID_UP_TO_US.load(Relaxed),
+    }
 }
 
 /// Both clocks, as the machine has them.
 pub fn uncorrected() -> Now {
-    let steady = START.elapsed().as_millis() as Millis;
+    let steady = steady();
     let wall = SystemTime::now().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     Now { steady, wall_us: wall.as_micros() as u64 }
 }

@@ -32,8 +32,9 @@ pub async fn serve(
 ) -> std::io::Result<()> {
     let address = context.topology.node(context.me).http.clone();
     let endpoint = Endpoint { address, loopback: listener.local_addr()?.ip().is_loopback() };
-    let connect =
-        acceptor.map(|acceptor| Box::new(move |address| acceptor.connect(address)) as FollowerConnector);
+    let connect = acceptor.map(|acceptor| {
+        Box::new(move |address, accepted_at| acceptor.connect(address, accepted_at)) as FollowerConnector
+    });
     let reporter = Reporter::start(context.metrics.clone());
     let reports = Router::new().route(REPORT_PATH, get(async |node: Node| Json(node.reports())));
     let has_leader = context.topology.node(context.me).role == Role::Leader;

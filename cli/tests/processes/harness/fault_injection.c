@@ -3,6 +3,8 @@
 //   DIR.nosync  syncs of those files fail with EIO
 //   DIR.synced  each sync adds a line to it: how much of the file was written when the sync began, and its path
 //   DIR.clock   the wall clock is off by the seconds that it holds; the monotonic clock is left alone
+//   DIR.slept   the machine has been suspended for the seconds that it holds, which only CLOCK_BOOTTIME counts
+//   DIR.stall   a thread that reads the wall clock while a socket holds "ECHO stall" adds a byte to it, and stops until it is removed
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -10,6 +12,7 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <time.h>
 #include <unistd.h>
@@ -67,8 +70,23 @@ int fsync(int file) { return sync_with(REAL(fsync), file); }
 
 int fdatasync(int file) { return sync_with(REAL(fdatasync), file); }
 
+static void stall_if_asked(void) {
+    int control = open_control_file("stall", O_WRONLY);
+    if (control < 0) return;
+    for (int socket = 0; socket < 1024; socket++) {
+        char next[11] = "";
+        struct stat file;
+        recv(socket, next, sizeof next - 1, MSG_PEEK | MSG_DONTWAIT);
+        if (!strcmp(next, "ECHO stall") && write(control, "x", 1) == 1)
+            while (!fstat(control, &file) && file.st_nlink > 0) usleep(1000);
+    }
+    close(control);
+}
+
 int clock_gettime(clockid_t clock, struct timespec *time) {
-    int result = REAL(clock_gettime)(clock, time), control = clock == CLOCK_REALTIME ? open_control_file("clock", O_RDONLY) : -1;
+    const char *name = clock == CLOCK_REALTIME ? "clock" : clock == CLOCK_BOOTTIME ? "slept" : NULL;
+    int result = REAL(clock_gettime)(clock, time), control = name ? open_control_file(name, O_RDONLY) : -1;
+    if (clock == CLOCK_REALTIME) stall_if_asked();
     if (control < 0) return result;
     char text[32] = "";
     if (read(control, text, sizeof text - 1) > 0) time->tv_sec += atol(text);

@@ -4,10 +4,12 @@
 //! control it through files beside a node's data folder, so a fault can begin and end while the node runs.
 
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::path::Path;
 use std::process::Command;
 
-use super::TestEnv;
+use super::{TestEnv, eventually};
 
 /// If a test's folder has this file, it is preloaded into every process that the test starts.
 pub const LIBRARY: &str = "preload.so";
@@ -70,4 +72,20 @@ pub fn lose_unsynced(data: &Path) {
 pub fn shift_clock(data: &Path, seconds: i64) {
     fs::write(data.with_extension("tmp"), seconds.to_string()).unwrap();
     fs::rename(data.with_extension("tmp"), data.with_extension("clock")).unwrap();
+}
+
+/// Makes a node that is paused find, when it resumes, that its machine has been suspended for this long.
+pub fn pretend_suspend(data: &Path, seconds: u64) {
+    fs::write(data.with_extension("slept"), seconds.to_string()).unwrap();
+}
+
+/// Runs `work` while the follower's thread is stopped in mid-iteration, just before it reads from this socket. The
+/// socket then has the reply to an `ECHO` first.
+pub fn stall_before_reading(data: &Path, mut socket: &TcpStream, work: impl FnOnce()) {
+    let control = data.with_extension("stall");
+    fs::write(&control, "").unwrap();
+    socket.write_all(b"ECHO stall\r\n").unwrap();
+    eventually("the thread stops", || fs::metadata(&control).unwrap().len() > 0);
+    work();
+    fs::remove_file(control).unwrap();
 }

@@ -1,13 +1,14 @@
 //! Keeps one connection's writes to one item in the order in which they arrived. No other order is promised.
 //!
 //! Waiting for each write before sending the next would cost a round trip per write, so writes are pipelined.
-//! A route may lose or refuse a write, but it never reorders two. Three rules then keep the order of the
+//! A route may lose or refuse a write, but it never reorders two. Four rules then keep the order of the
 //! writes that share an [`OrderingKey`]:
 //!
 //! 1. All of a key's writes in flight are on one route. A write that would take another route is *held* until
 //!    they have ended.
 //! 2. While a write is held, for this reason or because it was refused, the key's later writes are held too.
 //! 3. A held write fails if a later write of its key may have taken effect.
+//! 4. Held writes return to the front of the queue only when those that returned before them have left it.
 //!
 //! The third rule covers this interleaving:
 //!

@@ -24,6 +24,11 @@ impl Now {
     pub fn since(self, earlier: Millis) -> Millis {
         self.steady.saturating_sub(earlier)
     }
+
+    /// The Unix time at which the steady clock read 0, if neither clock has jumped or stopped since.
+    pub fn started_at_us(self) -> u64 {
+        self.wall_us.saturating_sub(self.steady * 1000)
+    }
 }
 
 /// What a majority of the cluster's clocks say that the Unix time is, as two offsets from this node's steady clock.
@@ -35,11 +40,15 @@ pub struct ClockBounds {
     pub earliest_us: u64,
     /// The latest that it can have been.
     pub latest_us: u64,
+    /// A wall clock that is further ahead of the steady clock than this is not corrected. It has jumped since the bounds
+    /// were measured, as a right clock does when the steady clock has been stopped with its machine.
+    pub valid_up_to_us: u64,
 }
 
 impl ClockBounds {
     /// The bounds of a node that has heard from too few others.
-    pub const NONE: ClockBounds = ClockBounds { earliest_us: 0, latest_us: u64::MAX };
+    pub const NONE: ClockBounds =
+        ClockBounds { earliest_us: 0, latest_us: u64::MAX, valid_up_to_us: u64::MAX };
     /// A wall clock that is further out of bounds than this is *wrong*. Smaller errors do no lasting harm.
     pub const TOLERANCE: Millis = 500;
 
@@ -48,7 +57,8 @@ impl ClockBounds {
     pub fn correct(self, own: Now) -> Now {
         let nearest = self.nearest_to(own);
         let is_wrong = nearest.abs_diff(own.wall_us) > Self::TOLERANCE * 1000;
-        if is_wrong { Now { wall_us: nearest, ..own } } else { own }
+        let has_jumped = own.wall_us > nearest && own.started_at_us() > self.valid_up_to_us;
+        if is_wrong && !has_jumped { Now { wall_us: nearest, ..own } } else { own }
     }
 
     /// By how many milliseconds the wall clock is at least ahead. It is negative if the clock is behind.

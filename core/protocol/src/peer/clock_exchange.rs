@@ -11,6 +11,9 @@
 //!
 //! Leaders tell each other their uncorrected time, so that the votes are independent. A follower may be connected to a
 //! single leader, so it is told the corrected time.
+//!
+//! A node that reaches too few peers keeps its last bounds. A follower whose wall clock jumps ahead drops its upper bound
+//! and asks again, because its machine may have been stopped, and `MAXAGE` is safe only with the later of two times.
 
 use std::collections::BTreeMap;
 
@@ -26,6 +29,8 @@ const ROUND_INTERVAL: Millis = 5000;
 const ROUNDS_KEPT: u64 = 12;
 /// A reply that took longer than this says little, so it does not replace a sample that is still young.
 const SLOW_REPLY: Millis = 1000;
+/// How much bounds that no peer confirms are widened in each round. A steady clock drifts by well under 100 ppm.
+const DRIFT_PER_ROUND_US: u64 = ROUND_INTERVAL / 10;
 
 /// A leader's clock outvotes one follower's, but not two followers'.
 fn weight(role: Role) -> u64 {
@@ -99,7 +104,15 @@ impl ClockExchange {
     /// `own` is a reading of the node's uncorrected clocks, taken after the messages were received.
     pub fn run(&mut self, own: Now, topology: &Topology, connections: &mut Connections) {
         let mut to_ask = std::mem::take(&mut self.newly_connected);
-        if own.steady >= self.next_round_at {
+        let role = topology.node(self.me).role;
+        let has_jumped = own.started_at_us() > self.bounds.valid_up_to_us;
+        if has_jumped {
+            self.samples.clear();
+            self.bounds.latest_us = ClockBounds::NONE.latest_us;
+        }
+        if own.steady >= self.next_round_at || has_jumped {
+            self.bounds.earliest_us = self.bounds.earliest_us.saturating_sub(DRIFT_PER_ROUND_US);
+            self.bounds.latest_us = self.bounds.latest_us.saturating_add(DRIFT_PER_ROUND_US);
             self.next_round_at = own.steady + ROUND_INTERVAL;
             self.round += 1;
             self.samples.retain(|_, sample| self.round - sample.round <= ROUNDS_KEPT);
@@ -108,7 +121,7 @@ impl ClockExchange {
         for (peer, (stamp, wall_us)) in std::mem::take(&mut self.readings) {
             self.add_sample(peer, weight(topology.node(peer).role), stamp, wall_us, own);
         }
-        self.bounds = self.median(weight(topology.node(self.me).role));
+        self.bounds = ClockBounds { valid_up_to_us: valid_up_to(role, own), ..self.median(weight(role)) };
         to_ask.retain(|&peer| connections.is_up(peer));
         connections.broadcast(to_ask.into_iter(), &Message::ClockRequest { stamp: own.steady });
         for (peer, stamp) in std::mem::take(&mut self.requests) {
@@ -127,6 +140,7 @@ impl ClockExchange {
         let bounds = ClockBounds {
             earliest_us: wall_us.saturating_sub((own.steady + 1) * 1000),
             latest_us: wall_us.saturating_add(1000).saturating_sub(asked_at * 1000),
+            ..ClockBounds::NONE
         };
         self.samples.insert(peer, Sample { bounds, weight, round: self.round });
     }
@@ -136,21 +150,35 @@ impl ClockExchange {
         let total = own_weight + self.samples.values().map(|sample| sample.weight).sum::<u64>();
         let mut samples: Vec<_> = self.samples.values().collect();
         samples.sort_by_key(|sample| sample.bounds.latest_us);
-        let latest = first_to_reach(&samples, total.div_ceil(2)).latest_us;
+        let latest = first_to_reach(&samples, total.div_ceil(2)).unwrap_or(self.last_bounds()).latest_us;
         samples.sort_by_key(|sample| std::cmp::Reverse(sample.bounds.earliest_us));
-        let earliest = first_to_reach(&samples, total / 2 + 1).earliest_us;
-        ClockBounds { earliest_us: earliest, latest_us: latest }
+        let earliest = first_to_reach(&samples, total / 2 + 1).unwrap_or(self.last_bounds()).earliest_us;
+        ClockBounds { earliest_us: earliest, latest_us: latest, ..ClockBounds::NONE }
+    }
+
+    fn last_bounds(&self) -> ClockBounds {
+        fail::fail_point!("outvoted-clock-forgotten", |_| ClockBounds::NONE);
+        self.bounds
+    }
+}
+
+/// A leader never trusts a jump, because a version that it has put ahead stays ahead.
+fn valid_up_to(role: Role, own: Now) -> u64 {
+    fail::fail_point!("stopped-clock-unnoticed", |_| u64::MAX);
+    match role {
+        Role::Leader => u64::MAX,
+        Role::Follower => own.started_at_us() + ClockBounds::TOLERANCE * 1000,
     }
 }
 
 /// The bounds of the sample with which the weights, added up in order, reach `needed`.
-fn first_to_reach(samples: &[&Sample], needed: u64) -> ClockBounds {
+fn first_to_reach(samples: &[&Sample], needed: u64) -> Option<ClockBounds> {
     let mut sum = 0;
     let found = samples.iter().find(|sample| {
         sum += sample.weight;
         sum >= needed
     });
-    found.map_or(ClockBounds::NONE, |sample| sample.bounds)
+    found.map(|sample| sample.bounds)
 }
 
 #[cfg(test)]

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::Response;
+use liana_model::Millis;
 use serde::Serialize;
 use tokio::io::BufReader;
 use tokio::net::UnixStream;
@@ -29,8 +30,9 @@ pub use reply::{Reply, unexpected_reply};
 /// With this many requests unanswered, further ones are shed.
 const MAX_IN_FLIGHT: usize = 1024;
 
-/// Opens a connection to the follower of this process, on behalf of the HTTP client at that address.
-pub type FollowerConnector = Box<dyn Fn(SocketAddr) -> io::Result<UnixStream> + Send + Sync>;
+/// Opens a connection to the follower of this process, on behalf of the HTTP client at that address, whose own
+/// connection was accepted at that time.
+pub type FollowerConnector = Box<dyn Fn(SocketAddr, Millis) -> io::Result<UnixStream> + Send + Sync>;
 
 /// What all HTTP connections share in order to reach the follower.
 pub struct Gateway {
@@ -46,6 +48,7 @@ pub struct Gateway {
 pub struct FollowerSession {
     state: Arc<Mutex<SessionState>>,
     client: SocketAddr,
+    accepted_at: Millis,
 }
 
 #[derive(Default)]
@@ -70,7 +73,8 @@ impl Gateway {
 
     /// Sends a command on a new connection. This is for the console's own queries, which belong to no session.
     pub async fn send(&self, command: Command) -> Result<Reply> {
-        self.send_for(&FollowerSession::new((Ipv4Addr::UNSPECIFIED, 0).into()), command, None).await
+        self.send_for(&FollowerSession::new((Ipv4Addr::UNSPECIFIED, 0).into(), Millis::MAX), command, None)
+            .await
     }
 
     async fn send_for(
@@ -86,7 +90,7 @@ impl Gateway {
         // If this request is cancelled half-way, the state stays `Broken`, so that no later request receives its
         // reply.
         let connection = match std::mem::replace(&mut *state, SessionState::Broken) {
-            SessionState::Unopened => (self.connect)(session.client).map(BufReader::new),
+            SessionState::Unopened => (self.connect)(session.client, session.accepted_at).map(BufReader::new),
             SessionState::Open(connection) if is_open(connection.get_ref()) => Ok(connection),
             _ => Err(io::Error::other("it has closed this connection; try again on a new one")),
         };
@@ -103,8 +107,8 @@ impl Gateway {
 
 impl FollowerSession {
     /// Creates the session of the HTTP client at that address, by which `CLIENT LIST` and the slow log name it.
-    pub fn new(client: SocketAddr) -> FollowerSession {
-        FollowerSession { state: Arc::default(), client }
+    pub fn new(client: SocketAddr, accepted_at: Millis) -> FollowerSession {
+        FollowerSession { state: Arc::default(), client, accepted_at }
     }
 
     /// Whether the session can send no more commands. The server should then close the HTTP connection.

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, Mutex};
 
 use liana_follower::{Answer, Output};
+use liana_model::Millis;
 use mio::net::TcpStream;
 use mio::{Registry, Token, Waker};
 
@@ -61,6 +62,8 @@ pub struct NewClient {
     pub origin: Origin,
     /// The client's own address.
     pub address: SocketAddr,
+    /// When the client's own connection was accepted, or shortly before.
+    pub accepted_at: Millis,
 }
 
 /// How a client has reached the follower.

@@ -9,7 +9,6 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use liana_follower::{Answer, Input, Partition, PartitionJob, Shared, input_size};
-use liana_model::Now;
 
 use super::client_id::worker_of;
 use super::coalescer::JobCounts;
@@ -129,11 +128,11 @@ impl<'a> PartitionRunner<'a> {
 
     /// Applies the inputs of the thread's own partition, so that hits see them. [`PartitionRunner::run_own`] must follow in
     /// the same iteration.
-    pub fn update_own(&mut self, now: Now) {
+    pub fn update_own(&mut self) {
         if let Some(own) = self.own
             && own.input_bytes.load(Relaxed) > 0
         {
-            self.update(own, &mut own.lock(), now);
+            self.update(own, &mut own.lock());
         }
     }
 
@@ -159,11 +158,11 @@ impl<'a> PartitionRunner<'a> {
         }
     }
 
-    fn update(&mut self, shared_partition: &SharedPartition, partition: &mut Partition, now: Now) {
+    fn update(&mut self, shared_partition: &SharedPartition, partition: &mut Partition) {
         let inputs = shared_partition.inputs.take_all(&mut self.inputs);
         if inputs.len() > 0 {
             shared_partition.input_bytes.fetch_sub(inputs.as_slice().iter().map(input_size).sum(), Relaxed);
-            partition.handle(inputs, now);
+            partition.handle(inputs, clock::now());
             partition.publish();
         }
     }
@@ -174,9 +173,9 @@ impl<'a> PartitionRunner<'a> {
         mut partition: MutexGuard<Partition>,
         is_tick: bool,
     ) {
-        let now = clock::now();
-        self.update(shared_partition, &mut partition, now);
+        self.update(shared_partition, &mut partition);
         let jobs = shared_partition.jobs.take_all(&mut self.jobs);
+        let now = clock::now();
         let counts = JobCounts::of(jobs.as_slice());
         jobs.for_each(|job| partition.submit(job, now));
         if is_tick {

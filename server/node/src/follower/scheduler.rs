@@ -118,7 +118,7 @@ impl<'a> Scheduler<'a> {
         if mailbox.is_asleep()
             && let Some(mut idle_worker) = self.workers[number].try_lock()
         {
-            idle_worker.event_loop.worker().thread_state.now = clock::now();
+            idle_worker.event_loop.worker().start_timing();
             idle_worker.event_loop.finish_iteration(false);
             if clock::after(idle_worker.event_loop.poll_timeout()) >= idle_worker.wakes_at {
                 return;

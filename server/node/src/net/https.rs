@@ -16,6 +16,7 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use liana_http::{Caller, CertificateRole, FollowerSession};
+use liana_model::Millis;
 use liana_protocol::resp::Access;
 use liana_security::Keyring;
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -26,6 +27,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::strangers::{Strangers, WatchedStream};
 use super::timeouts::{ACCEPT_RETRY_DELAY, HTTP_CONNECTION_LIFETIME, HTTP_TIMEOUT};
+use crate::clock;
 use crate::context::NodeContext;
 use crate::metrics::Metrics;
 
@@ -104,6 +106,7 @@ impl Server {
 
     /// Completes the TLS handshake, if there is one, and gives the requests the role of the client's certificate.
     async fn handshake_and_serve(&self, stream: WatchedStream, caller: Arc<Caller>) {
+        let caller = (caller, clock::now().steady);
         let Some(mut keys) = self.keys.as_deref().map(Keyring::watch) else {
             return self.serve_requests(stream, caller, None, pending()).await;
         };
@@ -126,14 +129,14 @@ impl Server {
     async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
-        caller: Arc<Caller>,
+        (caller, accepted_at): (Arc<Caller>, Millis),
         role: Option<CertificateRole>,
         must_close: impl Future<Output = ()>,
     ) {
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(self.io_timeout).max_buf_size(MAX_BUFFER_BYTES);
         let router = TowerToHyperService::new(self.router.clone());
-        let session = FollowerSession::new(caller.address);
+        let session = FollowerSession::new(caller.address, accepted_at);
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(caller.clone());
             if let Some(role) = role {

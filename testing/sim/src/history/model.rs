@@ -97,13 +97,16 @@ impl Model {
         state.wall_us = entry.wall_us;
         state.age += entry.elapsed;
         let age = state.age;
+        let mut cost = 0;
         for command in entry.commands {
             match command {
                 Command::Write(Write {
                     operation: Operation::AdminCommand { .. } | Operation::Reconfigure { .. },
                     ..
                 }) => {}
-                Command::Write(Write { operation, expires, .. }) if age <= expires => {
+                Command::Write(Write { operation, expires, .. })
+                    if age <= expires && self.charge(&operation, &mut cost) =>
+                {
                     self.write(shard, operation)?
                 }
                 Command::OutboxWrites { from, confirmed, first, writes } => {
@@ -120,6 +123,17 @@ impl Model {
         }
         self.extend_feed(shard, entry.feed_retention);
         Ok(())
+    }
+
+    /// Adds the cost of a write to a large object to its entry's. Returns false if the entry has cost too much
+    /// already, so that the write must be left for a later one. No workload's other writes come near that limit.
+    fn charge(&self, operation: &Operation, entry_cost: &mut usize) -> bool {
+        let Operation::Object { id, edit, .. } = operation else { return true };
+        let Value::Object { data, .. } = &self.items.latest(Key::object(*id)).value else { return true };
+        let cost = if matches!(edit, ObjectEdit::Merge(_)) { data.len() } else { data.len() / 8 };
+        let is_allowed = cost <= 16 << 10 || *entry_cost <= 512 << 10;
+        *entry_cost += if is_allowed { cost } else { 0 };
+        is_allowed
     }
 
     /// The shard that holds the item.

@@ -77,6 +77,11 @@ impl World {
         self.log_fault(node, "is paused").0.paused = true;
     }
 
+    /// Makes a paused node's steady clock miss this much time, as when a hypervisor stops the whole machine.
+    pub fn stop_steady_clock(&mut self, node: NodeId, time: crate::Micros) {
+        self.log_fault(node, "has had its steady clock stopped").0.started_at += time;
+    }
+
     /// Ends a pause.
     pub fn resume(&mut self, node: NodeId) {
         let (machine, environment) = self.log_fault(node, "resumes");

@@ -55,7 +55,10 @@ pub struct Machine {
     pub read_only: bool,
     /// Whether the leader has just learned of a format which it does not know, and is about to stop.
     pub is_outdated: bool,
-    started_at: Micros,
+    /// When the steady clock read 0.
+    pub started_at: Micros,
+    /// Whether the process has ever had a lower bound on its time from its peers.
+    pub has_had_bounds: bool,
     /// Whether an iteration has been scheduled.
     iteration_due: bool,
     /// When the iteration for the leader's deferred work is due.
@@ -82,6 +85,7 @@ impl Machine {
             read_only: false,
             is_outdated: false,
             started_at: 0,
+            has_had_bounds: false,
             iteration_due: false,
             next_deferred_iteration: 0,
             tick_due: false,
@@ -98,12 +102,15 @@ impl Machine {
 
     /// The clocks as the process's logic sees them, corrected by what it knows of its peers' clocks.
     pub fn clocks(&self, now: Micros) -> Now {
-        let bounds = match &self.process {
+        self.clock_bounds().correct(self.uncorrected_clocks(now))
+    }
+
+    pub fn clock_bounds(&self) -> ClockBounds {
+        match &self.process {
             Some(Process::Leader(process)) => process.dispatcher.mux.clock_bounds(),
             Some(Process::Follower(process)) => process.dispatcher.mux.clock_bounds(),
             None => ClockBounds::NONE,
-        };
-        bounds.correct(self.uncorrected_clocks(now))
+        }
     }
 
     fn uncorrected_clocks(&self, now: Micros) -> Now {
@@ -122,6 +129,7 @@ impl Machine {
         let nonce = environment.random.in_range(..);
         self.incarnation += 1;
         self.started_at = environment.now();
+        self.has_had_bounds = false;
         self.tick_due = false;
         self.powered = true;
         self.paused = false;

@@ -15,6 +15,7 @@
 //! - `reported_watermarks` records what replicas tell followers, which the check of promise 7 needs.
 
 mod admin;
+mod clock_errors;
 mod damage;
 mod environment;
 mod event_queue;

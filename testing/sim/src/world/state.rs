@@ -11,6 +11,7 @@ use liana_model::{NodeId, Now, RegionId, ShardId};
 use liana_protocol::peer::Message;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::clock_errors::ClockErrors;
 use super::environment::{Environment, Event, Payload};
 use super::follower::FollowerProcess;
 use super::leader::Stores;
@@ -31,6 +32,7 @@ pub struct World {
     pub fewest_voters: Vec<usize>,
     /// The lowest and the highest offset that any wall clock has had, in microseconds.
     pub(super) skew_range: (i64, i64),
+    pub(super) clock_errors: ClockErrors,
     /// The newest format that an operator has asked for.
     pub(super) allowed_format: Format,
     /// The only node whose clock may be a year ahead.
@@ -52,6 +54,7 @@ impl World {
             voters_ever: vec![BTreeSet::new(); topology.shards().len()],
             fewest_voters: vec![usize::MAX; topology.shards().len()],
             skew_range: (0, 0),
+            clock_errors: ClockErrors::default(),
             allowed_format: topology.format(),
             node_with_bad_clock: None,
             fingerprint: 0,
@@ -91,12 +94,14 @@ impl World {
         while let Some(event) = self.environment.queue.next(limit) {
             let is_iteration = matches!(event, Event::Iteration(_));
             let Some(node) = self.deliver(event)? else { continue };
+            self.note_clock_error(node);
             let machine = &mut self.machines[usize::from(node)];
             // A slow machine handles an event only after a delay, in which further events may arrive.
             if !is_iteration && machine.latencies.iteration > 0 {
                 machine.wake(&mut self.environment);
             } else if machine.iterate(&self.setup, &mut self.environment)? {
                 self.iterations += 1;
+                self.note_clock_error(node);
                 if let Some(config) = self.config_at(node)
                     && config.epoch() > self.topology().epoch()
                 {

@@ -1,6 +1,7 @@
 //! Writes take effect once and in order, through retries, failovers and overload.
 
-use liana_model::command::{LinkEdit, Operation, Outcome, Refusal};
+use liana_follower::ClientId;
+use liana_model::command::{LinkEdit, ObjectEdit, Operation, Outcome, Refusal};
 use liana_model::{Id, NodeId};
 use liana_protocol::peer::Message;
 use liana_sim::clients::{CommandId, FRIEND};
@@ -59,6 +60,70 @@ fn a_refused_write_is_not_sent_again_once_a_later_one_has_gone_ahead() -> Checke
     Ok(())
 }
 
+/// Merges into a large object get the connection throttled, so that most of its later writes are held. Each fault then
+/// keeps its queue from sending for some ticks. The simulator checks the order of every acknowledged write.
+#[test]
+fn a_throttled_connections_writes_keep_their_order_while_its_queue_cannot_send() -> Checked {
+    let faults: [fn(&mut Cluster); 4] = [
+        |cluster| cluster.world.kill(HOME.leader),
+        |cluster| cluster.world.begin_shutdown(HOME.leader),
+        |cluster| cluster.world.break_all_connections(NEAR.follower),
+        |cluster| cluster.world.kill(NEAR.leader),
+    ];
+    for (fault, delay) in faults.into_iter().flat_map(|fault| [(fault, 60 * MS), (fault, 250 * MS)]) {
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        save(&mut cluster, NEAR.follower, put(id, format!(r#"{{"pad":"{}"}}"#, "x".repeat(300_000))))?;
+        let client = cluster.connect(NEAR.follower);
+        let merge = |n| ObjectEdit::Merge(format!(r#"{{"{n}":1}}"#).into());
+        let merges = (0..4).map(|n| Operation::Object { id, if_version: None, edit: merge(n) });
+        cluster.world.take_captured();
+        pipeline(&mut cluster, client, merges, |_| Ok(()))?;
+        assert!(has_refusal(&mut cluster, Refusal::Costly), "the connection was not throttled");
+
+        cluster.clients.allow_failures();
+        let acknowledged = pipeline(&mut cluster, client, (0..100).map(|n| put(id, n)), |cluster| {
+            cluster.run_for(delay).map(|()| fault(cluster))
+        })?;
+        assert!(acknowledged > 50, "only {acknowledged} writes were acknowledged");
+    }
+    Ok(())
+}
+
+/// Sends the writes, does something `meanwhile`, and returns how many were acknowledged.
+fn pipeline(
+    cluster: &mut Cluster,
+    client: ClientId,
+    operations: impl Iterator<Item = Operation>,
+    meanwhile: impl FnOnce(&mut Cluster) -> Checked,
+) -> Checked<usize> {
+    let commands: Vec<_> = operations.map(|operation| send_on(cluster, client, operation)).collect();
+    meanwhile(cluster)?;
+    commands.into_iter().map(|command| Ok(usize::from(cluster.reply(command)?.code().is_none()))).sum()
+}
+
+fn has_refusal(cluster: &mut Cluster, refusal: Refusal) -> bool {
+    let is_refusal = |(.., message): &(NodeId, NodeId, Message)| matches!(message, Message::Outcome { outcome: Outcome::Refused(found), .. } if *found == refusal);
+    cluster.world.take_captured().iter().any(is_refusal)
+}
+
+#[test]
+fn a_write_does_not_outlive_its_key_in_a_follower_whose_clocks_were_stopped() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&[NEAR.follower]);
+    cluster.run_for(2500 * MS)?;
+    let waiting = send(&mut cluster, put(id, "late"));
+    cluster.run_for(10 * MS)?;
+    cluster.world.pause(NEAR.follower);
+    cluster.world.reconnect_all();
+    cluster.run_for(90 * SECOND)?;
+    cluster.world.stop_steady_clock(NEAR.follower, 90 * SECOND);
+    cluster.world.resume(NEAR.follower);
+
+    assert_eq!(data_or_error(cluster.reply(waiting)?), "UNAVAILABLE");
+    Ok(())
+}
+
 /// Sends a write that [`SHARD`] orders, and whose inverse is on the shard whose home is [`FAR`].
 fn unfriend(cluster: &mut Cluster) -> CommandId {
     unfriend_from(cluster, cluster.ids_on(SHARD).next().unwrap())
@@ -73,6 +138,10 @@ fn unfriend_from(cluster: &mut Cluster, id1: Id) -> CommandId {
 
 fn send(cluster: &mut Cluster, operation: Operation) -> CommandId {
     let client = cluster.connect(NEAR.follower);
+    send_on(cluster, client, operation)
+}
+
+fn send_on(cluster: &mut Cluster, client: ClientId, operation: Operation) -> CommandId {
     let write = cluster.model.registry.register(operation, false);
     let command_id = cluster.send_write(client, write.expect("the write is new"), None);
     cluster.keep_reply(command_id)
@@ -161,9 +230,6 @@ fn a_primary_takes_no_more_writes_than_its_budget_holds_and_the_rest_follow_late
     for command_id in ids.map(send).collect::<Vec<_>>() {
         assert_eq!(cluster.reply(command_id)?.code(), None);
     }
-    let is_refusal = |(.., message): &(NodeId, NodeId, Message)| {
-        matches!(message, Message::Outcome { outcome: Outcome::Refused(Refusal::Overloaded), .. })
-    };
-    assert!(cluster.world.take_captured().iter().any(is_refusal), "the primary took them all at once");
+    assert!(has_refusal(&mut cluster, Refusal::Overloaded), "the primary took them all at once");
     Ok(())
 }

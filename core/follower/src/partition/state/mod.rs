@@ -123,7 +123,7 @@ impl PartitionState {
                 self.context.sources[usize::from(read.shard)].note_read(read.arrived_at());
                 self.check_freshness(read, view)
             }
-            JobKind::Write(write) => self.writes.submit(write, &mut self.context),
+            JobKind::Write(write) => self.writes.submit(write, view, &mut self.context),
             JobKind::Scan(scan) => {
                 self.context.need_stream(scan.request.scan.shard);
                 self.scans.submit(*scan, &mut self.context)

@@ -76,7 +76,7 @@ impl Clients {
             }
             Command::Read(read) => {
                 self.counts.items_read += read.read.items.len() as u64;
-                read.check(&reply, world.skew(), versions, &mut self.observations, model)?
+                read.check(&reply, world.excused_skew(), versions, &mut self.observations, model)?
             }
             Command::Feed(read) => {
                 let entries = read.check(&reply, sent.must_succeed.is_some(), world.now(), model)?;

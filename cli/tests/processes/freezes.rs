@@ -1,0 +1,59 @@
+//! Followers that stop running for a while, with commands waiting in their sockets.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use crate::harness::{
+    DevCluster, TestEnv, eventually, pretend_suspend, read_until_closed, stall_before_reading,
+};
+
+const FROZEN: &str = "a-follower-1";
+
+#[test]
+fn maxage_counts_from_a_reads_arrival_although_its_thread_was_stopped_in_mid_iteration() {
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 2 --threads 1");
+    let mut writer = dev.client_of("a-follower-2");
+    dev.client_of(FROZEN).write_with_retries("OBJ.PUT 1 post old");
+    dev.client_of(FROZEN).await_data(1, "old");
+    let mut reader = TcpStream::connect(dev.node(FROZEN).client.as_ref().unwrap()).unwrap();
+
+    stall_before_reading(&dev.data_folder(FROZEN), &reader.try_clone().unwrap(), || {
+        writer.write_with_retries("OBJ.PUT 1 post new");
+        std::thread::sleep(Duration::from_millis(1100));
+        reader.write_all(b"OBJ.GET 1 MAXAGE 1000\r\nQUIT\r\n").unwrap();
+    });
+
+    let replies = read_until_closed(reader);
+    assert!(replies.contains("\r\nnew\r\n") || replies.contains("\r\n-"), "{replies}");
+}
+
+#[test]
+fn a_follower_runs_no_command_that_has_waited_in_a_socket_or_a_backlog_through_a_long_suspend() {
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --threads 2");
+    let address = dev.node(FROZEN).client.as_ref().unwrap();
+    let send =
+        |mut socket: TcpStream, text: &str| socket.write_all(text.as_bytes()).map(|()| socket).unwrap();
+    let connect = |address: &str, text: &str| send(TcpStream::connect(address).unwrap(), text);
+    let open = connect(address, "PING\r\n");
+    BufReader::new(&open).read_line(&mut String::new()).unwrap();
+
+    dev.fault(&format!("pause {FROZEN}"));
+    let write = "OBJ.PUT 1 post late ONCE key\r\nQUIT\r\n";
+    let (open, in_backlog) = (send(open, write), connect(address, write));
+    let request = "DELETE /v1/objects/1 HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
+    let over_http = connect(&dev.node(FROZEN).http, request);
+    pretend_suspend(&dev.data_folder(FROZEN), 600);
+    dev.fault(&format!("resume {FROZEN}"));
+
+    assert_eq!([open, in_backlog].map(read_until_closed), ["", ""]);
+    let response = read_until_closed(over_http);
+    assert!(response.is_empty() || response.starts_with("HTTP/1.1 504"), "{response}");
+    eventually("the follower serves again", || {
+        dev.client_of(FROZEN)
+            .try_call("OBJ.GET 1 FRESH")
+            .is_ok_and(|found: redis::Value| found == redis::Value::Nil)
+    });
+}

@@ -1,0 +1,49 @@
+//! A worker's readings of the clock, and what it does when they show that it has been frozen.
+//!
+//! A command's time must not be earlier than its arrival, or `MAXAGE` would accept older data than it allows. So the
+//! clock is read after the sockets.
+//!
+//! Nor may it be much later. A write that has waited in a socket through a long freeze may have been made through
+//! another follower since, and its `ONCE` key may have expired. Nothing tells how long a command has waited there, so
+//! all connections from before the freeze are closed unread. To a client, that means `UNKNOWN`.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use liana_model::Millis;
+
+use super::Worker;
+use crate::clock;
+use crate::follower::timeouts::{BACKLOG_DRAIN_TIME, LONG_FREEZE};
+
+impl Worker<'_> {
+    /// Reads the clock at the start of an iteration.
+    pub fn start_timing(&mut self) {
+        self.read_clock();
+        self.began = self.thread_state.now;
+    }
+
+    /// This must be called between reading a socket and running its commands.
+    pub(super) fn read_clock(&mut self) {
+        let before = std::mem::replace(&mut self.thread_state.now, clock::now());
+        let gap = self.thread_state.now.since(before.steady);
+        if gap > LONG_FREEZE {
+            self.close_clients_after_freeze(gap);
+        }
+    }
+
+    #[cold]
+    fn close_clients_after_freeze(&mut self, gap: Millis) {
+        let seconds = gap / 1000;
+        tracing::warn!(seconds, "a thread has not run for a long time, so its clients are disconnected");
+        self.node.admits_from.fetch_max(self.thread_state.now.steady + BACKLOG_DRAIN_TIME, Relaxed);
+        for (_, client) in &mut self.clients {
+            // The commands that have been taken have deadlines, and are still answered.
+            if client.session.is_paused() { client.disconnect() } else { client.session.end_input() }
+        }
+    }
+
+    /// Whether a connection was accepted before the last long freeze, or may have spent it in a listener's backlog.
+    pub(super) fn may_have_waited_through_freeze(&self, accepted_at: Millis) -> bool {
+        accepted_at < self.node.admits_from.load(Relaxed)
+    }
+}

@@ -25,6 +25,7 @@ mod growth;
 mod harness;
 mod import;
 mod init;
+mod large_entries;
 mod limits;
 mod lost_majority;
 mod neighbours;

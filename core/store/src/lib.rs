@@ -38,6 +38,7 @@
 //! |---|---|
 //! | `timeouts`, `settings` | Every timeout, and every limit that can be configured. |
 //! | `assignment` | Divides a node's shards among its workers. |
+//! | `large_entries` | Makes the workers take turns at the entries that need much memory. |
 //! | [`engine`] | The key-value interface, the layout of the keys, and an engine in memory. |
 //! | `read` | Reads items, and scans shards, on any thread. |
 //! | `state` | The state machine: objects, lists, the outbox, `ONCE` keys, and the prefetching of rows. |
@@ -51,6 +52,7 @@ pub mod engine;
 mod assignment;
 mod copies;
 mod event;
+mod large_entries;
 mod raft;
 mod read;
 mod replica;
@@ -61,6 +63,7 @@ mod timeouts;
 
 pub use assignment::{ShardSet, WorkerAssignment};
 pub use event::{Event, ReplyAddress};
+pub use large_entries::LargeEntryQueue;
 pub use read::{FeedView, Reader, ShardView, StoredItem};
 pub use replica::Replica;
 pub use replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};

@@ -44,6 +44,9 @@ use crate::{Id, ShardId, Version};
 pub const MAX_WRITES: usize = 1000;
 /// The most bytes of data in a block's writes together.
 pub const MAX_BYTES: usize = 4 << 20;
+/// The most bytes of objects that a block's merges may rewrite. They run in one step, during which the shard does
+/// nothing else.
+pub const MAX_MERGED_BYTES: usize = 16 << 20;
 
 /// A write's place in its block, counted from 0.
 pub type WriteIndex = u16;
@@ -164,6 +167,11 @@ impl BlockWrite {
     pub fn is_conditional(&self) -> bool {
         let BlockWrite::Object { if_version, edit, .. } = self else { return false };
         if_version.is_some() || matches!(edit, ObjectEdit::Merge(_) | ObjectEdit::Put { keep_type: true, .. })
+    }
+
+    /// Whether the write is an `OBJ.MERGE`.
+    pub fn is_merge(&self) -> bool {
+        matches!(self, BlockWrite::Object { edit: ObjectEdit::Merge(_), .. })
     }
 
     pub(crate) fn is_retype(&self) -> bool {

@@ -311,6 +311,12 @@ impl Command {
         }
     }
 
+    /// How many `OBJ.MERGE`s the command has inside a block. Each may parse and rewrite a megabyte.
+    pub fn merges_in_block(&self) -> usize {
+        let Command::Write(Write { operation: Operation::Block(block), .. }) = self else { return 0 };
+        block.0.iter().filter(|write| write.is_merge()).count()
+    }
+
     /// About how much memory a primary needs for the command until it is committed.
     pub fn footprint(&self) -> usize {
         self.size() + OVERHEAD

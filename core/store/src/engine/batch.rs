@@ -54,6 +54,11 @@ impl Batch {
         self.cleared.is_empty() && self.values.is_empty()
     }
 
+    /// The size of the values that the batch sets.
+    pub fn value_bytes(&self) -> usize {
+        self.values.values().flatten().map(Bytes::len).sum()
+    }
+
     /// The key's value after the batch, if the batch touches the key. The inner `None` means that it is deleted.
     pub fn find(&self, key: &(Space, RawKey)) -> Option<Option<Bytes>> {
         if let Some(value) = self.values.get(key) {

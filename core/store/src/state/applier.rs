@@ -31,6 +31,8 @@ pub(super) struct Applier<'a> {
     pub feed: &'a mut FeedWriter,
     /// How many bytes of stored data the entry's commands have processed. See [`MAX_COST`](super::MAX_COST).
     pub cost: &'a mut usize,
+    /// Further cost, which only decides when the flush ends, and so need not be the same in every release.
+    pub uncharged_cost: &'a mut usize,
 }
 
 impl Applier<'_> {

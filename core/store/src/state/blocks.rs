@@ -102,6 +102,7 @@ impl Applier<'_> {
             }
         };
         self.remember_reply(once, &result);
+        self.rows.write_feed_ahead()?;
         Ok(result)
     }
 

@@ -78,7 +78,7 @@ impl Applier<'_> {
             &old,
             List::decode(&state).is_whole(),
             removed,
-            link.map(|link| (link, link_version)),
+            added.clone().map(|(position, data)| (position, data, link_version)),
         );
         let head = old.encode_successor(state, removed, link.map(|link| (link.position, link_version)));
         self.rows.put(self.prefix.item(key), head);
@@ -121,11 +121,13 @@ impl Applier<'_> {
         old: &Head,
         now_fits: bool,
         removed: Option<LinkPosition>,
-        added: Option<(Link, Version)>,
+        added: Option<(LinkPosition, Bytes, Version)>,
     ) {
         match (old.list.is_whole(), now_fits) {
             (true, true) => return,
-            (true, false) => old.links().for_each(|link| self.put_row(key, old.inverse, link)),
+            (true, false) => old.links().for_each(|(link, version)| {
+                self.put_row(key, old.inverse, (link.position, Bytes::copy_from_slice(link.data), version))
+            }),
             (false, true) => old.links().for_each(|(link, _)| self.delete_row(key, link.position)),
             (false, false) => {}
         }
@@ -137,9 +139,9 @@ impl Applier<'_> {
         }
     }
 
-    fn put_row(&mut self, list: Key, inverse: Option<TypeId>, (link, version): (Link, Version)) {
-        let Link { position, data } = link;
-        self.rows.put(self.prefix.link_row(list, position), Bytes::copy_from_slice(data));
+    fn put_row(&mut self, list: Key, inverse: Option<TypeId>, link: (LinkPosition, Bytes, Version)) {
+        let (position, data, version) = link;
+        self.rows.put(self.prefix.link_row(list, position), data);
         self.rows.save(
             self.prefix.link_time(list, position.id2),
             &LinkTime { time: position.time, version, inverse },

@@ -38,6 +38,7 @@ use self::proposal_budget::ProposalBudget;
 use crate::assignment::ShardSet;
 use crate::engine::{DiskError, Engine, Result, WriteBatch};
 use crate::event::{Event, ReplyAddress};
+use crate::large_entries::{LargeEntryQueue, LargeEntryTurn};
 use crate::read::Reader;
 use crate::replica::election::slow_disk::Wait;
 use crate::replica::{Context, LocalNode, Replica};
@@ -70,6 +71,7 @@ pub struct Store {
     recorded_format: Format,
     prefetches: PrefetchQueue,
     proposal_budget: ProposalBudget,
+    large_entry_turn: LargeEntryTurn,
     events: Vec<Event>,
     /// The replicas that the next flush must visit.
     needs_flush: BTreeSet<ShardId>,
@@ -117,6 +119,7 @@ impl Store {
             opened: 0,
             batch: WriteBatch::new(engine),
             recorded_format: Format::FIRST,
+            large_entry_turn: LargeEntryTurn::default(),
             events: Vec::new(),
             needs_flush: BTreeSet::new(),
             resume_at: 0,
@@ -212,14 +215,24 @@ impl Store {
 
     /// Whether another flush would find work, with no further input.
     pub fn is_busy(&self) -> bool {
-        !self.needs_flush.is_empty()
+        !self.needs_flush.is_empty() || self.large_entry_turn.is_queued()
+    }
+
+    /// Makes the store take turns at large entries with the node's other workers. It must come before the first flush.
+    pub fn share_large_entry_queue(&mut self, queue: LargeEntryQueue, worker: usize) {
+        self.large_entry_turn = LargeEntryTurn::new(queue, worker);
+    }
+
+    /// Whether all the work that is left waits for another worker's large entry, so that the next flush may be put off.
+    pub fn awaits_turn(&self) -> bool {
+        !self.needs_flush.is_empty() && self.needs_flush.is_subset(&self.large_entry_turn.waiting)
     }
 
     /// Whether a flush has left work that followers may be waiting for. A recovering replica does not count: it has
     /// just started, and followers will not use it until it has caught up.
     pub fn has_apply_backlog(&self) -> bool {
         self.needs_flush
-            .iter()
+            .difference(&self.large_entry_turn.waiting)
             .filter_map(|shard| self.replicas.get(shard))
             .any(|replica| !replica.is_recovering())
     }
@@ -241,6 +254,8 @@ impl Store {
             self.batch.write()?;
             return Ok(std::mem::take(&mut self.events));
         }
+        self.large_entry_turn.waiting.retain(|shard| self.needs_flush.contains(shard));
+        self.large_entry_turn.pass_on();
         let next_sync = self.sync + 1;
         // A replica that is still busy afterwards is marked again, and comes last.
         for _ in 0..self.needs_flush.len() {
@@ -267,7 +282,8 @@ impl Store {
     ) -> Result<()> {
         let replica = self.replicas.get_mut(&shard).expect("only an open replica needs a flush");
         let context = &mut Context { now, connections, batch: &mut self.batch, events: &mut self.events };
-        if replica.flush(sync, &mut self.prefetches, context)? {
+        self.large_entry_turn.waiting.remove(&shard);
+        if replica.flush(sync, &mut self.prefetches, &mut self.large_entry_turn, context)? {
             self.sync = self.sync.max(sync);
         }
         if !replica.is_rebuilding() {

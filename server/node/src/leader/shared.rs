@@ -8,8 +8,8 @@ use crossbeam_utils::sync::Parker;
 use liana_leader::{Leader, Settings};
 use liana_model::cluster::Topology;
 use liana_model::token_keys::TokenKeys;
-use liana_store::WorkerAssignment;
 use liana_store::engine::DiskError;
+use liana_store::{LargeEntryQueue, WorkerAssignment};
 use mio::{Poll, Token, Waker};
 use parking_lot::Mutex;
 
@@ -71,11 +71,13 @@ impl<'a> LeaderNode<'a> {
         let mut write_queues = Vec::new();
         let mut mailboxes = Vec::new();
         let mut inboxes = Vec::new();
+        let large_entries = LargeEntryQueue::default();
         for shards in assignment.sets() {
             let queue = Arc::new(WriteQueue::start(rocks.clone()));
             let topology = context.topology.clone();
-            let leader =
+            let mut leader =
                 Leader::open(queue.clone(), topology, (context.me, shards), rand::random(), settings)?;
+            leader.share_large_entry_queue(large_entries.clone(), leaders.len());
             queue.catch_up()?;
             leaders.push(Mutex::new(leader));
             write_queues.push(queue);

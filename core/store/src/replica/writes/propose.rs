@@ -33,7 +33,7 @@ impl Replica {
         if !self.proposals.has_room_for(&command) {
             return Err(Refusal::Overloaded);
         }
-        self.proposals.push(primary.term, reply_to, command);
+        self.proposals.push(primary.term, self.format_for_entries(), reply_to, command);
         Ok(())
     }
 

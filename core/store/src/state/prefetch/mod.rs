@@ -31,6 +31,7 @@ use self::read_set::Lookup;
 use self::rows::RowHandle;
 pub use self::rows::{RowCache, Rows};
 use super::{EntryPayload, StateMachine};
+use crate::large_entries;
 
 /// What a replica has prepared for the entries that it has not applied yet.
 #[derive(Default)]
@@ -81,6 +82,12 @@ impl Lookahead {
         self.entries.front().is_some_and(|next| next.position == position && next.unfinished_reads == 0)
     }
 
+    /// Whether the next entry is [large](crate::large_entries).
+    pub fn next_is_large(&self) -> bool {
+        let payload = self.entries.front().and_then(|next| next.payload.as_ref());
+        payload.is_some_and(|payload| large_entries::are_large(&payload.commands))
+    }
+
     /// The next entry's payload, if it has been decoded.
     pub fn take_payload(&mut self) -> Option<EntryPayload> {
         self.entries.front_mut()?.payload.take()
@@ -118,6 +125,10 @@ impl Lookahead {
             Lookup::Row(key) => {
                 let (row, is_new) = reserve(key);
                 if is_new { Some(WantedRows::Row(row)) } else { None }
+            }
+            Lookup::Object(key) => {
+                let (row, is_new) = reserve(key);
+                if is_new { Some(WantedRows::Object(row)) } else { None }
             }
             Lookup::Link { head, time } => {
                 let (head, _) = reserve(head);

@@ -15,6 +15,8 @@ use crate::engine::{DiskError, Engine, RawKey, Read, Result, Space};
 const LOOKUPS_PER_READ: usize = 64;
 /// Cache misses use the same reader threads, so no more of a node's lookups than this may be ahead of a miss.
 const MAX_IN_FLIGHT: usize = 2048;
+/// An object may have a megabyte, and its size is not known before it has been read. So its lookup counts as this many.
+const OBJECT_WEIGHT: usize = 16;
 /// A worker prepares no more bytes of entries than this. The entries of a longer backlog would leave the processor's
 /// cache before they were applied.
 const MAX_LOOKAHEAD_BYTES: usize = 1 << 20;
@@ -35,6 +37,7 @@ pub struct ReservedRow {
 
 pub enum WantedRows {
     Row(ReservedRow),
+    Object(ReservedRow),
     /// The link time is read only if the list turns out to be too long for its head.
     Link {
         head: ReservedRow,
@@ -45,8 +48,12 @@ pub enum WantedRows {
 impl WantedRows {
     fn first_key(&self) -> &RawKey {
         match self {
-            WantedRows::Row(row) | WantedRows::Link { head: row, .. } => &row.key,
+            WantedRows::Row(row) | WantedRows::Object(row) | WantedRows::Link { head: row, .. } => &row.key,
         }
+    }
+
+    fn weight(&self) -> usize {
+        if matches!(self, WantedRows::Object(_)) { OBJECT_WEIGHT } else { 1 }
     }
 }
 
@@ -72,6 +79,7 @@ pub struct PrefetchMemory {
 /// at the limit are values dropped, since each must then be read again while the store waits.
 pub struct PrefetchQueue {
     waiting: RequestQueues,
+    /// The weight of the lookups that have been started and not finished.
     in_flight: usize,
     entries_numbered: u64,
     max_in_flight: usize,
@@ -132,17 +140,17 @@ impl PrefetchQueue {
         // The comparison includes equality, so that a queue which holds no values is not slowed by a limit of 0.
         let max_in_flight = if self.total.values <= self.limit / 2 { self.max_in_flight } else { 1 };
         while !self.waiting.is_empty() && self.in_flight < max_in_flight {
-            let requests = self.waiting.next_batch();
-            self.in_flight += requests.len();
+            let (requests, weight) = self.waiting.next_batch(self.max_in_flight - self.in_flight);
+            self.in_flight += weight;
             let snapshot = snapshot.get_or_insert_with(|| engine.snapshot()).clone();
-            reads.push(PrefetchRead { snapshot, requests });
+            reads.push(PrefetchRead { snapshot, requests, weight });
         }
         reads
     }
 
     pub fn finish(&mut self, results: PrefetchResults) -> Vec<FetchedRows> {
-        self.in_flight -= results.0.len();
-        results.0
+        self.in_flight -= results.weight;
+        results.rows
     }
 }
 
@@ -169,20 +177,28 @@ impl RequestQueues {
         queue.push_back(request);
     }
 
-    fn next_batch(&mut self) -> Vec<Request> {
+    /// Returns requests and their weight, which exceeds `room` only by the last of them.
+    fn next_batch(&mut self, room: usize) -> (Vec<Request>, usize) {
         let mut batch = Vec::new();
-        while batch.len() < LOOKUPS_PER_READ
+        let mut weight = 0;
+        let has_room = |batch: &Vec<Request>, weight| batch.len() < LOOKUPS_PER_READ && weight < room;
+        while has_room(&batch, weight)
             && let Some(shard) = self.rotation.pop_front()
         {
             let queue = self.by_shard.get_mut(&shard).expect("a shard in the rotation has a queue");
-            batch.extend(queue.drain(..queue.len().min(LOOKUPS_PER_READ - batch.len())));
+            while has_room(&batch, weight)
+                && let Some(request) = queue.pop_front()
+            {
+                weight += request.wanted.weight();
+                batch.push(request);
+            }
             if queue.is_empty() {
                 self.by_shard.remove(&shard);
             } else {
                 self.rotation.push_back(shard);
             }
         }
-        batch
+        (batch, weight)
     }
 }
 
@@ -190,10 +206,14 @@ impl RequestQueues {
 pub struct PrefetchRead {
     snapshot: Arc<dyn Read>,
     requests: Vec<Request>,
+    weight: usize,
 }
 
 /// The rows that a [`PrefetchRead`] has read, for [`Store::finish_prefetch`](crate::Store::finish_prefetch).
-pub struct PrefetchResults(Vec<FetchedRows>);
+pub struct PrefetchResults {
+    rows: Vec<FetchedRows>,
+    weight: usize,
+}
 
 impl PrefetchRead {
     /// How many lookups the batch has, as a measure of its work.
@@ -212,14 +232,16 @@ impl PrefetchRead {
         let answer = |Request { shard, entry, wanted }| {
             let rows = match (wanted, values.next()) {
                 (_, None) => SmallVec::new(),
-                (WantedRows::Row(row), Some([value, _])) => smallvec![(row.handle, value)],
+                (WantedRows::Row(row) | WantedRows::Object(row), Some([value, _])) => {
+                    smallvec![(row.handle, value)]
+                }
                 (WantedRows::Link { head, time }, Some([first, second])) => {
                     smallvec![(head.handle, first), (time.handle, second)]
                 }
             };
             FetchedRows { shard, entry, rows }
         };
-        Ok(PrefetchResults(self.requests.into_iter().map(answer).collect()))
+        Ok(PrefetchResults { rows: self.requests.into_iter().map(answer).collect(), weight: self.weight })
     }
 
     /// For each request, its row or its list's head, and then its link's time.
@@ -257,6 +279,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_node_reads_no_more_than_128_objects_at_a_time() {
+        let (handle, _) = RowCache::default().reserve(&RawKey::default());
+        let mut queue = PrefetchQueue::new(1 << 20, 4);
+        for _ in 0..1000 {
+            let wanted = WantedRows::Object(ReservedRow { key: RawKey::default(), handle });
+            queue.push(Request { shard: 1, entry: 1, wanted });
+        }
+        let reads = queue.start(&crate::engine::MemoryEngine::default());
+        assert_eq!(reads.iter().map(PrefetchRead::lookups).sum::<usize>(), 128 / 4);
+    }
+
+    #[test]
     fn a_small_entry_does_not_wait_for_all_the_lookups_of_another_shard() {
         let (handle, _) = RowCache::default().reserve(&RawKey::default());
         let request = |shard, entry| Request {
@@ -268,12 +302,12 @@ mod tests {
         (0..10 * LOOKUPS_PER_READ).for_each(|_| waiting.push(request(1, 1)));
         waiting.push(request(2, 2));
 
-        let mut served = waiting.next_batch();
-        served.extend(waiting.next_batch());
+        let mut served = waiting.next_batch(MAX_IN_FLIGHT).0;
+        served.extend(waiting.next_batch(MAX_IN_FLIGHT).0);
         assert!(served.iter().any(|request| request.shard == 2));
 
         while !waiting.is_empty() {
-            served.extend(waiting.next_batch());
+            served.extend(waiting.next_batch(MAX_IN_FLIGHT).0);
         }
         assert_eq!(served.len(), 10 * LOOKUPS_PER_READ + 1);
     }

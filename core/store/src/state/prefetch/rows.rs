@@ -167,6 +167,11 @@ impl<'a> Rows<'a> {
         bytes
     }
 
+    /// See [`WriteBatch::with_feed_ahead`].
+    pub fn write_feed_ahead(&mut self) -> Result<()> {
+        self.batch.write_feed_ahead()
+    }
+
     pub fn trim_feed(&mut self, range: Range<RawKey>) {
         self.batch.clear(Space::Feed, range);
     }

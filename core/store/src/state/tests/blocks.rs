@@ -1,10 +1,12 @@
 //! A block whose writes lie on both shards.
 
 use liana_model::block::{Block, BlockWrite};
-use liana_model::command::{Digest, ObjectEdit};
+use liana_model::command::{Digest, ObjectEdit, Refusal};
+use liana_model::format::Format;
 use liana_model::object::Object;
 
 use super::*;
+use crate::engine::{Read, Space, keys};
 use crate::timeouts::ONCE_KEY_PERIOD;
 
 fn edit(id: Id, edit: ObjectEdit) -> BlockWrite {
@@ -19,13 +21,23 @@ fn merge(id: Id, patch: &'static str) -> BlockWrite {
     edit(id, ObjectEdit::Merge(patch.into()))
 }
 
+fn block(writes: Vec<BlockWrite>, once: Option<Digest>) -> Command {
+    Command::Write(Write { operation: Operation::Block(Block(writes)), once, expires: Millis::MAX })
+}
+
 impl Shard {
     fn decide(&mut self, writes: Vec<BlockWrite>, once: Option<Digest>) -> CommandResult {
-        self.apply(Command::Write(Write {
-            operation: Operation::Block(Block(writes)),
-            once,
-            expires: Millis::MAX,
-        }))
+        self.apply(block(writes, once))
+    }
+
+    fn rows_in(&self, space: Space) -> Vec<(Vec<u8>, Vec<u8>)> {
+        let mut rows = Vec::new();
+        let mut collect = |key: &[u8], value: &[u8]| {
+            rows.push((key.to_vec(), value.to_vec()));
+            true
+        };
+        self.engine.scan(space, keys::borrow(&self.state.prefix.all()), &mut collect).unwrap();
+        rows
     }
 
     fn data(&self, id: Id) -> Option<String> {
@@ -84,4 +96,58 @@ fn a_retried_part_changes_nothing_even_if_the_participant_has_forgotten_its_keys
     participant.apply_entry(EntryPayload { elapsed: 3 * ONCE_KEY_PERIOD, ..EntryPayload::default() });
     coordinator.deliver_all(&mut participant);
     assert_eq!(participant.data(there).unwrap(), "later");
+}
+
+/// An object of a megabyte, which any merge shrinks to a few bytes.
+fn padded(id: Id) -> BlockWrite {
+    put(id, format!("{{{}}}", " ".repeat(1_000_000)))
+}
+
+#[test]
+fn the_limit_on_a_blocks_merges_counts_their_input_only_from_the_format_that_says_so() {
+    for (format, is_refused) in [(Format::COMPACT_FEED, false), (Format::SAFEGUARDS, true)] {
+        let mut shard = Shard::new(0);
+        let ids: Vec<Id> = (0..).filter(|&id| shard.topology.shard_of(id) == 0).take(17).collect();
+        ids.iter().for_each(|&id| _ = shard.decide(vec![padded(id)], None));
+        let commands = vec![block(ids.iter().map(|&id| merge(id, "{}")).collect(), None)];
+        let results = shard.apply_entry(EntryPayload { format, commands, ..EntryPayload::default() });
+        assert_eq!(matches!(results[0], CommandResult::Final(Outcome::Invalid(_))), is_refused);
+        assert!(shard.state.last_entry_cost() > 16_000_000, "the flush must end after such an entry");
+    }
+}
+
+#[test]
+fn a_block_whose_merge_fails_still_costs_its_entry_what_it_has_parsed() {
+    let mut shard = Shard::new(0);
+    let id = shard.some_id();
+    shard.decide(vec![put(id, "not JSON ".repeat(100_000))], None);
+    let commands = vec![block(vec![merge(id, "{}")], None); 2];
+    let payload = EntryPayload { format: Format::SAFEGUARDS, commands, ..EntryPayload::default() };
+    let results = shard.apply_entry(payload);
+    assert!(matches!(results[0], CommandResult::Final(Outcome::Invalid(_))));
+    assert!(matches!(results[1], CommandResult::Final(Outcome::Refused(Refusal::Costly))));
+}
+
+#[test]
+fn a_crash_after_the_feed_has_gone_ahead_leaves_the_same_rows_in_the_end() {
+    let [mut plain, mut crashed] = [Shard::new(0), Shard::new(0)];
+    let id = plain.some_id();
+    let payload = || {
+        let commands = vec![block((0..4).map(|_| padded(id)).collect(), None)];
+        EntryPayload { commands, ..EntryPayload::default() }
+    };
+    plain.apply_entry(payload());
+
+    let Shard { topology, batch, state, .. } = &mut crashed;
+    let position = LogPosition { term: 1, index: 1 };
+    batch
+        .with_feed_ahead(|batch| state.apply(position, Some(payload()), topology, batch, &mut Vec::new()))
+        .unwrap();
+    crashed.batch = WriteBatch::new(crashed.engine.clone());
+    crashed.restart();
+    assert!(!crashed.rows_in(Space::Feed).is_empty() && crashed.rows_in(Space::Graph).is_empty());
+    assert_eq!(crashed.state.feed_info().length, 0);
+
+    crashed.apply_entry(payload());
+    assert!(Space::STATE.into_iter().all(|space| crashed.rows_in(space) == plain.rows_in(space)));
 }

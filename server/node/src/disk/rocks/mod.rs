@@ -67,6 +67,10 @@ use crate::slow_steps::SlowStepTimer;
 pub use self::full_compaction::FullCompaction;
 pub use self::scrub::Scrub;
 
+/// A memtable takes a whole batch, even one that is far above its limit. So a batch of this size is flushed before its
+/// write returns, or else several such memtables would pile up.
+const LARGE_BATCH_BYTES: usize = 32 << 20;
+
 /// The engine that all of a leader's workers share.
 pub struct RocksEngine {
     /// The current database and its unreadable ranges. A repair replaces both at once.
@@ -243,6 +247,9 @@ impl Engine for RocksEngine {
             &batch,
             OnStall::Wait,
         )? {
+            if batch.value_bytes() > LARGE_BATCH_BYTES {
+                self.flush();
+            }
             return Ok(());
         }
         let mut write_lock = self.lock_out_writes()?;

@@ -123,7 +123,7 @@ impl Shared {
                     deferred.resolve(outcome.clone().map(|()| self.engine.snapshot()))
                 }
             }
-            let bytes = if let Task::Write(batch) = &task { value_bytes(batch) } else { 0 };
+            let bytes = if let Task::Write(batch) = &task { batch.value_bytes() } else { 0 };
             let mut state = self.state();
             state.bytes -= bytes;
             state.tasks.pop_front();
@@ -131,10 +131,6 @@ impl Shared {
             self.changed.notify_all();
         }
     }
-}
-
-fn value_bytes(batch: &Batch) -> usize {
-    batch.values.values().flatten().map(Bytes::len).sum()
 }
 
 impl State {
@@ -187,7 +183,7 @@ impl Engine for WriteQueue {
             }
             state = self.shared.state();
         }
-        state.bytes += value_bytes(&batch);
+        state.bytes += batch.value_bytes();
         state.tasks.push_back(Task::Write(batch));
         self.shared.changed.notify_all();
         Ok(())

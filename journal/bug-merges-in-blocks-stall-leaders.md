@@ -1,0 +1,9 @@
+# Merges in blocks stalled every leader for up to half a minute
+
+- **Symptom.** 1,000 pipelined blocks, each with one merge that failed, stopped other shards for 32 s. One block of 300 merges that shrank objects of 1 MiB stopped them for 9 s.
+- **Cause.** A merge in a block counted only its output, and only if it succeeded, both towards its entry's cost and towards the block's limit of 16 MiB. The work is in parsing the input.
+- **Fix.** From format 10 on, a merge counts as the larger of its input and its output, and its input is counted before it is parsed.
+  The outcomes of formats 8 and 9 cannot change. There, the primary ends an entry after four such merges, and the input counts towards the end of the flush, so that other shards run in between.
+- **Tests.** `the_limit_on_a_blocks_merges_counts_their_input_only_from_the_format_that_says_so`, `a_block_whose_merge_fails_still_costs_its_entry_what_it_has_parsed` and `an_entry_of_an_old_format_takes_only_a_few_blocks_with_merges`.
+- **Cost.** A block that merges into over 16 MiB of objects gets `ERR` from format 10 on, even if it would shrink them.
+- **Left.** Until format 10 is finalised, one block that shrinks hundreds of large objects still stalls its worker. Every release must give it the same outcome, and that needs all of its merges.

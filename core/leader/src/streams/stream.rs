@@ -19,8 +19,9 @@ use crate::timeouts::HOT_UPDATE_INTERVAL;
 const FEW_SUBSCRIBERS: usize = 4;
 /// The replay buffer is trimmed on each heartbeat tick, or sooner if it is this many bytes over its limit.
 const REPLAY_BUFFER_SLACK: usize = 1 << 20;
-/// A follower with this many queued answers is updated even while the stream is throttled.
+/// A follower with this many queued answers, or this many bytes of them, is updated even while the stream is throttled.
 const MAX_QUEUED_ANSWERS: usize = 1024;
+const MAX_QUEUED_ANSWER_BYTES: usize = 256 << 10;
 /// After a burst of writes, the table of change counts shrinks back to this capacity.
 const CHANGE_COUNTS_CAPACITY: usize = 256;
 
@@ -237,8 +238,14 @@ impl Stream {
         let may_defer = self.throttles_waiting_clients()
             && (self.change_counts.contains_key(&key) || self.hot_items.contains(&key));
         let Some(subscriber) = self.subscribers.mark_due(follower) else { return };
+        if let StreamEvent::Answer { states, .. } = &answer {
+            subscriber.queued_answer_bytes +=
+                states.iter().map(|state| size_of_val(state) + state.len()).sum::<usize>();
+        }
         subscriber.queued_answers.push(answer);
-        if may_defer && subscriber.queued_answers.len() < MAX_QUEUED_ANSWERS {
+        let has_room = subscriber.queued_answers.len() < MAX_QUEUED_ANSWERS
+            && subscriber.queued_answer_bytes < MAX_QUEUED_ANSWER_BYTES;
+        if may_defer && has_room {
             self.has_deferred_updates = true;
         } else {
             subscriber.update(follower, &self.buffer, context);

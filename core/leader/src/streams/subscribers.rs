@@ -24,6 +24,7 @@ pub struct Subscriber {
     pub hot_depth: u64,
     /// Answers that are sent after the next update.
     pub queued_answers: Vec<StreamEvent>,
+    pub queued_answer_bytes: usize,
     /// Covers every item that the follower has been sent a fill of, and has not been told to drop.
     subscriptions: Subscriptions,
     /// Set if a subscribed item has changed since the last update. No such change is at or below this version, so
@@ -70,6 +71,7 @@ impl Subscribers {
             awaited_version: 0,
             hot_depth: 0,
             queued_answers: Vec::new(),
+            queued_answer_bytes: 0,
             subscriptions,
             unsent_changes_after: None,
             has_unsent_confirmation: false,
@@ -205,6 +207,7 @@ impl Subscriber {
             self.sent_version = watermark.version;
             self.has_unsent_confirmation = false;
         }
+        self.queued_answer_bytes = 0;
         for answer in self.queued_answers.drain(..) {
             buffer.send(follower, answer, context.connections);
         }

@@ -1,9 +1,10 @@
 use bytes::Bytes;
 use liana_model::Key;
+use liana_model::command::{LinkEdit, Operation};
 use liana_model::list::List;
 use liana_model::object::Object;
 use liana_model::query::Query;
-use liana_protocol::peer::{ConnectionEvent, Message, StreamEvent};
+use liana_protocol::peer::{ConnectionEvent, Hedge, Message, StreamEvent};
 
 use super::cluster::*;
 
@@ -118,4 +119,83 @@ fn a_list_with_many_lookups_rules_out_absent_links_without_the_store_and_still_f
 
     cluster.write(add_link(post, LIKES, 2000));
     assert!((0..200).chain([2000]).all(|user| likes(&mut cluster, post, user)));
+}
+
+/// Makes a list whose first 60 links take 3 KB, and which the leader has cached and given a Bloom filter.
+fn filtered_list(cluster: &mut Cluster) -> Key {
+    let post = cluster.an_id();
+    for id2 in 0..200 {
+        let edit = LinkEdit::Add { time: None, data: vec![0; 50].into() };
+        cluster.write(Operation::Link { id1: post, kind: LIKES, id2, edit });
+    }
+    cluster.open_stream(FOLLOWER);
+    let key = Key::list(post, LIKES.id);
+    cluster.send(FOLLOWER, LEADER, Message::Fetch { key, depth: 60 });
+    (1000..1000 + 2 * HOT_THRESHOLD).for_each(|stranger| _ = likes(cluster, post, stranger));
+    key
+}
+
+#[test]
+fn an_answer_from_a_list_with_a_bloom_filter_is_paged_like_any_other() {
+    let mut cluster = Cluster::one_region();
+    let key = filtered_list(&mut cluster);
+    let queries = vec![Query::Range { offset: 0, limit: 60 }; 1000];
+    cluster.send(FOLLOWER, LEADER, Message::Query { request: 1, key, queries, max_bytes: 10_000 });
+    let events = cluster.take_events(FOLLOWER);
+    assert!(
+        matches!(events.last(), Some(StreamEvent::Answer { states, is_truncated: true, .. }) if states.len() < 5)
+    );
+}
+
+#[test]
+fn a_hedge_with_a_large_answer_is_refused_even_if_its_list_is_cached() {
+    let mut cluster = Cluster::one_region();
+    let key = filtered_list(&mut cluster);
+    for (ranges, answers) in [(10, 10), (1000, 0)] {
+        let queries = vec![Query::Range { offset: 0, limit: 60 }; ranges];
+        let from = cluster.replica(LEADER, 0).position();
+        cluster.send(FOLLOWER, LEADER, Message::Hedge(Hedge { request: 1, key, queries, from }));
+        let messages = cluster.take_messages(FOLLOWER);
+        assert!(
+            matches!(messages.last(), Some(Message::HedgeAnswer(answer)) if answer.states.len() == answers)
+        );
+    }
+}
+
+#[test]
+fn a_throttled_stream_defers_a_small_answer_and_not_a_large_one() {
+    let mut cluster = Cluster::three_regions();
+    let key = filtered_list(&mut cluster);
+    [2, 4, 5, 7].into_iter().for_each(|follower| cluster.open_stream(follower));
+    for (ranges, is_deferred) in [(1, true), (100, false)] {
+        let queries = vec![Query::Range { offset: 0, limit: 60 }; ranges];
+        cluster.send(FOLLOWER, LEADER, Message::Query { request: 1, key, queries, max_bytes: 1 << 20 });
+        assert_eq!(cluster.take_events(FOLLOWER).is_empty(), is_deferred);
+    }
+}
+
+#[test]
+fn reads_are_shed_while_a_busy_worker_has_many_bytes_of_results_to_take() {
+    let mut cluster = Cluster::one_region();
+    let ids: Vec<_> = cluster.ids_on(0).take(60).collect();
+    let data = "x".repeat(400_000);
+    ids.iter().for_each(|&id| _ = cluster.write(put(id, &data)));
+    // Neither connection is sent enough to be congested.
+    let followers = [FOLLOWER, OTHER_FOLLOWER];
+    followers.into_iter().for_each(|follower| cluster.open_stream(follower));
+    let count_fills = |cluster: &mut Cluster| {
+        let events = followers.into_iter().flat_map(|follower| cluster.take_events(follower));
+        events.filter(|event| matches!(event, StreamEvent::Fill { .. })).count()
+    };
+
+    cluster.hold_reads();
+    ids.iter()
+        .zip(followers.iter().cycle())
+        .for_each(|(&id, &follower)| cluster.fetch(follower, Key::object(id)));
+    cluster.wait(100);
+    cluster.finish_held_reads();
+    assert!((30..50).contains(&count_fills(&mut cluster)));
+
+    cluster.fetch(FOLLOWER, Key::object(ids[59]));
+    assert_eq!(count_fills(&mut cluster), 1);
 }

@@ -8,6 +8,7 @@
   - A link's row shares its data with the change, and is no longer a copy.
   - Such an entry's feed goes to the engine ahead of its other rows, in pieces of 2 MiB. No reader looks past the feed's recorded end, and after a crash the entry writes the same rows again.
 - **Tests.** `the_workers_take_turns_at_blocks_that_retype_many_large_links`, `a_worker_that_has_had_its_turn_goes_behind_those_that_wait` and `a_crash_after_the_feed_has_gone_ahead_leaves_the_same_rows_in_the_end`.
-- **Runs.** RUNS
+- **Runs.** The same four blocks now peak at 470 MiB. With inverses they peaked at 588 MiB if those were on the same shard and at 627 MiB otherwise, and a second round took that to 647 and 669 MiB.
+  Each is one run on four cores of a busy machine. The four blocks took 1.9 to 4.3 s in all, and in the slowest round two of them ended in `UNKNOWN`.
 - **Cost.** Entries with over 32 retypes, or with two merges in blocks, are applied by one worker at a time, even if their data is small. A worker appends and applies nothing during the flush of a large batch.
 - **Left.** One block's rows in the graph must be one batch, of which RocksDB makes two more copies. So the worst block still takes more than the ordinary margin.

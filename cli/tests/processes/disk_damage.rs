@@ -108,6 +108,44 @@ fn the_scrub_finds_damage_that_nobody_reads_and_only_the_shards_that_it_touches_
     writes.verify(&mut dev.client("a")).unwrap();
 }
 
+#[test]
+fn read_errors_that_pass_lose_nothing() {
+    let env = TestEnv::with_read_errors();
+    let mut writes = RecordedWrites::default();
+    let mut server = env.serve("");
+    for files in [".log", "MANIFEST", "synced-", ".sst"] {
+        writes.write_objects(&mut Client::connect(&env.address()), 200);
+        server.stop(Signal::KILL);
+        let start = || env.spawn(&format!("serve --data data --port {}", env.port));
+        server = env.fail_reads(files, start).await_ready();
+        writes.verify(&mut Client::connect(&env.address())).unwrap();
+        assert!(quarantine_folders(&env.path("data")).is_empty(), "{files}");
+    }
+}
+
+/// A small new table spans the keys of every shard, and so all the rows of the older tables.
+#[test]
+fn a_recovery_keeps_the_rows_of_intact_tables_that_a_lost_table_spans() {
+    let env = TestEnv::new();
+    let mut writes = RecordedWrites::default();
+    let mut server = env.serve("--raft-log-size 1KiB");
+    writes.write_objects(&mut Client::connect(&env.address()), 300);
+    server.stop(Signal::TERM);
+    let mut server = env.serve("--raft-log-size 1KiB");
+    Client::connect(&env.address()).write_with_retries("OBJ.PUT 1000000 item later");
+    server.stop(Signal::TERM);
+    let files = fs::read_dir(env.path("data/store")).unwrap().map(|entry| entry.unwrap().path());
+    let tables = files.filter(|path| path.extension().is_some_and(|it| it == "sst") && holds_graph(path));
+    fs::remove_file(tables.max().unwrap()).unwrap();
+
+    let server = env.spawn(&format!("serve --data data --port {}", env.port));
+    eventually("the log names the remedy", || server.output().contains("liana recover"));
+    eventually("every shard serves", || {
+        env.spawn(&format!("recover --all --accept-loss --connect {}", env.address())).wait();
+        writes.verify(&mut Client::connect(&env.address())).is_ok()
+    });
+}
+
 fn read_whole_feed(db: &mut Client) -> redis::RedisResult<()> {
     let mut start = "-".to_owned();
     loop {

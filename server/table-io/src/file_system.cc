@@ -1,5 +1,5 @@
-// A RocksDB FileSystem that hands every read of a table file to Rust, and pads the write-ahead log. RocksDB's C
-// interface has no way to do either.
+// A RocksDB FileSystem that hands every read of a table file to Rust, pads the write-ahead log, and keeps every file
+// after a failed commit. RocksDB's C interface has no way to do these things.
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <cstring>
 
+#include "commit_guard.h"
 #include "rocksdb/env.h"
 #include "rocksdb/file_system.h"
 
@@ -105,7 +106,7 @@ class PaddedLog : public FSWritableFileOwnerWrapper {
 
 class TableFileSystem : public FileSystemWrapper {
  public:
-  TableFileSystem() : FileSystemWrapper(FileSystem::Default()) {}
+  TableFileSystem() : FileSystemWrapper(std::make_shared<CommitGuard>(FileSystem::Default())) {}
   const char* Name() const override { return "LianaTableFileSystem"; }
 
   // These files have no asynchronous reads or prefetching of their own, so RocksDB uses its own buffers.
@@ -142,8 +143,7 @@ struct rocksdb_env_t {
   bool is_default;
 };
 
-// The environment lives as long as the process, as RocksDB's default one does.
+// Each database needs an environment of its own, for its `CommitGuard`. All of them share the default one's threads.
 extern "C" rocksdb_env_t* liana_table_env() {
-  static Env* env = NewCompositeEnv(std::make_shared<TableFileSystem>()).release();
-  return new rocksdb_env_t{env, true};
+  return new rocksdb_env_t{NewCompositeEnv(std::make_shared<TableFileSystem>()).release(), false};
 }

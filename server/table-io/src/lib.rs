@@ -19,7 +19,7 @@
 //! sync seldom has to save a new file length (`file_system.cc`).
 //!
 //! This crate has all of Liana's C++, so it also has the listener that lets a full disk be compacted
-//! ([`options_for_full_disks`]).
+//! ([`options_for_full_disks`]), and the guard that keeps every file after a failed commit (`commit_guard.h`).
 
 #[cfg(target_os = "linux")]
 mod linux;

@@ -28,6 +28,23 @@ impl TestEnv {
         ))
     }
 
+    /// Creates an environment in which [`Self::fail_reads`] takes effect.
+    pub fn with_read_errors() -> TestEnv {
+        TestEnv::preloading(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/processes/harness/read_errors.c"))
+    }
+
+    /// Makes the reads of every file whose path contains `part` fail, from before `start` runs until a second after
+    /// the first has failed.
+    pub fn fail_reads<T>(&self, part: &str, start: impl FnOnce() -> T) -> T {
+        fs::write(self.path("failed-reads"), "").unwrap();
+        fs::write(self.path("unreadable"), part).unwrap();
+        let started = start();
+        super::eventually("a read fails", || !fs::read(self.path("failed-reads")).unwrap().is_empty());
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        fs::remove_file(self.path("unreadable")).unwrap();
+        started
+    }
+
     fn preloading(source: &str) -> TestEnv {
         let env = TestEnv::new();
         let mut compiler = Command::new("cc");

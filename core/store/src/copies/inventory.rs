@@ -145,6 +145,12 @@ impl Inventory {
         Ok(())
     }
 
+    /// Records that a quarantined copy may have stale rows, or lack rows, outside its unreadable ranges.
+    pub fn mark_unverified(&mut self, number: CopyNumber) {
+        let copies = self.quarantined.iter_mut().filter(|copy| copy.number == number);
+        copies.for_each(|copy| copy.unverified = true);
+    }
+
     /// Makes a quarantined copy the live one. The former live copy must have been quarantined first.
     pub fn reinstate(&mut self, number: CopyNumber) {
         self.quarantined.retain(|copy| copy.number != number);

@@ -85,4 +85,12 @@ pub trait Engine: Read {
     fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {
         Vec::new()
     }
+
+    /// Makes a range readable again, with whatever rows the engine still has there. Any of them may be stale, and others
+    /// may be missing. This is ordered among the batches, and is as durable as they are.
+    ///
+    /// An engine that keeps only one version of each row has nothing left in an unreadable range.
+    fn accept_loss(&self, space: Space, range: Range<RawKey>) -> Result<()> {
+        self.write(Arc::new(Batch { cleared: vec![(space, range)], ..Batch::default() }))
+    }
 }

@@ -80,7 +80,7 @@ impl Replica {
 
     /// The `ONCE` keys that the shard remembers.
     pub fn once_keys(&self, reader: &Reader) -> Result<Vec<Digest>> {
-        let range = self.prefix().once_before(u64::MAX);
+        let range = self.prefix().once_in(0..u64::MAX);
         let mut digests = Vec::new();
         reader.view.scan(Space::Graph, keys::borrow(&range), &mut |key, _| {
             digests.extend(key.last_chunk().copied());

@@ -22,7 +22,7 @@ use super::list_rows::{Head, LinkTime};
 use crate::engine::Result;
 
 /// A head holds no more than this, since every write to the list rewrites it.
-const HEAD_CAPACITY: Capacity = Capacity { links: 64, bytes: 4 << 10 };
+pub const HEAD_CAPACITY: Capacity = Capacity { links: 64, bytes: 4 << 10 };
 
 impl Applier<'_> {
     pub fn list_version(&self, list: Key) -> Result<Version> {
@@ -53,16 +53,7 @@ impl Applier<'_> {
     /// Sets or removes one link, and returns whether the link existed before. Removing a link that is absent changes
     /// nothing.
     pub fn set_or_remove_link(&mut self, assignment: LinkAssignment, version: Version) -> Result<bool> {
-        self.set_or_remove_link_with_version(assignment, version, version)
-    }
-
-    /// The same, but the link's version may differ from the list's, as when a damaged list is written again.
-    pub fn set_or_remove_link_with_version(
-        &mut self,
-        LinkAssignment { list: key, inverse, id2, value }: LinkAssignment,
-        version: Version,
-        link_version: Version,
-    ) -> Result<bool> {
+        let LinkAssignment { list: key, inverse, id2, value } = assignment;
         let row = self.head(key)?;
         let mut old = Head::decode(&row);
         old.inverse = inverse;
@@ -78,9 +69,9 @@ impl Applier<'_> {
             &old,
             List::decode(&state).is_whole(),
             removed,
-            added.clone().map(|(position, data)| (position, data, link_version)),
+            added.clone().map(|(position, data)| (position, data, version)),
         );
-        let head = old.encode_successor(state, removed, link.map(|link| (link.position, link_version)));
+        let head = old.encode_successor(state, removed, link.map(|link| (link.position, version)));
         self.rows.put(self.prefix.item(key), head);
         let feed_change = match &added {
             Some((position, data)) => {

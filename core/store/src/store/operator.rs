@@ -7,11 +7,11 @@ use liana_protocol::peer::Health;
 
 use super::Store;
 use crate::copies::{self, Inventory};
-use crate::engine::{ReadableRows, Result, WriteBatch};
+use crate::engine::{ReadableRows, Result, Space, WriteBatch};
 use crate::raft::MAX_COUNTER;
 use crate::replica::Replica;
 
-/// The outer error is the disk's, and ends the store. The inner error declines the command, which then changes nothing.
+/// The outer error is the disk's, and ends the store. The inner error declines the command, which then loses nothing.
 pub type OperatorResult = Result<std::result::Result<(), Declined>>;
 
 impl Store {
@@ -62,7 +62,10 @@ impl Store {
             return Ok(Err(declined));
         }
         self.batch.write()?;
-        let Some(promotion) = self.prepare_promotion(&order, now)? else {
+        let Some(accepted) = self.accept_damage(&order)? else {
+            return Ok(Err(Declined::MoreDamage));
+        };
+        let Some(promotion) = self.prepare_promotion(&order, &accepted, now)? else {
             return Ok(Err(Declined::MoreDamage));
         };
         self.close(order.shard);
@@ -78,9 +81,41 @@ impl Store {
         self.open_replica(promoted).map(Ok)
     }
 
-    /// Returns `None` if the promotion would lose more than the operator has accepted. The scrub may have found more
-    /// damage since the copy was listed, and so may the promotion's own reads.
-    fn prepare_promotion(&self, order: &Recovery, now: Now) -> Result<Option<WriteBatch>> {
+    /// Makes the copy's objects and links readable again. The range of a lost table or block can span many rows that lie
+    /// in intact tables, and those must be kept. Returns the damage that remains, or `None` if the scrub has found more
+    /// than the operator has accepted.
+    fn accept_damage(&mut self, order: &Recovery) -> Result<Option<Vec<Unreadable>>> {
+        let engine = self.batch.engine().clone();
+        let prefix = self.replicas[&order.shard].inventory().prefix_of(order.copy);
+        let (mut damage, ranges) = ReadableRows::with(&*engine, |rows| {
+            Ok((
+                copies::unreadable_parts(rows, prefix),
+                rows.skipped_in(Space::Graph, &prefix.objects_and_links()),
+            ))
+        })?;
+        if Unreadable::digest(&damage) != order.accepted_damage {
+            return Ok(None);
+        }
+        if !ranges.is_empty() {
+            // If the promotion does not follow, the copy must not pass for an intact one.
+            self.quarantine_reported_damage()?;
+            let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
+            inventory.mark_unverified(order.copy);
+            inventory.save(&mut self.batch);
+            self.write_and_sync()?;
+            ranges.into_iter().try_for_each(|range| engine.accept_loss(Space::Graph, range))?;
+        }
+        damage.retain(|part| !matches!(part, Unreadable::Items { .. } | Unreadable::Links { .. }));
+        Ok(Some(damage))
+    }
+
+    /// Returns `None` if the promotion's own reads find damage that has not been `accepted`.
+    fn prepare_promotion(
+        &self,
+        order: &Recovery,
+        accepted: &[Unreadable],
+        now: Now,
+    ) -> Result<Option<WriteBatch>> {
         let replica = &self.replicas[&order.shard];
         let engine = self.batch.engine();
         let mut inventory = replica.inventory().clone();
@@ -91,8 +126,7 @@ impl Store {
             inventory.reinstate(order.copy);
         }
         ReadableRows::with(&**engine, |rows| {
-            if Unreadable::digest(&copies::unreadable_parts(rows, inventory.live())) != order.accepted_damage
-            {
+            if !copies::unreadable_parts(rows, inventory.live()).iter().all(|part| accepted.contains(part)) {
                 return Ok(None);
             }
             let mut batch = WriteBatch::new(engine.clone());
@@ -153,7 +187,7 @@ mod tests {
     use liana_model::cluster::{ClusterSpec, Survive, Topology};
 
     use super::*;
-    use crate::engine::{MemoryEngine, Space};
+    use crate::engine::MemoryEngine;
     use crate::settings::Settings;
 
     #[test]

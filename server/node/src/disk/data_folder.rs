@@ -120,7 +120,7 @@ impl DataFolder {
     /// The catalog has the config too, so the node loses nothing by starting from its cluster file instead.
     pub fn saved_config_file(path: &Path) -> Option<PathBuf> {
         let file = path.join(CONFIG);
-        let text = fs::read_to_string(&file).ok()?;
+        let text = super::bad_sectors::read_text(&file)?;
         let (_checksum_line, config) = text.split_once('\n')?;
         if with_checksum(config) == text { Some(file) } else { None }
     }

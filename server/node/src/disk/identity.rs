@@ -1,6 +1,6 @@
 //! The files that record which node owns a data folder, and the folder's format.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
 use std::sync::Mutex;
@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::metrics::lock;
+
+use super::bad_sectors;
 
 /// There are two copies, so that a damaged one can be restored from the other.
 pub const FILES: [&str; 2] = ["identity.toml", "identity-copy.toml"];
@@ -120,7 +122,7 @@ impl Identity {
 
     /// Returns the format that a file names, even if another release wrote it and its other fields are unknown to this one.
     fn format_in(file: &Path) -> Option<Format> {
-        let table: toml::Table = fs::read_to_string(file).ok()?.parse().ok()?;
+        let table: toml::Table = bad_sectors::read_text(file)?.parse().ok()?;
         let named: Format = table.get("format")?.clone().try_into().ok()?;
         let Ok(identity) = table.try_into::<Identity>() else { return Some(named) };
         // If the checksum is right for another number, then the number itself was damaged.
@@ -138,7 +140,7 @@ impl Identity {
 
     /// Returns `None` if the file is missing or damaged.
     fn read_file(file: &Path) -> Option<Identity> {
-        let identity: Identity = toml::from_str(&fs::read_to_string(file).ok()?).ok()?;
+        let identity: Identity = toml::from_str(&bad_sectors::read_text(file)?).ok()?;
         (identity.checksum == identity.compute_checksum()).then_some(identity)
     }
 }

@@ -17,6 +17,7 @@
 //! A follower has only the identity and the cluster config. A leader's workers must not wait for the disk:
 //! they write through a [`WriteQueue`], and their reads run in the [`ReaderPool`].
 
+mod bad_sectors;
 mod data_folder;
 mod identity;
 mod reader_count;

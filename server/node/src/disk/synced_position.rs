@@ -39,8 +39,9 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
-use rustix::io::Errno;
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::bad_sectors;
 
 pub const FILES: [&str; 2] = ["synced-1", "synced-2"];
 const LATEST_SLOT: u64 = 0;
@@ -66,10 +67,11 @@ impl SyncedPosition {
         let mut highest = SyncedPosition::Unknown;
         for (name, offset) in FILES.into_iter().flat_map(|name| [(name, LATEST_SLOT), (name, DURABLE_SLOT)]) {
             let mut slot = [0; SLOT_BYTES];
-            match File::open(data.join(name)).and_then(|file| file.read_exact_at(&mut slot, offset)) {
-                Ok(()) => highest = highest.max(SyncedPosition::decode(slot)),
+            let path = data.join(name);
+            match bad_sectors::retry(&path, || File::open(&path)?.read_exact_at(&mut slot, offset)) {
+                Ok(Some(())) => highest = highest.max(SyncedPosition::decode(slot)),
+                Ok(None) => {}
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {}
-                Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {}
                 Err(error) => return Err(error),
             }
         }

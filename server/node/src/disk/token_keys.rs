@@ -3,7 +3,7 @@
 //! The keys are outside the store, so tokens stay good when the store is lost and recovered. A standalone server has no
 //! peer to learn them from again, so there are two copies, each with a checksum.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io::{self, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
@@ -61,7 +61,7 @@ impl TokenKeyFiles {
 }
 
 fn read(file: &Path) -> Option<Vec<TokenKey>> {
-    let bytes = fs::read(file).ok()?;
+    let bytes = super::bad_sectors::read(file).ok()??;
     let (checksum, body) = bytes.split_first_chunk()?;
     if *checksum == xxh3_64(body).to_le_bytes() { postcard::from_bytes(body).ok() } else { None }
 }
@@ -75,6 +75,8 @@ fn write(file: &Path, keys: &[TokenKey]) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[test]

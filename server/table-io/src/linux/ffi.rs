@@ -20,7 +20,7 @@ unsafe extern "C" {
 }
 
 /// Returns RocksDB's default environment, except that it reads tables through this crate and pads its write-ahead
-/// logs.
+/// logs. Use it for one database only, because it stops deleting files once a commit to the MANIFEST has failed.
 pub fn environment() -> Result<Env, Error> {
     // SAFETY: the handle is newly allocated, and nothing else keeps it.
     Ok(unsafe { Env::from_raw(liana_table_env()) })

@@ -2,6 +2,8 @@
 //! either reads the [`table`] at once or queues the read in this thread's [`ring`].
 
 mod batch;
+#[cfg(test)]
+mod failed_commits;
 mod ffi;
 mod ring;
 mod table;

@@ -2,6 +2,7 @@
 
 mod blocks;
 mod golden;
+mod list_mending;
 mod outbox;
 mod purges;
 mod recovery;

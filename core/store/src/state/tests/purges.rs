@@ -62,8 +62,8 @@ fn a_purge_goes_on_after_a_restart_and_a_salvage_and_spares_only_the_newer_link(
     shard.add_link(list.id, LIKES, 150, 150);
     shard.step_purge(30);
     shard.restart();
-    let Shard { topology, engine, batch, state } = &mut shard;
-    ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, topology, batch)).unwrap();
+    let Shard { engine, batch, state, .. } = &mut shard;
+    ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, batch)).unwrap();
     batch.write().unwrap();
 
     while shard.step_purge(30) {}

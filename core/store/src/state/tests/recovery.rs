@@ -96,7 +96,7 @@ fn a_long_list_in_an_unverified_copy_is_counted_again() {
     shard.batch.delete(Space::Graph, shard.state.prefix.link_row(list, LinkPosition { time: 5, id2: 5 }));
     shard.batch.write().unwrap();
 
-    let Shard { topology, engine, batch, state } = &mut shard;
-    ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, topology, batch)).unwrap();
+    let Shard { engine, batch, state, .. } = &mut shard;
+    ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, batch)).unwrap();
     assert_eq!(Head::decode(&shard.head(list)).list.count, 199);
 }

@@ -76,3 +76,22 @@ fn a_list_has_rows_for_its_links_only_while_it_is_too_long_for_its_head() {
     assert_eq!(receipt(shard.edit_link(alice, LIKES, 0, LinkEdit::Delete)).result, 1);
     assert_eq!(graph_rows(&shard), rows_of_short_list);
 }
+
+#[test]
+fn the_ranges_that_expire_once_keys_leave_no_gap_and_do_not_overlap() {
+    let mut shard = Shard::new(0);
+    let mut expired_through = shard.state.prefix.once_in(0..0).end;
+    for periods in [2, 3, 4, 9, 10] {
+        let elapsed = periods * ONCE_KEY_PERIOD - shard.state.watermark().age;
+        let payload = EntryPayload { elapsed, ..EntryPayload::default() };
+        let position = LogPosition { term: 1, index: shard.state.applied().index + 1 };
+        shard
+            .state
+            .apply(position, Some(payload), &shard.topology, &mut shard.batch, &mut Vec::new())
+            .unwrap();
+        let end = shard.state.prefix.once_in(0..periods - 1).end;
+        assert_eq!(shard.batch.cleared(), [(Space::Graph, expired_through..end.clone())]);
+        shard.batch.write().unwrap();
+        expired_through = end;
+    }
+}

@@ -6,19 +6,18 @@ use std::io;
 
 use liana_store::engine::DiskError;
 use rocksdb::ErrorKind;
-use rustix::io::Errno;
 
 /// Converts RocksDB's error. Only evidence about the data itself counts as damage, because damage leads to a repair
 /// that gives rows up. A lack of disk space, memory or file descriptors is a failure, which may pass.
 pub fn classify(error: rocksdb::Error) -> DiskError {
     let kind = error.kind();
     let text = error.into_string();
-    let is_bad_sector = text.contains("pread") && text.contains("Input/output error");
     let is_damage = match kind {
         _ if text.contains("Too many open files") => false,
+        _ if is_read_error(&text) => text.contains("pread") && text.contains(".sst"),
         ErrorKind::Corruption | ErrorKind::NotFound => true,
         ErrorKind::NotSupported => text.contains(".sst"),
-        _ => text.contains(".sst") && (is_bad_sector || text.contains("No such file")),
+        _ => text.contains(".sst") && text.contains("No such file"),
     };
     if is_damage { DiskError::Damaged(text) } else { DiskError::Failed(text) }
 }
@@ -28,8 +27,18 @@ pub fn io_failure(error: io::Error) -> DiskError {
     DiskError::Failed(error.to_string())
 }
 
-pub fn is_bad_sector(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
+/// Returns whether RocksDB's message is about a read that failed, and not about the bytes that it got. Such an error
+/// calls for a repair, but only [`crate::disk::bad_sectors`] may decide that rows are lost to it.
+fn is_read_error(message: &str) -> bool {
+    message.contains("Input/output error")
+}
+
+/// Makes a read error a failure of the disk, where damage would cost rows without another look at them.
+pub fn read_error_as_failure(error: DiskError) -> DiskError {
+    match error {
+        DiskError::Damaged(message) if is_read_error(&message) => DiskError::Failed(message),
+        other => other,
+    }
 }
 
 /// Returns the numbers of the table files that an error message mentions.

@@ -11,12 +11,13 @@
 //! | Damage | What the engine does | What the store is told |
 //! |---|---|---|
 //! | A log has a torn end that was never synced | drops that end | nothing |
+//! | A read fails, and later [works](super::bad_sectors) | waits for it | nothing |
 //! | A block of a table is bad | patches a copy of the table | the block's key range is unreadable |
 //! | A table is missing or cannot be patched | removes the table | the table's key range is unreadable |
 //! | Synced batches are missing | keeps the batches before them | [`StoreDamage::RolledBack`] |
 //! | The MANIFEST is unusable | salvages all readable rows | [`StoreDamage::Salvaged`] |
 //!
-//! The first three rows cost only the affected shards. `journal/damaged-tables.md` describes the alternatives. Each
+//! The first four rows cost only the affected shards. `journal/damaged-tables.md` describes the alternatives. Each
 //! layer below uses only the layers under it:
 //!
 //! - [`RocksEngine`], with [`snapshot`], [`ingest`], [`online_repair`], [`scrub`] and [`full_compaction`]: the running engine.
@@ -201,6 +202,30 @@ impl RocksEngine {
         Ok(write_lock)
     }
 
+    /// Writes a batch under the exclusive write lock, and with it makes some ranges `readable`.
+    fn write_exclusively(&self, batch: &Batch, readable: &[(Space, Range<RawKey>)]) -> Result<()> {
+        let mut write_lock = self.lock_out_writes()?;
+        for _ in 0..MAX_REPAIRS {
+            let view = self.view();
+            let remaining = view.unreadable.after_clearing(readable);
+            match view.instance.write(batch, remaining.as_ref()) {
+                // A compaction has met damage. RocksDB has refused the batch before logging it.
+                Err(DiskError::Damaged(message)) => {
+                    *write_lock = self.replace_instance(&view, &message);
+                    write_lock.clone()?;
+                }
+                Err(error) => return Err(error),
+                Ok(()) => {
+                    if let Some(remaining) = remaining {
+                        self.publish(view.instance.clone(), remaining);
+                    }
+                    return Ok(());
+                }
+            }
+        }
+        Err(too_much_damage())
+    }
+
     /// Writes a batch under the shared write lock. Returns false, having written nothing, if the write needs the
     /// exclusive lock because it involves damage, or if it gave up at a stall.
     fn try_write_concurrently(
@@ -252,26 +277,7 @@ impl Engine for RocksEngine {
             }
             return Ok(());
         }
-        let mut write_lock = self.lock_out_writes()?;
-        for _ in 0..MAX_REPAIRS {
-            let view = self.view();
-            let remaining = view.unreadable.after_clearing(&batch.cleared);
-            match view.instance.write(&batch, remaining.as_ref()) {
-                // A compaction has met damage. RocksDB has refused the batch before logging it.
-                Err(DiskError::Damaged(message)) => {
-                    *write_lock = self.replace_instance(&view, &message);
-                    write_lock.clone()?;
-                }
-                Err(error) => return Err(error),
-                Ok(()) => {
-                    if let Some(remaining) = remaining {
-                        self.publish(view.instance.clone(), remaining);
-                    }
-                    return Ok(());
-                }
-            }
-        }
-        Err(too_much_damage())
+        self.write_exclusively(&batch, &batch.cleared)
     }
 
     fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {
@@ -295,5 +301,9 @@ impl Engine for RocksEngine {
 
     fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {
         self.view().unreadable.ranges().to_vec()
+    }
+
+    fn accept_loss(&self, space: Space, range: Range<RawKey>) -> Result<()> {
+        self.write_exclusively(&Batch::default(), &[(space, range)])
     }
 }

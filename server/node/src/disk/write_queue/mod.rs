@@ -233,6 +233,11 @@ impl Engine for WriteQueue {
         }
         self.shared.engine.unreadable()
     }
+
+    fn accept_loss(&self, space: Space, range: Range<RawKey>) -> Result<()> {
+        self.catch_up()?;
+        self.shared.engine.accept_loss(space, range)
+    }
 }
 
 impl Drop for WriteQueue {

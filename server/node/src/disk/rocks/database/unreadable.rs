@@ -2,7 +2,7 @@
 //!
 //! Older versions of those rows may survive in other tables, and a read would return them as though they were
 //! current. So reads in these ranges fail until the store clears them, which it does when it replaces or deletes the
-//! replica. The list is itself a row of the store, so it changes atomically with the batch that clears a range.
+//! replica, or until an operator's recovery accepts the rows that survive. The list is itself a row of the store, so it changes atomically with the batch that clears a range.
 
 use std::ops::Range;
 

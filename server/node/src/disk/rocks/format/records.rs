@@ -11,11 +11,11 @@
 //! forever on some garbage. So we read the format ourselves, and give RocksDB only what we have found intact.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek, SeekFrom};
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use crate::disk::rocks::errors::is_bad_sector;
+use crate::disk::bad_sectors;
 
 pub const BLOCK_BYTES: usize = 32 << 10;
 const HEADER_BYTES: usize = 7;
@@ -36,6 +36,7 @@ pub enum Record {
 
 /// Reads records up to the end of the file, or up to the first byte that is not part of an intact record.
 pub struct RecordReader {
+    path: PathBuf,
     file: File,
     block: Vec<u8>,
     block_start: u64,
@@ -44,8 +45,13 @@ pub struct RecordReader {
 
 impl RecordReader {
     pub fn open(path: &Path) -> io::Result<RecordReader> {
-        let mut reader =
-            RecordReader { file: File::open(path)?, block: Vec::new(), block_start: 0, offset_in_block: 0 };
+        let mut reader = RecordReader {
+            path: path.into(),
+            file: File::open(path)?,
+            block: Vec::new(),
+            block_start: 0,
+            offset_in_block: 0,
+        };
         reader.read_block()?;
         Ok(reader)
     }
@@ -82,10 +88,9 @@ impl RecordReader {
     pub fn is_padded_from(&self, mut position: u64) -> io::Result<bool> {
         let mut bytes = vec![0; BLOCK_BYTES];
         loop {
-            match self.file.read_at(&mut bytes, position) {
-                Ok(0) => return Ok(true),
-                Ok(count) if bytes[..count].iter().all(|&byte| byte == 0) => position += count as u64,
-                Err(error) if !is_bad_sector(&error) => return Err(error),
+            match bad_sectors::retry(&self.path, || self.file.read_at(&mut bytes, position))? {
+                Some(0) => return Ok(true),
+                Some(count) if bytes[..count].iter().all(|&byte| byte == 0) => position += count as u64,
                 _ => return Ok(false),
             }
         }
@@ -111,10 +116,11 @@ impl RecordReader {
         self.block_start += self.block.len() as u64;
         self.offset_in_block = 0;
         self.block.clear();
-        match (&self.file).take(BLOCK_BYTES as u64).read_to_end(&mut self.block) {
-            Err(error) if !is_bad_sector(&error) => Err(error),
-            _ => Ok(()),
-        }
+        let read_rest = || {
+            self.file.seek(SeekFrom::Start(self.block_start + self.block.len() as u64))?;
+            (&self.file).take((BLOCK_BYTES - self.block.len()) as u64).read_to_end(&mut self.block)
+        };
+        bad_sectors::retry(&self.path, read_rest).map(drop)
     }
 }
 

@@ -23,7 +23,6 @@
 //! rows would then hide newer versions.
 
 use std::fs::{self, File};
-use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
@@ -34,12 +33,11 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::files::{self, CURRENT, manifest_name, table_name};
 use super::manifest::Manifest;
-use crate::disk::rocks::errors::{BadBlock, classify, io_failure, is_bad_sector};
+use crate::disk::rocks::errors::{BadBlock, classify, io_failure};
 use crate::disk::rocks::keys::just_after;
 use crate::disk::scratch::ScratchFolder;
 
 const READ_AHEAD: usize = 256 << 10;
-const SECTOR: usize = 4096;
 
 /// When RocksDB reads the partitions of a table's index and filter. Each value is the level at which the table is
 /// listed: RocksDB reads all partitions when it opens a table at level 0, and at other levels only as needed.
@@ -209,19 +207,4 @@ fn empty_block(kind: &str, size: usize) -> Option<Vec<u8>> {
         footer[8..].copy_from_slice(&(1 | KEYS_APART_FROM_VALUES).to_le_bytes());
     }
     Some(bytes)
-}
-
-/// Copies the first `size` bytes of a file. Bytes that lie in a bad sector, or beyond the file's end, become zeros.
-pub fn copy_readable(from: &Path, to: &Path, size: u64) -> io::Result<()> {
-    let source = File::open(from)?;
-    let copy = File::create_new(to)?;
-    let mut sector = [0; SECTOR];
-    for offset in (0..size.min(source.metadata()?.len())).step_by(SECTOR) {
-        match source.read_at(&mut sector, offset) {
-            Ok(length) => copy.write_all_at(&sector[..length], offset)?,
-            Err(error) if is_bad_sector(&error) => {}
-            Err(error) => return Err(error),
-        }
-    }
-    copy.set_len(size)
 }

@@ -12,12 +12,12 @@
 //! the data. The one exception is an edit that [ingests](crate::disk::rocks::ingest) a table, and the loss of that
 //! edit shows as a break in the write-ahead log.
 
-use std::fs;
 use std::path::Path;
 
 use liana_store::engine::{Result, StoreDamage};
 
-use crate::disk::rocks::errors::{io_failure, is_bad_sector};
+use crate::disk::bad_sectors;
+use crate::disk::rocks::errors::io_failure;
 use crate::disk::rocks::format::files::{self, CURRENT, StoreFiles, if_present, manifest_name};
 use crate::disk::rocks::format::manifest::Manifest;
 use crate::disk::rocks::format::wal::WalChain;
@@ -93,11 +93,8 @@ pub fn inspect(store: &Path, synced: SyncedPosition) -> Result<Inspection> {
 
 /// Returns the number of the MANIFEST that the CURRENT file names, if both files exist.
 fn named_by_current(store: &Path, files: &StoreFiles) -> Result<Option<u64>> {
-    let text = match if_present(fs::read(store.join(CURRENT))) {
-        Err(error) if is_bad_sector(&error) => None,
-        other => other.map_err(io_failure)?,
-    };
-    let text = text.unwrap_or_default();
+    let text = if_present(bad_sectors::read(&store.join(CURRENT))).map_err(io_failure)?;
+    let text = text.flatten().unwrap_or_default();
     Ok(files.manifests.keys().copied().find(|&number| files::current(number).as_bytes() == text))
 }
 

@@ -26,7 +26,7 @@ use crate::disk::rocks::database::damage_rows;
 use crate::disk::rocks::database::instance::{Instance, OpenMode};
 use crate::disk::rocks::database::tuning::StoreMemory;
 use crate::disk::rocks::database::unreadable::UnreadableRanges;
-use crate::disk::rocks::errors::{io_failure, tables_named};
+use crate::disk::rocks::errors::{io_failure, read_error_as_failure, tables_named};
 use crate::disk::rocks::format::files::{
     self, CURRENT, StoreFiles, if_present, manifest_name, table_name, wal_name,
 };
@@ -81,7 +81,11 @@ impl<'a> Repair<'a> {
         loop {
             match self.stage(&suspects) {
                 Err(DiskError::Damaged(message)) if self.add_suspects(&mut suspects, &message)? => {}
-                staged => return self.commit(staged?, &suspects).map_err(io_failure),
+                staged => {
+                    return self
+                        .commit(staged.map_err(read_error_as_failure)?, &suspects)
+                        .map_err(io_failure);
+                }
             }
         }
     }
@@ -191,10 +195,14 @@ impl<'a> Repair<'a> {
     /// Keeps the originals, swaps the folders, and logs what was lost.
     fn commit(&self, staged: StagedStore, suspects: &BTreeSet<u64>) -> std::io::Result<Repaired> {
         let StagedStore { instance, folder, unreadable, loss, mut findings } = staged;
+        let files = StoreFiles::list(&self.data.join(STORE))?;
+        // A log that has been flushed, but not yet deleted, may have the rows of the table that is lost.
+        let flushed_logs = files.wals.range(..self.contents.manifest.partly_flushed_logs().start);
+        let flushed_logs = flushed_logs.map(|(&number, _)| wal_name(number));
         let originals = match &loss {
-            Some(_) => StoreFiles::list(&self.data.join(STORE))?.names(),
+            Some(_) => files.names(),
             None if findings.is_empty() => Vec::new(),
-            None => suspects.iter().copied().map(table_name).collect(),
+            None => suspects.iter().copied().map(table_name).chain(flushed_logs).collect(),
         };
         let kept = keep_originals(self.data, &originals)?;
         let old_folder = folder.commit()?;
@@ -222,10 +230,10 @@ pub fn stage_patched_table(
     keys: &Range<RawKey>,
 ) -> Result<Vec<Range<RawKey>>> {
     let name = table_name(table.number);
-    if if_present(folder.copy(&name, table.size)).map_err(io_failure)?.is_none() {
+    if if_present(folder.copy_readable(&name, table.size)).map_err(io_failure)?.is_none() {
         return Err(DiskError::Damaged("it is missing".into()));
     }
-    let patched = TableReader::new(data)?.patch(table, keys);
+    let patched = TableReader::new(data)?.patch(table, keys).map_err(read_error_as_failure);
     match patched {
         Ok(_) => folder.sync(&name).map_err(io_failure)?,
         Err(_) => fs::remove_file(folder.path().join(name)).map_err(io_failure)?,

@@ -13,9 +13,10 @@
 //! the swap.
 
 use std::fs::{self, File};
-use std::io;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
+use crate::disk::bad_sectors;
 use crate::disk::data_folder::{DAMAGED_PREFIX, NEXT_STORE, STORE};
 use crate::disk::rocks::format::files::if_present;
 use crate::disk::scratch::ScratchFolder;
@@ -40,13 +41,16 @@ impl StagingFolder<'_> {
         fs::hard_link(self.data.join(STORE).join(name), self.path().join(name))
     }
 
-    /// Adds a copy of the first `length` bytes of one of the current store's files, without syncing the copy.
-    pub fn copy(&self, name: &str, length: u64) -> io::Result<()> {
-        crate::disk::rocks::format::table::copy_readable(
-            &self.data.join(STORE).join(name),
-            &self.path().join(name),
-            length,
-        )
+    /// Adds a copy of one of the current store's tables, with zeros for what cannot be read. The copy is not synced.
+    pub fn copy_readable(&self, name: &str, size: u64) -> io::Result<()> {
+        bad_sectors::copy_readable(&self.data.join(STORE).join(name), &self.path().join(name), size)
+    }
+
+    /// Adds a copy of the first `length` bytes of one of the current store's files, and returns it unsynced.
+    pub fn copy(&self, name: &str, length: u64) -> io::Result<File> {
+        let mut copy = File::create_new(self.path().join(name))?;
+        io::copy(&mut File::open(self.data.join(STORE).join(name))?.take(length), &mut copy)?;
+        Ok(copy)
     }
 
     pub fn sync(&self, name: &str) -> io::Result<()> {

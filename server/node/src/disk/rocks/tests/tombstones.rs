@@ -31,3 +31,15 @@ fn a_scan_crosses_gaps_of_deleted_rows_and_has_them_compacted_away() {
     assert!(stored < 20_000, "200 rows take {stored} bytes");
     scan();
 }
+
+#[test]
+fn range_deletions_do_not_collect_in_a_memtable_that_never_fills() {
+    let disk = TestDisk::new();
+    let rocks = disk.open();
+    for row in 0..=database::tuning::MAX_RANGE_DELETIONS + 1 {
+        let cleared = vec![(Space::Graph, key(0, row)..key(0, row + 1))];
+        rocks.write(Batch { cleared, ..Batch::default() }.into()).unwrap();
+    }
+    let in_memtable = rocks.view().instance.db.property_int_value("rocksdb.num-entries-active-mem-table");
+    assert!(in_memtable.unwrap().unwrap() < 10);
+}

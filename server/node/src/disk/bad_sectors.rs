@@ -1,0 +1,120 @@
+//! Tells a bad sector from a read error that passes.
+//!
+//! The system reports both as `EIO`, but the data in a bad sector is given up, whereas a network disk that reconnects
+//! has lost nothing. So a sector counts as bad only if it has failed for [`PATIENCE`], and the disk can read other files.
+
+use std::fs::{self, File};
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use rustix::io::Errno;
+
+const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const SECTOR: usize = 4096;
+
+/// Repeats a read of the file at `path` while it fails with `EIO`. Returns `None` if the read meets a bad sector.
+pub fn retry<T>(path: &Path, read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+    retry_for(PATIENCE, path, read)
+}
+
+/// Returns the contents of a small file, or `None` if it has a bad sector.
+pub fn read(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    retry(path, || fs::read(path))
+}
+
+/// Returns the text of a small file, or `None` if it cannot be read.
+pub fn read_text(path: &Path) -> Option<String> {
+    String::from_utf8(read(path).ok()??).ok()
+}
+
+/// Copies the first `size` bytes of a file. Bytes that lie in a bad sector, or beyond the file's end, become zeros.
+pub fn copy_readable(from: &Path, to: &Path, size: u64) -> io::Result<()> {
+    let source = File::open(from)?;
+    let copy = File::create_new(to)?;
+    let mut missing: Vec<u64> = (0..size.min(source.metadata()?.len())).step_by(SECTOR).collect();
+    let mut sector = [0; SECTOR];
+    retry(from, || {
+        for offset in std::mem::take(&mut missing) {
+            match source.read_at(&mut sector, offset) {
+                // An error of the copy must not be taken for one of the source.
+                Ok(length) => copy.write_all_at(&sector[..length], offset).map_err(io::Error::other)?,
+                Err(error) if is_read_error(&error) => missing.push(offset),
+                Err(error) => return Err(error),
+            }
+        }
+        if missing.is_empty() { Ok(()) } else { Err(Errno::IO.into()) }
+    })?;
+    copy.set_len(size)
+}
+
+fn retry_for<T>(
+    patience: Duration,
+    path: &Path,
+    mut read: impl FnMut() -> io::Result<T>,
+) -> io::Result<Option<T>> {
+    let mut first_failure: Option<Instant> = None;
+    loop {
+        // The other files are tried before the last read, so that a disk which has just come back gets another chance.
+        let is_last = first_failure.is_some_and(|first| first.elapsed() >= patience);
+        let disk_works = is_last && can_read_other_file(path);
+        match read() {
+            Err(error) if is_read_error(&error) => {}
+            result => return result.map(Some),
+        }
+        if disk_works {
+            return Ok(None);
+        }
+        if is_last {
+            return Err(io::Error::other(format!(
+                "neither {} nor any file beside it can be read",
+                path.display()
+            )));
+        }
+        first_failure.get_or_insert_with(|| {
+            tracing::warn!("a read of {} has failed; trying again for {patience:?}", path.display());
+            Instant::now()
+        });
+        std::thread::sleep(RETRY_INTERVAL);
+    }
+}
+
+fn is_read_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+fn can_read_other_file(path: &Path) -> bool {
+    let entries = path.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten();
+    entries.flatten().any(|entry| entry.path() != path && read_from_disk(&entry.path()).is_ok())
+}
+
+fn read_from_disk(path: &Path) -> io::Result<()> {
+    let mut file = File::open(path)?;
+    // The page cache would answer for a disk that has gone. It drops only pages that have been synced.
+    file.sync_data()?;
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::DontNeed)?;
+    file.read_exact(&mut [0])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_sector_is_bad_only_if_it_keeps_failing_while_the_disk_reads_other_files() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("failing");
+        fs::write(&path, "data").unwrap();
+        let fail = |times: usize, patience| {
+            let mut errors = std::iter::repeat_n(Errno::IO, times);
+            retry_for(patience, &path, || errors.next().map_or(Ok(()), |error| Err(error.into())))
+        };
+        assert_eq!(fail(3, Duration::MAX).unwrap(), Some(()));
+        assert!(fail(usize::MAX, Duration::ZERO).is_err());
+        fs::write(folder.path().join("working"), "data").unwrap();
+        assert_eq!(fail(usize::MAX, Duration::ZERO).unwrap(), None);
+    }
+}

@@ -11,7 +11,7 @@ use crate::engine::{RawKey, Read, ReadableRows, Space, decode, keys};
 use crate::state::list_rows::LinkTime;
 
 impl Shard {
-    fn rows_in(&self, range: &std::ops::Range<RawKey>) -> BTreeMap<RawKey, Bytes> {
+    fn graph_rows(&self, range: &std::ops::Range<RawKey>) -> BTreeMap<RawKey, Bytes> {
         let mut rows = BTreeMap::new();
         let mut keep =
             |key: &[u8], row: &[u8]| rows.insert(key.into(), Bytes::copy_from_slice(row)).is_none();
@@ -26,7 +26,8 @@ impl Shard {
 
     /// The positions that a list's head, its link rows and its link times name.
     fn positions(&self, list: Key) -> [BTreeSet<LinkPosition>; 3] {
-        let [links, times] = self.state.prefix.link_rows_of(&(list..=list)).map(|range| self.rows_in(&range));
+        let [links, times] =
+            self.state.prefix.link_rows_of(&(list..=list)).map(|range| self.graph_rows(&range));
         let position_of_time = |(key, row): (&RawKey, &Bytes)| LinkPosition {
             time: decode::<LinkTime>(row).unwrap().time,
             id2: keys::id2_of_link_time(key),
@@ -61,7 +62,7 @@ fn a_list_with_stale_and_missing_rows_keeps_each_surviving_link_once() {
             for _ in 0..ids {
                 shard.add_link(list.id, LIKES, random.random_range(0..ids), random.random_range(0..50));
             }
-            shard.rows_in(&shard.state.prefix.objects_and_links())
+            shard.graph_rows(&shard.state.prefix.objects_and_links())
         });
         let damage = random.random_range(0.0..1.0);
         for key in old.keys().chain(new.keys()).filter(|_| random.random_bool(damage)) {

@@ -29,6 +29,7 @@ mod large_entries;
 mod limits;
 mod lost_majority;
 mod neighbours;
+mod outdated_configs;
 mod peer_connections;
 mod promises;
 mod purges;

@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 pub const INVENTORY_PATH: &str = "/v1/admin/inventory";
 /// A POST of an [`Order`] returns its [`Outcome`].
 pub const ORDERS_PATH: &str = "/v1/admin/orders";
+/// A POST of a cluster config, by a leader or an admin, makes the node adopt it if it is a later one. It returns the
+/// epoch that the node then has.
+pub const CONFIG_PATH: &str = "/v1/admin/config";
 
 /// Everything on one node that bears on a shard's history.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

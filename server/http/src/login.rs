@@ -15,6 +15,7 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use liana_health::admin::CONFIG_PATH;
 use liana_protocol::resp::{Access, Code, Error, Login, Password, Users, failed_login_delay};
 use liana_security::Keyring;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -28,7 +29,12 @@ const PUBLIC_PATHS: [&str; 3] = ["/health", "/ready", "/serving"];
 /// A request extension that holds the role given by the connection's client certificate. A node's certificate may
 /// read, and an operator's may do everything.
 #[derive(Clone, Copy)]
-pub struct CertificateRole(pub Access);
+pub struct CertificateRole {
+    /// What the caller may do.
+    pub access: Access,
+    /// A leader may also hand over a cluster config.
+    pub is_leader: bool,
+}
 
 /// The other end of one HTTP connection. The server must put it, in an `Arc`, in the extensions of every request.
 pub struct Caller {
@@ -114,6 +120,10 @@ fn check(users: Option<&Users>, caller: &Caller, request: &mut Request) -> Resul
     }
     let access = users.map_or(Ok(Access::Admin), |users| access(users, request))?;
     caller.set_known()?;
+    let is_leader = request.extensions().get().is_some_and(|role: &CertificateRole| role.is_leader);
+    if is_leader && request.uri().path() == CONFIG_PATH {
+        return Ok(());
+    }
     access.allows(required_access(request))
 }
 
@@ -130,7 +140,7 @@ fn access(users: &Users, request: &mut Request) -> Result<Access, Error> {
             Login { user: parts.next(), password: parts.next().unwrap_or_default() }
         }
         _ => {
-            let role = request.extensions().get().map(|&CertificateRole(access)| access);
+            let role = request.extensions().get().map(|role: &CertificateRole| role.access);
             return role.ok_or_else(|| {
                 Code::NoAuth.because("send a password, as Basic credentials or as a Bearer token")
             });

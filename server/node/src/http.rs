@@ -38,8 +38,10 @@ pub async fn serve(
     let reporter = Reporter::start(context.metrics.clone());
     let reports = Router::new().route(REPORT_PATH, get(async |node: Node| Json(node.reports())));
     let has_leader = context.topology.node(context.me).role == Role::Leader;
-    let node_routes =
-        reports.with_state(reporter.clone()).merge(admin::routes(context.admin.clone(), has_leader));
+    let node_routes = reports
+        .with_state(reporter.clone())
+        .merge(admin::routes(context.admin.clone(), has_leader))
+        .merge(admin::config_route(context.lifecycle.clone()));
     let guarded = liana_http::router(endpoint, node_routes, connect, context.keys.clone());
     // The probes and the metrics reveal no item, so they need no protection from other web pages.
     let lifecycle = context.lifecycle.clone();

@@ -23,7 +23,7 @@ const GRACE_PERIOD: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Lifecycle {
-    /// The newest cluster config that any tier has adopted.
+    /// The newest cluster config that any tier has adopted, or that has come over HTTP. Every tier adopts it.
     config: watch::Sender<Arc<Topology>>,
     leaving: AtomicBool,
     /// Whether the process has a leader that is not yet ready to stop.
@@ -37,9 +37,13 @@ impl Lifecycle {
 
     /// Passes a config to the main thread, unless the main thread already has that epoch.
     pub fn observe_config(&self, config: &Arc<Topology>) {
-        if config.epoch() > self.config.borrow().epoch() {
-            self.config.send_replace(config.clone());
-        }
+        self.config.send_if_modified(|newest| {
+            let is_later = config.epoch() > newest.epoch();
+            if is_later {
+                *newest = config.clone();
+            }
+            is_later
+        });
     }
 
     pub fn config(&self) -> Arc<Topology> {

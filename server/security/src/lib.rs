@@ -36,4 +36,4 @@ pub use identity::Identity;
 pub use key_folder::{DEFAULT_VALIDITY, KeyFolder, Revoke};
 pub use keyring::{KeyWatch, Keyring};
 pub use proof::check_proof;
-pub use trust::{is_certificate_of, is_operator, tls_name_of};
+pub use trust::{is_certificate_of, is_leader, is_operator, tls_name_of};

@@ -22,6 +22,9 @@ pub(crate) const ANY_NODE: &str = "any.node.invalid";
 /// The name in the certificate that an operator's command signs for itself with the authority's key.
 pub(crate) const OPERATOR: &str = "operator.invalid";
 
+/// Every leader's certificate has this name, so that a node can trust a leader that its config does not name yet.
+pub(crate) const ANY_LEADER: &str = "leader.invalid";
+
 /// The name that identifies a node in its certificate. It is a hash, because not every node name is a valid DNS name.
 pub fn tls_name_of(node: &str) -> ServerName<'static> {
     let name = format!("{}.node.invalid", hex::encode(&Sha256::digest(node)[..16]));
@@ -36,6 +39,11 @@ pub fn is_certificate_of(certificate: &CertificateDer, node: &str) -> bool {
 /// Whether a certificate that the handshake has verified is an operator's.
 pub fn is_operator(certificate: &CertificateDer) -> bool {
     has_name(certificate, &OPERATOR.try_into().expect("it is a DNS name"))
+}
+
+/// Whether a certificate that the handshake has verified is a leader's. One from before certificates named a role is not.
+pub fn is_leader(certificate: &CertificateDer) -> bool {
+    has_name(certificate, &ANY_LEADER.try_into().expect("it is a DNS name"))
 }
 
 fn has_name(certificate: &CertificateDer, name: &ServerName) -> bool {

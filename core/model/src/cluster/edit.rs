@@ -103,6 +103,11 @@ impl Topology {
         self.successor(draft).expect("a step keeps a config valid")
     }
 
+    /// Whether `other` is a later config of this cluster.
+    pub fn is_succeeded_by(&self, other: &Topology) -> bool {
+        other.epoch() > self.epoch() && self.check_successor(other).is_ok()
+    }
+
     /// Checks that `next` can be a later config of this cluster.
     pub fn check_successor(&self, next: &Topology) -> Result<(), InvalidCluster> {
         require!(

@@ -66,10 +66,7 @@ impl Gossip {
             },
             Message::ClusterConfig(bytes) => {
                 self.asked.remove(&from);
-                if let Ok(next) = Topology::decode(bytes)
-                    && next.epoch() > topology.epoch()
-                    && topology.check_successor(&next).is_ok()
-                {
+                if let Some(next) = later_config(bytes, topology) {
                     return Some(next);
                 }
             }
@@ -88,6 +85,11 @@ impl Gossip {
             self.asked.insert(peer);
         }
     }
+}
+
+/// Decodes a config, and returns it if it is a valid successor of `topology`.
+pub(super) fn later_config(bytes: &[u8], topology: &Topology) -> Option<Topology> {
+    Topology::decode(bytes).ok().filter(|next| topology.is_succeeded_by(next))
 }
 
 /// A node at epoch 0 stays silent, because a peer with a later config will announce its own epoch.

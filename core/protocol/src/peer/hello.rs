@@ -9,6 +9,8 @@ use liana_model::NodeId;
 use liana_model::cluster::Topology;
 use liana_model::format::{Format, Formats};
 
+use super::visitor::Visitor;
+
 const PROTOCOL: &str = "LIANA/";
 const FOREIGN: &str = "it does not speak Liana's protocol";
 const TLS_FOLLOWS: &str = " tls\n";
@@ -30,8 +32,12 @@ impl Hello {
 
     /// The line to send to the node `to`.
     pub fn line(&self, topology: &Topology, to: NodeId) -> String {
+        self.line_to(topology, &topology.node(to).name)
+    }
+
+    /// The line to send to the node of this name, which the config need not have.
+    pub fn line_to(&self, topology: &Topology, to: &str) -> String {
         let from = &topology.node(self.me).name;
-        let to = &topology.node(to).name;
         format!(
             "{PROTOCOL}{} {} {from} {to} {}\n",
             spoken_formats(topology),
@@ -53,6 +59,21 @@ impl Hello {
     /// Returns the node that sent the line and the newest format that both nodes may speak, or a message that says why
     /// the connection is refused.
     pub fn check(&self, topology: &Topology, line: &[u8]) -> Result<(NodeId, Format), String> {
+        let (from, format) = self.sender(topology, line)?;
+        match topology.find_node(&from).filter(|&peer| peer != self.me) {
+            Some(peer) if topology.is_removed(peer) => Err(format!("{from} was removed from the cluster")),
+            Some(peer) => Ok((peer, format)),
+            None => Err(format!("{from} is not in the cluster, as far as this node knows")),
+        }
+    }
+
+    /// Returns the sender, if nothing is wrong with the line except that the config does not admit that node.
+    pub fn visitor(&self, topology: &Topology, line: &[u8]) -> Option<Visitor> {
+        Visitor::new(topology, self.sender(topology, line).ok()?.0)
+    }
+
+    /// Checks everything but whether the config admits the sender. Returns the sender's name, and the format.
+    fn sender(&self, topology: &Topology, line: &[u8]) -> Result<(String, Format), String> {
         if Hello::announces_tls(line) {
             return Err("it uses TLS; start every node with --keys".into());
         }
@@ -72,11 +93,7 @@ impl Hello {
         if fingerprint != self.fingerprint {
             return Err(format!("{from} has a cluster file that places the shards differently"));
         }
-        match topology.find_node(from).filter(|&peer| peer != self.me) {
-            Some(peer) if topology.is_removed(peer) => Err(format!("{from} was removed from the cluster")),
-            Some(peer) => Ok((peer, format)),
-            None => Err(format!("{from} is not in the cluster, as far as this node knows")),
-        }
+        Ok((from.into(), format))
     }
 
     /// Returns the reply to a peer that shares no format with this node. The reply lets that peer log why it is refused.

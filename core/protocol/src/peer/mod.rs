@@ -21,6 +21,7 @@ mod multiplexer;
 pub mod raft;
 mod stream;
 pub mod timing;
+mod visitor;
 
 pub use authorization::{Forbidden, authorize_follower, needs_admin};
 pub use codec::{Malformed, decode, encode};
@@ -29,3 +30,4 @@ pub use hello::Hello;
 pub use message::{AdminProposal, CertificateProof, HeartbeatEntry, Hedge, HedgeAnswer, Message, Proposal};
 pub use multiplexer::{ConnectionInput, Multiplexer};
 pub use stream::{Health, Primary, StreamEvent};
+pub use visitor::Visitor;

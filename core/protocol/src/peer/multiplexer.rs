@@ -166,8 +166,11 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
         }
     }
 
-    /// Switches to a later cluster config, and tells the peers and the workers.
+    /// Switches to a cluster config, and tells the peers and the workers, unless the node already has that epoch.
     pub fn adopt(&mut self, topology: Arc<Topology>) {
+        if topology.epoch() <= self.topology.epoch() {
+            return;
+        }
         self.gossip.adopted(&topology, &mut self.connections);
         self.tell_all(|| ConnectionInput::ClusterConfig(topology.clone()));
         self.topology = topology;

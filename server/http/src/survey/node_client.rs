@@ -34,7 +34,7 @@ impl NodeClient {
     }
 
     /// Creates a client that authenticates with whichever certificate the node has when it connects.
-    pub(crate) fn for_node(keys: Option<Arc<Keyring>>) -> NodeClient {
+    pub fn for_node(keys: Option<Arc<Keyring>>) -> NodeClient {
         let credentials = move || keys.as_ref().map(|keys| keys.current().credentials()).unwrap_or_default();
         NodeClient { credentials: Box::new(credentials), idle: Mutex::default() }
     }

@@ -109,6 +109,9 @@ impl<'a> Network<'a> {
         if let Some(identity) = self.keys.as_mut().and_then(KeyWatch::refresh) {
             self.dispatcher.users = Some(identity.users.clone());
         }
+        if let Some(config) = self.mesh.later_config.take() {
+            self.dispatcher.mux.adopt(config);
+        }
         for (peer, event) in self.mesh.events.drain(..) {
             let Err(reason) = self.dispatcher.handle(peer, event) else { continue };
             self.node.context.metrics.security.messages_forbidden.inc();

@@ -116,13 +116,14 @@ impl Server {
         let Some(certificate) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned() else {
             return self.serve_requests(stream, caller, None, pending()).await;
         };
-        let role = if liana_security::is_operator(&certificate) { Access::Admin } else { Access::Read };
+        let access = if liana_security::is_operator(&certificate) { Access::Admin } else { Access::Read };
+        let role = CertificateRole { access, is_leader: liana_security::is_leader(&certificate) };
         let is_distrusted = async {
             while keys.identity().still_trusts(&certificate).is_ok() {
                 keys.reloaded().await;
             }
         };
-        self.serve_requests(stream, caller, Some(CertificateRole(role)), is_distrusted).await;
+        self.serve_requests(stream, caller, Some(role), is_distrusted).await;
     }
 
     /// Once `must_close` is ready, the connection finishes the request that it has begun, and takes no other.

@@ -4,6 +4,7 @@
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::{Shutdown, SocketAddr};
 
+use liana_security::is_leader;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
@@ -66,6 +67,11 @@ impl Socket {
     /// Whether the other end's certificate belongs to the named node. Without TLS, this is always true.
     pub fn is_authenticated_as(&self, node: &str) -> bool {
         self.tls.as_ref().is_none_or(|tls| tls.has_certificate_of(node))
+    }
+
+    /// Whether the other end's certificate is a leader's. Without TLS, this is always true.
+    pub fn may_be_leader(&self) -> bool {
+        self.tls().is_none_or(|tls| tls.peer_certificates().and_then(<[_]>::first).is_some_and(is_leader))
     }
 
     /// The address of the other end, unless it has gone or is in this process.

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use liana_model::cluster::NodeSpec;
+use anyhow::{Context, Result, bail, ensure};
+use liana_model::cluster::{NodeSpec, Role};
 use rcgen::{
     CertificateParams, CertificateRevocationListParams, DnType, KeyIdMethod, KeyPair, RevokedCertParams,
     SerialNumber,
@@ -20,7 +20,7 @@ use time::OffsetDateTime;
 use super::authorities::Authority;
 use super::{ISSUED, KeyFolder, REVOCATION_LISTS, node_file};
 use crate::credentials::Credentials;
-use crate::trust::{ANY_NODE, OPERATOR, Trust, tls_name_of};
+use crate::trust::{ANY_LEADER, ANY_NODE, OPERATOR, Trust, tls_name_of};
 
 /// How long a node's certificate lasts, unless the operator says otherwise.
 pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(365 * 24 * 3600);
@@ -55,13 +55,20 @@ struct Issued {
 }
 
 impl KeyFolder {
-    /// Writes a new certificate and private key for a node. The certificate proves the node's name to other nodes, and
-    /// its host names to clients.
+    /// Writes a new certificate and private key for a node. The certificate proves the node's name and role to other
+    /// nodes, and its host names to clients.
     pub fn certify(&self, node: &NodeSpec, validity: Duration) -> Result<()> {
         let addresses = node.client.iter().chain(&node.cluster_client).chain([&node.http]);
         let mut hosts = vec!["localhost".into(), "127.0.0.1".into()];
         hosts.extend(addresses.map(|address| host_of(address).to_owned()));
         hosts.dedup();
+        // The config may have come from a follower, which must not gain a role or a name by calling it its host.
+        let is_reserved = |host: &&String| host.to_lowercase().trim_end_matches('.').ends_with(".invalid");
+        if let Some(host) = hosts.iter().find(is_reserved) {
+            bail!("{host} cannot be a node's host");
+        }
+        // The role is recorded with the hosts, so a renewal keeps it.
+        hosts.extend((node.role == Role::Leader).then(|| ANY_LEADER.into()));
         self.issue(&self.signing_authority()?, [(node.name.clone(), hosts)].into(), validity)
     }
 

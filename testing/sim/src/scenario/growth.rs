@@ -63,6 +63,7 @@ fn carry_out(stages: Vec<Stage>, scenario: &mut Scenario) -> Checked {
     }
     reconfiguration::finish(scenario)?;
     scenario.check_convergence()?;
+    reconfiguration::check_removed_followers(scenario)?;
     reconfiguration::check_members(scenario)?;
     if survived_nothing {
         scenario.cluster.world.renew_cluster_files();

@@ -42,6 +42,7 @@ pub fn run(scenario: &mut Scenario) -> Checked {
     }
     finish(scenario)?;
     scenario.check_convergence()?;
+    check_removed_followers(scenario)?;
     check_members(scenario)
 }
 
@@ -67,6 +68,17 @@ pub(super) fn finish(scenario: &mut Scenario) -> Checked {
     }
     scenario.operator = None;
     scenario.totals.config_changes += scenario.cluster.world.topology().epoch();
+    Ok(())
+}
+
+/// Demands that no removed follower would still answer a read. A real one stops as soon as it knows of its removal.
+pub(super) fn check_removed_followers(scenario: &Scenario) -> Checked {
+    let world = &scenario.cluster.world;
+    for &node in &world.topology().changes().removed {
+        let is_unaware = world.config_at(node).is_some_and(|config| !config.is_removed(node));
+        let serves = is_unaware && world.topology().node(node).role == Role::Follower;
+        check!(!serves, Promise::Convergence, "{node} was removed, and goes on serving");
+    }
     Ok(())
 }
 

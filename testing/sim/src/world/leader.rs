@@ -115,6 +115,9 @@ impl LeaderProcess {
         if is_tick {
             transport.tick(self.dispatcher.mux.connections(), environment);
         }
+        if let Some(config) = transport.later_config.take() {
+            self.dispatcher.mux.adopt(config);
+        }
         for (peer, event) in transport.events.drain(..) {
             self.dispatcher.handle(peer, event).expect("a follower sends only what followers may send");
         }

@@ -4,12 +4,13 @@
 //! who dials, which connection wins if two nodes dial each other, and how long a connection may be silent.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use liana_model::NodeId;
-use liana_model::cluster::Topology;
+use liana_model::cluster::{Role, Topology};
 use liana_model::format::{Format, Formats};
 use liana_protocol::peer::timing::{HANDSHAKE_TIMEOUT, PING_AFTER, REDIAL_AFTER, SILENCE_TIMEOUT};
-use liana_protocol::peer::{self, ConnectionEvent, Connections, Message};
+use liana_protocol::peer::{self, ConnectionEvent, Connections, Message, Visitor};
 
 use super::environment::{ConnectionId, Environment, Packet, Payload};
 use crate::time::{MS, Micros};
@@ -33,6 +34,15 @@ struct Endpoint {
     sent_at: Micros,
 }
 
+/// The connection of a node that the config does not admit.
+struct Visit {
+    from: NodeId,
+    visitor: Visitor,
+    /// The epoch of the config that does not admit the node.
+    epoch: u64,
+    input: Vec<u8>,
+}
+
 #[derive(Default)]
 pub struct Transport {
     me: NodeId,
@@ -40,6 +50,9 @@ pub struct Transport {
     formats: Formats,
     /// By the peer's node id.
     endpoints: Vec<Option<Endpoint>>,
+    visits: BTreeMap<ConnectionId, Visit>,
+    /// A config that a visitor has sent, which the process must take and adopt.
+    pub later_config: Option<Arc<Topology>>,
     /// The earliest time at which each peer may be dialled again.
     next_dial: BTreeMap<NodeId, Micros>,
     /// The packets that have arrived since the last iteration.
@@ -77,22 +90,68 @@ impl Transport {
         (0..).zip(&self.endpoints).filter_map(|(peer, endpoint)| Some((peer, endpoint.as_ref()?.connection)))
     }
 
-    /// Turns the packets in the inbox into events. A node that is not in `topology` may not connect.
+    /// Turns the packets in the inbox into events. A node that `topology` does not admit is only a visitor.
     pub fn receive(&mut self, topology: &Topology, environment: &mut Environment) {
         self.endpoints.resize_with(environment.topology.nodes().len(), || None);
         self.adopt_format(topology.format(), environment);
+        self.close_visits(|visit| visit.epoch != topology.epoch(), environment);
         let mut inbox = std::mem::take(&mut self.inbox);
         for packet in inbox.drain(..) {
             let known =
                 usize::from(packet.from) < topology.nodes().len() && !topology.is_removed(packet.from);
             match packet.payload {
-                Payload::Hello(_) if !known => {
-                    self.post(packet.connection, packet.from, Payload::Close, environment)
+                Payload::Hello(theirs) if !known => {
+                    self.greet_visitor(&packet, theirs, topology, environment)
                 }
+                _ if self.visits.contains_key(&packet.connection) => self.hear_visitor(packet, topology),
                 _ => self.handle_packet(packet, environment),
             }
         }
         self.inbox = inbox;
+    }
+
+    fn greet_visitor(
+        &mut self,
+        &Packet { connection, from, .. }: &Packet,
+        theirs: Formats,
+        topology: &Topology,
+        environment: &mut Environment,
+    ) {
+        let Some(format) = self.formats.agree(theirs) else {
+            return self.post(connection, from, Payload::Close, environment);
+        };
+        let node = environment.topology.node(from);
+        let mut visitor = Visitor::new(topology, node.name.clone()).expect("the config does not admit it");
+        visitor.may_be_leader = node.role == Role::Leader;
+        self.post(connection, from, Payload::Welcome(format), environment);
+        if let Some(message) = visitor.first_message(topology) {
+            let mut bytes = Vec::new();
+            peer::encode(&message, &mut bytes);
+            self.post(connection, from, Payload::Data(bytes), environment);
+        }
+        self.visits.insert(connection, Visit { from, visitor, epoch: topology.epoch(), input: Vec::new() });
+    }
+
+    fn hear_visitor(&mut self, packet: Packet, topology: &Topology) {
+        let Payload::Data(bytes) = packet.payload else {
+            self.visits.remove(&packet.connection);
+            return;
+        };
+        let Visit { visitor, input, .. } = self.visits.get_mut(&packet.connection).expect("it is a visit");
+        input.extend_from_slice(&bytes);
+        let mut rest = &input[..];
+        while let Some(message) = peer::decode(&mut rest).expect("a node sends only what decodes") {
+            if let Some(config) = visitor.later_config(&message, topology) {
+                self.later_config = Some(Arc::new(config));
+            }
+        }
+        input.drain(..input.len() - rest.len());
+    }
+
+    fn close_visits(&mut self, is_over: impl Fn(&Visit) -> bool, environment: &mut Environment) {
+        for (connection, visit) in Vec::from_iter(self.visits.extract_if(.., |_, visit| is_over(visit))) {
+            self.post(connection, visit.from, Payload::Close, environment);
+        }
     }
 
     /// Closes the connections to the peers that do not know the cluster's format.
@@ -164,6 +223,7 @@ impl Transport {
     /// Closes every connection, as the kernel does for a process that has died.
     pub fn close_all(&mut self, environment: &mut Environment) {
         (0..self.endpoints.len() as NodeId).for_each(|peer| self.close(peer, environment));
+        self.close_visits(|_| true, environment);
     }
 
     fn handle_packet(

@@ -22,6 +22,7 @@ mod logs;
 mod lost_config;
 mod membership_changes;
 mod moves;
+mod outdated_configs;
 mod prefetch;
 mod purges;
 mod reconfiguration;

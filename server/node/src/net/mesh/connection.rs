@@ -6,7 +6,7 @@ use std::io;
 use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::buffer::discard;
-use liana_protocol::peer::{self, CertificateProof, ConnectionEvent, Connections, Hello, Message};
+use liana_protocol::peer::{self, CertificateProof, ConnectionEvent, Connections, Hello, Message, Visitor};
 use rustls::pki_types::CertificateDer;
 
 use crate::net::Arrival;
@@ -22,9 +22,11 @@ pub struct Connection {
     pub peer: Option<NodeId>,
     pub dialled: bool,
     pub is_established: bool,
+    /// Present if the greeting came from a node that the config does not admit.
+    pub visitor: Option<Visitor>,
     /// The newest format that both ends may speak, once the connection is established.
     pub format: Format,
-    /// The part of this end's greeting that has not been sent yet.
+    /// The part of this end's greeting that has not been sent yet, and any messages for a visitor.
     pub greeting: Vec<u8>,
     pub input: Vec<u8>,
     pub opened_at: Millis,
@@ -52,6 +54,7 @@ impl Connection {
             peer,
             dialled: peer.is_some(),
             is_established: false,
+            visitor: None,
             format: Format::FIRST,
             greeting: greeting.into(),
             input: Vec::new(),

@@ -91,7 +91,13 @@ impl Mesh {
         {
             connection.socket.write(refusal.as_bytes())?;
         }
-        let (peer, format) = self.hello.check(&self.topology, &line).map_err(|reason| self.refuse(reason))?;
+        let (peer, format) = match self.hello.check(&self.topology, &line) {
+            Ok(admitted) => admitted,
+            Err(reason) => {
+                let refusal = self.refuse(reason);
+                return if self.greet_visitor(key, &line) { Ok(()) } else { Err(refusal) };
+            }
+        };
         let name = &self.topology.node(peer).name;
         if expected.is_some_and(|expected| expected != peer) {
             return Err(self.refuse(format!("{name} answered at another node's address")));

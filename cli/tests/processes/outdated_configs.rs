@@ -1,0 +1,144 @@
+//! Nodes that have missed a change of the cluster, or have forgotten it with their disks. The clusters have keys.
+
+use std::collections::BTreeMap;
+use std::fs;
+
+use rustix::process::{Signal, kill_process};
+
+use crate::harness::{Client, Process, TestEnv, eventually, wait_for};
+
+/// A cluster of the one region `a`, whose nodes are started by hand. It begins with two followers.
+struct Cluster<'a> {
+    env: &'a TestEnv,
+    password: String,
+    ports: BTreeMap<String, u16>,
+    running: BTreeMap<String, Process>,
+}
+
+impl<'a> Cluster<'a> {
+    fn start(env: &'a TestEnv, leaders: usize, survive: &str) -> Cluster<'a> {
+        let mut cluster = Cluster { env, password: String::new(), ports: [].into(), running: [].into() };
+        let mut init = format!("init --shards 2 --survive {survive}");
+        for (role, count) in [("follower", 2), ("leader", leaders)] {
+            for number in 1..=count {
+                init += &format!(" --{role} a=127.0.0.1:{}", cluster.port(&format!("a-{role}-{number}")));
+            }
+        }
+        env.run(&init);
+        cluster.password = env.run("keys user operator --role admin").trim().into();
+        cluster.ports.clone().keys().for_each(|name| cluster.serve(name, "cluster.toml"));
+        env.run("bootstrap --cluster cluster.toml");
+        cluster
+    }
+
+    fn port(&mut self, name: &str) -> u16 {
+        let next = self.env.port + 6 * self.ports.len() as u16;
+        *self.ports.entry(name.into()).or_insert(next)
+    }
+
+    fn serve(&mut self, name: &str, file: &str) {
+        let flags = "--keys cluster.keys --threads 1 --memory 32MiB";
+        let process = self.env.spawn(&format!("serve --cluster {file} --node {name} --data {name} {flags}"));
+        self.running.insert(name.into(), process);
+    }
+
+    fn kill(&mut self, name: &str) {
+        self.running.remove(name).unwrap().stop(Signal::KILL);
+    }
+
+    fn signal(&self, name: &str, signal: Signal) {
+        kill_process(self.running[name].pid(), signal).unwrap();
+    }
+
+    /// Runs an operator's command, and returns what it printed.
+    fn attempt(&self, command: &str) -> Result<String, String> {
+        let environment = [("LIANA_CA", "cluster.keys/ca.pem"), ("LIANA_PASSWORD", &self.password)];
+        let command = format!("{command} --connect {}", self.env.address());
+        let mut process = self.env.spawn_with(&command, &environment);
+        if process.wait().success() { Ok(process.output()) } else { Err(process.output()) }
+    }
+
+    /// Adds and starts a node, and waits until the shards have moved.
+    fn add(&mut self, name: &str, flags: &str) {
+        let (role, port) = (name.split('-').nth(1).unwrap(), self.port(name));
+        let addresses = format!("--address 127.0.0.1:{port} --http 127.0.0.1:{}", port + 1);
+        self.attempt(&format!(
+            "reconfigure add {name} --role {role} --region a {addresses} {flags} --no-wait"
+        ))
+        .unwrap();
+        self.env.run(&format!("keys --keys cluster.keys node {name} --cluster {name}.toml"));
+        self.serve(name, &format!("{name}.toml"));
+        self.attempt("reconfigure resume").unwrap();
+    }
+
+    /// Restarts a leader on an empty disk, with nothing but the cluster's first file.
+    fn replace_machine(&mut self, name: &str) {
+        self.kill(name);
+        fs::remove_dir_all(self.env.path(name)).unwrap();
+        fs::copy(self.env.path("cluster.toml"), self.env.path("first.toml")).unwrap();
+        self.serve(name, "first.toml");
+    }
+
+    fn client(&self, follower: &str) -> Client {
+        let address = format!("127.0.0.1:{}", self.ports[follower]);
+        wait_for("the follower listens", || std::net::TcpStream::connect(&address).ok());
+        let mut client = Client::connect_securely(&address, &self.env.path("cluster.keys/ca.pem"));
+        client.call::<()>(&format!("AUTH operator {}", self.password));
+        client
+    }
+
+    fn await_health(&self) {
+        eventually("the cluster is healthy", || self.attempt("status").is_ok());
+    }
+}
+
+/// A paused process still gets what was sent to it, so this waits until its leader has closed the connection.
+fn cut_off(cluster: &Cluster, follower: &str) {
+    let leader = &cluster.running["a-leader-1"];
+    let closed =
+        || leader.output().lines().filter(|it| it.contains("link down") && it.contains(follower)).count();
+    let before = closed();
+    cluster.signal(follower, Signal::STOP);
+    eventually("the leader has given the follower up", || closed() > before);
+}
+
+#[test]
+fn a_follower_that_was_cut_off_while_its_only_leader_was_replaced_is_sent_the_config() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 1, "nothing");
+    let (mut first, mut second) = (cluster.client("a-follower-1"), cluster.client("a-follower-2"));
+    first.write_with_retries("OBJ.PUT 1 note old");
+    second.await_data(1, "old");
+
+    cut_off(&cluster, "a-follower-2");
+    cluster.add("a-leader-2", "--replace a-leader-1");
+    assert!(cluster.running.get_mut("a-leader-1").unwrap().wait().success());
+    first.write_with_retries("OBJ.PUT 1 note new");
+    cluster.signal("a-follower-2", Signal::CONT);
+    second.await_data(1, "new");
+}
+
+#[test]
+fn a_follower_that_was_removed_while_it_was_cut_off_stops() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 1, "nothing");
+    cluster.await_health();
+    cut_off(&cluster, "a-follower-2");
+    cluster.attempt("reconfigure remove a-follower-2").unwrap();
+    cluster.signal("a-follower-2", Signal::CONT);
+    assert!(cluster.running.get_mut("a-follower-2").unwrap().wait().success());
+}
+
+#[test]
+fn an_empty_leader_takes_the_config_from_a_leader_that_its_file_does_not_name() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 3, "node");
+    cluster.add("a-leader-4", "--replace a-leader-2");
+    cluster.add("a-leader-5", "--replace a-leader-3");
+    cluster.await_health();
+    cluster.replace_machine("a-leader-1");
+    eventually("a stranger has sent the config", || {
+        cluster.running["a-leader-1"].output().contains("the cluster config has changed")
+    });
+    cluster.await_health();
+}

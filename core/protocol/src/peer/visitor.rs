@@ -1,0 +1,96 @@
+//! What a leader says to a node of its cluster that its config does not admit.
+//!
+//! One of the two has an outdated config, and a bare refusal would leave it so for ever. It would take itself to be cut
+//! off, and go on serving old data, or electing primaries among former voters. So the leader completes the handshake
+//! with such a *visitor*, and they exchange what settles the matter and nothing else:
+//!
+//! - A node that was removed is sent the config that removed it, and stops.
+//! - A *stranger*, which the config does not name, is asked for its later config, if it proves that it is a leader.
+//! - Any other stranger is told which shards are lost, so that a new follower does not serve them.
+//!
+//! The visitor sees an ordinary connection and ordinary [gossip](super::gossip), so it may run any release. The
+//! leader's workers never hear of it.
+
+use liana_model::ShardId;
+use liana_model::cluster::{Role, Topology};
+
+use super::gossip::later_config;
+use super::message::{HeartbeatEntry, Message};
+use super::stream::Health;
+
+/// A node that has dialled this leader, and that the config does not admit.
+#[derive(Debug)]
+pub struct Visitor {
+    /// The name in the node's greeting.
+    pub name: String,
+    /// Whether the node has proved that it is a leader. In a cluster without keys, any node may pose as one.
+    pub may_be_leader: bool,
+    is_removed: bool,
+}
+
+impl Visitor {
+    /// Returns `None` if the config admits the node of this name.
+    pub fn new(topology: &Topology, name: String) -> Option<Visitor> {
+        let known = topology.find_node(&name);
+        let is_removed = known.is_some_and(|node| topology.is_removed(node));
+        (known.is_none() || is_removed).then_some(Visitor { name, may_be_leader: false, is_removed })
+    }
+
+    /// What the leader sends straight after its greeting. A node asks for a config by sending its own epoch.
+    pub fn first_message(&self, topology: &Topology) -> Option<Message> {
+        if self.is_removed {
+            fail::fail_point!("removed-node-not-told", |_| None);
+            return Some(Message::ClusterConfig(topology.encode().into()));
+        }
+        self.is_asked_for_config().then(|| Message::Epoch(topology.epoch()))
+    }
+
+    /// Only such a visitor has reason to send a large message.
+    pub fn is_asked_for_config(&self) -> bool {
+        fail::fail_point!("stranger-not-asked", |_| false);
+        self.may_be_leader && !self.is_removed
+    }
+
+    /// The config in the visitor's message, if the leader should adopt it.
+    pub fn later_config(&self, message: &Message, topology: &Topology) -> Option<Topology> {
+        let Message::ClusterConfig(bytes) = message else { return None };
+        let is_its_leader = |config: &Topology| {
+            config.present_nodes().any(|node| node.name == self.name && node.role == Role::Leader)
+        };
+        self.is_asked_for_config().then(|| later_config(bytes, topology))?.filter(is_its_leader)
+    }
+
+    /// The reply to a request for a heartbeat, if it asks about any of the shards that `lost` lists.
+    pub fn notice_of_loss(message: &Message, lost: impl FnOnce() -> Vec<ShardId>) -> Option<Message> {
+        let Message::HeartbeatRequest { stamp, shards } = message else { return None };
+        let entry = |shard| HeartbeatEntry {
+            shard,
+            position: Default::default(),
+            health: Health::Lost,
+            may_answer: false,
+        };
+        let replicas: Vec<_> = lost().into_iter().filter(|shard| shards.contains(shard)).map(entry).collect();
+        (!replicas.is_empty()).then_some(Message::Heartbeat { stamp: *stamp, replicas })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::cluster::{ClusterSpec, Edit, NodeSpec, Survive};
+
+    use super::*;
+
+    #[test]
+    fn a_config_is_taken_only_from_a_stranger_that_is_a_leader_by_its_certificate_and_by_that_config() {
+        let first = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
+        let is_taken = |role, may_be_leader| {
+            let node = NodeSpec::new("new".into(), role, "r0", "new:1".into(), "new:2".into());
+            let config = first.edited(&[Edit::Add(node)]).unwrap().unwrap().encode();
+            let visitor = Visitor { may_be_leader, ..Visitor::new(&first, "new".into()).unwrap() };
+            visitor.later_config(&Message::ClusterConfig(config.into()), &first).is_some()
+        };
+        assert!(is_taken(Role::Leader, true));
+        assert!(!is_taken(Role::Leader, false));
+        assert!(!is_taken(Role::Follower, true));
+    }
+}

@@ -1,0 +1,78 @@
+//! Brings the cluster config to the nodes that gossip may never reach.
+//!
+//! Nobody can dial a follower, and nobody wants to dial a removed node. If such a node was cut off while every leader
+//! that it knows was removed or moved, it finds nobody to ask, and would serve old data for ever. So the leader that has
+//! the catalog's primary checks on the nodes over HTTP, and posts the config to those that lack it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use liana_health::Report;
+use liana_health::admin::CONFIG_PATH;
+use liana_http::survey::{NodeClient, REPORT_PATH, ask_each};
+use liana_model::NodeId;
+use liana_model::cluster::{ClusterSpec, Topology};
+
+use crate::context::NodeContext;
+use crate::lifecycle::Lifecycle;
+
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
+const POST_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CONFIG_BYTES: usize = 16 << 20;
+
+/// The route at which a node takes a config. The caller wraps it in the origin check and the login.
+pub fn config_route(lifecycle: Arc<Lifecycle>) -> Router {
+    let route = post(take_config).layer(DefaultBodyLimit::max(MAX_CONFIG_BYTES));
+    Router::new().route(CONFIG_PATH, route).with_state(lifecycle)
+}
+
+async fn take_config(
+    State(lifecycle): State<Arc<Lifecycle>>,
+    Json(spec): Json<ClusterSpec>,
+) -> Result<Json<u64>, (StatusCode, String)> {
+    let own = lifecycle.config();
+    let offered = Topology::new(spec).and_then(|offered| own.check_successor(&offered).map(|()| offered));
+    let offered = offered.map_err(|invalid| (StatusCode::CONFLICT, format!("{invalid}\n")))?;
+    lifecycle.observe_config(&Arc::new(offered));
+    Ok(Json(lifecycle.config().epoch()))
+}
+
+/// Runs for the life of the process.
+pub async fn push_configs(context: NodeContext) {
+    let mut leaders = Vec::new();
+    // The nodes that have been seen to know these leaders, and so will hear of every other change from them.
+    let mut informed = BTreeSet::new();
+    loop {
+        tokio::time::sleep(PAUSE_BETWEEN_ROUNDS).await;
+        let config = context.lifecycle.config();
+        if config.epoch() == 0 || !context.metrics.reports.latest().any(|(_, it)| it.leads_catalog()) {
+            continue;
+        }
+        let present: Vec<_> = config.present_nodes().filter_map(|node| node.peer.clone()).collect();
+        if present != leaders {
+            leaders = present;
+            informed.clear();
+        }
+        // A removed node may come back at any time, from an old disk.
+        let is_due = |node: &NodeId| config.is_removed(*node) || !informed.contains(node);
+        let due: Vec<_> = (0..config.nodes().len() as NodeId).filter(is_due).collect();
+        // A client keeps its connections, so each round has its own.
+        let client = NodeClient::for_node(context.keys.clone());
+        informed.extend(ask_each(due, |node| inform(node, &config, &client)).await.into_iter().flatten());
+    }
+}
+
+/// Returns the node once it has the config.
+async fn inform(id: NodeId, config: &Topology, client: &NodeClient) -> Option<NodeId> {
+    let node = config.node(id);
+    let reports: Vec<Report> = client.get(&node.http, REPORT_PATH).await.ok()?;
+    if reports.iter().find(|report| report.node == node.name)?.epoch < config.epoch() {
+        client.post_within::<u64>(POST_TIMEOUT, &node.http, CONFIG_PATH, config.spec()).await.ok()?;
+    }
+    Some(id)
+}

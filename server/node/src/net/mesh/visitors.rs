@@ -1,0 +1,72 @@
+//! Carries a leader's exchanges with [visitors](Visitor): nodes of its cluster that its config does not admit.
+//!
+//! A visitor's connection is never established, so it has the time limit of a handshake, and may be evicted like one.
+
+use std::io;
+use std::sync::Arc;
+
+use liana_model::ShardId;
+use liana_protocol::buffer::discard;
+use liana_protocol::peer::{self, Visitor};
+
+use super::Mesh;
+
+/// The most input and output that wait on the connection of a visitor that is only told of losses.
+const MAX_BUFFERED: usize = 64 << 10;
+
+impl Mesh {
+    /// Greets the sender of `line`, if it is a visitor that has proved its name. Returns whether it is one.
+    pub(super) fn greet_visitor(&mut self, key: usize, line: &[u8]) -> bool {
+        let connection = &mut self.connections[key];
+        let Some(mut visitor) = self.hello.visitor(&self.topology, line) else { return false };
+        let is_trusted =
+            self.keys.as_ref().is_none_or(|keys| connection.check_trust(keys.identity()).is_ok());
+        if connection.dialled || !is_trusted || !connection.socket.is_authenticated_as(&visitor.name) {
+            return false;
+        }
+        visitor.may_be_leader = connection.socket.may_be_leader();
+        connection.greeting = self.hello.line_to(&self.topology, &visitor.name).into_bytes();
+        if let Some(message) = visitor.first_message(&self.topology) {
+            peer::encode(&message, &mut connection.greeting);
+        }
+        connection.visitor = Some(visitor);
+        true
+    }
+
+    /// Acts on the messages that have arrived, if the connection is a visitor's.
+    pub(super) fn hear_visitor(&mut self, key: usize) -> io::Result<()> {
+        let connection = &mut self.connections[key];
+        let Some(visitor) = &connection.visitor else { return Ok(()) };
+        let lost_shards = || -> Vec<ShardId> {
+            let replicas = self.metrics.reports.latest().flat_map(|(_, report)| report.replicas);
+            replicas.filter(|replica| replica.loss().is_some()).map(|replica| replica.shard).collect()
+        };
+        let mut rest = &connection.input[..];
+        while let Some(message) = peer::decode(&mut rest).map_err(io::Error::other)? {
+            if let Some(config) = visitor.later_config(&message, &self.topology) {
+                tracing::info!(
+                    peer = visitor.name,
+                    "a leader that this node did not know has a later config"
+                );
+                self.later_config = Some(Arc::new(config));
+            } else if connection.greeting.len() < MAX_BUFFERED
+                && let Some(notice) = Visitor::notice_of_loss(&message, lost_shards)
+            {
+                peer::encode(&notice, &mut connection.greeting);
+            }
+        }
+        if rest.len() > MAX_BUFFERED && !visitor.is_asked_for_config() {
+            return Err(io::Error::other("it sends too much"));
+        }
+        let taken = connection.input.len() - rest.len();
+        discard(&mut connection.input, taken);
+        Ok(())
+    }
+
+    /// A new config may admit the visitors, which must dial again for that.
+    pub(super) fn close_visitors(&mut self) {
+        let visitors = self.connections.iter().filter(|(_, connection)| connection.visitor.is_some());
+        let keys: Vec<_> = visitors.map(|(key, _)| key).collect();
+        keys.into_iter().for_each(|key| self.close(key, "the cluster config has changed"));
+    }
+}

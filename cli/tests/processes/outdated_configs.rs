@@ -135,10 +135,45 @@ fn an_empty_leader_takes_the_config_from_a_leader_that_its_file_does_not_name() 
     let mut cluster = Cluster::start(&env, 3, "node");
     cluster.add("a-leader-4", "--replace a-leader-2");
     cluster.add("a-leader-5", "--replace a-leader-3");
+    for replaced in ["a-leader-2", "a-leader-3"] {
+        assert!(cluster.running.get_mut(replaced).unwrap().wait().success());
+    }
     cluster.await_health();
+    // Only the new leaders are left to tell it.
+    cluster.kill("a-follower-1");
+    cluster.kill("a-follower-2");
     cluster.replace_machine("a-leader-1");
     eventually("a stranger has sent the config", || {
         cluster.running["a-leader-1"].output().contains("the cluster config has changed")
     });
+    ["a-follower-1", "a-follower-2"].into_iter().for_each(|name| cluster.serve(name, "cluster.toml"));
     cluster.await_health();
+}
+
+#[test]
+fn leaders_that_have_lost_the_config_take_it_from_an_operator_and_a_new_follower_refuses_meanwhile() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 1, "nothing");
+    cluster.add("a-follower-3", "");
+    let mut new = cluster.client("a-follower-3");
+    new.write_with_retries("OBJ.PUT 1 note lost");
+    new.await_data(1, "lost");
+    cluster.await_health();
+
+    cluster.replace_machine("a-leader-1");
+    let is_refused = |client: &mut Client| client.try_call::<redis::Value>("OBJ.GET 1").is_err();
+    eventually("the new follower refuses", || is_refused(&mut new));
+    eventually("the status asks for the config", || {
+        cluster.attempt("status").is_err_and(|status| status.contains("outdated cluster config"))
+    });
+    assert!(!cluster.running["a-leader-1"].output().contains("the cluster config has changed"));
+
+    fs::write(env.path("checked.toml"), cluster.attempt("reconfigure file").unwrap()).unwrap();
+    cluster.kill("a-leader-1");
+    cluster.serve("a-leader-1", "checked.toml");
+    eventually("the new follower is admitted", || {
+        let log = cluster.running["a-leader-1"].output();
+        log.lines().any(|line| line.contains("link up") && line.contains("a-follower-3"))
+    });
+    assert!(is_refused(&mut new));
 }

@@ -1,5 +1,6 @@
 //! Decides what counts as a problem, and words it for an operator.
 
+use liana_model::cluster::Role;
 use liana_model::recovery::Loss;
 use liana_model::{Millis, ShardId};
 
@@ -76,13 +77,17 @@ pub fn unfinished_change(reports: &[(&Member, &Report)]) -> Option<String> {
     reports.iter().any(|(_, report)| report.has_unfinished_change).then(|| warning.into())
 }
 
-/// A node with an empty data folder has only its cluster file. If every leader in that file is gone, the node refuses the
-/// present ones as strangers, and never learns the later config. It then has no fault of its own to report.
+/// A node with an empty data folder has only its cluster file, and takes a later config only from a node that proves that
+/// it is a leader. If there is none, an operator must vouch for the config.
 pub fn outdated_files(reports: &[(&Member, &Report)]) -> Option<String> {
     let latest = reports.iter().map(|(_, report)| report.epoch).max()?;
-    let outdated = reports.iter().filter(|(_, report)| !report.has_history && report.epoch < latest);
-    let warning = "has no data and an outdated cluster config; if that lasts, restart it with a file from \
-        `liana reconfigure file`";
+    let is_leader = |member: &Member| member.role == Role::Leader;
+    let leaders_lack_it = !reports.iter().any(|(member, report)| is_leader(member) && report.epoch == latest);
+    let outdated = reports.iter().filter(|(member, report)| {
+        report.epoch < latest && (!report.has_history || (leaders_lack_it && is_leader(member)))
+    });
+    let warning = "has an outdated cluster config; if that lasts, check the file that `liana reconfigure file` \
+        prints, and restart the node with it";
     line(warning, "node", &outdated.map(|(member, _)| member.name.clone()).collect::<Vec<_>>())
 }
 

@@ -59,7 +59,7 @@ fn an_empty_node_that_has_not_learned_the_latest_config_is_named() {
     cluster[2].1 = Ok(Report { shards: 1, ..Report::default() });
     let warnings = Status::new(&cluster).warnings;
     assert!(
-        matches!(&warnings[..], [only] if only.starts_with("node south-leader: has no data and an outdated"))
+        matches!(&warnings[..], [only] if only.starts_with("node south-leader: has an outdated cluster config"))
     );
 }
 

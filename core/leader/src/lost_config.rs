@@ -1,17 +1,15 @@
-//! Decides when a leader may take a cluster config from a follower.
+//! Decides when a leader of a cluster without keys takes a cluster config from a follower.
 //!
-//! It normally may not, because a follower's key could be stolen. But leaders that lose their disks go back to the
-//! config in their cluster files, and refuse the nodes that were added since. If all of them do, only the followers can
-//! still tell them the present config. Without it, no new node would learn that its shards are lost, and no recovery
-//! could reach one.
+//! Leaders that lose their disks may go back to the config in their cluster files. If all of them do, only the followers
+//! still have the present config. Without it, no recovery could reach the nodes that were added since.
 //!
-//! So a leader listens to followers while both of these hold, neither of which a follower can bring about:
+//! With keys, a follower's could be stolen, so an operator must hand that config to a leader. Without keys there is
+//! nobody to keep out, and a leader listens to followers while both of these hold:
 //!
 //! - Its own copy of the catalog has been empty, damaged or rolled back ever since the process started.
 //! - Too few of the catalog's other voters are intact to restore it.
 //!
-//! A follower can make use of that state once it has arisen, and every new cluster starts in it. So `liana bootstrap`
-//! checks the leaders' epochs. `docs/security.md` lists what remains.
+//! Every new cluster starts in that state, so `liana bootstrap` checks the leaders' epochs.
 
 use liana_model::Now;
 use liana_model::recovery::Loss;

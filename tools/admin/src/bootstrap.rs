@@ -119,8 +119,8 @@ fn list_unreachable(unreachable: &[UnreachableNode]) -> String {
     }
 }
 
-/// Until its history starts, a leader cannot tell a new cluster from one that has lost its disks, so it takes a cluster
-/// config from any follower. That config may be forged.
+/// Until its history starts, a leader cannot tell a new cluster from one that has lost its disks, so without keys it
+/// takes a cluster config from any follower. That config may be forged.
 async fn check_no_later_config(nodes: &Nodes, epoch: u64) -> Result<()> {
     for (leader, its_epoch) in nodes.leaders_epochs().await {
         ensure!(

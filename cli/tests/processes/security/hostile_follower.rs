@@ -142,21 +142,25 @@ fn a_followers_key_can_neither_gossip_a_config_nor_take_part_in_raft() {
 }
 
 #[test]
-fn a_config_that_was_forged_before_the_bootstrap_stops_it() {
+fn a_config_that_is_forged_before_the_bootstrap_is_refused_and_any_later_config_stops_the_bootstrap() {
     let env = TestEnv::new();
     let passwords = init(&env, "cluster.toml");
     let nodes = ["a-leader-1", "a-follower-1"].map(|node| serve(&env, node, "--keys cluster.keys"));
     let mut cluster = Cluster { env: &env, passwords, nodes };
     eventually("the leader waits", || cluster.nodes[0].output().contains("run `liana bootstrap"));
     let keys = steal_keys(&mut cluster);
-    let forged = Message::ClusterConfig(with_another_follower(&cluster.topology()).encode().into());
-    eventually("the leader's report shows the forged config", || {
-        let mut thief = connect(&cluster, &keys);
-        thief.send(&forged).unwrap();
-        let report = keys.credentials().get(cluster.socket(LEADER_HTTP_PORT), "/v1/report");
-        thief.is_served() && report.is_ok_and(|report| report.contains(r#""epoch":1"#))
-    });
+    let later = with_another_follower(&cluster.topology());
+    let mut thief = connect(&cluster, &keys);
+    thief.send(&Message::ClusterConfig(later.encode().into())).unwrap();
+    assert!(thief.is_served());
+    let over_http = keys.credentials().get(cluster.socket(LEADER_HTTP_PORT), "/v1/admin/config");
+    assert!(format!("{over_http:?}").contains("403"), "{over_http:?}");
+    cluster.nodes[0].stop(Signal::TERM);
+    assert!(!cluster.nodes[0].output().contains("the cluster config has changed"));
 
+    std::fs::write(env.path("later.toml"), toml::to_string(later.spec()).unwrap()).unwrap();
+    cluster.nodes[0] =
+        env.spawn("serve --cluster later.toml --node a-leader-1 --data later --keys cluster.keys");
     cluster.nodes[1] = serve(&env, "a-follower-1", "--keys cluster.keys");
     assert!(env.run_failing("bootstrap").contains("a-leader-1 has a later cluster config"));
 }

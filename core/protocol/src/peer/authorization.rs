@@ -35,7 +35,7 @@ pub fn authorize_follower(from: NodeId, message: &Message, users: Option<&Users>
         Fetch { .. } | Query { .. } | Hedge(_) | ReadFeed { .. } => Ok(()),
         // A scan needs a read view, which only an admin can open.
         Scan { .. } => Ok(()),
-        // A leader takes these only as a hint that it should ask the other leaders, unless they have lost the catalog.
+        // A leader takes these only as a hint that it should ask the other leaders, if the cluster has keys.
         Epoch(_) | ClusterConfig(_) => Ok(()),
         Propose(proposal) => authorize_proposal(from, proposal, || users.is_none()),
         ProposeAsAdmin(request) => authorize_proposal(from, &request.proposal, || is_admin(request, users)),

@@ -7,7 +7,7 @@
 //! a node asks only a few of them at a time.
 //!
 //! Only a leader's config is trusted. A leader's dispatcher does not pass on a config that a follower has sent, unless the
-//! leaders have lost the catalog with their disks.
+//! cluster has no keys and the leaders have lost the catalog with their disks.
 
 use std::cmp::Ordering;
 use std::collections::BTreeSet;

@@ -149,9 +149,10 @@ impl Transport {
     }
 
     fn close_visits(&mut self, is_over: impl Fn(&Visit) -> bool, environment: &mut Environment) {
-        for (connection, visit) in Vec::from_iter(self.visits.extract_if(.., |_, visit| is_over(visit))) {
+        for (&connection, visit) in self.visits.iter().filter(|(_, visit)| is_over(visit)) {
             self.post(connection, visit.from, Payload::Close, environment);
         }
+        self.visits.retain(|_, visit| !is_over(visit));
     }
 
     /// Closes the connections to the peers that do not know the cluster's format.

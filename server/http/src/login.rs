@@ -1,12 +1,12 @@
 //! Authentication over HTTP, with the same users and roles as the Redis protocol.
 //!
 //! A program sends its password as a bearer token. A browser is asked for Basic credentials, so the console needs no
-//! login page, cookie or stored password of its own. Every request is checked against the node's present users, so a
-//! removed password stops working even on a connection that is open.
+//! login page, cookie or stored password of its own. Every request is checked against the node's present users, and a
+//! connection is dropped once the password that it showed last is removed.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use axum::extract::{Request, State};
@@ -16,7 +16,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Router};
 use base64::prelude::{BASE64_STANDARD, Engine};
 use liana_health::admin::CONFIG_PATH;
-use liana_protocol::resp::{Access, Code, Error, Login, Password, Users, failed_login_delay};
+use liana_protocol::resp::{Access, Code, Error, Login, Password, User, Users, failed_login_delay};
 use liana_security::Keyring;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -43,6 +43,8 @@ pub struct Caller {
     places: Arc<Semaphore>,
     /// The one of `places` that the caller took when it logged in.
     place: OnceLock<OwnedSemaphorePermit>,
+    /// The user whose password the connection showed last.
+    user: Mutex<Option<User>>,
     failed_logins: AtomicU32,
 }
 
@@ -54,12 +56,28 @@ struct Guard {
 impl Caller {
     /// A caller that has not logged in yet. It can do so only while one of the `places` is free.
     pub fn new(address: SocketAddr, places: Arc<Semaphore>) -> Arc<Caller> {
-        Arc::new(Caller { address, places, place: OnceLock::new(), failed_logins: 0.into() })
+        Arc::new(Caller {
+            address,
+            places,
+            place: OnceLock::new(),
+            user: Mutex::default(),
+            failed_logins: 0.into(),
+        })
     }
 
     /// Whether the caller has shown a valid password or certificate.
     pub fn is_known(&self) -> bool {
         self.place.get().is_some()
+    }
+
+    /// Whether the password that the caller showed last is gone from `users`, or has a lower role there. The server
+    /// must then drop the connection, together with any request that is in progress.
+    pub fn is_removed_from(&self, users: &Users) -> bool {
+        self.user().as_ref().is_some_and(|user| !users.still_allows(user))
+    }
+
+    fn user(&self) -> MutexGuard<'_, Option<User>> {
+        self.user.lock().expect("nothing panics while it holds the lock")
     }
 
     /// Records that the caller has logged in, or need not.
@@ -106,7 +124,7 @@ async fn middleware(
             .headers_mut()
             .insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Basic realm=\"Liana\""));
     }
-    // A caller whose password has been removed must not keep a place that is safe from eviction.
+    // A caller that has no valid password must not keep a place that is safe from eviction.
     if (response.status() == StatusCode::UNAUTHORIZED && caller.is_known()) || error.code == Code::Overloaded
     {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
@@ -118,7 +136,7 @@ fn check(users: Option<&Users>, caller: &Caller, request: &mut Request) -> Resul
     if PUBLIC_PATHS.contains(&request.uri().path()) {
         return Ok(());
     }
-    let access = users.map_or(Ok(Access::Admin), |users| access(users, request))?;
+    let access = users.map_or(Ok(Access::Admin), |users| access(users, caller, request))?;
     caller.set_known()?;
     let is_leader = request.extensions().get().is_some_and(|role: &CertificateRole| role.is_leader);
     if is_leader && request.uri().path() == CONFIG_PATH {
@@ -127,7 +145,7 @@ fn check(users: Option<&Users>, caller: &Caller, request: &mut Request) -> Resul
     access.allows(required_access(request))
 }
 
-fn access(users: &Users, request: &mut Request) -> Result<Access, Error> {
+fn access(users: &Users, caller: &Caller, request: &mut Request) -> Result<Access, Error> {
     let given = request.headers().get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     let pair;
     let login = match given.and_then(|value| value.split_once(' ')) {
@@ -146,7 +164,7 @@ fn access(users: &Users, request: &mut Request) -> Result<Access, Error> {
             });
         }
     };
-    let access = users.authenticate(login)?.role;
+    let access = caller.user().insert(users.authenticate(login)?.clone()).role;
     if access == Access::Admin {
         // A route that sends an admin's command must pass the password on, for the leader to check.
         let password = Password::new(login.password);

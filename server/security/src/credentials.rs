@@ -43,9 +43,19 @@ pub type AsyncStream = Either<TcpStream, TlsStream<TcpStream>>;
 impl Credentials {
     /// Uses TLS if `authority`, the path of the cluster's `ca.pem`, is given. A `ca.crl` beside it is obeyed.
     pub fn new(authority: Option<&Path>, password: Option<String>) -> Result<Credentials> {
-        let config =
-            |authority| anyhow::Ok(Arc::new(Trust::load(authority)?.client_config()?.with_no_client_auth()));
-        Ok(Credentials { tls: authority.map(config).transpose()?, password })
+        match authority {
+            Some(authority) => Credentials::trusting(&Trust::load(authority)?, password),
+            None => Ok(Credentials { tls: None, password }),
+        }
+    }
+
+    /// Uses TLS, and expects the cluster's authority in the system's store.
+    pub fn with_system_authorities(password: Option<String>) -> Result<Credentials> {
+        Credentials::trusting(&Trust::of_system()?, password)
+    }
+
+    fn trusting(trust: &Trust, password: Option<String>) -> Result<Credentials> {
+        Ok(Credentials { tls: Some(Arc::new(trust.client_config()?.with_no_client_auth())), password })
     }
 
     /// Reads `LIANA_CA` and `LIANA_PASSWORD`. There is no flag for the password, because everyone on the machine can

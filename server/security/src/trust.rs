@@ -79,6 +79,15 @@ impl Trust {
         Ok(Trust { authorities: certificates, roots: Arc::new(roots), revocation_lists })
     }
 
+    /// The authorities of the system's own store.
+    pub fn of_system() -> Result<Trust> {
+        let authorities = rustls_native_certs::load_native_certs().certs;
+        let mut roots = RootCertStore::empty();
+        roots.add_parsable_certificates(authorities.iter().cloned());
+        ensure!(!roots.is_empty(), "the system trusts no certificate authority; name one with --ca");
+        Ok(Trust { authorities, roots: Arc::new(roots), revocation_lists: Vec::new() })
+    }
+
     /// Begins the settings for connecting to a node.
     pub fn client_config(&self) -> Result<ConfigBuilder<ClientConfig, WantsClientCert>> {
         let verifier = WebPkiServerVerifier::builder_with_provider(self.roots.clone(), provider())

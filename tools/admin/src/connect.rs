@@ -7,7 +7,7 @@ use anyhow::{Context, Result, anyhow};
 use liana_client::{Client, Config};
 use liana_model::cluster::ClusterSpec;
 use liana_security::Credentials;
-use redis::IntoConnectionInfo;
+use redis::{ConnectionAddr, IntoConnectionInfo};
 
 use crate::Nodes;
 
@@ -84,9 +84,17 @@ impl ConnectArgs {
     fn first_follower(&self) -> Result<(String, Credentials)> {
         let first = self.connect.split(',').next().unwrap_or_default();
         let url = if first.contains("://") { first.to_owned() } else { format!("redis://{first}") };
+        let is_tls_url = |seed: &str| {
+            seed.into_connection_info().is_ok_and(|it| matches!(it.addr(), ConnectionAddr::TcpTls { .. }))
+        };
         let info = url.into_connection_info()?;
         let password = password().or_else(|| info.redis_settings().password().map(str::to_owned));
-        Ok((info.addr().to_string(), Credentials::new(self.ca.as_deref(), password)?))
+        let credentials = if self.ca.is_none() && self.connect.split(',').any(is_tls_url) {
+            Credentials::with_system_authorities(password)
+        } else {
+            Credentials::new(self.ca.as_deref(), password)
+        };
+        Ok((info.addr().to_string(), credentials?))
     }
 
     fn client_config(&self) -> Result<Config> {

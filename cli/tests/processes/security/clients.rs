@@ -170,3 +170,22 @@ async fn the_rust_client_logs_in_over_tls_and_tells_each_refusal_apart() {
         assert_eq!(cluster.client(&cluster.passwords[1]).error_code(command), "NOPERM");
     }
 }
+
+#[test]
+fn with_a_rediss_url_every_connection_of_a_tool_begins_with_tls() {
+    use std::io::Read;
+    let env = TestEnv::new();
+    super::init(&env, "cluster.toml");
+    let listener = std::net::TcpListener::bind(env.address()).unwrap();
+    let environment = [("SSL_CERT_FILE", "cluster.keys/ca.pem"), ("LIANA_PASSWORD", "secret")];
+    let address = env.address();
+    let _backup =
+        env.spawn_with(&format!("backup backup --connect {address},rediss://{address}"), &environment);
+    // One connection is the client's, and the other looks for lost shards.
+    let connections = [(); 2].map(|()| listener.accept().unwrap().0);
+    for mut connection in &connections {
+        let mut first = [0];
+        connection.read_exact(&mut first).unwrap();
+        assert_eq!(first, [0x16]);
+    }
+}

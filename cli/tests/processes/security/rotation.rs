@@ -232,3 +232,30 @@ async fn the_rust_client_connects_with_a_bundle_whichever_authority_signs() {
         }
     }
 }
+
+#[test]
+fn a_removed_user_cannot_finish_an_http_write_that_it_has_begun() {
+    use std::io::{Read, Write};
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let credentials = liana_security::Credentials::new(Some(&env.path("cluster.keys/ca.pem")), None).unwrap();
+    let mut stream = credentials.wrap(cluster.socket(HTTP_PORT)).unwrap();
+    let body = r#"{"type":"post","data":"late"}"#;
+    let head = format!(
+        "Authorization: Bearer {}\r\nContent-Type: application/json\r\nContent-Length: {}",
+        cluster.passwords[1],
+        body.len()
+    );
+    write!(
+        stream,
+        "PUT /v1/objects/2 HTTP/1.1\r\n{head}\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n"
+    )
+    .unwrap();
+    // The node asks for the body only after it has checked the password.
+    stream.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).unwrap();
+    cluster.change_keys("remove-user write");
+    _ = stream.write_all(body.as_bytes());
+    assert_eq!(crate::harness::read_until_closed(stream), "");
+    let object: redis::Value = cluster.client(&cluster.passwords[0]).call("OBJ.GET 2 FRESH");
+    assert_eq!(object, redis::Value::Nil);
+}

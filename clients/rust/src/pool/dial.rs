@@ -73,12 +73,20 @@ impl Connection {
 #[derive(Clone)]
 pub struct Dialer {
     info: ConnectionInfo,
+    uses_tls: bool,
     authority: Option<Vec<u8>>,
     name: Option<String>,
 }
 
 impl Dialer {
-    pub fn new(seed: &str, config: &Config) -> Result<Dialer> {
+    /// Returns a dialer for each seed. If any uses TLS then all do, so that the password never travels without it.
+    pub fn for_seeds(config: &Config) -> Result<Vec<Dialer>> {
+        let seeds = config.seeds.iter().map(|seed| Dialer::new(seed, config)).collect::<Result<Vec<_>>>()?;
+        let uses_tls = seeds.iter().any(|seed| seed.uses_tls);
+        seeds.into_iter().map(|seed| Dialer { uses_tls, ..seed.clone() }.at(&seed.address())).collect()
+    }
+
+    fn new(seed: &str, config: &Config) -> Result<Dialer> {
         let url = if seed.contains("://") { seed.to_owned() } else { format!("redis://{seed}") };
         // The error does not quote the address, because the address may hold a password.
         let info = url.into_connection_info().map_err(|_| not_an_address())?;
@@ -92,8 +100,8 @@ impl Dialer {
         }
         let tcp = info.tcp_settings().clone().set_nodelay(true);
         let info = info.set_redis_settings(settings).set_tcp_settings(tcp);
-        let address = info.addr().to_string();
-        Dialer { info, authority: config.authority.clone(), name: config.name.clone() }.at(&address)
+        let uses_tls = config.authority.is_some() || matches!(info.addr(), ConnectionAddr::TcpTls { .. });
+        Ok(Dialer { info, uses_tls, authority: config.authority.clone(), name: config.name.clone() })
     }
 
     /// Returns a dialer with the same settings for another `HOST:PORT`.
@@ -101,8 +109,7 @@ impl Dialer {
         let (host, port) = address.rsplit_once(':').ok_or_else(not_an_address)?;
         let host = host.trim_matches(['[', ']']).into();
         let port = port.parse().map_err(|_| not_an_address())?;
-        let uses_tls = self.authority.is_some() || matches!(self.info.addr(), ConnectionAddr::TcpTls { .. });
-        let address = if uses_tls {
+        let address = if self.uses_tls {
             // This fails only if the program has already installed a provider, which works just as well.
             let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
             ConnectionAddr::TcpTls { host, port, insecure: false, tls_params: None }

@@ -93,7 +93,7 @@ pub struct Failure {
 
 impl Pool {
     pub async fn connect(config: Config) -> Result<Arc<Pool>> {
-        let seeds = config.seeds.iter().map(|seed| Dialer::new(seed, &config)).collect::<Result<Vec<_>>>()?;
+        let seeds = Dialer::for_seeds(&config)?;
         let region = RwLock::new(ask_seeds(&seeds, &[]).await?);
         let gathering_origin = if config.gather_reads { Some(Instant::now()) } else { None };
         let pool = Arc::new(Pool {

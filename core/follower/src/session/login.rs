@@ -30,10 +30,7 @@ impl Session {
         }
         self.config =
             Arc::new(SessionConfig { users: Some(users.clone()), ..SessionConfig::clone(&self.config) });
-        self.login
-            .user
-            .as_deref()
-            .is_none_or(|user| users.find(user).is_some_and(|now| now.role >= user.role))
+        self.login.user.as_deref().is_none_or(|user| users.still_allows(user))
     }
 
     /// The password that must accompany the operation to the leader.

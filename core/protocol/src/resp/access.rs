@@ -103,9 +103,11 @@ impl Users {
             .ok_or_else(|| Code::WrongPass.because("invalid username-password pair"))
     }
 
-    /// Finds the entry that has the same name and password as one from an earlier version of the file.
-    pub fn find(&self, earlier: &User) -> Option<&User> {
-        self.all.iter().find(|user| user.name == earlier.name && user.sha256 == earlier.sha256)
+    /// Whether an entry from an earlier version of the file is still there, with its password and at least its role.
+    pub fn still_allows(&self, earlier: &User) -> bool {
+        self.all.iter().any(|user| {
+            user.name == earlier.name && user.sha256 == earlier.sha256 && user.role >= earlier.role
+        })
     }
 }
 

@@ -1,7 +1,6 @@
 //! Accepts HTTP connections, within the node's limits, and over TLS if the node has a certificate.
 
 use std::convert::Infallible;
-use std::future::pending;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -108,31 +107,39 @@ impl Server {
     async fn handshake_and_serve(&self, stream: WatchedStream, caller: Arc<Caller>) {
         let caller = (caller, clock::now().steady);
         let Some(mut keys) = self.keys.as_deref().map(Keyring::watch) else {
-            return self.serve_requests(stream, caller, None, pending()).await;
+            return self.serve_requests(stream, caller, None).await;
         };
         let handshake = TlsAcceptor::from(keys.identity().for_http.clone())
             .accept_with(stream, |tls| tls.set_buffer_limit(Some(TLS_OUTPUT_BYTES)));
         let Ok(Ok(stream)) = timeout(self.io_timeout, handshake).await else { return };
-        let Some(certificate) = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned() else {
-            return self.serve_requests(stream, caller, None, pending()).await;
-        };
-        let access = if liana_security::is_operator(&certificate) { Access::Admin } else { Access::Read };
-        let role = CertificateRole { access, is_leader: liana_security::is_leader(&certificate) };
-        let is_distrusted = async {
-            while keys.identity().still_trusts(&certificate).is_ok() {
+        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
+        let role = certificate.as_ref().map(|certificate| CertificateRole {
+            access: if liana_security::is_operator(certificate) { Access::Admin } else { Access::Read },
+            is_leader: liana_security::is_leader(certificate),
+        });
+        let is_shut_out = async {
+            while !caller.is_removed_from(&keys.identity().users)
+                && certificate
+                    .as_ref()
+                    .is_none_or(|certificate| keys.identity().still_trusts(certificate).is_ok())
+            {
                 keys.reloaded().await;
             }
         };
-        self.serve_requests(stream, caller, Some(role), is_distrusted).await;
+        // A request that has begun is dropped too, because its body could be held back for as long as the caller likes.
+        tokio::select! {
+            biased;
+            () = is_shut_out => {}
+            () = self.serve_requests(stream, caller.clone(), role) => {}
+        }
     }
 
-    /// Once `must_close` is ready, the connection finishes the request that it has begun, and takes no other.
+    /// At the end of its lifetime, the connection finishes the request that it has begun, and takes no other.
     async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
         (caller, accepted_at): (Arc<Caller>, Millis),
         role: Option<CertificateRole>,
-        must_close: impl Future<Output = ()>,
     ) {
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(self.io_timeout).max_buf_size(MAX_BUFFER_BYTES);
@@ -146,10 +153,8 @@ impl Server {
             handle_request(request, &router, &session)
         });
         let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
-        tokio::select! {
-            biased;
-            _ = timeout(HTTP_CONNECTION_LIFETIME, must_close) => {}
-            _ = connection.as_mut() => return,
+        if timeout(HTTP_CONNECTION_LIFETIME, connection.as_mut()).await.is_ok() {
+            return;
         }
         connection.as_mut().graceful_shutdown();
         _ = timeout(HTTP_TIMEOUT, connection).await;

@@ -8,7 +8,10 @@ from functools import cached_property
 
 @dataclass(frozen=True, repr=False)
 class Settings:
-    """The options have the same names as in redis-py. `ssl` is True, or a context of your own."""
+    """The options have the same names as in redis-py. `ssl` is True, or a context of your own.
+
+    `ssl_ca_certs` alone turns TLS on too, so that a password which was meant for TLS never travels without it.
+    """
 
     username: str | None = None
     password: str | None = None
@@ -23,7 +26,7 @@ class Settings:
     def tls_context(self) -> tls.SSLContext | None:
         if isinstance(self.ssl, tls.SSLContext):
             return self.ssl
-        return tls.create_default_context(cafile=self.ssl_ca_certs) if self.ssl else None
+        return tls.create_default_context(cafile=self.ssl_ca_certs) if self.ssl or self.ssl_ca_certs else None
 
     def handshake(self) -> list[tuple[str, ...]]:
         user = (self.username,) if self.username else ()

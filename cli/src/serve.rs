@@ -85,6 +85,10 @@ pub struct Args {
     /// access
     #[arg(long, conflicts_with = "keys", env = "LIANA_INSECURE")]
     insecure: bool,
+    /// A host name by which HTTP clients reach this node, besides `localhost` and the one in the cluster file. Without
+    /// --keys, other names are refused, so that no web page can read the graph by DNS rebinding
+    #[arg(long, value_name = "NAME", value_delimiter = ',', env = "LIANA_HTTP_HOST")]
+    http_host: Vec<String>,
     /// A read that takes this long enters a follower's SLOWLOG
     #[arg(long, value_name = "MS", default_value_t = SlowLogThresholds::default().read, env = "LIANA_SLOW_READ")]
     slow_read: u64,
@@ -195,6 +199,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         trust_disk: args.trust_disk,
         keys: args.keys.map(KeyFolder),
         insecure: args.insecure,
+        http_hosts: args.http_host,
         limits: args.limits.limits(memory),
         slow_log: SlowLogThresholds { read: args.slow_read, write: args.slow_write },
     };

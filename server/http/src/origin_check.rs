@@ -26,8 +26,10 @@ const GRAPH_PATHS: [&str; 3] = ["/v1/objects", "/v1/links/", "/v1/lists/"];
 pub struct Endpoint {
     /// The `host:port` that the cluster knows this node by.
     pub address: String,
-    /// Whether the node listens only on loopback, where it may rely on that instead of on passwords.
-    pub loopback: bool,
+    /// The further host names by which the node may be reached.
+    pub other_hosts: Vec<String>,
+    /// Whether any host name is accepted. That is safe with TLS, since no other site's name is in the certificate.
+    pub accepts_any_host: bool,
 }
 
 /// The lowest role that may make the request.
@@ -68,10 +70,15 @@ impl Endpoint {
         }
         // In DNS rebinding, a site points its own name at 127.0.0.1, so that the browser treats the node as that site.
         // The `Host` header still shows the site's name.
-        if self.loopback && headers.get(header::HOST).is_some_and(|host| !self.is_own_host(host.as_bytes())) {
+        if !self.accepts_any_host
+            && headers.get(header::HOST).is_some_and(|host| !self.is_own_host(host.as_bytes()))
+        {
             return Err(ApiError::new(
                 "NOPERM",
-                format!("the Host header does not name this node; use {}", self.address),
+                format!(
+                    "the Host header does not name this node; use {}, or start it with --http-host",
+                    self.address
+                ),
             ));
         }
         Ok(())
@@ -82,6 +89,7 @@ impl Endpoint {
         host(authority).is_some_and(|name| {
             name == "localhost"
                 || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+                || self.other_hosts.iter().any(|other| other.eq_ignore_ascii_case(&name))
                 || Some(name) == host(self.address.as_bytes())
         })
     }
@@ -94,7 +102,11 @@ mod tests {
     fn is_admitted(method: &str, path: &str, headers: &[(&str, &str)]) -> bool {
         let request = Request::builder().method(method).uri(path);
         let request = headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
-        let endpoint = Endpoint { address: "cache-7:7380".into(), loopback: true };
+        let endpoint = Endpoint {
+            address: "cache-7:7380".into(),
+            other_hosts: vec!["liana".into()],
+            accepts_any_host: false,
+        };
         endpoint.check(&request.body(Default::default()).unwrap()).is_ok()
     }
 
@@ -109,7 +121,7 @@ mod tests {
 
     #[test]
     fn a_foreign_host_name_that_points_at_loopback_is_refused() {
-        for host in ["localhost:7380", "127.0.0.1:9000", "[::1]:7380", "Cache-7"] {
+        for host in ["localhost:7380", "127.0.0.1:9000", "[::1]:7380", "Cache-7", "liana:7380"] {
             assert!(is_admitted("GET", "/v1/objects/1", &[("host", host)]));
         }
         assert!(!is_admitted("GET", "/v1/objects/1", &[("host", "evil.example:7380")]));

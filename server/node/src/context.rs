@@ -48,6 +48,8 @@ pub struct Options {
     pub trust_disk: bool,
     /// Whether the node may listen beyond loopback without TLS and passwords.
     pub insecure: bool,
+    /// The host names, besides its own, that a node without keys accepts in an HTTP request.
+    pub http_hosts: Vec<String>,
     /// The limits on a follower's clients.
     pub limits: ClientLimits,
     /// How long a command may take before it enters a follower's slow log.

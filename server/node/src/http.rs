@@ -31,7 +31,11 @@ pub async fn serve(
     acceptor: Option<Arc<LocalAcceptor>>,
 ) -> std::io::Result<()> {
     let address = context.topology.node(context.me).http.clone();
-    let endpoint = Endpoint { address, loopback: listener.local_addr()?.ip().is_loopback() };
+    let endpoint = Endpoint {
+        address,
+        other_hosts: context.options.http_hosts.clone(),
+        accepts_any_host: context.keys.is_some() && !listener.local_addr()?.ip().is_loopback(),
+    };
     let connect = acceptor.map(|acceptor| {
         Box::new(move |address, accepted_at| acceptor.connect(address, accepted_at)) as FollowerConnector
     });

@@ -6,6 +6,7 @@
 use std::fs;
 use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -173,7 +174,11 @@ impl Request {
 pub fn listen(dir: &Path, address: SocketAddr) -> io::Result<mpsc::Receiver<Request>> {
     let listener = TcpListener::bind(address)?;
     let key = rand::random();
-    fs::write(dir.join(ENDPOINT_FILE), serde_json::to_vec(&ControlEndpoint { address, key })?)?;
+    // Whoever has the key can run any program as this user. An earlier file may have a wider mode, or be open elsewhere.
+    let path = dir.join(ENDPOINT_FILE);
+    _ = fs::remove_file(&path);
+    let file = fs::File::options().write(true).create_new(true).mode(0o600).open(path)?;
+    serde_json::to_writer(file, &ControlEndpoint { address, key })?;
     let (requests, receiver) = mpsc::channel(1);
     std::thread::spawn(move || {
         for client in listener.incoming().flatten() {

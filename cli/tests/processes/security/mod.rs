@@ -1,6 +1,7 @@
 //! Certificates, passwords and roles. A cluster is closed unless its operator opens it.
 
 mod clients;
+mod defaults;
 mod hostile_follower;
 mod nodes;
 mod peer;

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -75,7 +76,7 @@ impl DataFolder {
     ) -> Result<DataFolder> {
         let cannot_use = || format!("cannot use the data folder {}", path.display());
         DataFolder::check(path, topology, me)?;
-        let directory = fs::create_dir_all(path).and_then(|()| File::open(path)).with_context(cannot_use)?;
+        let directory = open_private_folder(path).with_context(cannot_use)?;
         match directory.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("{} is in use by another running node", path.display()),
             other => other.with_context(cannot_use)?,
@@ -226,4 +227,18 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
         ensure!(ours, "{shown} is not a Liana data folder, and is not empty; choose another --data");
     }
     Ok(())
+}
+
+/// Creates the folder for its owner alone. One that exists keeps its group's rights, and loses everyone else's.
+fn open_private_folder(path: &Path) -> std::io::Result<File> {
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(path)?;
+    let directory = File::open(path)?;
+    let mode = directory.metadata()?.permissions().mode();
+    if mode & 0o007 != 0
+        && let Err(error) = directory.set_permissions(fs::Permissions::from_mode(mode & !0o007))
+    {
+        // A mounted volume may belong to another user.
+        tracing::warn!("other users can enter {}, and its mode cannot be changed: {error}", path.display());
+    }
+    Ok(directory)
 }

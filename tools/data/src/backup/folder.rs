@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -43,7 +44,11 @@ impl BackupFolder {
     /// backup.
     pub fn prepare(&self) -> Result<()> {
         let shown = self.0.display();
-        fs::create_dir_all(&self.0).with_context(|| format!("cannot make the folder {shown}"))?;
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(0o700)
+            .create(&self.0)
+            .with_context(|| format!("cannot make the folder {shown}"))?;
         ensure!(!self.0.join(CHECKSUMS).exists(), "{shown} already holds a backup; choose another folder");
         let files = fs::read_dir(&self.0)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
         if let Some(file) = files.iter().find(|file| !is_from_interrupted_backup(file)) {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufWriter, Result, Write, stdout};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use flate2::Compression;
@@ -12,7 +13,7 @@ use super::json;
 use crate::row::Row;
 
 /// A file that is written under a temporary name, and renamed once it is complete and synced. It is compressed if its
-/// name ends with `.gz`.
+/// name ends with `.gz`. Only its owner can read it.
 pub struct OutputFile {
     destination: Box<dyn Write>,
     gzip: Option<GzEncoder<Vec<u8>>>,
@@ -31,7 +32,10 @@ impl OutputFile {
         let (destination, partial): (Box<dyn Write>, _) = match fs::symlink_metadata(path) {
             _ if path == Path::new("-") => (Box::new(stdout()), None),
             Ok(found) if !found.is_file() => (Box::new(File::create(path)?), None),
-            _ => (Box::new(File::create(&partial)?), Some((partial.into(), path.into()))),
+            _ => (
+                Box::new(File::options().write(true).create(true).truncate(true).mode(0o600).open(&partial)?),
+                Some((partial.into(), path.into())),
+            ),
         };
         let is_zipped = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("gz"));
         let gzip = if is_zipped { Some(GzEncoder::new(Vec::new(), Compression::fast())) } else { None };

@@ -23,6 +23,7 @@ mod follow;
 mod freezes;
 mod growth;
 mod harness;
+mod http_memory;
 mod import;
 mod init;
 mod large_entries;

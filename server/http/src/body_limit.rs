@@ -5,21 +5,40 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::{Body, BodyDataStream};
+use axum::body::Body;
 use axum::extract::Request;
+use axum::http::Method;
 use axum::middleware::{Next, from_fn};
 use axum::response::Response;
 use futures_util::{StreamExt, stream};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout_at};
 
 use crate::error::{ApiError, Result};
 use crate::memory::MemoryBudget;
 
-/// Limits all request and response bodies together to `bytes`, and drops a request whose body stalls for
-/// `stall_timeout`.
+/// The memory for the responses that are not part of the graph, such as the metrics. It is separate, so that readers of
+/// the graph cannot blind an operator.
+const REPORTS_BYTES: usize = 32 << 20;
+/// The bytes each second that a body must average, so that it cannot keep its memory for long.
+const LEAST_RATE: u32 = 256 << 10;
+
+/// The time that so many bytes of a body may take, beyond the timeout for a stall.
+pub fn time_allowed_for(bytes: usize) -> Duration {
+    Duration::from_secs(bytes as u64) / LEAST_RATE
+}
+
+/// Limits all request and response bodies together to `bytes`. It drops a request whose body stalls for
+/// `stall_timeout`, or falls that far behind the least rate.
 pub fn limit_memory(router: Router, bytes: usize, stall_timeout: Duration) -> Router {
     let budget = MemoryBudget::new(bytes);
-    router.layer(from_fn(move |request, next| serve(budget.clone(), stall_timeout, request, next)))
+    let for_reports = MemoryBudget::new(REPORTS_BYTES);
+    router.layer(from_fn(move |request: Request, next| {
+        // A response to anything else may tell of a change that has been made.
+        let may_refuse = request.method() == Method::GET;
+        let (response, for_reports) =
+            (serve(budget.clone(), stall_timeout, request, next), for_reports.clone());
+        async move { if may_refuse { for_reports.charge(response.await?).await } else { response.await } }
+    }))
 }
 
 /// A body is counted as its route reads it. An unauthenticated request therefore takes no memory from the budget, and
@@ -30,7 +49,7 @@ async fn serve(
     mut request: Request,
     next: Next,
 ) -> Result<Response> {
-    let reservation = Arc::new(Mutex::new(budget.reserve_for_request()));
+    let reservation = Arc::new(Mutex::new(budget.reserve()));
     let reserve = {
         let reservation = reservation.clone();
         let mut bytes = 0;
@@ -52,9 +71,12 @@ fn metered(
     stall_timeout: Duration,
     mut reserve: impl FnMut(usize) -> bool + Send + 'static,
 ) -> Body {
-    let chunks = stream::unfold(body.into_data_stream(), move |mut rest: BodyDataStream| async move {
-        let stalled = |_| Some(Err(axum::Error::new("the body stalled")));
-        timeout(stall_timeout, rest.next()).await.unwrap_or_else(stalled).map(|chunk| (chunk, rest))
+    let start = (body.into_data_stream(), Instant::now() + stall_timeout);
+    let chunks = stream::unfold(start, move |(mut rest, deadline)| async move {
+        let stalled = |_| Some(Err(axum::Error::new("the body came too slowly")));
+        let chunk = timeout_at(deadline, rest.next()).await.unwrap_or_else(stalled)?;
+        let earned = time_allowed_for(chunk.as_ref().map_or(0, |chunk| chunk.len()));
+        Some((chunk, (rest, (deadline + earned).min(Instant::now() + stall_timeout))))
     });
     Body::from_stream(chunks.map(move |chunk| match chunk {
         Ok(chunk) if !reserve(chunk.len()) => {

@@ -8,6 +8,9 @@ use serde::Serialize;
 
 pub type Result<T, E = ApiError> = std::result::Result<T, E>;
 
+/// A message may quote the client's input, and no budget counts it.
+const MAX_MESSAGE_CHARACTERS: usize = 1024;
+
 /// An error response, whose body is `{"code": ..., "message": ...}`.
 #[derive(Debug, Serialize)]
 pub struct ApiError {
@@ -31,7 +34,12 @@ impl ApiError {
             "NOPERM" => StatusCode::FORBIDDEN,
             _ => StatusCode::INTERNAL_SERVER_ERROR,
         };
-        ApiError { status, code: code.into(), message: message.into() }
+        let message: String = message.into();
+        ApiError {
+            status,
+            code: code.into(),
+            message: message.chars().take(MAX_MESSAGE_CHARACTERS).collect(),
+        }
     }
 
     /// Converts a follower's error reply, whose first word is its code.

@@ -38,7 +38,7 @@ use crate::error::ApiError;
 use crate::gateway::Gateway;
 use crate::survey::NodeClient;
 
-pub use body_limit::limit_memory;
+pub use body_limit::{limit_memory, time_allowed_for};
 pub use gateway::{FollowerConnector, FollowerSession};
 pub use login::{Caller, CertificateRole, require_login};
 pub use origin_check::Endpoint;

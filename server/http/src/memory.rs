@@ -3,7 +3,8 @@
 use std::io;
 use std::sync::Arc;
 
-use axum::body::{Body, Bytes};
+use axum::Extension;
+use axum::body::{Body, Bytes, HttpBody, to_bytes};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
@@ -11,11 +12,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::error::{ApiError, Result};
 
-/// Memory is counted in units of this size, rounded down, so a small request is never refused.
+/// Memory is counted in units of this size, rounded down, so a small request or response is never refused.
 const UNIT: usize = 16 << 10;
-/// A response under this size is never refused either, since a socket takes it at once. This matters for writes: a
-/// write has already taken effect when its response is built.
-pub const SMALL_RESPONSE: usize = 256 << 10;
 
 /// A semaphore with one permit for each [`UNIT`] of memory.
 #[derive(Clone)]
@@ -24,14 +22,18 @@ pub struct MemoryBudget(Arc<Semaphore>);
 /// The part of the budget that one body holds. Dropping the reservation returns it.
 pub struct Reservation {
     budget: MemoryBudget,
-    /// A body under this size takes nothing from the budget.
-    exempt_below: usize,
+    /// Whether the body may now take any size, with no more units than it has.
+    is_guaranteed: bool,
     units: Option<OwnedSemaphorePermit>,
     is_refused: bool,
 }
 
-/// A response's JSON, which keeps its reservation until its last byte has gone to the socket.
-struct JsonBuffer {
+/// Marks a response whose body has a reservation.
+#[derive(Clone)]
+struct Charged;
+
+/// A response's body, which keeps its reservation until its last byte has gone to the socket.
+struct Buffer {
     bytes: Vec<u8>,
     reservation: Reservation,
 }
@@ -41,12 +43,22 @@ impl MemoryBudget {
         MemoryBudget(Arc::new(Semaphore::new(bytes / UNIT)))
     }
 
-    pub fn reserve_for_request(&self) -> Reservation {
-        Reservation { budget: self.clone(), exempt_below: 0, units: None, is_refused: false }
+    pub fn reserve(&self) -> Reservation {
+        Reservation { budget: self.clone(), is_guaranteed: false, units: None, is_refused: false }
     }
 
-    pub fn reserve_for_response(&self) -> Reservation {
-        Reservation { exempt_below: SMALL_RESPONSE, ..self.reserve_for_request() }
+    /// Charges a response that is complete already, unless [`Reservation::into_json`] has built it.
+    pub async fn charge(&self, response: Response) -> Result<Response> {
+        let length = response.body().size_hint().exact().unwrap_or(0) as usize;
+        if length < UNIT || response.extensions().get::<Charged>().is_some() {
+            return Ok(response);
+        }
+        let reservation = self.reserve().guarantee(length)?;
+        let (head, body) = response.into_parts();
+        let bytes =
+            to_bytes(body, length).await.map_err(|error| ApiError::new("INTERNAL", error.to_string()))?;
+        let buffer = Buffer { bytes: bytes.into(), reservation };
+        Ok(Response::from_parts(head, Bytes::from_owner(buffer).into()))
     }
 }
 
@@ -54,8 +66,8 @@ impl Reservation {
     /// Grows the reservation to `bytes` in all, and returns whether the budget allowed it. After one refusal the
     /// reservation holds nothing, and refuses every later call.
     pub fn grow_to(&mut self, bytes: usize) -> bool {
-        let held = self.units.as_ref().map_or(0, OwnedSemaphorePermit::num_permits);
-        if bytes >= self.exempt_below && bytes / UNIT > held && !self.is_refused {
+        let held = self.bytes() / UNIT;
+        if !self.is_guaranteed && bytes / UNIT > held && !self.is_refused {
             let acquired = self.budget.0.clone().try_acquire_many_owned((bytes / UNIT - held) as u32);
             match (acquired, &mut self.units) {
                 (Ok(more), Some(units)) => units.merge(more),
@@ -73,21 +85,28 @@ impl Reservation {
         self.is_refused
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.units.is_none()
+    pub fn bytes(&self) -> usize {
+        self.units.as_ref().map_or(0, OwnedSemaphorePermit::num_permits) * UNIT
+    }
+
+    /// Grows the reservation to about the size that a response will have. That response is then never refused.
+    pub fn guarantee(mut self, bytes: usize) -> Result<Reservation> {
+        self.is_guaranteed = self.grow_to(bytes);
+        if self.is_guaranteed { Ok(self) } else { Err(response_too_large_for_budget()) }
     }
 
     /// Serializes a response. The reservation grows as the JSON is written, because escapes can make JSON six times as
     /// large as the data.
     pub fn into_json(self, response: &impl Serialize) -> Result<Response> {
-        let mut buffer = JsonBuffer { bytes: Vec::with_capacity(128), reservation: self };
+        let mut buffer = Buffer { bytes: Vec::with_capacity(128), reservation: self };
         serde_json::to_writer(&mut buffer, response).map_err(|_| response_too_large_for_budget())?;
+        buffer.bytes.shrink_to_fit();
         let body = Body::from(Bytes::from_owner(buffer));
-        Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+        Ok(([(header::CONTENT_TYPE, "application/json")], Extension(Charged), body).into_response())
     }
 }
 
-impl io::Write for JsonBuffer {
+impl io::Write for Buffer {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         if !self.reservation.grow_to(self.bytes.len() + bytes.len()) {
             return Err(io::ErrorKind::OutOfMemory.into());
@@ -101,7 +120,7 @@ impl io::Write for JsonBuffer {
     }
 }
 
-impl AsRef<[u8]> for JsonBuffer {
+impl AsRef<[u8]> for Buffer {
     fn as_ref(&self) -> &[u8] {
         &self.bytes
     }

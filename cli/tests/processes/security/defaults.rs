@@ -17,7 +17,7 @@ fn only_their_owner_can_read_a_data_folder_a_backup_an_export_and_the_key_of_lia
     let env = TestEnv::new();
     let mut server = env.serve("");
     env.run(&format!("backup backup --connect {}", env.address()));
-    env.run(&format!("export --output graph.jsonl --connect {}", env.address()));
+    env.run(&format!("export graph.jsonl --objects post --connect {}", env.address()));
     ["data", "backup", "graph.jsonl"].into_iter().for_each(|name| assert_private(&env, name));
     server.stop(rustix::process::Signal::TERM);
 

@@ -61,6 +61,13 @@ enum BatchItem {
     },
 }
 
+/// What is kept of an item while its answer is awaited. It is no larger than the item's JSON, which the budget counts.
+enum Shape {
+    Object(Decimal),
+    Count,
+    List,
+}
+
 #[derive(Serialize)]
 struct Answers {
     items: Vec<Answer>,
@@ -78,12 +85,14 @@ enum Answer {
 pub async fn read(
     follower: Follower,
     Query(_, options): Query<NoParameters, ReadOptions>,
-    Body(Batch { items }): Body<Batch>,
+    Body(Batch { items: asked }): Body<Batch>,
 ) -> Result<Response> {
-    if !(1..=MAX_ITEMS).contains(&items.len()) {
+    if !(1..=MAX_ITEMS).contains(&asked.len()) {
         return Err(ApiError::malformed(format!("a batch holds 1 to {MAX_ITEMS} items")));
     }
-    let command = items.iter().fold(Command::new("READ"), |command, item| item.add_to(command));
+    let command = asked.iter().fold(Command::new("READ"), |command, item| item.add_to(command));
+    let items: Vec<_> = asked.iter().map(BatchItem::shape).collect();
+    drop(asked);
     let convert = |reply: Reply| {
         let items = items.into_iter().zip(reply.items()?).map(|(item, reply)| item.answer(reply));
         Ok(Answers { items: items.collect::<Result<_>>()? })
@@ -109,12 +118,22 @@ impl BatchItem {
         }
     }
 
+    fn shape(&self) -> Shape {
+        match self {
+            BatchItem::Object { id } => Shape::Object(id.clone()),
+            BatchItem::Count { .. } => Shape::Count,
+            _ => Shape::List,
+        }
+    }
+}
+
+impl Shape {
     fn answer(self, reply: Reply) -> Result<Answer> {
         match (self, reply.or_error()) {
             (_, Err(error)) => Ok(Answer::Failed { error }),
-            (BatchItem::Object { id }, Ok(reply)) => Object::from_reply(id, reply).map(Answer::Object),
-            (BatchItem::Count { .. }, Ok(reply)) => Count::from_reply(reply).map(Answer::Count),
-            (_, Ok(reply)) => List::from_reply(reply).map(Answer::List),
+            (Shape::Object(id), Ok(reply)) => Object::from_reply(id, reply).map(Answer::Object),
+            (Shape::Count, Ok(reply)) => Count::from_reply(reply).map(Answer::Count),
+            (Shape::List, Ok(reply)) => List::from_reply(reply).map(Answer::List),
         }
     }
 }

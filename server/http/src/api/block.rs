@@ -1,20 +1,23 @@
 //! `POST /v1/write`, which makes several writes as one `MULTI` block: all of them take effect, or none does.
 
-use axum::Json;
+use axum::response::Response;
 use liana_model::block::MAX_WRITES;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use super::Follower;
-use super::input::{Body, NoParameters, Options, Query, WriteOptions};
+use super::input::{NoParameters, Options, Query, RawBody, WriteOptions, parse_object};
 use super::objects::required;
 use super::values::{self, Decimal, Name, not_null};
 use crate::error::{ApiError, Result};
 use crate::gateway::{Command, Reply};
 
+/// The most JSON that the result of one write takes.
+const RESULT_BYTES: usize = 66;
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Block {
+struct Block {
     writes: Vec<Box<RawValue>>,
 }
 
@@ -51,14 +54,6 @@ enum BlockWrite {
         #[serde(default, deserialize_with = "not_null")]
         if_version: Option<Decimal>,
     },
-    Merge {
-        id: Decimal,
-        /// A tagged enum would round the patch's numbers, so [`MergePatch`] reads it instead.
-        #[serde(rename = "patch")]
-        _patch: serde::de::IgnoredAny,
-        #[serde(default, deserialize_with = "not_null")]
-        if_version: Option<Decimal>,
-    },
     Delete {
         id: Decimal,
         #[serde(default, deserialize_with = "not_null")]
@@ -89,12 +84,24 @@ enum BlockWrite {
 }
 
 #[derive(Deserialize)]
-struct MergePatch {
+struct Tag {
+    write: String,
+}
+
+/// This is not a [`BlockWrite`], because a tagged enum would parse the whole patch, and round its numbers.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Merge {
+    #[serde(rename = "write")]
+    _tag: serde::de::IgnoredAny,
+    id: Decimal,
     patch: Box<RawValue>,
+    #[serde(default, deserialize_with = "not_null")]
+    if_version: Option<Decimal>,
 }
 
 #[derive(Serialize)]
-pub struct Written {
+struct Written {
     writes: Vec<WriteResult>,
     /// Covers the whole block.
     token: String,
@@ -110,12 +117,16 @@ struct WriteResult {
 pub async fn write(
     follower: Follower,
     Query(_, options): Query<NoParameters, WriteOptions>,
-    Body(Block { writes }): Body<Block>,
-) -> Result<Json<Written>> {
+    RawBody(body): RawBody,
+) -> Result<Response> {
+    let Block { writes } = parse_object(body.get(), 2)?;
+    drop(body);
     if !(1..=MAX_WRITES).contains(&writes.len()) {
         return Err(ApiError::malformed(format!("a block holds 1 to {MAX_WRITES} writes")));
     }
-    let mut commands = writes.iter().map(|write| command_for(write.get())).collect::<Result<Vec<_>>>()?;
+    let reservation = follower.reserve_for_write(writes.len() * RESULT_BYTES)?;
+    let mut commands =
+        writes.into_iter().map(|write| command_for(write.get())).collect::<Result<Vec<_>>>()?;
     // An option of any one write applies to the whole block.
     commands[0] = options.add_to(std::mem::take(&mut commands[0]));
 
@@ -125,15 +136,15 @@ pub async fn write(
         token = its_token.text()?;
         Ok(WriteResult { result: result.number()?.into(), version: version.number()?.into() })
     })?;
-    Ok(Json(Written { writes, token }))
+    reservation.into_json(&Written { writes, token })
 }
 
 fn command_for(json: &str) -> Result<Command> {
-    if !json.starts_with('{') {
-        return Err(ApiError::malformed("each write must be a JSON object"));
+    if parse_object::<Tag>(json, 1)?.write == "merge" {
+        let Merge { id, patch, if_version, .. } = parse_object(json, 1)?;
+        return Ok(Command::new("OBJ.MERGE").word(id).word(patch.get()).option("IFVERSION", if_version));
     }
-    let malformed = |error: serde_json::Error| ApiError::malformed(format!("a write is malformed: {error}"));
-    Ok(match serde_json::from_str(json).map_err(malformed)? {
+    Ok(match parse_object(json, usize::MAX)? {
         BlockWrite::Add { r#type, data, data_base64, home, near } => {
             let command = Command::new("OBJ.ADD").word(r#type).word(required(data, data_base64)?);
             command.option("HOME", home).option("NEAR", near)
@@ -145,10 +156,6 @@ fn command_for(json: &str) -> Result<Command> {
         BlockWrite::Update { id, data, data_base64, if_version } => {
             let command = Command::new("OBJ.UPDATE").word(id).word(required(data, data_base64)?);
             command.option("IFVERSION", if_version)
-        }
-        BlockWrite::Merge { id, if_version, .. } => {
-            let MergePatch { patch } = serde_json::from_str(json).map_err(malformed)?;
-            Command::new("OBJ.MERGE").word(id).word(patch.get()).option("IFVERSION", if_version)
         }
         BlockWrite::Delete { id, if_version } => {
             Command::new("OBJ.DEL").word(id).option("IFVERSION", if_version)

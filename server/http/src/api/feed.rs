@@ -61,7 +61,7 @@ pub async fn read(follower: Follower, Body(Read { after, count, wait_ms }): Body
         command = command.word("BLOCK").number(wait_ms);
     }
     command = after.keys().map(stream_name).fold(command.word("STREAMS"), Command::word);
-    command = after.values().fold(command, Command::word);
+    command = after.into_values().fold(command, Command::word);
     let convert = |reply: Reply| {
         let mut changes = Vec::new();
         for stream in items_or_none(reply)? {

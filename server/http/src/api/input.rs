@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::value::RawValue;
 
+use super::json_limits;
 use super::values::Decimal;
 use crate::error::{ApiError, Result};
 use crate::gateway::Command;
@@ -94,12 +95,18 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
 
     async fn from_request(request: Request, state: &S) -> Result<Self> {
         let RawBody(json) = RawBody::from_request(request, state).await?;
-        // Serde would also accept an array, and take its elements for the fields in order.
-        if !json.get().starts_with('{') {
-            return Err(ApiError::malformed("the body must be a JSON object"));
-        }
-        Ok(Body(axum::Json::from_bytes(json.get().as_bytes())?.0))
+        parse_object(json.get(), usize::MAX).map(Body)
     }
+}
+
+/// Parses valid JSON, which must be an object. `T` must keep unparsed whatever is nested deeper than `max_depth`.
+pub fn parse_object<T: DeserializeOwned>(json: &str, max_depth: usize) -> Result<T> {
+    // Serde would also accept an array, and take its elements for the fields in order.
+    if !json.starts_with('{') {
+        return Err(ApiError::malformed("the body, and each write in it, must be a JSON object"));
+    }
+    json_limits::check(json, max_depth)?;
+    Ok(axum::Json::from_bytes(json.as_bytes())?.0)
 }
 
 impl<S: Send + Sync> FromRequest<S> for RawBody {

@@ -6,6 +6,7 @@ mod block;
 mod cluster;
 mod feed;
 mod input;
+mod json_limits;
 mod links;
 mod objects;
 mod output;

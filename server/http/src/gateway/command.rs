@@ -56,12 +56,15 @@ impl Command {
         reservation: Option<&mut Reservation>,
     ) -> io::Result<Reply> {
         let mut bytes = Vec::new();
-        for command in self.preceding.iter().chain([&self]) {
-            bytes.extend(command.words.encode());
+        let preceding = self.preceding.len();
+        // The budget counts a request once, so only one copy of it is kept while the follower works.
+        for words in self.preceding.into_iter().map(|command| command.words).chain([self.words]) {
+            bytes.extend(words.encode());
         }
         connection.write_all(&bytes).await?;
+        drop(bytes);
         let mut first_error = None;
-        for _ in &self.preceding {
+        for _ in 0..preceding {
             let reply = Reply::read(connection, None).await?;
             if reply.is_error() {
                 first_error.get_or_insert(reply);

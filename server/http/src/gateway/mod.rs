@@ -29,6 +29,8 @@ pub use reply::{Reply, unexpected_reply};
 
 /// With this many requests unanswered, further ones are shed.
 const MAX_IN_FLIGHT: usize = 1024;
+/// A smaller reply is converted to JSON on the thread that serves HTTP.
+const QUICK_TO_CONVERT: usize = 256 << 10;
 
 /// Opens a connection to the follower of this process, on behalf of the HTTP client at that address, whose own
 /// connection was accepted at that time.
@@ -123,6 +125,11 @@ impl Follower {
         self.gateway.send_for(&self.session, command, None).await
     }
 
+    /// Makes room for the response to a write before the write is sent, because that response must never be refused.
+    pub fn reserve_for_write(&self, bytes: usize) -> Result<Reservation> {
+        self.budget.reserve().guarantee(bytes)
+    }
+
     /// Sends a read whose reply may be large. The reply is charged to the memory budget as it arrives. A large reply
     /// is converted to JSON on another thread, so that other requests are served meanwhile.
     pub async fn read<T: Serialize>(
@@ -130,12 +137,12 @@ impl Follower {
         command: Command,
         convert: impl FnOnce(Reply) -> Result<T> + Send + 'static,
     ) -> Result<Response> {
-        let mut reservation = self.budget.reserve_for_response();
+        let mut reservation = self.budget.reserve();
         let reply = self.gateway.send_for(&self.session, command, Some(&mut reservation)).await?;
         if reservation.is_refused() {
             return Err(response_too_large_for_budget());
         }
-        if reservation.is_empty() {
+        if reservation.bytes() < QUICK_TO_CONVERT {
             return reservation.into_json(&convert(reply)?);
         }
         let permit = self.gateway.converting.clone().acquire_owned().await;

@@ -34,6 +34,10 @@ use crate::metrics::Metrics;
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// The most that TLS buffers of a response.
 const TLS_OUTPUT_BYTES: usize = 16 << 10;
+/// A connection's buffers take at most twice this much, so there is one connection for so much of `--client-memory`.
+const MEMORY_PER_CONNECTION: usize = 64 << 10;
+/// A small `--client-memory` still allows this many connections.
+const MIN_CONNECTIONS: usize = 256;
 /// The limit on connections, divided by this number, is kept for those that have not logged in.
 const STRANGERS_SHARE_DIVISOR: usize = 16;
 
@@ -57,7 +61,8 @@ pub async fn serve_http(
 ) -> io::Result<()> {
     let limits = context.options.limits;
     let listener = TcpListener::from_std(listener)?;
-    let connections = context.connection_limits.http.max(2);
+    let connections =
+        context.connection_limits.http.clamp(2, (limits.memory / MEMORY_PER_CONNECTION).max(MIN_CONNECTIONS));
     let permits = Arc::new(Semaphore::new(connections));
     let io_timeout = limits.idle.min(HTTP_TIMEOUT);
     let router = liana_http::limit_memory(router, limits.memory, io_timeout);
@@ -93,7 +98,7 @@ impl Server {
     fn admit(self: Arc<Self>, stream: TcpStream, address: SocketAddr) -> impl Future<Output = ()> {
         _ = stream.set_nodelay(true);
         let caller = Caller::new(address, self.places.clone());
-        let stream = self.strangers.watch(stream, caller.clone());
+        let stream = self.strangers.watch(stream, caller.clone(), self.io_timeout);
         let evicted = stream.evicted.clone();
         async move {
             tokio::select! {

@@ -7,11 +7,13 @@ use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use liana_http::Caller;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::sync::Notify;
+use tokio::time::{Instant, Sleep, sleep};
 
 use super::tls::MAX_HANDSHAKE_BYTES;
 use super::unauthenticated::{Arrival, Unauthenticated};
@@ -28,7 +30,7 @@ pub struct Strangers {
     large: Queue,
 }
 
-/// A connection, which counts among the [`Strangers`] until its caller is known.
+/// A connection, which counts among the [`Strangers`] until its caller is known, and fails if the caller reads too slowly.
 pub struct WatchedStream {
     stream: TcpStream,
     strangers: Arc<Strangers>,
@@ -38,6 +40,9 @@ pub struct WatchedStream {
     received: usize,
     among_all: Option<Arrival>,
     among_large: Option<Arrival>,
+    /// When the caller will have fallen too far behind in reading. It is set while a response waits for the socket.
+    write_deadline: Option<Pin<Box<Sleep>>>,
+    stall_timeout: Duration,
 }
 
 impl Strangers {
@@ -46,11 +51,26 @@ impl Strangers {
         Arc::new(Strangers { all: queue(), large: queue() })
     }
 
-    pub fn watch(self: &Arc<Self>, stream: TcpStream, caller: Arc<Caller>) -> WatchedStream {
+    pub fn watch(
+        self: &Arc<Self>,
+        stream: TcpStream,
+        caller: Arc<Caller>,
+        stall_timeout: Duration,
+    ) -> WatchedStream {
         let evicted = Arc::new(Notify::new());
         let among_all = Some(lock(&self.all).add(caller.address.ip(), (caller.clone(), evicted.clone())));
         let strangers = self.clone();
-        WatchedStream { stream, strangers, caller, evicted, received: 0, among_all, among_large: None }
+        WatchedStream {
+            stream,
+            strangers,
+            caller,
+            evicted,
+            received: 0,
+            among_all,
+            among_large: None,
+            write_deadline: None,
+            stall_timeout,
+        }
     }
 
     /// Tells one stranger to close. Returns false if there is none.
@@ -81,6 +101,19 @@ impl WatchedStream {
     fn leave_strangers(&mut self) {
         self.among_all.take().and_then(|arrival| lock(&self.strangers.all).remove(arrival));
         self.among_large.take().and_then(|arrival| lock(&self.strangers.large).remove(arrival));
+    }
+
+    /// Fails a write for which the caller has kept the response waiting too long.
+    fn enforce_least_rate(&mut self, written: Poll<usize>, task: &mut Context) -> Poll<io::Result<usize>> {
+        let Poll::Ready(bytes) = written else {
+            let deadline = self.write_deadline.get_or_insert_with(|| Box::pin(sleep(self.stall_timeout)));
+            return deadline.as_mut().poll(task).map(|()| Err(io::ErrorKind::TimedOut.into()));
+        };
+        if let Some(deadline) = &mut self.write_deadline {
+            let later = deadline.deadline() + liana_http::time_allowed_for(bytes);
+            deadline.as_mut().reset(later.min(Instant::now() + self.stall_timeout));
+        }
+        Poll::Ready(Ok(bytes))
     }
 
     /// The socket, for one operation.
@@ -117,7 +150,8 @@ impl AsyncWrite for WatchedStream {
         task: &mut Context,
         slices: &[IoSlice],
     ) -> Poll<io::Result<usize>> {
-        self.socket().poll_write_vectored(task, slices)
+        let written = self.socket().poll_write_vectored(task, slices)?;
+        self.enforce_least_rate(written, task)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -125,6 +159,8 @@ impl AsyncWrite for WatchedStream {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, task: &mut Context) -> Poll<io::Result<()>> {
+        // TLS and HTTP flush the socket only once they have nothing left to write.
+        self.write_deadline = None;
         self.socket().poll_flush(task)
     }
 

@@ -1,0 +1,75 @@
+//! Whatever an HTTP client makes a follower hold is bounded, in size and in time.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+use std::time::Duration;
+
+use crate::harness::{Client, TestEnv, eventually, read_until_closed};
+
+/// Sends a request's head, and as much of its body as is given.
+fn begin(address: &str, request: &str, length: usize, body: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(address).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let head = format!("Content-Type: application/json\r\nContent-Length: {length}");
+    _ = socket.write_all(format!("{request} HTTP/1.0\r\n{head}\r\n\r\n{body}").as_bytes());
+    socket
+}
+
+fn status(mut socket: &TcpStream) -> String {
+    let mut line = [0; "HTTP/1.0 200".len()];
+    _ = socket.read_exact(&mut line);
+    String::from_utf8_lossy(&line[9..]).into_owned()
+}
+
+#[test]
+fn a_body_that_would_be_far_larger_once_parsed_or_quoted_gets_a_short_refusal() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let http = Client::connect(&env.address()).http_addresses("follower").remove(0);
+    let shards: Vec<_> = (0..50_000).map(|shard| format!(r#""{shard}":"0""#)).collect();
+    for (path, body) in [
+        ("/v1/read", format!(r#"{{"items":"{}"}}"#, "\x7f".repeat(1 << 20))),
+        ("/v1/changes/read", format!(r#"{{"after":{{{}}}}}"#, shards.join(","))),
+        ("/v1/write", format!(r#"{{"writes":[{{"write":"put","id":[{}0]}}]}}"#, "0,".repeat(1 << 20))),
+    ] {
+        let response = read_until_closed(begin(&http, &format!("POST {path}"), body.len(), &body));
+        assert!(response.len() < 4096 && response.starts_with("HTTP/1.0 400"), "{path}");
+    }
+}
+
+#[test]
+fn a_response_of_middling_size_is_charged_to_the_budget() {
+    let env = TestEnv::new();
+    let _server = env.serve("--client-memory 4MiB");
+    let mut db = Client::connect(&env.address());
+    let http = db.http_addresses("follower").remove(0);
+    db.write(&format!("OBJ.PUT 1 post {}", "x".repeat(200_000)));
+    let get = || status(&begin(&http, "GET /v1/objects/1", 0, ""));
+    assert_eq!(get(), "200");
+    let mut unfinished = None;
+    eventually("an unfinished request leaves no room", || {
+        unfinished = Some(begin(&http, "POST /v1/read", 5 << 20, &" ".repeat((4 << 20) - 100_000)));
+        std::thread::sleep(Duration::from_secs(1));
+        get() == "429"
+    });
+    assert_eq!(status(&begin(&http, "GET /metrics", 0, "")), "200");
+}
+
+#[test]
+fn a_body_that_trickles_and_a_response_that_is_not_read_lose_their_memory() {
+    let env = TestEnv::new();
+    let _server = env.serve("--client-memory 48MiB --idle-timeout 2");
+    let http = Client::connect(&env.address()).http_addresses("follower").remove(0);
+    let mut trickling = begin(&http, "POST /v1/read", 1 << 20, "");
+    eventually("the request is dropped", || trickling.write_all(b" ").is_err());
+
+    let call = |request, body: &str| begin(&http, request, body.len(), body);
+    let object = format!(r#"{{"type":"post","data":"{}"}}"#, "x".repeat(1 << 20));
+    eventually("the object is saved", || status(&call("PUT /v1/objects/1", &object)).starts_with('2'));
+    let batch = format!(r#"{{"items":[{}]}}"#, [r#"{"read":"object","id":"1"}"#; 20].join(","));
+    let mut unread = Vec::new();
+    eventually("more responses have begun than fit in the budget", || {
+        unread.extend(Some(call("POST /v1/read", &batch)).filter(|socket| status(socket) == "200"));
+        unread.len() > 2
+    });
+}

@@ -110,9 +110,9 @@ impl Server {
 
     /// Completes the TLS handshake, if there is one, and gives the requests the role of the client's certificate.
     async fn handshake_and_serve(&self, stream: WatchedStream, caller: Arc<Caller>) {
-        let caller = (caller, clock::now().steady);
+        let accepted_at = clock::now().steady;
         let Some(mut keys) = self.keys.as_deref().map(Keyring::watch) else {
-            return self.serve_requests(stream, caller, None).await;
+            return self.serve_requests(stream, (caller, accepted_at), None).await;
         };
         let handshake = TlsAcceptor::from(keys.identity().for_http.clone())
             .accept_with(stream, |tls| tls.set_buffer_limit(Some(TLS_OUTPUT_BYTES)));
@@ -135,7 +135,7 @@ impl Server {
         tokio::select! {
             biased;
             () = is_shut_out => {}
-            () = self.serve_requests(stream, caller.clone(), role) => {}
+            () = self.serve_requests(stream, (caller.clone(), accepted_at), role) => {}
         }
     }
 

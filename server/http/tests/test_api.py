@@ -1,6 +1,7 @@
 """The HTTP interface of one `liana serve`."""
 
 import base64
+import os
 import subprocess
 import sys
 import time
@@ -127,7 +128,8 @@ def test_a_form_cannot_write_even_from_a_browser_that_names_no_origin(server):
 def test_the_server_keeps_to_its_openapi_document(server, tmp_path):
     program, settings = Path(sys.executable).with_name("schemathesis"), Path(__file__).with_name("schemathesis.toml")
     command = [program, "--config-file", settings, "run", server.url + "/openapi.json", "--checks", "all"]
-    assert subprocess.run([*command, "--max-examples", "40"], cwd=tmp_path).returncode == 0
+    environment = os.environ | {"SCHEMATHESIS_HOOKS": str(Path(__file__).with_name("schemathesis_hooks.py"))}
+    assert subprocess.run([*command, "--max-examples", "40"], cwd=tmp_path, env=environment).returncode == 0
 
 
 def test_the_change_feed_is_read_from_saved_positions(server):

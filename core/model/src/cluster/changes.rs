@@ -52,7 +52,8 @@ pub struct Placement {
     /// The group with which the shard's log began. It is left out until the shard first moves.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first: Option<Group>,
-    /// During a move, the nodes that held the shard before. They keep their replicas until the shard has arrived.
+    /// During a move, the nodes that held the shard before. They keep their replicas until the shard has arrived. The
+    /// arrival waits for every node of the target that is not listed here.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub from: Vec<NodeId>,
     /// The shard's log position at the end of its last move. The replicas that were then deleted can no longer refuse a
@@ -88,8 +89,16 @@ impl Placement {
     }
 
     /// Gives the shard a new target. Every node that has a replica keeps it until the shard has arrived.
+    ///
+    /// A node that an unfinished move has added may still be empty. It is in `from` only while it is outside the target,
+    /// so the arrival waits for it, and for any other node that returns to the target.
     pub(super) fn begin_move(&mut self, target: Group) {
-        self.from = self.holders().collect();
+        let has_shard = |node| !self.is_moving() || (self.from.contains(&node) && self.target.has(node));
+        let from: Vec<_> = self.holders().filter(|&node| has_shard(node) || !target.has(node)).collect();
+        // If no node leaves, nothing will be deleted, but the shard must still count as moving.
+        if !from.is_empty() {
+            self.from = from;
+        }
         let former = std::mem::replace(&mut self.target, target);
         self.first.get_or_insert(former);
     }
@@ -105,5 +114,23 @@ impl Placement {
     /// Every node that keeps a replica: the target group, and during a move the previous nodes too.
     pub fn holders(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.target.replicas().chain(self.from.iter().copied().filter(|&node| !self.target.has(node)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_never_had_the_shard_is_awaited_however_often_the_move_is_redirected() {
+        let group = |voter, learner| Group { voters: vec![voter], learners: vec![learner] };
+        let (target, arrived) = (group(0, 1), LogPosition::default());
+        let mut placement = Placement { home: 0, target, first: None, from: Vec::new(), arrived };
+        for (voter, learner) in [(0, 9), (2, 9), (2, 3), (2, 9)] {
+            let holders: Vec<_> = placement.holders().collect();
+            placement.begin_move(group(voter, learner));
+            assert!(!placement.from.contains(&learner), "{placement:?}");
+            assert!(holders.into_iter().all(|node| placement.holders().any(|kept| kept == node)));
+        }
     }
 }

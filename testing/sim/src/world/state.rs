@@ -82,10 +82,13 @@ impl World {
     pub fn renew_cluster_files(&mut self) {
         let config = self.topology().clone();
         assert_eq!(config.moving().count(), 0, "a moving shard may still have its former voters");
-        for node in self.tier(Role::Leader) {
-            self.machines[usize::from(node)].config_file = config.clone();
-        }
+        self.tier(Role::Leader).into_iter().for_each(|node| self.renew_cluster_file(node));
         self.fewest_voters = config.shards().map(|shard| config.group(shard).voters.len()).collect();
+    }
+
+    /// Gives one leader the latest config as its cluster file.
+    pub fn renew_cluster_file(&mut self, node: NodeId) {
+        self.machines[usize::from(node)].config_file = self.topology().clone();
     }
 
     /// Runs until some node has run an iteration, and returns that node. Returns `None` once the clock is at

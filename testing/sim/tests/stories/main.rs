@@ -18,6 +18,7 @@ mod growth;
 mod hedging;
 mod idle;
 mod large_clusters;
+mod last_copies;
 mod logs;
 mod lost_config;
 mod membership_changes;

@@ -137,6 +137,7 @@ impl Replica {
             && !self.is_sole_voter_of_new_history()
             && !self.is_voter_since_last_move()
             && !self.config_is_older_than_log()
+            && self.is_held_by_successors()
     }
 
     /// A recovery can make a voter of a node that the cluster config does not name. The group needs that node's vote

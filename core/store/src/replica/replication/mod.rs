@@ -1,11 +1,13 @@
 //! What Liana adds to Raft's replication of the log.
 //!
+//! - [`departure`]: keeps a replica that has moved away until its successors are heard to hold all of it.
 //! - [`flow_control`]: bounds how much of the log is on its way to a peer that is catching up.
 //! - [`retention`]: decides how much of the log to keep.
 //! - [`freshness`]: tells whether a replica is current, without comparing clocks.
 //! - [`idle`]: keeps a shard that has no writes current, without writing to its log.
 //! - [`membership`]: moves the group, one step at a time, to the nodes that the cluster config names.
 
+pub mod departure;
 pub mod flow_control;
 pub mod freshness;
 pub mod idle;

@@ -151,6 +151,13 @@ impl Inventory {
         copies.for_each(|copy| copy.unverified = true);
     }
 
+    /// Quarantines the copy that a snapshot has just replaced, which had reached `position`.
+    pub fn quarantine_spare(&mut self, position: ShardPosition) -> Result<()> {
+        self.quarantined.push(QuarantinedCopy { number: self.spare, position, unverified: false });
+        self.spare = self.unused_number(Some(self.live))?;
+        Ok(())
+    }
+
     /// Makes a quarantined copy the live one. The former live copy must have been quarantined first.
     pub fn reinstate(&mut self, number: CopyNumber) {
         self.quarantined.retain(|copy| copy.number != number);

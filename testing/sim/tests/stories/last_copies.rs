@@ -1,8 +1,10 @@
 //! No copy is given up, or deleted, while it may be the only one with some write.
 
+use liana_model::Id;
 use liana_model::cluster::{Edit, Role};
 use liana_model::recovery::CopyState;
-use liana_sim::{Checked, SECOND, add_node};
+use liana_protocol::peer::Health;
+use liana_sim::{Checked, Cluster, SECOND, add_node};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -47,5 +49,47 @@ fn a_leader_that_was_down_through_a_move_deletes_its_replica_only_if_the_new_hol
         assert_eq!(cluster.world.config_at(NEAR.leader).map(|it| it.epoch()), Some(topology.epoch()));
         assert_eq!(find_copy(&cluster, NEAR.leader, moved, CopyState::Live).is_some(), is_lost);
     }
+    Ok(())
+}
+
+/// The voter goes back to an old disk while the learner with a later write is down, and then has this many terms.
+fn witness_returns_after(terms: usize) -> Checked<(Cluster, Id)> {
+    let mut setup = voter_and_learner();
+    setup.leader.store.log_entries = 2;
+    setup.leader.store.log_tail_bytes = 0;
+    setup.leader.store.log_summary_entries = 1;
+    let (mut cluster, id) = start_cluster(setup)?;
+    let old_disk = back_up(&cluster, &[HOME.leader]);
+    save(&mut cluster, HOME.follower, put(id, "only on the learner"))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.kill(HOME.leader);
+    cluster.world.start(HOME.leader)?;
+    cluster.await_healthy()?;
+
+    cluster.world.kill(NEAR.leader);
+    restore_old_disks(&mut cluster, old_disk)?;
+    restart_followers(&mut cluster)?;
+    for _ in 0..terms {
+        cluster.world.kill(HOME.leader);
+        cluster.world.start(HOME.leader)?;
+        let has_committed = |cluster: &Cluster| cluster.health(HOME.leader, SHARD) == Some(Health::Current);
+        assert!(cluster.run_until(5 * SECOND, has_committed)?);
+    }
+    cluster.run_for(5 * SECOND)?;
+    cluster.world.start(NEAR.leader)?;
+    cluster.run_for(5 * SECOND)?;
+    Ok((cluster, id))
+}
+
+#[test]
+fn a_learner_exposes_an_old_disk_after_hundreds_of_terms() -> Checked {
+    let (mut cluster, id) = witness_returns_after(300)?;
+    assert_refuses(&mut cluster, id)
+}
+
+#[test]
+fn a_copy_whose_term_the_voters_have_forgotten_is_kept_when_a_snapshot_replaces_it() -> Checked {
+    let (cluster, _) = witness_returns_after(1100)?;
+    assert!(find_copy(&cluster, NEAR.leader, SHARD, CopyState::Damaged).is_some());
     Ok(())
 }

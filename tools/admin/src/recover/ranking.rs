@@ -41,7 +41,10 @@ fn shows_divergence(copies: &[ShardCopy], witnesses: &[Witness]) -> bool {
 fn missing_writes(copy: &CopyReport, witness: &Witness) -> Option<TimeSpan> {
     let own = &copy.position;
     let seen = &witness.position;
-    let has_applied = matches!(copy.failovers.relation(own, seen), Relation::Reached | Relation::Obsolete);
+    let has_applied = matches!(
+        copy.failovers.relation(own, seen),
+        Relation::Reached | Relation::Obsolete | Relation::Forgotten
+    );
     // A recovery applies the rest of the copy's log too.
     let has_logged = (own.history, own.nonce) == (seen.history, seen.nonce) && copy.last_entry >= seen.entry;
     if has_applied || has_logged {

@@ -1,6 +1,7 @@
 use liana_health::admin::{Action, Inventory, SeenPosition};
 use liana_health::{Member, ShardStatus, Status};
 use liana_model::cluster::{LogPosition, Role};
+use liana_model::format::Format;
 use liana_model::history::{FailoverLog, HistoryId, ShardPosition};
 use liana_model::recovery::{CopyReport, CopyState, Loss, Unreadable};
 
@@ -98,7 +99,7 @@ fn entries_that_a_copy_has_not_applied_yet_are_not_counted_as_lost() {
 #[test]
 fn after_a_rollback_the_branch_that_served_longer_is_recommended_though_its_versions_are_lower() {
     let mut restored = copy(at(2, 42, 500));
-    restored.failovers.end_term(1, 40 * SECOND);
+    restored.failovers.end_term(1, 40 * SECOND, Format::FIRST);
     let assessment =
         assess(Loss::Divergence, vec![voter("restored", restored), learner("far", copy(at(1, 90, 90)))]);
     assert_eq!(ranking(&assessment), [("far", Some((90, 500))), ("restored", Some((40, 90)))]);
@@ -107,8 +108,8 @@ fn after_a_rollback_the_branch_that_served_longer_is_recommended_though_its_vers
 #[test]
 fn writes_that_only_a_follower_saw_are_dated_from_the_end_of_the_restored_disks_last_term() {
     let mut restored = copy(at(4, 43, 501));
-    restored.failovers.end_term(1, 40 * SECOND);
-    restored.failovers.end_term(3, 500 * SECOND);
+    restored.failovers.end_term(1, 40 * SECOND, Format::FIRST);
+    restored.failovers.end_term(3, 500 * SECOND, Format::FIRST);
     let assessment = assess(Loss::Divergence, vec![voter("restored", restored), follower(at(2, 90, 90))]);
     assert_eq!(ranking(&assessment), [("restored", Some((40, 90)))]);
 }

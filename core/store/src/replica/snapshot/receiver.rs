@@ -221,22 +221,32 @@ impl Replica {
                 theirs.history == own.history
                     && (theirs.entry >= own.entry || theirs.entry.index >= own.entry.index)
             }
-            Relation::Reached | Relation::Obsolete => false,
+            Relation::Reached | Relation::Obsolete | Relation::Forgotten => false,
         }
     }
 
     /// Raft has accepted the snapshot, so the spare copy becomes the live one, and the old live copy is deleted.
+    /// If the snapshot no longer remembers that copy's term, nothing shows that it has the copy's writes, so the copy stays.
     pub(crate) fn install_snapshot(&mut self, context: &mut Context) -> Result<()> {
         let old = self.inventory.live();
         let new = self.inventory.spare();
         assert_ne!(old, new, "a snapshot is never received into the live copy");
+        let old_position = self.position();
         self.apply_backlog.clear();
         self.outgoing_snapshots.clear();
         self.state = StateMachine::open(&**context.batch.engine(), new, &self.node.topology)?;
         self.raft.log_mut().restart_after_snapshot(self.state.applied(), new, context.batch);
         self.inventory.switch_to_spare();
+        if self.relation(&old_position) == Relation::Forgotten {
+            tracing::warn!(
+                self.shard,
+                "the old copy is too old to be compared with the snapshot, and is quarantined"
+            );
+            self.inventory.quarantine_spare(old_position)?;
+        } else {
+            context.batch.clear_copy(old);
+        }
         self.inventory.save(context.batch);
-        context.batch.clear_copy(old);
         self.review_evidence();
         context.events.push(Event::SnapshotInstalled { shard: self.shard });
         self.abandon_appended_proposals(context.events);

@@ -5,6 +5,7 @@ use liana_model::cluster::{Edit, Role};
 use liana_model::recovery::CopyState;
 use liana_protocol::peer::Health;
 use liana_sim::{Checked, Cluster, SECOND, add_node};
+use liana_store::engine::Space;
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -91,5 +92,27 @@ fn a_learner_exposes_an_old_disk_after_hundreds_of_terms() -> Checked {
 fn a_copy_whose_term_the_voters_have_forgotten_is_kept_when_a_snapshot_replaces_it() -> Checked {
     let (cluster, _) = witness_returns_after(1100)?;
     assert!(find_copy(&cluster, NEAR.leader, SHARD, CopyState::Damaged).is_some());
+    Ok(())
+}
+
+#[test]
+fn a_damaged_copy_without_a_position_is_deleted_only_if_the_others_have_its_last_write() -> Checked {
+    for others_have_it in [true, false] {
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        let old_disks = back_up(&cluster, &[HOME.leader, NEAR.leader]);
+        save(&mut cluster, HOME.follower, put(id, "the last write"))?;
+        cluster.run_for(SECOND)?;
+        let progress = rows(&cluster, FAR.leader, SHARD, Space::Graph).remove(0);
+        cluster.world.kill(FAR.leader);
+        flip_bit(&mut cluster, FAR.leader, Space::Graph, &progress);
+
+        if !others_have_it {
+            restore_old_disks(&mut cluster, old_disks)?;
+            restart_followers(&mut cluster)?;
+        }
+        cluster.world.start(FAR.leader)?;
+        cluster.run_for(20 * SECOND)?;
+        assert_eq!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged).is_none(), others_have_it);
+    }
     Ok(())
 }

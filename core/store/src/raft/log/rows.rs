@@ -43,6 +43,16 @@ pub fn read_tail(engine: &dyn Read, prefix: CopyPrefix, applied: u64) -> Result<
     Ok(tail)
 }
 
+/// The last entry that the header's summary covers, if it is still there, and all that follow it.
+pub fn read_recent(engine: &dyn Read, prefix: CopyPrefix) -> Result<Vec<Entry>> {
+    let mut entries = Vec::new();
+    read_entries(engine, prefix, read_header(engine, prefix)?.summary.last()..u64::MAX, |entry| {
+        entries.push(entry);
+        true
+    })?;
+    Ok(entries)
+}
+
 pub fn read_header(engine: &dyn Read, prefix: CopyPrefix) -> Result<Header> {
     match engine.get(Space::Log, &prefix.log_header())? {
         Some(bytes) => decode(&bytes),

@@ -1,7 +1,6 @@
 //! The trials with damage that the cluster must repair without an operator.
 
 use liana_model::cluster::Role;
-use liana_model::history::HistoryId;
 use liana_model::recovery::CopyState;
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::Health;
@@ -90,14 +89,12 @@ pub fn among_faults(scenario: &mut Scenario) -> Checked {
 }
 
 /// Discards the damaged copies that a node must keep because it cannot tell whether they are the last ones.
-/// These are copies of a shard that has moved away, and copies of an unknown history if the shard has had
-/// several.
+/// These are copies of a shard that has moved away, and copies whose position cannot be read.
 pub fn discard_left_behind(cluster: &mut Cluster) -> Checked {
     let topology = cluster.world.topology().clone();
     for shard in topology.shards() {
-        let was_recovered = cluster.model.former.keys().any(|(of, _)| *of == shard);
         for (node, copy) in cluster.list_copies(shard, &cluster.world.tier(Role::Leader))? {
-            let is_unidentified = was_recovered && copy.position.history == HistoryId::UNKNOWN;
+            let is_unidentified = copy.position.version == 0;
             if copy.state == CopyState::Damaged && (is_unidentified || !topology.group(shard).has(node)) {
                 cluster.discard(node, &copy)?;
             }

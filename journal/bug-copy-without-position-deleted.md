@@ -1,0 +1,12 @@
+# A damaged copy whose position was unreadable was deleted, although it could be the last
+
+**How it showed.** It was a known limit. If the other voters had old disks, the replica was rebuilt from them, and the only copy of the later writes was deleted.
+
+**Cause.** An unreadable position counted as the start of the shard, which every replica has passed.
+
+**Fix.** [The last write in the copy's log](../core/store/src/copies/last_write.rs) takes the position's place. If the log is damaged too, or the rebuilt replica never passes through that write, the copy stays until an
+operator discards it. The log does not say what was committed, so that write is no proof of a loss, and the shard still serves.
+
+**Tests.** `a_damaged_copy_without_a_position_is_deleted_only_if_the_others_have_its_last_write`, and the planted defect `copy-without-position-deleted`. The simulator's operator now discards such copies.
+
+**Cost.** Some damage to a minority leaves a copy for the operator to discard. No format changes.

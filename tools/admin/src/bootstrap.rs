@@ -8,12 +8,14 @@ use liana_health::admin::Action;
 use liana_http::survey::ask_each;
 use liana_model::cluster::{ClusterSpec, Role, Topology};
 use liana_model::history::HistoryId;
+use liana_model::recovery::Declined;
 use liana_security::{Credentials, KeyFolder};
 
 use crate::nodes::{Nodes, SurveyedNode, UnreachableNode};
 use crate::poller::Poller;
 
 const FIRST_MESSAGE_AFTER: Duration = Duration::from_secs(2);
+const LOSS_SHOWS_WITHIN: Duration = Duration::from_secs(10);
 const MAX_NODES_LISTED: usize = 5;
 
 /// The arguments of `liana bootstrap`.
@@ -35,11 +37,14 @@ pub fn run(args: Args) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let nodes = connect(&cluster, credentials).await?;
         let surveyed = await_nodes(&nodes, |surveyed| choose_history(surveyed).map(drop)).await?;
-        let epoch = Topology::new(cluster.clone())?.epoch();
-        check_no_later_config(&nodes, epoch).await?;
+        if Topology::new(cluster.clone())?.epoch() > 0 {
+            _ = tokio::time::timeout(LOSS_SHOWS_WITHIN, await_loss(&nodes)).await;
+            bail!(Declined::Reconfigured);
+        }
+        check_no_later_config(&nodes).await?;
         start_history(&nodes, &surveyed, choose_history(&surveyed)?).await?;
         await_shards(&nodes).await;
-        check_no_later_config(&nodes, epoch).await?;
+        check_no_later_config(&nodes).await?;
         println!("Bootstrapped the cluster {}. All {} shards take writes.", cluster.id, cluster.shards);
         Ok(())
     })
@@ -121,10 +126,10 @@ fn list_unreachable(unreachable: &[UnreachableNode]) -> String {
 
 /// Until its history starts, a leader cannot tell a new cluster from one that has lost its disks, so without keys it
 /// takes a cluster config from any follower. That config may be forged.
-async fn check_no_later_config(nodes: &Nodes, epoch: u64) -> Result<()> {
+async fn check_no_later_config(nodes: &Nodes) -> Result<()> {
     for (leader, its_epoch) in nodes.leaders_epochs().await {
         ensure!(
-            its_epoch <= epoch,
+            its_epoch == 0,
             "{leader} has a later cluster config than the cluster file. Either the cluster is not new, or a node's \
              key has been misused. If it is new, replace the keys, and start every node with an empty folder"
         );
@@ -171,6 +176,15 @@ fn existing_or_new_history(nodes: &[SurveyedNode]) -> HistoryId {
 async fn start_history(nodes: &Nodes, surveyed: &[SurveyedNode], history: HistoryId) -> Result<()> {
     let leaders = surveyed.iter().filter(|node| node.member.role == Role::Leader).collect();
     ask_each(leaders, |leader| nodes.order(leader, Action::Bootstrap(history))).await.into_iter().collect()
+}
+
+/// Nodes that have just started have yet to learn that their peers are empty too. Until then `liana recover`, which the
+/// refusal advises, would find nothing to do.
+async fn await_loss(nodes: &Nodes) {
+    let mut poller = Poller::default();
+    while nodes.status().await.shards.iter().any(|shard| shard.loss.is_none()) {
+        poller.wait(|| "Waiting for the leaders to reach each other".into()).await;
+    }
 }
 
 /// Waits until every replica is current and every follower can write to every shard.

@@ -142,4 +142,13 @@ pub enum Declined {
     /// The order could not be saved.
     #[error("the node cannot write to its disk")]
     ReadOnly,
+    /// The order was planned before another recovery, whose history it would supersede.
+    #[error("the shard has been recovered since its copies were listed; run `liana recover` again")]
+    Outdated,
+    /// A new history would begin with the first config, which the nodes no longer have.
+    #[error(
+        "the cluster file is that of a cluster that has been reconfigured, so it is not new. Put the disks back, or \
+         start with no data by running `liana recover --all --empty --accept-loss`"
+    )]
+    Reconfigured,
 }

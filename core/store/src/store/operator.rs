@@ -25,8 +25,11 @@ impl Store {
         if !self.is_writable() {
             return Err(Declined::ReadOnly);
         }
-        if history == HistoryId::NONE || !self.replicas().all(is_new) {
+        if history == HistoryId::NONE || self.damage.has_lost_history || !self.replicas().all(is_new) {
             return Err(Declined::HasHistory);
+        }
+        if self.topology().epoch() > 0 {
+            return Err(Declined::Reconfigured);
         }
         Ok(())
     }
@@ -145,6 +148,9 @@ impl Store {
         if order.above_term.max(order.above_version).max(order.above_cursor) >= MAX_COUNTER - 1 {
             return Err(Declined::OutOfRange);
         }
+        if order.above_history < replica.history() {
+            return Err(Declined::Outdated);
+        }
         match replica.health(now) {
             Health::ReadOnly => Err(Declined::ReadOnly),
             Health::Current => Err(Declined::ShardIsWorking),
@@ -190,22 +196,58 @@ mod tests {
     use crate::engine::MemoryEngine;
     use crate::settings::Settings;
 
-    #[test]
-    fn an_order_is_declined_if_more_damage_has_been_found_since_the_copy_was_listed() {
-        let topology = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
+    fn one_leader() -> Topology {
+        Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap()
+    }
+
+    fn open(topology: Topology) -> (Store, Arc<MemoryEngine>) {
         let engine = Arc::new(MemoryEngine::default());
-        let mut store =
-            Store::open(engine.clone(), topology.into(), (0, crate::ShardSet::all()), 1, Settings::default())
-                .unwrap();
-        let order_for = |listed: &CopyReport| Recovery {
+        let store =
+            Store::open(engine.clone(), topology.into(), (0, crate::ShardSet::all()), 1, Settings::default());
+        (store.unwrap(), engine)
+    }
+
+    fn order_for(listed: &CopyReport) -> Recovery {
+        Recovery {
             shard: listed.shard,
             copy: listed.number,
-            above_history: HistoryId::NONE,
+            above_history: listed.position.history,
             above_term: 0,
             above_version: 0,
             above_cursor: 0,
             accepted_damage: Unreadable::digest(&listed.unreadable),
-        };
+        }
+    }
+
+    #[test]
+    fn an_order_is_declined_if_the_node_has_heard_of_a_later_history_since_the_copy_was_listed() {
+        let (mut store, _) = open(one_leader());
+        let late = order_for(&store.copies().unwrap()[0]);
+        store.follow_history(late.shard, HistoryId(7)).unwrap();
+        assert_eq!(store.recover(late, Now::default()).unwrap(), Err(Declined::Outdated));
+    }
+
+    #[test]
+    fn a_replica_that_was_damaged_before_its_first_entry_obeys_no_second_request_to_bootstrap() {
+        let (mut store, engine) = open(one_leader());
+        store.bootstrap(HistoryId(7)).unwrap();
+        assert_eq!(store.may_bootstrap(HistoryId(7)), Ok(()));
+
+        engine.damage(Space::Log, store.replica(0).unwrap().prefix().all());
+        engine.scrub();
+        store.quarantine_reported_damage().unwrap();
+        assert_eq!(store.may_bootstrap(HistoryId(7)), Err(Declined::HasHistory));
+    }
+
+    #[test]
+    fn a_cluster_that_has_been_reconfigured_is_not_bootstrapped() {
+        let (store, _) = open(one_leader().finalized(one_leader().format()).unwrap());
+        assert_eq!(store.may_bootstrap(HistoryId(7)), Err(Declined::Reconfigured));
+    }
+
+    #[test]
+    fn an_order_is_declined_if_more_damage_has_been_found_since_the_copy_was_listed() {
+        let (mut store, engine) = open(one_leader());
         let early = order_for(&store.copies().unwrap()[0]);
 
         let prefix = store.replica(early.shard).unwrap().prefix();

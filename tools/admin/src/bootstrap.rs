@@ -245,6 +245,7 @@ mod tests {
                 term,
                 highest_cursor: 0,
                 failovers: Default::default(),
+                changes: None,
                 unreadable: Vec::new(),
             });
             node

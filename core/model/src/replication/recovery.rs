@@ -57,6 +57,9 @@ pub struct CopyReport {
     pub highest_cursor: u64,
     /// The copy's failover log, which shows whether it has diverged from other copies.
     pub failovers: FailoverLog,
+    /// How many changes the copy has had, with the writes in the rest of its log. Earlier releases do not report it.
+    #[serde(default)]
+    pub changes: Option<u64>,
     /// The parts of the copy that are damaged.
     pub unreadable: Vec<Unreadable>,
 }

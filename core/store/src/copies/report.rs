@@ -1,13 +1,16 @@
 //! Describes a node's copies of a shard, so that an operator can choose among them.
 
+use liana_model::Key;
+use liana_model::catalog::Catalog;
 use liana_model::cluster::{LogPosition, Topology};
+use liana_model::command::Command;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::{CopyReport, CopyState, Unreadable};
 
 use super::Inventory;
-use crate::engine::{CopyPrefix, ReadableRows, Result, Space};
+use crate::engine::{CopyPrefix, Read, ReadableRows, Result, Space};
 use crate::raft::{LogEntry, log};
-use crate::state::StateMachine;
+use crate::state::{EntryPayload, StateMachine};
 
 /// Describes the live copy, and then each quarantined copy.
 pub fn report(rows: &ReadableRows, inventory: &Inventory, topology: &Topology) -> Result<Vec<CopyReport>> {
@@ -47,8 +50,20 @@ fn describe(
         term: log::read_term(rows, prefix)?,
         highest_cursor: state.highest_cursor(),
         failovers: state.failover_log().clone(),
+        changes: Some(count_changes(rows, &state, &tail)?),
         unreadable: unreadable_parts(rows, prefix),
     })
+}
+
+/// The change feed counts every change but the catalog's, which are its link types and its configs.
+fn count_changes(rows: &ReadableRows, state: &StateMachine, tail: &[LogEntry]) -> Result<u64> {
+    let catalog = rows.get(Space::Graph, &state.prefix().item(Key::CATALOG))?.unwrap_or_default();
+    let mut uncounted = Catalog::decode(&catalog).names().len();
+    for entry in tail {
+        let commands = EntryPayload::decode(&entry.data)?.map(|payload| payload.commands).unwrap_or_default();
+        uncounted += commands.iter().filter(|command| **command != Command::Barrier).count();
+    }
+    Ok(state.feed_info().entries_added + state.config_epoch() + uncounted as u64)
 }
 
 /// The end of the copy's log. It is of no use if the copy no longer says how far it has applied the log, because an

@@ -68,11 +68,20 @@ fn missing_writes(copy: &CopyReport, witness: &Witness) -> Option<TimeSpan> {
 /// Sorts the copies so that the first is the one to recommend.
 pub fn put_best_first(copies: &mut [ShardCopy], loss: Loss) {
     // On one branch of history, Raft's rule finds the longest log. After a divergence the terms of the two branches
-    // say nothing about each other, and the branch with more entries was in service for longer.
+    // say nothing about each other, and their lengths little, since elections and heartbeats add empty entries.
+    let counts_changes = loss == Loss::Divergence && copies.iter().all(|copy| copy.report.changes.is_some());
     let progress = |copy: &ShardCopy| {
         let CopyReport { position, last_entry, .. } = copy.report;
         let term = if loss == Loss::Divergence { 0 } else { last_entry.term };
-        (position.history, term, last_entry.index, copy.report.state == CopyState::Live, copy.is_voter)
+        let changes = copy.report.changes.filter(|_| counts_changes);
+        (
+            position.history,
+            changes,
+            term,
+            last_entry.index,
+            copy.report.state == CopyState::Live,
+            copy.is_voter,
+        )
     };
     copies.sort_by_key(|copy| std::cmp::Reverse(progress(copy)));
     let Some(furthest) = copies.first().map(|copy| copy.report.clone()) else { return };

@@ -30,6 +30,7 @@ fn copy(position: ShardPosition) -> CopyReport {
         term: position.entry.term,
         highest_cursor: 0,
         failovers: FailoverLog::default(),
+        changes: None,
         unreadable: Vec::new(),
     }
 }
@@ -103,6 +104,15 @@ fn after_a_rollback_the_branch_that_served_longer_is_recommended_though_its_vers
     let assessment =
         assess(Loss::Divergence, vec![voter("restored", restored), learner("far", copy(at(1, 90, 90)))]);
     assert_eq!(ranking(&assessment), [("far", Some((90, 500))), ("restored", Some((40, 90)))]);
+}
+
+#[test]
+fn after_a_rollback_a_branch_with_writes_is_recommended_before_a_longer_one_of_empty_entries() {
+    let mut restored = CopyReport { changes: Some(10), ..copy(at(2, 50, 500)) };
+    restored.failovers.end_term(1, 40 * SECOND, Format::FIRST);
+    let with_writes = CopyReport { changes: Some(12), ..copy(at(1, 42, 90)) };
+    let assessment = assess(Loss::Divergence, vec![voter("restored", restored), learner("far", with_writes)]);
+    assert_eq!(ranking(&assessment)[0].0, "far");
 }
 
 #[test]

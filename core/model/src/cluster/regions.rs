@@ -78,6 +78,8 @@ pub(super) fn add(
         let Some(&(_, ms)) = given else {
             return Err(InvalidCluster(format!("the round trip to {} is missing", spec.regions[other])));
         };
+        // A number with more digits may come back changed from JSON, and the edit would then never count as made.
+        let ms = (ms * 1000.0).round() / 1000.0;
         spec.rtt_ms[index][other] = ms;
         spec.rtt_ms[other][index] = ms;
     }

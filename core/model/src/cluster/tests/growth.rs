@@ -205,3 +205,12 @@ fn a_thousand_nodes_in_zones_are_placed_evenly_and_each_follower_needs_few_leade
         }
     }
 }
+
+#[test]
+fn a_region_counts_as_added_once_its_config_has_been_sent_however_many_digits_its_round_trip_has() {
+    let topology =
+        Topology::new(ClusterSpec { shards: 2, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) }).unwrap();
+    let edits = [Edit::AddRegion("new".into(), vec![(0, 292.0 / 3.0)]), add_leader("new-leader", "new")];
+    let sent = Topology::decode(&topology.edited(&edits).unwrap().unwrap().encode()).unwrap();
+    assert!(sent.edited(&edits).unwrap().is_none());
+}

@@ -4,7 +4,8 @@ use liana_model::Id;
 use liana_model::cluster::{Edit, Role};
 use liana_model::recovery::CopyState;
 use liana_protocol::peer::Health;
-use liana_sim::{Checked, Cluster, SECOND, add_node};
+use liana_sim::world::Latencies;
+use liana_sim::{Checked, Cluster, MS, Operator, SECOND, add_node};
 use liana_store::engine::Space;
 
 use crate::damage_fixtures::*;
@@ -114,5 +115,37 @@ fn a_damaged_copy_without_a_position_is_deleted_only_if_the_others_have_its_last
         cluster.run_for(20 * SECOND)?;
         assert_eq!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged).is_none(), others_have_it);
     }
+    Ok(())
+}
+
+/// The old voter cannot win, because its log is the shorter one.
+#[test]
+fn an_incoming_sole_voter_that_is_rebuilding_is_elected_if_it_has_the_longer_log() -> Checked {
+    let (mut cluster, id) = start_cluster(voter_and_learner())?;
+    cluster.clients.allow_failures();
+    let mut operator = Operator::new(0, &cluster);
+    operator.edits = vec![Edit::Home(SHARD, 1)];
+    let is_joint = |cluster: &Cluster| {
+        let replica = cluster.world.store(NEAR.leader).and_then(|store| store.replica(SHARD));
+        replica.is_some_and(|replica| !replica.members().outgoing.is_empty())
+    };
+    while !is_joint(&cluster) {
+        operator.act(&mut cluster)?;
+        cluster.run_for(10 * MS)?;
+    }
+    let synced = back_up(&cluster, &[HOME.leader]);
+    cluster
+        .world
+        .set_latencies(HOME.leader, Latencies { sync: 1000 * SECOND, ..voter_and_learner().latencies });
+    let write = cluster.model.registry.register(put(id, "never synced at home"), false).unwrap();
+    let client = cluster.connect(HOME.follower);
+    cluster.send_write(client, write, None);
+    cluster.run_for(60 * MS)?;
+
+    cluster.world.lose_writes(NEAR.leader, cluster.world.back_up(NEAR.leader));
+    cluster.world.set_latencies(HOME.leader, voter_and_learner().latencies);
+    restart_with_disks(&mut cluster, synced)?;
+    cluster.world.start(NEAR.leader)?;
+    assert!(cluster.run_until(10 * SECOND, |cluster| cluster.world.primary_of(SHARD).is_some())?);
     Ok(())
 }

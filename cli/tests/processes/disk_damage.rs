@@ -1,13 +1,15 @@
 //! Files that are corrupted or deleted. A standalone server refuses what it has lost, and a voter is rebuilt.
 
 use std::fs;
+use std::io::Write;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use rustix::process::Signal;
 
 use crate::harness::{
-    Client, DevCluster, RecordedWrites, TestEnv, eventually, holds_graph, quarantine_folders, scrape,
+    Client, DevCluster, RecordedWrites, TestEnv, eventually, holds_graph, peak_mebibytes, quarantine_folders,
+    scrape,
 };
 
 /// Zeroes 4 KiB in the middle of each of the store's files with this extension, except for small ones.
@@ -144,6 +146,33 @@ fn a_recovery_keeps_the_rows_of_intact_tables_that_a_lost_table_spans() {
         env.spawn(&format!("recover --all --accept-loss --connect {}", env.address())).wait();
         writes.verify(&mut Client::connect(&env.address())).is_ok()
     });
+}
+
+#[test]
+fn a_start_does_not_load_a_long_manifest_into_memory() {
+    const BLOCK: usize = 32 << 10;
+    const MEBIBYTES: usize = 400;
+    // A record whose edit has one field, with a tag that readers skip.
+    let record = |size: usize| {
+        let filler = size - 12;
+        let mut body =
+            vec![1, 0xe4, 0x40, filler as u8 | 0x80, (filler >> 7) as u8 | 0x80, (filler >> 14) as u8];
+        body.resize(size - 6, 0);
+        let checksum = crc32c::crc32c(&body).rotate_right(15).wrapping_add(0xa282_ead8);
+        [&checksum.to_le_bytes()[..], &(size as u16 - 7).to_le_bytes(), &body].concat()
+    };
+    let env = TestEnv::new();
+    env.serve("").stop(Signal::TERM);
+    let current = fs::read_to_string(env.path("data/store/CURRENT")).unwrap();
+    let mut manifest =
+        fs::File::options().append(true).open(env.path("data/store").join(current.trim())).unwrap();
+    manifest.write_all(&record(BLOCK - manifest.metadata().unwrap().len() as usize % BLOCK)).unwrap();
+    let mebibyte = record(BLOCK).repeat((1 << 20) / BLOCK);
+    (0..MEBIBYTES).for_each(|_| manifest.write_all(&mebibyte).unwrap());
+
+    let server = env.serve("");
+    assert!(!server.output().contains("torn end") && !server.output().contains("damaged"));
+    assert!(peak_mebibytes(server.id()) < MEBIBYTES as u64);
 }
 
 fn read_whole_feed(db: &mut Client) -> redis::RedisResult<()> {

@@ -156,7 +156,7 @@ impl RocksEngine {
                     return Err(DiskError::Failed(format!("a new table cannot be read back: {message}")));
                 }
                 Err(DiskError::Damaged(message)) => {
-                    *write_lock = self.replace_instance(&view, &message);
+                    *write_lock = self.replace_instance(&view, Some(&message));
                     write_lock.clone()?;
                 }
                 Err(error) => return Err(error),

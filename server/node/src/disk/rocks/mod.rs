@@ -72,6 +72,9 @@ pub use self::scrub::Scrub;
 /// write returns, or else several such memtables would pile up.
 const LARGE_BATCH_BYTES: usize = 32 << 20;
 
+/// A MANIFEST grows by this much with about a terabyte of writes.
+const MAX_MANIFEST_GROWTH: u64 = 64 << 20;
+
 /// The engine that all of a leader's workers share.
 pub struct RocksEngine {
     /// The current database and its unreadable ranges. A repair replaces both at once.
@@ -148,6 +151,11 @@ impl RocksEngine {
         }
     }
 
+    /// Keeps the MANIFEST short, since every start reads all of it. Call this every few seconds.
+    pub fn limit_manifest(&self) -> Result<()> {
+        self.renew_manifest(MAX_MANIFEST_GROWTH)
+    }
+
     /// Compacts the last range whose tombstones have slowed a scan, if there is one. Call this every few seconds.
     pub fn purge_tombstones(&self) {
         let instance = &self.view().instance;
@@ -211,7 +219,7 @@ impl RocksEngine {
             match view.instance.write(batch, remaining.as_ref()) {
                 // A compaction has met damage. RocksDB has refused the batch before logging it.
                 Err(DiskError::Damaged(message)) => {
-                    *write_lock = self.replace_instance(&view, &message);
+                    *write_lock = self.replace_instance(&view, Some(&message));
                     write_lock.clone()?;
                 }
                 Err(error) => return Err(error),

@@ -50,7 +50,7 @@ impl RocksEngine {
         if !Arc::ptr_eq(instance, &view.instance) && !self.is_still_damaged(&view.instance, message)? {
             return Ok(());
         }
-        *write_lock = self.replace_instance(&view, message);
+        *write_lock = self.replace_instance(&view, Some(message));
         write_lock.clone()
     }
 
@@ -64,10 +64,28 @@ impl RocksEngine {
         TableReader::new(&self.data)?.is_damaged(TableFile { folder: current.path(), number, size })
     }
 
-    /// Repairs the store and publishes the new instance. The caller must hold the write lock exclusively.
-    pub(super) fn replace_instance(&self, view: &StoreView, message: &str) -> Result<()> {
+    /// Replaces the instance if its MANIFEST has grown by more than `growth` bytes, because opening a store begins a new one.
+    ///
+    /// RocksDB must not do that by itself. The inspection reads from a MANIFEST's edits which tables were ingested, and which
+    /// logs are needed. It can do without the earlier edits only if the logs were empty when the MANIFEST began.
+    pub(super) fn renew_manifest(&self, growth: u64) -> Result<()> {
+        let instance = self.view().instance.clone();
+        // A folder that cannot be listed now is looked at again in a moment.
+        if self.synced_position.is_none() || instance.manifest_growth().unwrap_or(0) <= growth {
+            return Ok(());
+        }
+        // This leaves little to flush while the writes wait.
+        _ = instance.flush();
+        let mut write_lock = self.lock_out_writes()?;
+        *write_lock = self.replace_instance(&self.view(), None);
+        write_lock.clone()
+    }
+
+    /// Repairs the store and publishes the new instance. `message` is RocksDB's error, if there was one. The caller must hold
+    /// the write lock exclusively.
+    pub(super) fn replace_instance(&self, view: &StoreView, message: Option<&str>) -> Result<()> {
         let Some(synced_position) = &self.synced_position else {
-            return self.mark_table_unreadable(view, message);
+            return self.mark_table_unreadable(view, message.unwrap_or_default());
         };
         let _timer = SlowStepTimer::for_writes("a repair of the store");
         let old = &view.instance;
@@ -90,13 +108,13 @@ impl RocksEngine {
         let reports = view.reports_still_pending(&self.reports_at_start);
         let known = Some(KnownDamage { unreadable: &view.unreadable, reports: &reports });
         let repair = Repair { data: &self.data, memory: &self.memory, contents: &contents, known };
-        let repaired = match repair.run(Some(message)) {
+        let repaired = match repair.run(message) {
             Err(DiskError::Damaged(reason)) => return Err(cannot_repair(reason)),
             other => other?,
         };
         _ = old.retired.set(repaired.old_folder);
         synced_position.advance(repaired.instance.db.latest_sequence_number()).map_err(io_failure)?;
-        self.metrics.repairs.inc();
+        self.metrics.repairs.inc_by((message.is_some() || repaired.was_damaged).into());
         self.publish(repaired.instance.into(), repaired.unreadable);
         Ok(())
     }

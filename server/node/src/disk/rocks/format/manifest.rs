@@ -8,8 +8,8 @@ use std::path::Path;
 
 use liana_store::engine::{DiskError, RawKey, Result, Space};
 
-use super::files::manifest_name;
-use super::records::{self, Record, RecordReader};
+use super::files::{StoreFiles, manifest_name};
+use super::records::{self, BLOCK_BYTES, Record, RecordReader};
 use crate::disk::rocks::errors::io_failure;
 use crate::disk::rocks::keys::just_after;
 
@@ -46,13 +46,12 @@ pub struct TableMetadata {
 /// The state that results from applying the intact edits at the start of a MANIFEST.
 #[derive(Default)]
 pub struct Manifest {
-    edits: Vec<Vec<u8>>,
     /// The offset at which the last intact edit ends.
     pub length: u64,
     /// The store's tables, by file number.
     pub tables: BTreeMap<u64, TableMetadata>,
-    /// The numbers of all tables that any edit has added, including those that were deleted later.
-    pub ever_listed: BTreeSet<u64>,
+    /// The numbers of the folder's tables that no edit has added, not even one that a later edit has undone.
+    pub never_listed: BTreeSet<u64>,
     /// The sequence number of the newest write that is in a table.
     pub last_sequence: u64,
     /// The sequence numbers that [ingested](crate::disk::rocks::ingest) tables have taken. No write-ahead log has them.
@@ -65,15 +64,15 @@ pub struct Manifest {
 
 impl Manifest {
     /// Reads a MANIFEST. Returns `None` if its intact edits do not describe a whole store.
-    pub fn read(store: &Path, number: u64) -> Result<Option<Manifest>> {
+    pub fn read(store: &Path, number: u64, files: &StoreFiles) -> Result<Option<Manifest>> {
         let path = &store.join(manifest_name(number));
         let mut reader = RecordReader::open(path).map_err(io_failure)?;
-        let mut manifest = Manifest::default();
+        let mut manifest =
+            Manifest { never_listed: files.tables.keys().copied().collect(), ..Manifest::default() };
         while let Some(Record::Data(edit)) = reader.read().map_err(io_failure)? {
             if manifest.apply(FieldReader(&edit)).is_none() {
                 return Err(DiskError::Invalid(format!("{} has an unknown kind of edit", path.display())));
             }
-            manifest.edits.push(edit);
             manifest.length = reader.position();
         }
         // When RocksDB opens, it raises the minimum log number before it lists the last space's new table. A
@@ -103,10 +102,11 @@ impl Manifest {
         sequence
     }
 
-    /// Returns the bytes of a MANIFEST that has the same intact edits, followed by edits that delete `tables`.
-    pub fn encode_without(&self, tables: &[u64]) -> Vec<u8> {
-        let mut file = Vec::new();
-        self.edits.iter().for_each(|edit| records::append(&mut file, edit));
+    /// Returns the bytes of edits that delete `tables`, to be written after the intact edits.
+    pub fn encode_deletions(&self, tables: &[u64]) -> Vec<u8> {
+        // A record's encoding depends on where in a block it begins.
+        let start = self.length as usize % BLOCK_BYTES;
+        let mut file = vec![0; start];
         for number in tables {
             let TableMetadata { space, level, .. } = self.tables[number];
             records::append(
@@ -114,7 +114,7 @@ impl Manifest {
                 &encode_varints(&[COLUMN_FAMILY, space as u64, DELETED_FILE, level, *number]),
             );
         }
-        file
+        file.split_off(start)
     }
 
     /// Returns the bytes of a MANIFEST for a database that consists of one table.
@@ -173,7 +173,7 @@ impl Manifest {
             self.ingested.insert(table.sequences.0);
         }
         for (number, table) in added {
-            self.ever_listed.insert(number);
+            self.never_listed.remove(&number);
             self.tables.insert(number, TableMetadata { space, ..table });
         }
         Some(())

@@ -75,7 +75,7 @@ pub fn inspect(store: &Path, synced: SyncedPosition) -> Result<Inspection> {
     let bad_tables: Vec<_> = bad_tables.map(|(number, _)| *number).collect();
 
     let lacks_data = loss.is_some() || bad_tables.iter().any(|number| !files.tables.contains_key(number));
-    if lacks_data && files.tables.keys().any(|number| !manifest.ever_listed.contains(number)) {
+    if lacks_data && !manifest.never_listed.is_empty() {
         // Those tables may hold the missing data, and RocksDB would delete them.
         let reason =
             "the store is damaged: data is missing, and there are tables that its MANIFEST does not list";
@@ -106,7 +106,7 @@ fn choose_manifest(
     current: Option<u64>,
 ) -> Result<Option<(u64, Manifest)>> {
     for number in current.into_iter().chain(files.manifests.keys().rev().copied()) {
-        if let Some(manifest) = Manifest::read(store, number)? {
+        if let Some(manifest) = Manifest::read(store, number, files)? {
             if current != Some(number) {
                 tracing::warn!(
                     "the store's CURRENT file is missing or wrong; using {}",

@@ -14,6 +14,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::Write;
 use std::ops::Range;
 use std::path::Path;
 
@@ -136,6 +137,9 @@ impl<'a> Repair<'a> {
             }
         }
         self.stage_logs(&folder, &removed).map_err(io_failure)?;
+        if !lost.ranges().is_empty() {
+            self.memory.renew_cache();
+        }
         let mut instance = Instance::open(folder.path(), self.memory, OpenMode::Write)?;
         let (unreadable, loss) = self.record_damage(&instance, &lost)?;
         if !lost.ranges().is_empty() {
@@ -149,7 +153,9 @@ impl<'a> Repair<'a> {
 
     fn stage_logs(&self, folder: &StagingFolder, removed_tables: &[u64]) -> std::io::Result<()> {
         let StoreContents { manifest, manifest_number, wal, .. } = self.contents;
-        folder.write(&manifest_name(*manifest_number), &manifest.encode_without(removed_tables))?;
+        let mut copy = folder.copy(&manifest_name(*manifest_number), manifest.length)?;
+        copy.write_all(&manifest.encode_deletions(removed_tables))?;
+        copy.sync_all()?;
         folder.write(CURRENT, files::current(*manifest_number).as_bytes())?;
         for &(number, length) in &wal.files {
             let name = wal_name(number);

@@ -130,3 +130,23 @@ fn a_table_of_a_feed_is_ingested_into_the_feeds_space_and_is_salvaged_there() {
     fs::remove_file(disk.newest_file("MANIFEST")).unwrap();
     assert_eq!(rows(&disk.open()), [None, Some("entries".into())]);
 }
+
+#[test]
+fn only_the_engine_begins_a_new_manifest_and_no_ingestion_then_looks_like_damage() {
+    let (mut disk, rocks) = with_ingested_table();
+    let options = fs::read_to_string(disk.newest_file("OPTIONS")).unwrap();
+    assert!(options.contains(&format!("max_manifest_file_size={}", usize::MAX / 2)));
+    let first = disk.files("MANIFEST");
+    rocks.limit_manifest().unwrap();
+    assert_eq!(disk.files("MANIFEST"), first);
+
+    let snapshot = rocks.snapshot();
+    disk.write_shard(&rocks, 2, 1);
+    rocks.renew_manifest(0).unwrap();
+    assert_ne!(disk.files("MANIFEST"), first);
+    assert_eq!((rocks.metrics.repairs.get(), scan(&*snapshot, Space::Graph, 1).0.len()), (0, ROWS as usize));
+    disk.write_shard(&rocks, 3, 1);
+    disk.ingest(&rocks, 4, 0..ROWS, 1);
+    drop((snapshot, rocks));
+    disk.assert_intact(&disk.open());
+}

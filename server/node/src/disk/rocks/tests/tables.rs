@@ -136,6 +136,22 @@ fn no_flip_in_the_end_of_a_table_gives_a_wrong_answer_and_a_bad_filter_costs_no_
 }
 
 #[test]
+fn a_cached_index_does_not_lead_to_a_bad_block_that_a_patch_has_cut_off() {
+    let mut disk = TestDisk::with_two_versions();
+    let rocks = disk.open();
+    scan(&*rocks, Space::Feed, 0).1.unwrap();
+    let table = damage_a_block(&disk, Space::Feed);
+    // The table's index follows its last row.
+    flip_bit(&table, disk.find_row(".sst", Space::Feed, &key(SHARDS - 1, ROWS - 1), 2).1 + 400, 0);
+    scrub(&rocks);
+    assert!(unreadable_shards(&rocks).len() > 1, "the index was damaged");
+
+    compact(&rocks);
+    disk.write_shard(&rocks, 0, 3);
+    assert_eq!(rocks.metrics.repairs.get(), 1);
+}
+
+#[test]
 fn a_snapshot_outlives_a_repair_and_its_closing_leaves_the_store_alone() {
     let mut disk = TestDisk::with_two_versions();
     damage_a_block(&disk, Space::Graph);

@@ -79,6 +79,22 @@ fn a_standalone_server_keeps_every_acknowledged_write_through_power_cuts() {
     writes.verify(&mut Client::connect(&env.address())).unwrap();
 }
 
+/// Otherwise a power cut that also damaged the end of the log would lose the last writes without a trace.
+#[test]
+fn a_standalone_server_syncs_its_synced_position_before_each_acknowledgment() {
+    let env = TestEnv::with_fault_injection();
+    fs::create_dir(env.path("data")).unwrap();
+    record_syncs(&env.path("data"));
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    let syncs = || fs::read_to_string(env.path("data.synced")).unwrap().matches("/synced-").count();
+    for id in 0..50 {
+        let before = syncs();
+        db.write_with_retries(&format!("OBJ.PUT {id} item data"));
+        assert!(syncs() > before);
+    }
+}
+
 /// A small file system that is unmounted when dropped.
 struct Volume(PathBuf);
 

@@ -30,3 +30,9 @@ fn the_commands_that_init_prints_start_a_cluster_that_works() {
     let (_, home, _): (u64, String, Option<String>) = eu.call(&format!("LOCATE {id}"));
     assert_eq!(home, "asia");
 }
+
+#[test]
+fn systemd_never_gives_up_on_a_node_whose_address_is_not_up_yet() {
+    let (unit, service) = include_str!("../../../deploy/liana@.service").split_once("[Service]").unwrap();
+    assert!(unit.contains("\nStartLimitIntervalSec=0\n") && service.contains("\nRestart=on-failure\n"));
+}

@@ -55,6 +55,25 @@ fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
 }
 
 #[test]
+fn a_node_starts_from_a_cluster_file_of_a_forgotten_format_if_its_saved_config_is_newer() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --format 8");
+    env.run(&format!("upgrade finalize --connect {}", env.address()));
+    let saved = || fs::read_to_string(dev.data_folder("a-leader-1").join("shape.toml")).unwrap_or_default();
+    eventually("the leader has saved the config", || saved().contains("format = 10"));
+    dev.fault("kill a-leader-1");
+
+    let file = env.path(DevCluster::DIR).join("cluster.toml");
+    let mut cluster: toml::Table = fs::read_to_string(&file).unwrap().parse().unwrap();
+    cluster.insert("format".into(), 7.into());
+    fs::write(&file, cluster.to_string()).unwrap();
+    let data = dev.data_folder("a-leader-1");
+    let arguments = format!("--cluster {} --node a-leader-1 --data {}", file.display(), data.display());
+    let _leader = env.spawn(&format!("serve {arguments}"));
+    dev.client("a").write_with_retries("OBJ.PUT 1 user alice");
+}
+
+#[test]
 fn a_folder_of_an_unknown_format_is_refused_and_not_touched() {
     let env = TestEnv::new();
     let mut server = env.serve("");

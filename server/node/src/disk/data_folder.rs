@@ -11,6 +11,7 @@ use liana_model::cluster::{Role, Topology};
 use liana_model::format::{Format, Formats};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::erased_through;
 use super::identity::{self, Identity};
 use super::scratch::ScratchFolder;
 use super::space::{self, DiskUsage};
@@ -22,8 +23,6 @@ pub(super) const STORE: &str = "store";
 pub(super) const NEXT_STORE: &str = "store.next";
 /// The prefix of the folders in which a repair keeps the damaged originals of the files that it has replaced.
 pub(super) const DAMAGED_PREFIX: &str = "damaged-";
-/// An empty file, whose time of modification is when the last full compaction began.
-pub(super) const COMPACTED: &str = "compacted";
 /// The saved cluster config. The file's name is part of the disk format.
 const CONFIG: &str = "shape.toml";
 const NEW_CONFIG: &str = "shape.tmp";
@@ -144,6 +143,8 @@ impl DataFolder {
         let was_used = identity::FILES.into_iter().chain([STORE, NEXT_STORE, CONFIG]).any(has);
         if !was_used && SyncedPosition::read(&self.path)? == SyncedPosition::Unknown {
             SyncedPosition::NoStore.reset(&self.path)?;
+            // Without this record, the first full compaction merely comes at once.
+            _ = erased_through::write(&self.path, std::time::SystemTime::now());
         }
         Ok(())
     }
@@ -208,7 +209,7 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
         let files = [
             STORE,
             NEXT_STORE,
-            COMPACTED,
+            erased_through::FILE,
             CONFIG,
             NEW_CONFIG,
             BOOTSTRAP_PENDING,

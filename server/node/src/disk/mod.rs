@@ -7,7 +7,7 @@
 //!   synced-1, synced-2                  how far the store has been synced               synced_position
 //!   token-keys-1, token-keys-2          the secret keys that sign session tokens        token_keys
 //!   reserve                             empty space, given up when the disk is full     space
-//!   compacted                           when the last full compaction began             rocks::full_compaction
+//!   compacted                           when the last full compaction began             erased_through
 //!   store/                              RocksDB, with all of a leader's replicas        rocks
 //!   store.next/                         a repaired store, just before it is swapped in  rocks::recovery
 //!   damaged-TIME/                       the originals of damaged files, for an operator rocks::recovery
@@ -19,6 +19,7 @@
 
 mod bad_sectors;
 mod data_folder;
+mod erased_through;
 mod identity;
 mod reader_count;
 mod reader_pool;

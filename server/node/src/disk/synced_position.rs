@@ -18,13 +18,15 @@
 //!
 //! The position is therefore never ahead of what is durable, and raises no false alarm. A background thread syncs it
 //! once a second and at a clean stop, which keeps a second fsync out of every commit. The position survives a crash
-//! of the process exactly, and after a power cut may be up to a second behind.
+//! of the process exactly, and after a power cut may be up to a second behind. If the same cut damages the end of
+//! the log, the other voters still have those writes. A shard's only voter has no such help, so it
+//! [saves](SyncedPositionWriter::save) the position before step 3.
 //!
 //! There are two files, so that losing one loses nothing. Each file has two checksummed slots in different pages:
 //!
 //! ```text
 //! offset 0      latest slot    overwritten after every sync of the store
-//! offset 4096   durable slot   overwritten and synced once a second, in one file at a time
+//! offset 4096   durable slot   overwritten and synced once a second or more, in one file at a time
 //! ```
 //!
 //! A power cut can tear only slots that are being written, so at least one of the four stays valid. The highest
@@ -122,17 +124,20 @@ pub struct SyncedPositionWriter {
 struct Shared {
     files: Vec<File>,
     latest: Mutex<SyncedPosition>,
+    /// What each file's durable slot holds. The lock is held while one of them is written and synced.
+    saved: Mutex<[SyncedPosition; FILES.len()]>,
 }
 
 impl SyncedPositionWriter {
     pub fn start(data: &Path, sequence: u64) -> io::Result<SyncedPositionWriter> {
         let position = SyncedPosition::Through(sequence);
-        let shared = Arc::new(Shared { files: position.reset(data)?, latest: Mutex::new(position) });
+        let saved = Mutex::new([position; FILES.len()]);
+        let shared = Arc::new(Shared { files: position.reset(data)?, latest: Mutex::new(position), saved });
         let (running, stopped) = bounded(0);
         let thread_shared = shared.clone();
         let thread = std::thread::Builder::new()
             .name("synced-position".into())
-            .spawn(move || thread_shared.sync_periodically(position, &stopped))?;
+            .spawn(move || thread_shared.sync_periodically(&stopped))?;
         Ok(SyncedPositionWriter { shared, thread: Some((running, thread)) })
     }
 
@@ -143,18 +148,30 @@ impl SyncedPositionWriter {
         *latest = SyncedPosition::Through(sequence).max(*latest);
         self.shared.files.iter().try_for_each(|file| file.write_all_at(&latest.encode(), LATEST_SLOT))
     }
+
+    /// Makes the latest position durable.
+    pub fn save(&self) -> io::Result<()> {
+        self.shared.save_in_older_file()
+    }
 }
 
 impl Shared {
-    fn sync_periodically(&self, mut saved: SyncedPosition, stopped: &Receiver<()>) {
+    fn save_in_older_file(&self) -> io::Result<()> {
+        let mut saved = self.saved.lock().expect("no holder panics");
+        let latest = *self.latest.lock().expect("no holder panics");
+        let older = saved.iter_mut().zip(&self.files).min_by_key(|(saved, _)| **saved);
+        if let Some((saved, file)) = older.filter(|(saved, _)| **saved < latest) {
+            latest.save_durably(file)?;
+            *saved = latest;
+        }
+        Ok(())
+    }
+
+    fn sync_periodically(&self, stopped: &Receiver<()>) {
         loop {
             let is_stopping = stopped.recv_timeout(SYNC_INTERVAL) != Err(RecvTimeoutError::Timeout);
-            let latest = *self.latest.lock().expect("no holder panics");
-            assert!(latest >= saved, "the synced position never moves back");
             // After a failure the next round tries again. The store's own syncs report a disk that has stopped working.
-            if latest != saved && self.files.iter().all(|file| latest.save_durably(file).is_ok()) {
-                saved = latest;
-            }
+            _ = self.files.iter().try_for_each(|_| self.save_in_older_file());
             if is_stopping {
                 return;
             }

@@ -23,8 +23,9 @@ pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
     let me = from_file
         .find_node(name)
         .with_context(|| format!("there is no node '{name}' in {}", file.display()))?;
-    DataFolder::check(&options.data, &from_file, me)?;
+    // The file may name a format that the cluster has left long ago, and that this release no longer knows.
     let topology = newest_config(from_file, &options.data);
+    DataFolder::check(&options.data, &topology, me)?;
     serve_config(topology, me, options, None, reload)
 }
 

@@ -16,24 +16,19 @@
 //! RocksDB's own periodic compaction is not enough. It moves a table down only one level in each period, and it does
 //! not tell how far it has come.
 
-use std::fs;
-use std::path::PathBuf;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use liana_store::engine::{DiskError, Result, Space};
 
 use super::RocksEngine;
 use super::errors::io_failure;
-use crate::disk::data_folder::COMPACTED;
-use crate::disk::identity;
+use crate::disk::erased_through;
 
 /// Decides when a pass is due, and makes it.
 pub struct FullCompaction {
     interval: Duration,
     /// A slice has about this many bytes of tables.
     pub(super) slice_bytes: usize,
-    /// Its time of modification is when the last complete pass began.
-    marker: PathBuf,
     /// The next pass begins this long after the last. It is drawn at random, so that leaders do not compact together.
     wait: Duration,
     last_began: SystemTime,
@@ -53,16 +48,11 @@ struct Pass {
 
 impl FullCompaction {
     pub fn new(rocks: &RocksEngine, interval: Duration) -> FullCompaction {
-        let marker = rocks.data.join(COMPACTED);
-        // Before the first pass, nothing was deleted earlier than the data folder was made.
-        let modified = |path: &PathBuf| fs::metadata(path).and_then(|file| file.modified());
-        let last_began = modified(&marker).or_else(|_| modified(&rocks.data.join(identity::FILES[0])));
-        let last_began = last_began.unwrap_or(UNIX_EPOCH);
+        let last_began = erased_through::read(&rocks.data);
         report(rocks, last_began);
         FullCompaction {
             interval,
             slice_bytes: rocks.memory.step_bytes(),
-            marker,
             wait: draw_wait(interval),
             last_began,
             is_requested: false,
@@ -130,9 +120,7 @@ impl FullCompaction {
         if instance.tables()?.iter().any(|&(number, _)| number <= pass.last_old_table) {
             return Err(DiskError::Failed("some tables were not rewritten".into()));
         }
-        fs::File::create(&self.marker)
-            .and_then(|file| file.set_modified(self.last_began))
-            .map_err(io_failure)?;
+        erased_through::write(&rocks.data, self.last_began).map_err(io_failure)?;
         report(rocks, self.last_began);
         Ok(())
     }

@@ -190,6 +190,11 @@ impl RocksEngine {
         })
     }
 
+    /// Makes the synced position durable too, so that no power cut can hide damage to the writes before the last sync.
+    pub fn save_synced_position(&self) -> Result<()> {
+        self.synced_position.iter().try_for_each(SyncedPositionWriter::save).map_err(io_failure)
+    }
+
     fn view(&self) -> Arc<StoreView> {
         self.view.read().expect("a panic ends the process").clone()
     }

@@ -4,7 +4,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use super::*;
-use crate::disk::data_folder::COMPACTED;
+use crate::disk::erased_through;
 
 const WEEK: Duration = Duration::from_secs(7 * 24 * 3600);
 
@@ -33,11 +33,11 @@ fn a_pass_in_many_slices_erases_deleted_rows_from_the_last_level_and_keeps_the_o
     let deleted = [value_of(1, 5), value_of(4, 0), value_of(7, 5), value(Space::Feed, &key(6, 3), 2)];
     assert!(deleted.iter().all(|value| is_on_disk(&disk, value)));
 
-    // This folder has no identity file, so its age is unknown, and a pass is due.
+    // This folder has no record of a pass, so one is due.
     let mut compaction = FullCompaction::new(&rocks, WEEK);
     compaction.slice_bytes = 1;
     let mut calls = 0;
-    while !disk.path(COMPACTED).exists() {
+    while !disk.path(erased_through::FILE).exists() {
         compaction.advance(&rocks);
         calls += 1;
         assert!(calls < 100, "the pass does not end");
@@ -53,6 +53,21 @@ fn a_pass_in_many_slices_erases_deleted_rows_from_the_last_level_and_keeps_the_o
     let mut compaction = FullCompaction::new(&rocks, WEEK);
     (0..3).for_each(|_| compaction.advance(&rocks));
     assert_eq!(rocks.view().instance.tables().unwrap(), tables);
+}
+
+#[test]
+fn a_copy_of_the_folder_neither_moves_the_time_of_the_last_pass_nor_puts_off_the_next() {
+    let disk = TestDisk::new();
+    let rocks = disk.open();
+    erased_through::write(disk.folder.path(), std::time::UNIX_EPOCH + WEEK).unwrap();
+    let record = fs::read(disk.path(erased_through::FILE)).unwrap();
+    for (copy, seconds) in [(&record[..], WEEK.as_secs()), (&record[1..], 0), (&[], 0)] {
+        fs::write(disk.path(erased_through::FILE), copy).unwrap();
+        let mut compaction = FullCompaction::new(&rocks, WEEK);
+        assert_eq!(rocks.metrics.erased_through.get(), seconds as i64);
+        compaction.advance(&rocks);
+        assert!(compaction.is_running());
+    }
 }
 
 /// Runs a pass to its end, and returns whether it succeeded. RocksDB deletes a failed compaction's output only a second

@@ -23,4 +23,5 @@ jobs:
       # RocksDB takes most of a first build, so compiled dependencies are kept between runs.
       - uses: Swatinem/rust-cache@v2
       # Ubuntu packages Chromium only as a snap. The runner's own Chrome does as well for the tests of the web pages.
-      - run: CHROMIUM=$(command -v google-chrome) make test
+      # The tests of full disks and power cuts mount file systems, which needs root.
+      - run: sudo -E env PATH="$PATH" HOME="$HOME" CHROMIUM="$(command -v google-chrome)" make test

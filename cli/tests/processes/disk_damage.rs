@@ -172,7 +172,7 @@ fn a_start_does_not_load_a_long_manifest_into_memory() {
 
     let server = env.serve("");
     assert!(!server.output().contains("torn end") && !server.output().contains("damaged"));
-    assert!(peak_mebibytes(server.id()) < MEBIBYTES as u64);
+    assert!(peak_mebibytes(server.pid()) < MEBIBYTES as u64);
 }
 
 fn read_whole_feed(db: &mut Client) -> redis::RedisResult<()> {

@@ -101,7 +101,9 @@ struct Volume(PathBuf);
 impl Volume {
     fn mount(&self, options: &str) -> bool {
         let mount = Command::new("mount").args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(&self.0).output();
-        mount.is_ok_and(|mount| mount.status.success())
+        let is_mounted = mount.is_ok_and(|mount| mount.status.success());
+        assert!(is_mounted || std::env::var_os("CI").is_none(), "CI must be able to mount a tmpfs");
+        is_mounted
     }
 
     /// Takes whatever a compaction has freed since the volume was filled, because a server with room is right to accept

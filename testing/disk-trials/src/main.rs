@@ -79,6 +79,9 @@ fn run(arguments: &Arguments) -> Result<()> {
         Kind::Damage => runner::run(arguments, damage::run),
         Kind::Power => match power::check_support() {
             Ok(()) => runner::run(arguments, power::run),
+            Err(reason) if std::env::var_os("CI").is_some() => {
+                Err(reason.context("CI must be able to cut power"))
+            }
             Err(reason) => {
                 println!("SKIPPED: power cuts, which need root, a loop device and mkfs.ext4: {reason:#}");
                 Ok(())

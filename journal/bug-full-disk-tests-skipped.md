@@ -1,0 +1,7 @@
+# The tests of full disks passed without running
+
+- **How it showed.** By reading. Where no tmpfs could be mounted, as in the project's own workflow, four tests printed a note and passed. So did the trials of power cuts without a loop device.
+- **Cause.** They need root, and were written to be kind to a developer who lacks it.
+- **Fix.** They fail instead if `CI` is set, and the workflow runs the tests as root.
+- **Test.** Those tests themselves, run with `CI=true` by a user who may not mount.
+- **Cost.** None.

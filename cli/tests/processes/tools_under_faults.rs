@@ -94,3 +94,23 @@ fn restore_through_faults(env: &TestEnv, backup: &str) {
     env.run(&format!("check --connect {}", env.address()));
     assert_eq!((likes(&mut db), db.data(77).as_deref()), (LIKES, Some(backup)));
 }
+
+#[test]
+fn tools_decide_nothing_from_a_follower_that_is_cut_off() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a"], 0, "--survive nothing --leaders 2 --followers 2 --shards 4");
+    // The tools begin with the follower that owns the id 0.
+    let slots: Vec<(u16, u16, (String, u16, String))> = dev.client("a").call("CLUSTER SLOTS");
+    let slot = liana_model::slot::slot_of(0);
+    let (_, _, (_, _, first)) = slots.into_iter().find(|owner| (owner.0..=owner.1).contains(&slot)).unwrap();
+    let healthy = if first == "a-follower-1" { "a-follower-2" } else { "a-follower-1" };
+    let connect = format!("--connect {}", dev.node(healthy).client.as_ref().unwrap());
+    dev.client_of(&first).call::<()>("LINK.DEFINE follows");
+    dev.fault(&format!("isolate {first}"));
+    dev.client_of(healthy).call::<()>("LINK.DEFINE likes");
+
+    env.run(&format!("backup {connect} copy"));
+    assert!(fs::read_to_string(env.path("copy/manifest.json")).unwrap().contains("likes"));
+    env.run(&format!("reconfigure {connect} remove a-leader-2 --no-wait"));
+    assert!(env.run(&format!("reconfigure {connect} resume")).contains("moved"));
+}

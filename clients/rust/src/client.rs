@@ -5,15 +5,17 @@ use std::sync::Arc;
 use redis::{Cmd, FromRedisValue, Value};
 
 use crate::config::Config;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::feed::{Changes, Start};
 use crate::graph::{Id, LinkType};
 use crate::hedging::Counts;
-use crate::pool::{ConnectionKind, Pool};
+use crate::pool::Pool;
 use crate::read::{Batch, List, Read};
 use crate::reply::parse;
 use crate::write::verb::{AddLink, AddObject, ClearLinks, EditLink, EditObject, PurgeObject};
 use crate::write::{Block, Write, WriteBatch};
+
+const ATTEMPTS_AT_ONE_FOLLOWER: usize = 5;
 
 /// A handle to the followers of one region. Clones share the same connections.
 #[derive(Clone)]
@@ -136,8 +138,21 @@ impl Client {
     }
 
     /// Sends any other command, such as `LOCATE`. The command may be retried, so it must be idempotent. All such
-    /// commands go to the same follower for as long as it is healthy.
+    /// commands go to the same follower, until it fails one and another follower answers that.
     pub async fn call<T: FromRedisValue>(&self, command: &Cmd) -> Result<T> {
-        parse(self.pool.send_idempotent(ConnectionKind::Writes, 0.into(), command).await?.reply)
+        parse(self.pool.call(command).await?.reply)
+    }
+
+    /// As [`Client::call`], but the answer comes from a follower that has just answered `first`. A follower that is cut
+    /// off answers some commands from what it remembers, and cannot answer a write.
+    pub async fn call_after<T: FromRedisValue>(&self, first: &Cmd, command: &Cmd) -> Result<T> {
+        for _ in 0..ATTEMPTS_AT_ONE_FOLLOWER {
+            let follower = self.pool.call(first).await?.follower;
+            let answer = self.pool.call(command).await?;
+            if answer.follower == follower {
+                return parse(answer.reply);
+            }
+        }
+        Err(Error::Unavailable("no follower has answered two commands in a row".into()))
     }
 }

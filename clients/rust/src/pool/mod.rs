@@ -68,6 +68,8 @@ pub struct Pool {
     /// Each batch in flight holds a clone, so the reference count is the number of batches plus one.
     batches: Arc<()>,
     reads: Mutex<Reads>,
+    /// The number of the follower that answered the last [`call`](Pool::call).
+    last_called: Mutex<Option<u16>>,
     read_began: Arc<Notify>,
 }
 
@@ -104,6 +106,7 @@ impl Pool {
             gathering_origin,
             batches: Arc::default(),
             reads: Mutex::default(),
+            last_called: Mutex::default(),
             read_began: Arc::default(),
         });
         tokio::spawn(watch::watch(Arc::downgrade(&pool), pool.read_began.clone()));
@@ -206,6 +209,17 @@ impl Pool {
         self.send(connection_kind, target, command.into())
             .await
             .map_err(|failure| unknown_to_unavailable(failure.error))
+    }
+
+    /// Sends an idempotent command to the follower that answered the last one, so that a follower which is cut off is
+    /// not asked again and again.
+    pub async fn call(&self, command: &Cmd) -> Result<Answer> {
+        let last_called = || self.last_called.lock().expect("nothing panics while holding it");
+        let first = last_called().and_then(|number| self.index_of(number));
+        let answer =
+            self.send_idempotent(ConnectionKind::Writes, Target { first, ..0.into() }, command).await?;
+        *last_called() = Some(answer.follower);
+        Ok(answer)
     }
 
     fn region(&self) -> Arc<Region> {

@@ -17,6 +17,8 @@ mod request;
 mod standalone;
 mod summary;
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::Client;
@@ -27,6 +29,8 @@ use self::request::Request;
 use crate::ConnectArgs;
 
 const CONCURRENT_PROBES: usize = 64;
+/// Long enough to give up on two followers that are cut off.
+const AWAIT_CATALOG_FOR: Duration = Duration::from_secs(15);
 
 /// The arguments of `liana reconfigure`.
 #[derive(clap::Args)]
@@ -53,12 +57,10 @@ pub fn run(args: Args) -> Result<()> {
 
 async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     let mut reconciler = Reconciler::new(client);
-    let current = reconciler.fetch().await?;
     if let Request::File = args.request {
-        print!("{}", toml::to_string(current.spec())?);
-        return Ok(());
+        return print_cluster_file(&mut reconciler).await;
     }
-    reconciler.probe(current.catalog_shard(), &current).await?;
+    let current = reconciler.fetch_latest().await?;
 
     let edits = args.request.edits(&current)?;
     let edited = current.edited(&edits).context("refused")?;
@@ -86,6 +88,21 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
         .move_shards(args.at_once.into())
         .await
         .context("stopped half-way, which is safe; to continue, run: liana reconfigure resume")
+}
+
+/// The file is also needed to repair a cluster whose catalog is down.
+async fn print_cluster_file(reconciler: &mut Reconciler<'_>) -> Result<()> {
+    let config = match tokio::time::timeout(AWAIT_CATALOG_FOR, reconciler.fetch_latest()).await {
+        Ok(Ok(latest)) => latest,
+        _ => {
+            eprintln!(
+                "warning: the catalog does not answer, so this is a follower's copy, which may be out of date"
+            );
+            reconciler.fetch().await?
+        }
+    };
+    print!("{}", toml::to_string(config.spec())?);
+    Ok(())
 }
 
 async fn connected_region(client: &Client) -> Result<String> {

@@ -42,6 +42,19 @@ impl<'a> Reconciler<'a> {
         bail!("the follower has not received the cluster config of epoch {}", self.known_epoch)
     }
 
+    /// Returns the config of a follower that is in touch with the catalog, which must have a working majority.
+    pub async fn fetch_latest(&mut self) -> Result<Topology> {
+        let catalog = self.fetch().await?.catalog_shard();
+        let probe = cmd("SHARD.ARRIVED").arg(catalog).arg(0).take();
+        let latest: Vec<u8> = match self.client.call_after(&probe, &cmd("CONFIG.GET")).await {
+            Err(error) if error.is_transient() => return Err(error).context(needs_majority(catalog)),
+            reply => reply?,
+        };
+        let latest = Topology::decode(&latest)?;
+        self.known_epoch = self.known_epoch.max(latest.epoch());
+        Ok(latest)
+    }
+
     /// Applies the edits, retrying if another operator changes the config meanwhile, and returns the result.
     pub async fn record(&mut self, edits: &[Edit]) -> Result<Topology> {
         loop {
@@ -68,9 +81,7 @@ impl<'a> Reconciler<'a> {
         let reply = self.client.call(cmd("SHARD.ARRIVED").arg(shard).arg(config.epoch())).await;
         let (index, term, _): (u64, u64, Value) = match reply {
             Err(error @ (Error::Invalid(_) | Error::NoPermission(_))) => return Err(error.into()),
-            reply => reply.with_context(|| {
-                format!("shard {shard} cannot be changed without a working majority; see liana status")
-            })?,
+            reply => reply.with_context(|| needs_majority(shard))?,
         };
         if index == 0 { Ok(None) } else { Ok(Some(LogPosition { term, index })) }
     }
@@ -112,6 +123,10 @@ impl<'a> Reconciler<'a> {
         let positions = try_join_all(config.moving().map(|shard| self.probe(shard, config))).await?;
         Ok(config.moving().zip(positions).filter_map(|(shard, position)| Some((shard, position?))).collect())
     }
+}
+
+fn needs_majority(shard: ShardId) -> String {
+    format!("shard {shard} cannot be changed without a working majority; see liana status")
 }
 
 fn describe_wait(config: &Topology) -> String {

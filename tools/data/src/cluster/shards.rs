@@ -98,8 +98,9 @@ impl Cluster {
     /// Returns every link type, including one that was defined a moment ago in another region.
     pub async fn link_types(&self) -> Result<Vec<LinkType>> {
         // A follower answers this empty write only once it has caught up with the catalog.
-        self.reserve_ids(self.shards.end, 0).await?;
-        Ok(self.client.link_types().await?)
+        let catch_up = cmd("SHARD.RESERVE").arg(self.shards.end).arg(0).take();
+        let types = self.client.call_after(&catch_up, &cmd("LINK.TYPES")).await?;
+        rows(types, |(name, inverse)| Ok(LinkType { name, inverse }))
     }
 
     /// Makes every replica of the shard take a snapshot at the same log index.

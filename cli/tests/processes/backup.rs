@@ -171,3 +171,22 @@ fn an_interrupted_backup_or_restore_is_finished_by_running_it_again() {
     env.run(&format!("restore --connect {address} copy"));
     assert_eq!((restored.call::<(u64, u64)>("LINK.COUNT 1 fans").1, restored.data(MARKER)), (20_000, None));
 }
+
+#[test]
+fn a_folder_or_file_that_another_command_is_writing_is_left_alone() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    fs::create_dir(env.path("copy")).unwrap();
+    let backup = ("backup copy", "copy", "copy/shard-0.jsonl.gz.partial");
+    let export = ("export --objects post posts.csv", "posts.csv.partial", "posts.csv.partial");
+    for (command, locked, file) in [backup, export] {
+        let command = format!("{command} --connect {}", env.address());
+        fs::write(env.path(file), "half done").unwrap();
+        let lock = fs::File::open(env.path(locked)).unwrap();
+        lock.lock().unwrap();
+        assert!(env.run_failing(&command).contains("another command is writing"));
+        assert_eq!(fs::read_to_string(env.path(file)).unwrap(), "half done");
+        lock.unlock().unwrap();
+        env.run(&command);
+    }
+}

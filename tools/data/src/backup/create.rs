@@ -40,7 +40,7 @@ pub fn run(Args { dir, connect }: Args) -> Result<()> {
             marker::find(&cluster.client).await?.is_none(),
             "this cluster is half restored; finish the restore first"
         );
-        folder.prepare()?;
+        let _lock = folder.prepare()?;
         eprintln!(
             "Copying the {} shards of cluster {} to {}",
             cluster.shards.len(),

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::cluster::Shard;
-use crate::files::OutputFile;
+use crate::files::{OutputFile, lock_for_writing};
 
 pub const FORMAT: u32 = 1;
 const MANIFEST: &str = "manifest.json";
@@ -41,20 +41,23 @@ pub struct BackupFolder(pub PathBuf);
 
 impl BackupFolder {
     /// Prepares the folder for a new backup. It must be missing, be empty, or hold only the files of an interrupted
-    /// backup.
-    pub fn prepare(&self) -> Result<()> {
+    /// backup. No other backup can use the folder while the returned lock is held.
+    pub fn prepare(&self) -> Result<File> {
         let shown = self.0.display();
         fs::DirBuilder::new()
             .recursive(true)
             .mode(0o700)
             .create(&self.0)
             .with_context(|| format!("cannot make the folder {shown}"))?;
+        let lock = File::open(&self.0)?;
+        lock_for_writing(&lock).with_context(|| format!("cannot use {shown}"))?;
         ensure!(!self.0.join(CHECKSUMS).exists(), "{shown} already holds a backup; choose another folder");
         let files = fs::read_dir(&self.0)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
         if let Some(file) = files.iter().find(|file| !is_from_interrupted_backup(file)) {
             bail!("{} is not part of a backup; choose an empty folder", file.display());
         }
-        Ok(files.iter().try_for_each(fs::remove_file)?)
+        files.iter().try_for_each(fs::remove_file)?;
+        Ok(lock)
     }
 
     pub fn rows_path(&self, shard: Shard) -> PathBuf {

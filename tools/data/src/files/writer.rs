@@ -1,8 +1,8 @@
 //! Writes rows in the formats that `reader` reads.
 
-use std::fs::{self, File};
-use std::io::{BufWriter, Result, Write, stdout};
-use std::os::unix::fs::OpenOptionsExt;
+use std::fs::{self, File, TryLockError};
+use std::io::{BufWriter, Error, Result, Write, stdout};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use flate2::Compression;
@@ -17,8 +17,8 @@ use crate::row::Row;
 pub struct OutputFile {
     destination: Box<dyn Write>,
     gzip: Option<GzEncoder<Vec<u8>>>,
-    /// The temporary path and the final path. `None` for a pipe or a device.
-    partial: Option<(PathBuf, PathBuf)>,
+    /// The locked file, its temporary path and its final path. `None` for a pipe or a device, and once it is renamed.
+    partial: Option<(File, PathBuf, PathBuf)>,
 }
 
 impl OutputFile {
@@ -32,10 +32,10 @@ impl OutputFile {
         let (destination, partial): (Box<dyn Write>, _) = match fs::symlink_metadata(path) {
             _ if path == Path::new("-") => (Box::new(stdout()), None),
             Ok(found) if !found.is_file() => (Box::new(File::create(path)?), None),
-            _ => (
-                Box::new(File::options().write(true).create(true).truncate(true).mode(0o600).open(&partial)?),
-                Some((partial.into(), path.into())),
-            ),
+            _ => {
+                let file = create_locked(partial.as_ref())?;
+                (Box::new(file.try_clone()?), Some((file, partial.into(), path.into())))
+            }
         };
         let is_zipped = path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("gz"));
         let gzip = if is_zipped { Some(GzEncoder::new(Vec::new(), Compression::fast())) } else { None };
@@ -48,11 +48,33 @@ impl OutputFile {
             output.destination.write_all(&gzip.finish()?)?;
         }
         output.flush()?;
-        let Some((partial, path)) = &output.partial else { return Ok(()) };
-        File::open(partial)?.sync_all()?;
+        let Some((file, partial, path)) = &output.partial else { return Ok(()) };
+        file.sync_all()?;
         fs::rename(partial, path)?;
-        File::open(std::path::absolute(path)?.parent().unwrap_or(path))?.sync_all()
+        let path = std::path::absolute(path)?;
+        // The temporary name may now be another command's.
+        output.partial = None;
+        File::open(path.parent().unwrap_or(&path))?.sync_all()
     }
+}
+
+/// Keeps other commands from writing a file or a folder, until it is closed or the process dies.
+pub fn lock_for_writing(file: &File) -> Result<()> {
+    file.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => Error::other("another command is writing it"),
+        TryLockError::Error(error) => error,
+    })
+}
+
+fn create_locked(path: &Path) -> Result<File> {
+    let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
+    lock_for_writing(&file)?;
+    // The last holder of the lock may have finished the file, and renamed it, since it was opened.
+    if fs::metadata(path)?.ino() != file.metadata()?.ino() {
+        return Err(Error::other("another command has just written it"));
+    }
+    file.set_len(0)?;
+    Ok(file)
 }
 
 impl Write for OutputFile {
@@ -69,7 +91,7 @@ impl Write for OutputFile {
 
 impl Drop for OutputFile {
     fn drop(&mut self) {
-        if let Some((partial, _)) = &self.partial {
+        if let Some((_, partial, _)) = &self.partial {
             _ = fs::remove_file(partial);
         }
     }

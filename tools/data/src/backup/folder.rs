@@ -20,6 +20,9 @@ const MANIFEST: &str = "manifest.json";
 /// This file has the format that `sha256sum --check` reads.
 const CHECKSUMS: &str = "SHA256SUMS";
 
+/// Each link type, with its inverse.
+pub type LinkTypes = BTreeMap<String, Option<String>>;
+
 /// The description of a backup, in `manifest.json`.
 #[derive(Serialize, Deserialize)]
 pub struct Manifest {
@@ -28,8 +31,7 @@ pub struct Manifest {
     /// When the backup began, in Unix seconds. It includes every write that was acknowledged before then.
     pub began: u64,
     pub shards: Shard,
-    /// Each link type, with its inverse.
-    pub link_types: BTreeMap<String, Option<String>>,
+    pub link_types: LinkTypes,
     /// The highest id that `OBJ.ADD` had allocated.
     pub last_id: Id,
     pub objects: u64,

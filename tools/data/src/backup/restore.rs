@@ -4,15 +4,19 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
 
-use super::folder::{BackupFolder, Manifest};
+use super::folder::{BackupFolder, LinkTypes, Manifest};
 use super::marker;
 use crate::cluster::{Cluster, InFlightArgs, Loader, Page};
 use crate::files::{Lines, json};
 use crate::progress::Progress;
 use crate::row::Row;
+
+/// Each definition rewrites the whole catalog, so more at once would be shed.
+const CONCURRENT_DEFINITIONS: usize = 16;
 
 /// The arguments of `liana restore`.
 #[derive(clap::Args)]
@@ -71,6 +75,23 @@ async fn begin(cluster: &Cluster, manifest: &Manifest, checksum: &str) -> Result
     Ok("Restoring")
 }
 
+async fn define_link_types(cluster: &Cluster, manifest: &Manifest) -> Result<()> {
+    let defined = cluster.link_types().await?.into_iter().map(|kind| (kind.name, kind.inverse)).collect();
+    stream::iter(missing_definitions(&manifest.link_types, &defined))
+        .map(|(kind, inverse)| cluster.client.define(kind, inverse))
+        .buffer_unordered(CONCURRENT_DEFINITIONS)
+        .try_collect::<()>()
+        .await?;
+    Ok(())
+}
+
+/// One definition makes both a type and its inverse.
+fn missing_definitions<'a>(wanted: &'a LinkTypes, defined: &LinkTypes) -> Vec<(&'a str, Option<&'a str>)> {
+    let missing = wanted.iter().filter(|(kind, inverse)| defined.get(*kind) != Some(inverse));
+    let missing = missing.map(|(kind, inverse)| (kind.as_str(), inverse.as_deref()));
+    missing.filter(|&(kind, inverse)| inverse.is_none_or(|inverse| kind <= inverse)).collect()
+}
+
 async fn load(
     cluster: &Cluster,
     folder: &BackupFolder,
@@ -79,11 +100,7 @@ async fn load(
     progress: &Progress,
 ) -> Result<()> {
     let client = &cluster.client;
-    let types = &manifest.link_types;
-    futures_util::future::try_join_all(
-        types.iter().map(|(kind, inverse)| client.define(kind, inverse.as_deref())),
-    )
-    .await?;
+    define_link_types(cluster, manifest).await?;
     cluster
         .for_each_shard(cluster.shards.clone(), async |shard| {
             cluster.reserve_ids(shard, manifest.last_id).await
@@ -115,4 +132,18 @@ async fn load(
         None => client.delete_object(marker::ID).await?,
     };
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pair_of_types_is_defined_once_and_not_again_by_a_second_run() {
+        let types = |pairs: &[(&str, Option<&str>)]| -> LinkTypes {
+            pairs.iter().map(|&(kind, inverse)| (kind.into(), inverse.map(Into::into))).collect()
+        };
+        let all = [("a", Some("b")), ("b", Some("a")), ("c", Some("c")), ("d", None), ("e", None)];
+        assert_eq!(missing_definitions(&types(&all), &types(&all[4..])), [all[0], all[2], all[3]]);
+    }
 }

@@ -190,3 +190,28 @@ fn a_folder_or_file_that_another_command_is_writing_is_left_alone() {
         env.run(&command);
     }
 }
+
+#[test]
+fn a_restored_cluster_neither_hands_out_the_old_ids_nor_accepts_the_old_feed_positions() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    // This one's history begins before the old positions, as that of a standby would.
+    let (_second, address) = second_server(&env);
+    let mut db = Client::connect(&env.address());
+    let add_users = |db: &mut Client| db.write_all((0..200).map(|_| "OBJ.ADD user name".into()));
+    add_users(&mut db);
+    env.run(&format!("backup --connect {} copy", env.address()));
+    let lost = add_users(&mut db);
+    let (_, old_position, _) = db.write("OBJ.PUT 7 user lost");
+
+    env.run(&format!("restore --connect {address} copy"));
+    let mut restored = Client::connect(&address);
+    let (_, new_position, _) = restored.write("OBJ.PUT 7 user new");
+    assert!(add_users(&mut restored).iter().all(|id| !lost.contains(id)));
+    let (shard, _, _): (u16, String, redis::Value) = restored.call("LOCATE 7");
+    let read_after = |position| format!("XREAD STREAMS changes:{shard} {position}");
+    assert_eq!(restored.error_code(&read_after(old_position)), "TRIMMED");
+    for position in [0, new_position - 1, new_position] {
+        restored.call::<redis::Value>(&read_after(position));
+    }
+}

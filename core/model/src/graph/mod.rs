@@ -9,6 +9,7 @@ pub mod json;
 pub mod key;
 pub mod list;
 pub mod name;
+pub mod new_ids;
 pub mod object;
 pub mod query;
 pub mod slot;

@@ -11,15 +11,10 @@
 use liana_model::cluster::Topology;
 use liana_model::command::OutboxWrite;
 use liana_model::history::{FailoverLog, HistoryId};
-use liana_model::{Id, NodeId, Version};
+use liana_model::{NodeId, Version, new_ids};
 
 use super::{Members, OutboxBacklog, StateMachine};
 use crate::engine::{Result, Space, WriteBatch};
-
-/// An import may have pushed the ids above the clock. In that case the new history's ids start as far above its first
-/// version as the old ids were above the old version, plus this margin. They are counted from the new version because
-/// two recoveries from one copy must not hand out the same ids.
-const IDS_SKIPPED: Id = 1 << 40;
 
 /// A replica that could not be reached may have a slightly higher outbox cursor than any that was reported.
 const CURSOR_MARGIN: u64 = 1 << 20;
@@ -43,6 +38,11 @@ impl StateMachine {
         self.applied.outbox_start > 0
     }
 
+    /// Whether the shard has been recovered, or has been restored from another cluster's backup.
+    pub fn follows_lost_history(&self) -> bool {
+        self.has_had_earlier_history() || new_ids::follows_lost_history(self.applied.last_id)
+    }
+
     /// Moves the counters past the old history's, and saves the state as if an entry of the new term had been applied.
     pub fn begin_history(
         &mut self,
@@ -56,9 +56,8 @@ impl StateMachine {
         applied.term = new.term;
         let old_version = applied.watermark.version;
         applied.watermark.version = new.version.max(old_version.saturating_add(1));
-        let ids_ahead =
-            if applied.last_id > old_version { applied.last_id - old_version + IDS_SKIPPED } else { 0 };
-        applied.last_id = applied.watermark.version + ids_ahead;
+        applied.last_id =
+            new_ids::above_lost_history(applied.last_id, old_version, applied.watermark.version);
         // The waiting inverse writes are renumbered in place, so their new numbers must also be above their old ones.
         let highest_number = new.highest_cursor.max(applied.last_sequence);
         applied.outbox_start = outbox_start(applied.watermark.version, highest_number);

@@ -3,11 +3,10 @@
 use std::collections::VecDeque;
 
 use liana_model::cluster::Topology;
+use liana_model::new_ids::FIRST_ID;
 use liana_model::slot::{BLOCK, ids_in_block};
 use liana_model::{Id, ShardId};
 
-/// Generated ids start here: far above the ids that people count up to, and still exact as a JavaScript number.
-const FIRST_ID: Id = 1 << 50;
 /// The shard's next ids. They are computed for a *block* of 10,000 consecutive numbers at a time, and the prefetch and
 /// the write share the result.
 pub struct UpcomingIds {

@@ -2,11 +2,14 @@
 //! creates each link's inverse.
 
 use std::path::PathBuf;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
+use liana_model::command::AdminCommand;
+use liana_model::new_ids;
 
 use super::folder::{BackupFolder, LinkTypes, Manifest};
 use super::marker;
@@ -56,6 +59,7 @@ pub fn run(Args { dir, in_flight, connect }: Args) -> Result<()> {
 async fn begin(cluster: &Cluster, manifest: &Manifest, checksum: &str) -> Result<&'static str> {
     if let Some(marked) = marker::find(&cluster.client).await? {
         ensure!(marked == checksum.as_bytes(), "the cluster is not empty: it holds part of another backup");
+        reserve_old_ids(cluster, manifest).await?;
         return Ok("Finishing the restore of");
     }
     let refuse = |page: Page| {
@@ -71,8 +75,23 @@ async fn begin(cluster: &Cluster, manifest: &Manifest, checksum: &str) -> Result
             kind.name
         );
     }
+    reserve_old_ids(cluster, manifest).await?;
     cluster.client.put_object(marker::ID, marker::KIND, checksum).if_version(0).await?;
     Ok("Restoring")
+}
+
+/// The old cluster went on handing out ids after its backup. The reservation also makes each shard refuse the old cluster's
+/// positions in the change feed, so it must come before any write.
+async fn reserve_old_ids(cluster: &Cluster, manifest: &Manifest) -> Result<()> {
+    let began = manifest.began * 1_000_000;
+    let now = began.max(UNIX_EPOCH.elapsed()?.as_micros() as u64);
+    let reserve = async |shard| {
+        // One slow clock must not bring the old ids back, so the cluster's counts too.
+        let now = now.max(cluster.present_version(shard).await?);
+        let id = new_ids::above_lost_history(manifest.last_id, began, now);
+        cluster.reserve_ids(shard, id.min(AdminCommand::MAX_RESERVED).max(manifest.last_id)).await
+    };
+    cluster.for_each_shard(cluster.shards.clone(), reserve).await.map(drop)
 }
 
 async fn define_link_types(cluster: &Cluster, manifest: &Manifest) -> Result<()> {
@@ -101,11 +120,6 @@ async fn load(
 ) -> Result<()> {
     let client = &cluster.client;
     define_link_types(cluster, manifest).await?;
-    cluster
-        .for_each_shard(cluster.shards.clone(), async |shard| {
-            cluster.reserve_ids(shard, manifest.last_id).await
-        })
-        .await?;
     let mut loader = Loader::new(client, in_flight);
     // If the backup has an object with the marker's id, it is written last, and replaces the marker.
     let mut object_with_marker_id = None;

@@ -120,6 +120,11 @@ impl Cluster {
         self.admin_command(cmd("SHARD.RESERVE").arg(shard).arg(id)).await
     }
 
+    /// The shard's version, which follows the cluster's clock in microseconds.
+    pub async fn present_version(&self, shard: Shard) -> Result<Version> {
+        Ok(self.client.call::<(Value, Version, Value)>(cmd("SHARD.RESERVE").arg(shard).arg(0)).await?.1)
+    }
+
     /// Asks the follower which shard holds the id.
     pub async fn shard_of(&self, id: Id) -> Result<Shard> {
         Ok(self.client.call::<(Shard, Value, Value)>(cmd("LOCATE").arg(id)).await?.0)

@@ -1,0 +1,11 @@
+# Consumers of the feed crossed into a restored cluster, with a gap and no `TRIMMED`
+
+**How it showed.** A backup was restored at the old cluster's address. Running consumers went on from their positions, kept objects that no longer existed, and never read the additional shards.
+
+**Cause.** A position is only a version, and a shard that had never been recovered accepted any.
+
+**Fix.** A restored shard, like a recovered one, accepts only 0 and the positions at or just before its own changes. It knows that it is restored from its ids, which the restore moves up to the clock before it writes anything, so no format is needed. Refusing just the positions before a shard's first change would have missed a standby that is older than the consumer's position, and would have refused harmless positions in every cluster.
+
+**Test.** `a_restored_cluster_neither_hands_out_the_old_ids_nor_accepts_the_old_feed_positions`.
+
+**Cost.** In a restored cluster, a consumer that is behind costs one more row read for each page, and positions that no change has had are refused.

@@ -256,9 +256,12 @@ fn a_recovery_that_loses_writes_reports_that_and_quarantines_the_other_copies_an
     assert!(
         fails(from_runbook(&env, "liana check", &[])).contains(&format!("({fan}, likes, {post}) is missing"))
     );
+    let backup = format!("backup --connect {} copy", env.address());
+    assert!(env.run_failing(&backup).contains("liana check --repair"));
     assert!(
         succeeds(from_runbook(&env, "liana check --repair", &[])).contains("Links that were repaired: 1")
     );
+    env.run(&backup);
     let (_, _, likes): crate::harness::List =
         dev.client("a").call(&format!("LINK.RANGE {fan} likes 0 9 FRESH"));
     assert_eq!(likes, [(post, 5, "hello".into())]);

@@ -8,10 +8,12 @@ use indicatif::{HumanBytes, HumanCount};
 use liana_admin::ConnectArgs;
 use liana_client::{Error, Id};
 use liana_model::cluster::Topology;
+use liana_model::new_ids::follows_lost_history;
 
 use super::cut::{Cut, PurgedLinks};
 use super::folder::{BackupFolder, FORMAT, Manifest};
 use super::marker;
+use crate::check::check_inverses;
 use crate::cluster::{Cluster, Scan, ScannedList};
 use crate::files::{OutputFile, json};
 use crate::progress::Progress;
@@ -63,6 +65,7 @@ async fn back_up(
     began: u64,
     progress: &Progress,
 ) -> Result<Manifest> {
+    let was_checked = check_inverses_if_recovered(cluster).await?;
     let mut attempts_left = ATTEMPTS;
     let counts = loop {
         attempts_left -= 1;
@@ -72,9 +75,8 @@ async fn back_up(
         }
     };
     // The ids and the link types are read after the rows, so that they cover everything that a row names.
-    let last_ids = cluster
-        .for_each_shard(cluster.shards.clone(), async |shard| cluster.reserve_ids(shard, 0).await)
-        .await?;
+    let last_id = last_id(cluster).await?;
+    ensure!(was_checked || !follows_lost_history(last_id), "a shard has been recovered meanwhile");
     let link_types = cluster.link_types().await?.into_iter().map(|kind| (kind.name, kind.inverse)).collect();
     let manifest = Manifest {
         format: FORMAT,
@@ -82,12 +84,32 @@ async fn back_up(
         began,
         shards: cluster.shards.end,
         link_types,
-        last_id: last_ids.into_iter().max().unwrap_or(0),
+        last_id,
         objects: counts.iter().map(|count| count.0).sum(),
         links: counts.iter().map(|count| count.1).sum(),
     };
     folder.finish(&manifest)?;
     Ok(manifest)
+}
+
+/// A backup holds one side of each link, and a recovery may have lost just that side. Returns whether it checked.
+///
+/// The check comes before the copy. Afterwards it would miss a link that was repaired in between.
+async fn check_inverses_if_recovered(cluster: &Cluster) -> Result<bool> {
+    if !follows_lost_history(last_id(cluster).await?) {
+        return Ok(false);
+    }
+    eprintln!(
+        "The cluster has been recovered or restored, so first checking that every link has its inverse"
+    );
+    let advice =
+        "the links have not been shown to agree with their inverses; first run: liana check --repair";
+    check_inverses(cluster).await.context(advice).map(|()| true)
+}
+
+async fn last_id(cluster: &Cluster) -> Result<Id> {
+    let ask = async |shard| cluster.reserve_ids(shard, 0).await;
+    Ok(cluster.for_each_shard(cluster.shards.clone(), ask).await?.into_iter().max().unwrap_or(0))
 }
 
 /// Writes every shard's file, and returns the numbers of objects and links in each.

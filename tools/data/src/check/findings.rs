@@ -55,7 +55,7 @@ impl<'p> Findings<'p> {
         self.false_alarms.update(|count| count + 1);
     }
 
-    /// Prints the summary, and fails unless everything was compared and no difference remains.
+    /// Prints the summary, and fails if there is any finding.
     pub fn conclude(&self) -> Result<()> {
         if self.false_alarms.get() > 0 {
             println!("Links that changed meanwhile, and were looked at again: {}", self.false_alarms.get());
@@ -63,6 +63,13 @@ impl<'p> Findings<'p> {
         if self.repaired.get() > 0 {
             println!("Links that were repaired: {}", self.repaired.get());
         }
+        self.ensure_none()?;
+        println!("No differences{}", if self.repaired.get() > 0 { " remain" } else { "" });
+        Ok(())
+    }
+
+    /// Fails unless everything was compared and no difference remains.
+    pub fn ensure_none(&self) -> Result<()> {
         ensure!(
             self.differences.get() == 0,
             "differences were found: {}, listed above",
@@ -72,7 +79,6 @@ impl<'p> Findings<'p> {
             self.not_compared.get() == 0,
             "no difference was found, but not everything could be compared"
         );
-        println!("No differences{}", if self.repaired.get() > 0 { " remain" } else { "" });
         Ok(())
     }
 }

@@ -47,16 +47,37 @@ pub fn run(args: Args) -> Result<()> {
         );
         let progress = Progress::new(count as u64 + 1);
         let findings = Findings::new(&progress);
-        let (mut matcher, rows) = compare(cluster, &findings, &progress).await?;
-        loop {
-            let next_pass = matcher.next_pass();
-            inverses::confirm_suspects(cluster, matcher.suspects(), args.repair, &findings).await?;
-            let Some(next_pass) = next_pass else { break };
-            matcher = match_next_pass(cluster, next_pass, &progress).await?;
-        }
+        let (matcher, rows) = compare(cluster, &findings, &progress).await?;
+        finish_matching(cluster, matcher, args.repair, &findings, &progress).await?;
         println!("Checked {} objects and links {}", HumanCount(rows), progress.finish());
         findings.conclude()
     })
+}
+
+/// Fails unless every link agrees with its inverse.
+pub(crate) async fn check_inverses(cluster: &Cluster) -> Result<()> {
+    let progress = Progress::new(0);
+    let findings = Findings::new(&progress);
+    let matcher = match_next_pass(cluster, InverseMatcher::default(), &progress).await?;
+    finish_matching(cluster, matcher, false, &findings, &progress).await?;
+    progress.finish();
+    findings.ensure_none()
+}
+
+/// Decides about the suspects of a first pass, and makes as many further passes as the matcher needs.
+async fn finish_matching(
+    cluster: &Cluster,
+    mut matcher: InverseMatcher,
+    repairs: bool,
+    findings: &Findings<'_>,
+    progress: &Progress,
+) -> Result<()> {
+    loop {
+        let next_pass = matcher.next_pass();
+        inverses::confirm_suspects(cluster, matcher.suspects(), repairs, findings).await?;
+        let Some(next_pass) = next_pass else { return Ok(()) };
+        matcher = match_next_pass(cluster, next_pass, progress).await?;
+    }
 }
 
 /// Scans every shard. Returns the links that found no match, and the number of rows.
@@ -91,7 +112,7 @@ async fn compare(
     Ok((matcher.into_inner(), rows))
 }
 
-/// Scans every shard again, to match the links for which the previous pass had no memory.
+/// Scans every shard, only to match the links in the matcher's range.
 async fn match_next_pass(
     cluster: &Cluster,
     matcher: InverseMatcher,

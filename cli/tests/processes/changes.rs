@@ -1,7 +1,8 @@
 //! `liana changes` keeps a copy of the graph in step, whenever it is killed and whichever follower is lost.
 
 use std::collections::BTreeMap;
-use std::process::Command;
+use std::io::{BufRead, BufReader};
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::process::Signal;
@@ -110,6 +111,15 @@ fn a_change_is_not_appended_to_a_line_that_a_kill_has_cut_short() {
 
 #[test]
 fn the_command_carries_on_when_its_region_is_lost() {
+    carries_on_after("kill a");
+}
+
+#[test]
+fn the_command_carries_on_when_its_region_is_cut_off() {
+    carries_on_after("isolate a");
+}
+
+fn carries_on_after(fault: &str) {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a", "b", "c"], 20, "--shards 3 --followers 1");
     dev.client("b").write_with_retries("OBJ.PUT 1 post before");
@@ -118,7 +128,7 @@ fn the_command_carries_on_when_its_region_is_lost() {
     let changes = env.spawn(&format!("changes --connect {} --from oldest", followers.join(",")));
     eventually("the first change is printed", || changes.output().contains("before\"}"));
 
-    dev.fault("kill a");
+    dev.fault(fault);
     dev.client("b").write_with_retries("OBJ.PUT 2 post after ONCE 2");
     eventually("the second change is printed", || events(&changes.output()).len() == 2);
 }
@@ -149,4 +159,25 @@ fn the_command_ends_quietly_when_its_reader_has_gone() {
         assert_eq!(events(&String::from_utf8_lossy(&output.stdout)).len(), 1);
         assert_eq!(String::from_utf8_lossy(&output.stderr), "");
     }
+}
+
+#[test]
+fn a_snapshot_is_finished_although_the_server_restarts_during_it() {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let data = "x".repeat(1000);
+    Client::connect(&env.address()).write_all((0..OBJECTS).map(|id| format!("OBJ.PUT {id} post {data}")));
+    let mut command = Command::new(env!("CARGO_BIN_EXE_liana"));
+    command.args(["changes", "--connect", &env.address(), "--from", "snapshot", "--until-caught-up"]);
+    let mut changes = command.stdout(Stdio::piped()).spawn().unwrap();
+    let mut output = BufReader::new(changes.stdout.take().unwrap());
+    // The command waits for the pipe, in the middle of its snapshot.
+    output.fill_buf().unwrap();
+    server.stop(Signal::KILL);
+    let _server = env.serve("");
+
+    let mut copy = BTreeMap::new();
+    apply(&std::io::read_to_string(output).unwrap(), &mut copy);
+    assert!(changes.wait().unwrap().success());
+    assert_eq!(copy.len() as u64, OBJECTS);
 }

@@ -61,7 +61,16 @@ impl ConnectArgs {
     }
 
     async fn connect_and_run(&self, job: impl AsyncFnOnce(Client) -> Result<()>) -> Result<()> {
-        job(Client::connect(self.client_config()?).await?).await
+        job(self.connect_from(0).await?).await
+    }
+
+    /// Connects through the first address that answers, counting round from the one with this number. A client stays
+    /// with its region, so this is how a command moves to another.
+    pub async fn connect_from(&self, first: usize) -> Result<Client> {
+        let mut addresses: Vec<_> = self.connect.split(',').collect();
+        let first = first % addresses.len();
+        addresses.rotate_left(first);
+        Ok(Client::connect(self.client_config(&addresses.join(","))?).await?)
     }
 
     /// Returns `None` if no shard is lost, or if the nodes' HTTP addresses cannot be reached.
@@ -97,8 +106,8 @@ impl ConnectArgs {
         Ok((info.addr().to_string(), credentials?))
     }
 
-    fn client_config(&self) -> Result<Config> {
-        let mut config = Config::new(&self.connect).retry_for(RETRY_FOR);
+    fn client_config(&self, addresses: &str) -> Result<Config> {
+        let mut config = Config::new(addresses).retry_for(RETRY_FOR);
         if let Some(user) = &self.user {
             config = config.user(user);
         }

@@ -1,8 +1,10 @@
 //! Sends the feed's commands, and parses their replies.
 
 use std::collections::{BTreeMap, HashMap};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
+use liana_client::Error;
 use liana_model::feed::FeedId;
 use redis::{Value, cmd, from_redis_value};
 
@@ -10,6 +12,9 @@ use crate::cluster::{Cluster, Shard};
 
 /// This is short, so that an idle command still saves its checkpoint soon after its last line.
 const BLOCK_MS: u64 = 1000;
+const PROBED_IDS: u64 = 8;
+/// Long enough for a failover, or to give up on one follower and ask another.
+const PROBE_FOR: Duration = Duration::from_secs(10);
 
 /// One entry of a shard's stream.
 pub struct Entry {
@@ -36,6 +41,17 @@ pub async fn read(cluster: &Cluster, positions: &[FeedId]) -> Result<Vec<Entry>>
         }
     }
     Ok(entries)
+}
+
+/// Fails with a transient error unless the follower can reach the primaries of some shards all over the cluster.
+pub async fn check_in_touch(cluster: &Cluster) -> Result<()> {
+    let mut command = cmd("READ");
+    // The clock's digits give other ids each time, so that no shard is left out for long.
+    let first = u64::from(UNIX_EPOCH.elapsed()?.subsec_nanos());
+    (first..first + PROBED_IDS).for_each(|id| _ = command.arg("OBJ").arg(id));
+    let answer = tokio::time::timeout(PROBE_FOR, cluster.client.call::<Value>(command.arg("FRESH"))).await;
+    answer.unwrap_or_else(|_| Err(Error::Unavailable("the region seems to be cut off".into())))?;
+    Ok(())
 }
 
 /// For each shard, the position after the last change that has reached the follower's region.

@@ -24,7 +24,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use liana_admin::ConnectArgs;
 use liana_model::feed::FeedId;
 
@@ -33,6 +33,8 @@ use self::event::Event;
 use crate::cluster::{Cluster, Shard};
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
+/// A region that is cut off looks like a quiet cluster, so after this much silence the command finds out which it is.
+const PROBE_AFTER: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The arguments of `liana changes`.
@@ -85,20 +87,35 @@ struct Output {
 /// Prints changes until the process is stopped, or has caught up if it was asked to stop then.
 pub fn run(args: Args) -> Result<()> {
     args.connect.run(async |client| {
-        let cluster = &Cluster::new(client).await?;
-        let saved = args.checkpoint.as_deref().map(|path| Checkpoint::load(path, cluster)).transpose()?;
+        let mut cluster = Cluster::new(client).await?;
+        let saved = args.checkpoint.as_deref().map(|path| Checkpoint::load(path, &cluster)).transpose()?;
         let checkpoint = match saved.flatten() {
             Some(checkpoint) => checkpoint,
-            None => first_checkpoint(cluster, args.from).await?,
+            None => first_checkpoint(&cluster, args.from).await?,
         };
         let output = RefCell::new(Output::new(checkpoint, args.checkpoint.clone())?);
         output.borrow_mut().save()?;
-        cluster
-            .for_each_shard(cluster.shards.clone(), async |shard| snapshot(cluster, shard, &output).await)
-            .await?;
-        let ends = if args.until_caught_up { Some(feed::current_ends(cluster).await?) } else { None };
-        follow(cluster, ends.as_deref(), &mut output.into_inner()).await
+        let mut failures = 0;
+        while let Err(error) = print_changes(&cluster, args.until_caught_up, &output).await {
+            output.borrow_mut().save()?;
+            wait_unless_fatal(error).await?;
+            failures += 1;
+            if let Ok(next) = async { Cluster::new(args.connect.connect_from(failures).await?).await }.await {
+                ensure!(next.id == cluster.id, "the address now leads to another cluster, {}", next.id);
+                cluster = next;
+            }
+        }
+        Ok(())
     })
+}
+
+/// Goes on from the checkpoint, with what is left of the snapshot and then with the feed.
+async fn print_changes(cluster: &Cluster, until_caught_up: bool, output: &RefCell<Output>) -> Result<()> {
+    cluster
+        .for_each_shard(cluster.shards.clone(), async |shard| snapshot(cluster, shard, output).await)
+        .await?;
+    let ends = if until_caught_up { Some(feed::current_ends(cluster).await?) } else { None };
+    follow(cluster, ends.as_deref(), output).await
 }
 
 async fn first_checkpoint(cluster: &Cluster, start: Start) -> Result<Checkpoint> {
@@ -126,20 +143,22 @@ async fn snapshot(cluster: &Cluster, shard: Shard, output: &RefCell<Output>) -> 
 }
 
 /// Prints the feed for ever, or until every shard has reached its position in `ends`.
-async fn follow(cluster: &Cluster, ends: Option<&[FeedId]>, output: &mut Output) -> Result<()> {
+async fn follow(cluster: &Cluster, ends: Option<&[FeedId]>, output: &RefCell<Output>) -> Result<()> {
+    let mut heard_at = Instant::now();
     loop {
-        let positions = output.checkpoint.positions();
+        let positions = output.borrow().checkpoint.positions();
         if ends.is_some_and(|ends| ends.iter().zip(&positions).all(|(end, position)| end <= position)) {
-            return output.save();
+            return output.borrow_mut().save();
         }
-        let entries = match feed::read(cluster, &positions).await {
-            Ok(entries) => entries,
-            Err(error) => {
-                output.save()?;
-                wait_unless_fatal(error).await?;
-                continue;
-            }
-        };
+        if heard_at.elapsed() >= PROBE_AFTER {
+            feed::check_in_touch(cluster).await?;
+            heard_at = Instant::now();
+        }
+        let entries = feed::read(cluster, &positions).await?;
+        if !entries.is_empty() {
+            heard_at = Instant::now();
+        }
+        let mut output = output.borrow_mut();
         output.print(&entries.iter().map(Event::of_entry).collect::<Result<Vec<_>>>()?)?;
         for entry in &entries {
             output.checkpoint.advance(entry.shard, entry.id);
@@ -158,6 +177,9 @@ async fn wait_unless_fatal(error: anyhow::Error) -> Result<()> {
         }
         Some(cause) if cause.is_transient() => {
             eprintln!("The feed cannot be read now, so trying again: {cause}")
+        }
+        Some(liana_client::Error::Invalid(reason)) if reason.contains("no longer holds the read view") => {
+            eprintln!("A replica has restarted, so the unfinished shards' snapshots begin again")
         }
         _ => return Err(error),
     }

@@ -4,6 +4,8 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpStream;
 
+use liana_client::{Config, item};
+
 use crate::harness::{DevCluster, TestEnv, eventually, scrape};
 
 const FOLLOWER: &str = "c-follower-1";
@@ -69,4 +71,27 @@ fn after_a_fallback_a_connection_is_refused_only_the_items_of_which_it_saw_a_new
     eventually("the follower is current again", || {
         reader.get(seen) == "during" && reader.get(written) == "during"
     });
+}
+
+#[tokio::test]
+async fn after_a_fallback_the_rust_client_does_not_go_back_on_a_fresh_read() -> liana_client::Result<()> {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 20, "--shards 3 --followers 1");
+    dev.client("c").write_with_retries("OBJ.PUT 1 post before");
+    let config = Config::new(dev.node(FOLLOWER).client.as_ref().unwrap()).without_spreading();
+    let client = liana_client::Client::connect(config).await?;
+    dev.fault("cut a c-leader-1");
+    dev.fault("cut b c-leader-1");
+    dev.client("a").write_with_retries("OBJ.PUT 1 post during");
+    dev.client("c").await_data(1, "during");
+    assert_eq!(client.read(item::object(1)).fresh().await?.unwrap().data, b"during");
+
+    dev.fault("isolate c");
+    eventually("the follower falls back", || {
+        dev.client("c")
+            .try_call("OBJ.GET 1")
+            .is_ok_and(|(_, _, data): (u64, String, String)| data == "before")
+    });
+    assert!(client.read(item::object(1)).await.ok().is_none_or(|post| post.unwrap().data == b"during"));
+    Ok(())
 }

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use liana_client::{Change, ChangeOp, Changes, Client, Config, Error, Link, Result, Session, Start, item};
+use tokio::net::{TcpListener, TcpStream};
 
 use crate::harness::{DevCluster, TestEnv};
 
@@ -166,5 +167,36 @@ async fn followers_die_and_a_consumer_moves_abroad_and_no_change_is_lost_or_repe
         let ops = seen.iter().filter(|change| change.id == id).map(|change| change.op.clone());
         assert!(ops.eq((0..ROUNDS).map(|round| ChangeOp::Put(vec![round]))), "object {id}: {seen:?}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_write_goes_to_another_region_by_a_second_address_or_by_one_that_has_moved() -> Result<()> {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b"], 20, "--followers 1 --survive nothing");
+    let [near, far] = ["a-follower-1", "b-follower-1"].map(|name| dev.node(name).client.clone().unwrap());
+    let client =
+        Client::connect(Config::new(&format!("{near},{far}")).retry_for(Duration::from_secs(8))).await?;
+    dev.fault("kill a-follower-1");
+    let moved = TcpListener::bind(&near).await.unwrap();
+    tokio::spawn(async move {
+        while let Ok((mut caller, _)) = moved.accept().await {
+            let mut callee = TcpStream::connect(&far).await.unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut callee).await });
+        }
+    });
+    assert!(client.add_object("post", "once").await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_write_that_is_too_large_fails_alone() -> Result<()> {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let client = Client::connect(&env.address()).await?;
+    let mut batch = client.batch();
+    batch.push(client.put_object(1, "post", "fine"));
+    batch.push(client.put_object(2, "post", vec![0; 17 << 20]));
+    assert!(matches!(batch.send(&mut Session::new()).await[..], [Ok(_), Err(Error::Invalid(_))]));
     Ok(())
 }

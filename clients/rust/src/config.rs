@@ -21,7 +21,8 @@ pub struct Config {
 
 impl Config {
     /// `seed` is any follower of the region, as `HOST:PORT` or `redis://[USER:PASSWORD@]HOST:PORT`, or `rediss://...`
-    /// for TLS. Give several, separated by commas, in case one is down when the client starts.
+    /// for TLS. Give several, separated by commas, in case one is down when the client starts. The client stays with
+    /// the region of the first that answers.
     pub fn new(seed: &str) -> Config {
         let seeds = seed.split(',').map(str::to_owned).collect();
         Config {

@@ -5,10 +5,13 @@ import { type ConnectionOptions, connect as connectTls } from "node:tls";
 import { NoAnswer, Overloaded, errorFor } from "./errors.js";
 import type { Progress } from "./monitor.js";
 import { Parser, encode } from "./resp.js";
-import type { Reply } from "./wire.js";
+import { type Reply, infoField } from "./wire.js";
 
 /** All sockets read into this buffer. A stream's `data` event would allocate 64 KiB for each read. */
 const READ_BUFFER = Buffer.allocUnsafeSlow(64 << 10);
+
+/** Commands are joined only up to about this size, since there is a limit to the length of a string. */
+const PIECE_SIZE = 1 << 20;
 
 export const SOCKET_TIMEOUT_MS = 6000;
 
@@ -25,7 +28,7 @@ export interface SocketOptions {
   socketTimeout?: number;
 }
 
-/** Where an answer came from. A reconnection makes a new origin, because it may give older answers. */
+/** The connection that an answer came from. Any other may give older answers, even to the same follower. */
 export type Origin = { readonly address: string };
 
 /** A command's reply or error, and its origin. */
@@ -74,15 +77,22 @@ export class Connection {
   readonly #tickets = new Map<number, { attempt: Attempt; place?: number }>();
 
   constructor(
-    public origin: Origin,
+    readonly origin: Origin,
     { connectTimeout = 2000, socketTimeout = SOCKET_TIMEOUT_MS, ...options }: SocketOptions,
     private readonly progress: Progress,
+    /** The region that the follower must be in. An address can move, and a ONCE key is good in one region only. */
+    private readonly region?: string,
   ) {
     const { username, password, tls, connectionName } = options;
     const { host, port } = split(origin.address);
     const login = password ? [["AUTH", ...(username ? [username] : []), password]] : [];
     const name = connectionName ? ["SETNAME", connectionName] : [];
-    const handshake = [...login, ["HELLO", "3", ...name], ["CLIENT", "TICKETS"]];
+    const handshake = [
+      ...login,
+      ["HELLO", "3", ...name],
+      ["CLIENT", "TICKETS"],
+      ...(region ? [["INFO"]] : []),
+    ];
     const servername = isIP(host) ? undefined : host;
     this.#timeout = socketTimeout;
     this.#handshakeRepliesLeft = handshake.length;
@@ -158,6 +168,8 @@ export class Connection {
 
   #takeHandshake(reply: Reply): void {
     if (reply instanceof Error) return this.close(reply, errorFor(reply.message));
+    if (this.region && this.#handshakeRepliesLeft === 1 && infoField(reply, "region") !== this.region)
+      return this.close(new Error(`it is no longer in the region '${this.region}'`));
     if (--this.#handshakeRepliesLeft > 0) return;
     this.#socket.setTimeout(0);
     this.#flush();
@@ -209,6 +221,15 @@ export class Connection {
     if (this.#handshakeRepliesLeft > 0 || this.isClosed || this.#unsent.length === 0) return;
     const commands = this.#unsent;
     this.#unsent = [];
+    let [start, size] = [0, 0];
+    commands.forEach((command, at) => {
+      if ((size += command.length) < PIECE_SIZE && at < commands.length - 1) return;
+      this.#write(commands.slice(start, at + 1));
+      [start, size] = [at + 1, 0];
+    });
+  }
+
+  #write(commands: (string | Buffer)[]): void {
     const isText = commands.every((command) => typeof command === "string");
     this.#socket.write(isText ? commands.join("") : Buffer.concat(commands.map((it) => Buffer.from(it))));
   }

@@ -3,7 +3,7 @@
 import { type ChooseSecond, Connection, type Outcome, type SocketOptions } from "./connection.js";
 import { InvalidCommand } from "./errors.js";
 import { Monitor, Progress, TICK_MS } from "./monitor.js";
-import { encode } from "./resp.js";
+import { encode, sizeOf } from "./resp.js";
 import type { Word } from "./wire.js";
 
 /**
@@ -14,6 +14,9 @@ export type ConnectionKind = "read" | "write";
 
 /** The commands that go just before another, and are only acknowledged: MULTI and a block's writes. */
 export type Queued = readonly (readonly Word[])[];
+
+/** A follower hangs up on a longer command, which would leave every write on the connection without an outcome. */
+const MAX_COMMAND_BYTES = 16 << 20;
 
 export class Connections {
   readonly monitor = new Monitor();
@@ -29,8 +32,11 @@ export class Connections {
     words: readonly Word[],
     chooseSecond?: ChooseSecond,
     queued?: Queued,
+    region?: string,
   ): Promise<Outcome> {
     if (this.#closed) throw new InvalidCommand("the client is closed");
+    if (sizeOf(queued ? [...queued.flat(), ...words] : words) > MAX_COMMAND_BYTES)
+      throw new InvalidCommand("the command is over 16 MiB");
     // A block is one piece, so no other command can come inside it, and no write can go without its MULTI.
     const command = queued
       ? Buffer.concat([...queued, words].map((it) => Buffer.from(encode(it))))
@@ -38,7 +44,7 @@ export class Connections {
     const hasItems = words[0] === "READ";
     if (chooseSecond && !this.#nextTick) this.#scheduleTick();
     return new Promise((settle) => {
-      this.#connection(address, kind).send({
+      this.#connection(address, kind, region).send({
         command,
         hasItems,
         acknowledgments: queued?.length ?? 0,
@@ -56,14 +62,12 @@ export class Connections {
       connection.close(new Error("the client was closed"));
   }
 
-  #connection(address: string, kind: ConnectionKind): Connection {
+  #connection(address: string, kind: ConnectionKind, region?: string): Connection {
     let connection = this.#byKind[kind].get(address);
     if (!connection || connection.isClosed) {
       const progress = kind === "read" ? this.monitor.progress(address) : new Progress();
-      const other = this.#byKind[kind === "read" ? "write" : "read"].get(address);
-      const origin = other && !connection ? other.origin : { address };
-      if (other) other.origin = origin;
-      this.#byKind[kind].set(address, (connection = new Connection(origin, this.options, progress)));
+      connection = new Connection({ address }, this.options, progress, region);
+      this.#byKind[kind].set(address, connection);
     }
     return connection;
   }

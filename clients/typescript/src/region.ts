@@ -6,7 +6,7 @@ import type { Connections, ConnectionKind, Queued } from "./connections.js";
 import { InvalidCommand, NoAnswer } from "./errors.js";
 import { Health } from "./health.js";
 import { Router } from "./routing.js";
-import { type Reply, type Word, decodeNodes } from "./wire.js";
+import { type Reply, type Word, decodeNodes, infoField } from "./wire.js";
 
 const REDISCOVER_MS = 60_000;
 
@@ -59,7 +59,8 @@ export class Region {
     queued?: Queued,
   ): Promise<Outcome> {
     this.#health.asking(address);
-    return this.connections.send(address, kind, words, chooseSecond, queued).then(this.#noteOutcome);
+    const region = kind === "write" ? this.name : undefined;
+    return this.connections.send(address, kind, words, chooseSecond, queued, region).then(this.#noteOutcome);
   }
 
   readonly #noteOutcome = (outcome: Outcome): Outcome => {
@@ -94,8 +95,8 @@ export class Region {
       if (error) throw error;
       return reply;
     };
-    const info = String(await ask("INFO"));
-    const field = (name: string) => new RegExp(`^${name}:(.*)$`, "m").exec(info)?.[1] ?? "";
+    const info = await ask("INFO");
+    const field = (name: string) => infoField(info, name);
     this.cluster = { id: field("cluster_id"), shards: Number(field("shards")) };
     this.name ??= field("region");
     if (this.seeds.includes(address)) this.#reachedAt.set(field("node"), address);

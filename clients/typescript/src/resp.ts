@@ -10,6 +10,16 @@ const [CR, MINUS, ZERO] = [13, 45, 48];
 const EMPTY = Buffer.alloc(0);
 /** A number holds this many digits exactly. */
 const SAFE_DIGITS = 15;
+/** Enough for a word's framing, and for the digits of a number. */
+const WORD_OVERHEAD = 32;
+
+/** At least as many bytes as the words take when they are encoded. */
+export function sizeOf(words: readonly Word[]): number {
+  let size = 0;
+  for (const word of words)
+    size += WORD_OVERHEAD + (typeof word === "string" || Buffer.isBuffer(word) ? Buffer.byteLength(word) : 0);
+  return size;
+}
 
 /** Text, unless some word is binary. */
 export function encode(words: readonly Word[]): string | Buffer {

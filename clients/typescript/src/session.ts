@@ -2,12 +2,24 @@ import type { Calls } from "./calls.js";
 import { Batch, Block } from "./collectors.js";
 import { LianaError } from "./errors.js";
 import { type Query, page } from "./query.js";
+import { sizeOf } from "./resp.js";
 import type { Int, Link } from "./values.js";
 import { intOption, option } from "./wire.js";
 import { type PendingWrite, type WriteResult, Writes } from "./writes.js";
 
-/** The most writes of a batch that are in flight. More would wait at the follower until they timed out. */
-const BATCH_WINDOW = 1000;
+/** The most writes and bytes of a batch that are in flight. More would wait until they timed out. */
+const [WINDOW_WRITES, WINDOW_BYTES] = [1000, 8 << 20];
+
+export function* windows(writes: readonly PendingWrite[]): Generator<PendingWrite[]> {
+  let [window, size] = [[] as PendingWrite[], 0];
+  for (const write of writes) {
+    size += sizeOf(write.words);
+    if (window.push(write) < WINDOW_WRITES && size < WINDOW_BYTES) continue;
+    yield window;
+    [window, size] = [[], 0];
+  }
+  if (window.length > 0) yield window;
+}
 
 export interface ReadOptions {
   /** See every write acknowledged to anyone so far. This may cross regions. */
@@ -101,8 +113,7 @@ export class Session extends Writes<"sends"> {
 
   async #writeBatch(writes: readonly PendingWrite[]): Promise<(WriteResult | LianaError)[]> {
     const results: (WriteResult | LianaError)[] = [];
-    for (let start = 0; start < writes.length; start += BATCH_WINDOW) {
-      const window = writes.slice(start, start + BATCH_WINDOW);
+    for (const window of windows(writes)) {
       const tokens = new Set<string>();
       for (const [at, outcome] of (await this.calls.writeBatch(window, this.#token)).entries()) {
         if (outcome instanceof LianaError) {

@@ -27,6 +27,11 @@ export function text(reply: Buffer | null): string | null {
   return reply && reply.toString();
 }
 
+/** Finds a field in the reply to INFO. */
+export function infoField(info: Reply, name: string): string {
+  return new RegExp(`^${name}:(.*)$`, "m").exec(String(info))?.[1] ?? "";
+}
+
 export function decodeNodes(reply: Reply): Node[] {
   return reply.map(([name, role, region, address, http]: Reply) => ({
     name: String(name),

@@ -3,6 +3,8 @@
 //! Followers differ only in recently written items, and those have the highest versions. So the table has a fixed
 //! size, and evicts its lowest versions first.
 //!
+//! Each of a follower's connections counts as a follower of its own here.
+//!
 //! Versions never go back on one connection. So if the follower that gave the newest answer gives an older answer,
 //! that answer belongs to a read that was sent earlier. Such an answer only has to be as new as what other followers
 //! gave before. Discarding it would cause a needless retry, which makes an overload worse.

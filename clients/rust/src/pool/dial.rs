@@ -9,6 +9,7 @@ use redis::{
     ProtocolVersion, RedisError, RedisResult, TlsCertificates, Value,
 };
 
+use super::discovery::check_region;
 use super::tickets::Tickets;
 use super::timeouts::CONNECT_WITHIN;
 use crate::config::Config;
@@ -16,6 +17,8 @@ use crate::error::{Error, Result};
 
 /// How many commands may wait for the socket. They are sent together, and callers wait while the queue is full.
 const MAX_QUEUED_COMMANDS: usize = 4096;
+/// Enough for the framing of one word.
+const WORD_OVERHEAD: usize = 32;
 
 /// What one attempt sends.
 #[derive(Clone, Copy)]
@@ -23,6 +26,18 @@ pub enum Command<'a> {
     Single(&'a Cmd),
     /// `MULTI`, the writes and `EXEC`. They are sent as one piece, so no other caller's command comes between them.
     Block(&'a Pipeline),
+}
+
+impl Command<'_> {
+    /// At least as many bytes as the command takes when it is sent.
+    pub fn size(self) -> usize {
+        let size_of_word =
+            |word| WORD_OVERHEAD + if let Arg::Simple(bytes) = word { <[u8]>::len(bytes) } else { 0 };
+        match self {
+            Command::Single(command) => command.args_iter().map(size_of_word).sum(),
+            Command::Block(commands) => commands.cmd_iter().flat_map(Cmd::args_iter).map(size_of_word).sum(),
+        }
+    }
 }
 
 impl<'a> From<&'a Cmd> for Command<'a> {
@@ -76,6 +91,8 @@ pub struct Dialer {
     uses_tls: bool,
     authority: Option<Vec<u8>>,
     name: Option<String>,
+    /// The region that the follower must be in, since a name or a load balancer can move to another.
+    region: Option<String>,
 }
 
 impl Dialer {
@@ -101,7 +118,13 @@ impl Dialer {
         let tcp = info.tcp_settings().clone().set_nodelay(true);
         let info = info.set_redis_settings(settings).set_tcp_settings(tcp);
         let uses_tls = config.authority.is_some() || matches!(info.addr(), ConnectionAddr::TcpTls { .. });
-        Ok(Dialer { info, uses_tls, authority: config.authority.clone(), name: config.name.clone() })
+        Ok(Dialer {
+            info,
+            uses_tls,
+            authority: config.authority.clone(),
+            name: config.name.clone(),
+            region: None,
+        })
     }
 
     /// Returns a dialer with the same settings for another `HOST:PORT`.
@@ -117,6 +140,10 @@ impl Dialer {
             ConnectionAddr::Tcp(host, port)
         };
         Ok(Dialer { info: self.info.clone().set_addr(address), ..self.clone() })
+    }
+
+    pub fn only_in(&self, region: &str) -> Dialer {
+        Dialer { region: Some(region.into()), ..self.clone() }
     }
 
     pub fn address(&self) -> String {
@@ -149,12 +176,17 @@ impl Dialer {
             }
             // If the follower refuses tickets, its replies simply come in order.
             shared.send_packed_command(redis::cmd("CLIENT").arg("TICKETS")).await?;
-            Ok(Connection { shared, tickets })
+            let info: String = redis::cmd("INFO").query_async(&mut shared).await?;
+            Ok((Connection { shared, tickets }, info))
         };
         let opened = tokio::time::timeout(CONNECT_WITHIN, open).await;
-        opened
+        let (connection, info) = opened
             .unwrap_or_else(|_| Err(io::Error::from(io::ErrorKind::TimedOut).into()))
-            .map_err(|error| self.failure(&error))
+            .map_err(|error| self.failure(&error))?;
+        if let Some(region) = &self.region {
+            check_region(&info, region)?;
+        }
+        Ok(connection)
     }
 
     fn failure(&self, error: &RedisError) -> Error {

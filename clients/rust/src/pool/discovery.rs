@@ -13,16 +13,21 @@ use crate::routing::Routes;
 type Node = (String, String, String, Option<String>, String);
 
 pub struct Region {
+    name: String,
     /// The region's followers, of which there is at least one.
     pub followers: Vec<Arc<Follower>>,
     pub routes: Routes,
 }
 
-/// Fetches the region from `asked`. Followers that are already `known` keep their connections.
-pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Arc<Region>> {
+/// Fetches the region from `asked`. If one is already `known`, it must be that one, whose followers keep their connections.
+pub async fn discover(asked: &Follower, known: Option<&Region>) -> Result<Arc<Region>> {
     let ask = async |name| asked.send(ConnectionKind::Reads, &redis::cmd(name), ANSWER_WITHIN).await;
     let info: String = parse(ask("INFO").await?)?;
     let (me, region) = (info_field(&info, "node")?, info_field(&info, "region")?);
+    if let Some(known) = known {
+        check_region(&info, &known.name)?;
+    }
+    let dialer = asked.dialer.only_in(region);
     let mut followers = Vec::new();
     for node in parse::<Vec<redis::Value>>(ask("TOPOLOGY").await?)? {
         let (name, _, its_region, address, _): Node = parse(node)?;
@@ -30,12 +35,12 @@ pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Arc<R
             continue;
         }
         let Some(address) = address else { continue };
-        let old = known.iter().find(|old| old.name == name);
+        let old = known.iter().flat_map(|known| &known.followers).find(|old| old.name == name);
         // Keep an address that works. Behind a tunnel or a container's port mapping, the listed address does not.
         followers.push(match old.filter(|old| !old.is_suspect() || old.dialer.address() == address) {
             Some(old) => old.clone(),
-            None if name == me => Arc::new(Follower::new(name, asked.dialer.clone())),
-            None => Arc::new(Follower::new(name, asked.dialer.at(&address)?)),
+            None if name == me => Arc::new(Follower::new(name, dialer.clone())),
+            None => Arc::new(Follower::new(name, dialer.at(&address)?)),
         });
     }
     if followers.is_empty() {
@@ -47,13 +52,23 @@ pub async fn discover(asked: &Follower, known: &[Arc<Follower>]) -> Result<Arc<R
         parse::<Vec<redis::Value>>(slots)?.into_iter().map(owned_range).collect::<Result<Vec<_>>>()?;
     let names: Vec<_> = followers.iter().map(|follower| follower.name.as_str()).collect();
     let routes = Routes::new(&names, &slots);
-    Ok(Arc::new(Region { followers, routes }))
+    Ok(Arc::new(Region { name: region.into(), followers, routes }))
 }
 
 fn owned_range(row: redis::Value) -> Result<(String, RangeInclusive<u16>)> {
     let (first, last, owner): (u16, u16, redis::Value) = parse(row)?;
     let (_host, _port, name): (String, u16, String) = parse(owner)?;
     Ok((name, first..=last))
+}
+
+/// A `ONCE` key is good in one region only, so a write that was sent again in another could take effect twice.
+pub fn check_region(info: &str, wanted: &str) -> Result<()> {
+    match info_field(info, "region")? {
+        region if region == wanted => Ok(()),
+        region => {
+            Err(Error::Unavailable(format!("the follower is in the region '{region}', not '{wanted}'")))
+        }
+    }
 }
 
 /// Finds a field in the reply to `INFO`.

@@ -27,7 +27,7 @@ type LazyConnection = Arc<OnceCell<Result<Connection>>>;
 
 pub struct Follower {
     pub name: String,
-    number: AtomicU16,
+    numbers: [AtomicU16; 2],
     pub dialer: Dialer,
     pub activity: Activity,
     connections: [Mutex<LazyConnection>; 2],
@@ -36,11 +36,11 @@ pub struct Follower {
 
 impl Follower {
     pub fn new(name: String, dialer: Dialer) -> Follower {
-        let number = new_number().into();
+        let numbers = [new_number().into(), new_number().into()];
         let activity = Activity::default();
         Follower {
             name,
-            number,
+            numbers,
             dialer,
             activity,
             connections: Default::default(),
@@ -48,10 +48,14 @@ impl Follower {
         }
     }
 
-    /// Identifies the follower, whatever its index in the region. The number changes when a connection breaks,
-    /// because versions may go back on a new connection.
-    pub fn number(&self) -> u16 {
-        self.number.load(Relaxed)
+    /// Identifies one of the follower's connections, whatever the follower's index in the region. The number changes when
+    /// the connection breaks. Versions may go back from one connection to another, even to the same follower.
+    pub fn number(&self, connection_kind: ConnectionKind) -> u16 {
+        self.numbers[connection_kind as usize].load(Relaxed)
+    }
+
+    pub fn has_number(&self, number: u16) -> bool {
+        self.numbers.iter().any(|own| own.load(Relaxed) == number)
     }
 
     pub fn is_healthy(&self) -> bool {
@@ -122,7 +126,7 @@ impl Follower {
         let mut lazy_connection = self.lazy_connection(connection_kind);
         if Arc::ptr_eq(&lazy_connection, failed) {
             *lazy_connection = LazyConnection::default();
-            self.number.store(new_number(), Relaxed);
+            self.numbers[connection_kind as usize].store(new_number(), Relaxed);
             self.mark_suspect();
         }
     }

@@ -14,7 +14,7 @@ use crate::error::Result;
 /// A successful reply, and where it came from.
 pub struct Answer {
     pub reply: Value,
-    /// The [`number`](super::follower::Follower::number) of the follower that gave it.
+    /// The [`number`](super::follower::Follower::number) of the follower's connection that gave it.
     pub follower: u16,
 }
 
@@ -32,7 +32,7 @@ impl<'a> Attempt<'a> {
     /// Returns the first answer from either follower. If both fail, it returns the first follower's error.
     pub async fn send_to(self, chosen: usize) -> Result<Answer> {
         let follower = &self.region.followers[chosen];
-        let number = follower.number();
+        let number = follower.number(self.connection_kind);
         let sent = follower.send(self.connection_kind, self.command, self.timeout);
         let mut original = pin!(sent.map(|reply| Ok(Answer { reply: reply?, follower: number })));
         if self.target.items == 0 || self.connection_kind != ConnectionKind::Reads {

@@ -39,6 +39,9 @@ use crate::error::{Error, Result};
 use crate::graph::Id;
 use crate::hedging::{Budget, Counts, Versions};
 
+/// A follower hangs up on a longer command, which would leave every write on the connection without an outcome.
+const MAX_COMMAND_BYTES: usize = 16 << 20;
+
 /// How a command is routed: to the follower `first` if that is given and healthy, and otherwise by the followers'
 /// rendezvous-hashing weights for `id`.
 #[derive(Clone, Copy)]
@@ -96,7 +99,7 @@ pub struct Failure {
 impl Pool {
     pub async fn connect(config: Config) -> Result<Arc<Pool>> {
         let seeds = Dialer::for_seeds(&config)?;
-        let region = RwLock::new(ask_seeds(&seeds, &[]).await?);
+        let region = RwLock::new(ask_seeds(&seeds, None).await?);
         let gathering_origin = if config.gather_reads { Some(Instant::now()) } else { None };
         let pool = Arc::new(Pool {
             region,
@@ -153,7 +156,7 @@ impl Pool {
 
     /// The index of the follower with that number, if it is still in the region.
     pub fn index_of(&self, number: u16) -> Option<usize> {
-        self.region().followers.iter().position(|follower| follower.number() == number)
+        self.region().followers.iter().position(|follower| follower.has_number(number))
     }
 
     /// Retries a command until it gets an answer or a permanent error, or until the time for retries is up.
@@ -163,6 +166,10 @@ impl Pool {
         target: Target,
         command: Command<'_>,
     ) -> std::result::Result<Answer, Failure> {
+        if command.size() > MAX_COMMAND_BYTES {
+            let error = Error::Invalid("the command is over 16 MiB".into());
+            return Err(Failure { error, has_unknown_attempt: false });
+        }
         let deadline = Instant::now() + self.retry_for;
         let mut backoff = INITIAL_BACKOFF;
         let mut tried = Vec::new();
@@ -236,11 +243,10 @@ impl Pool {
 
     async fn rediscover(self: Arc<Pool>) {
         let region = self.region();
-        let known = &region.followers;
         let any = region.choose(rand::random::<Id>().into(), &[]);
-        let found = match discover(&known[any], known).await {
+        let found = match discover(&region.followers[any], Some(&region)).await {
             Ok(found) => Ok(found),
-            Err(_) => ask_seeds(&self.seeds, known).await,
+            Err(_) => ask_seeds(&self.seeds, Some(&region)).await,
         };
         if let Ok(found) = found {
             *self.region.write().expect("nothing panics while holding it") = found;
@@ -275,7 +281,7 @@ impl Region {
     }
 }
 
-async fn ask_seeds(seeds: &[Dialer], known: &[Arc<Follower>]) -> Result<Arc<Region>> {
+async fn ask_seeds(seeds: &[Dialer], known: Option<&Region>) -> Result<Arc<Region>> {
     let mut last = Error::Invalid("no follower's address was given".into());
     for seed in seeds {
         match discover(&Follower::new(String::new(), seed.clone()), known).await {

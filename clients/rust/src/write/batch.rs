@@ -7,12 +7,13 @@ use futures_util::future::join_all;
 use super::{PendingWrite, Write, Written};
 use crate::error::Result;
 use crate::graph::Id;
-use crate::pool::{ConnectionKind, Pool};
+use crate::pool::{Command, ConnectionKind, Pool};
 use crate::reply::parse;
 use crate::session::Session;
 
-/// The most writes of a batch that are in flight. More would wait at the follower until they timed out.
-const WINDOW: usize = 1000;
+/// The most writes and bytes of a batch that are in flight. More would wait until they timed out.
+const WINDOW_WRITES: usize = 1000;
+const WINDOW_BYTES: usize = 8 << 20;
 
 /// Any number of writes that succeed or fail each by itself, in any order.
 ///
@@ -52,8 +53,9 @@ impl<'a> WriteBatch<'a> {
         let mut writes = self.writes.into_iter();
         while writes.len() > 0 {
             let token = session.as_str();
+            let window = window_length(writes.as_slice());
             let sent =
-                writes.by_ref().take(WINDOW).map(|write| async move { write?.send(pool, token).await });
+                writes.by_ref().take(window).map(|write| async move { write?.send(pool, token).await });
             let mut tokens = BTreeSet::new();
             for reply in join_all(sent).await {
                 results.push(reply.map(|(result, version, token)| {
@@ -65,6 +67,17 @@ impl<'a> WriteBatch<'a> {
         }
         results
     }
+}
+
+/// How many of these writes are sent next.
+fn window_length(writes: &[Result<PendingWrite>]) -> usize {
+    let mut bytes = 0;
+    let has_room = |write: &&Result<PendingWrite>| {
+        let has_room = bytes < WINDOW_BYTES;
+        bytes += write.as_ref().map_or(0, |write| Command::from(&write.command).size());
+        has_room
+    };
+    writes.iter().take(WINDOW_WRITES).take_while(has_room).count()
 }
 
 /// The writes of a batch each return a token that lacks the others. A follower merges them, and needs no other node.
@@ -83,5 +96,21 @@ async fn adopt_tokens(pool: &Pool, session: &mut Session, tokens: Vec<String>) {
         if let Ok(merged) = answer.and_then(|answer| parse(answer.reply)) {
             session.token = merged;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_ends_at_its_limit_of_writes_or_of_bytes() {
+        let writes = |count: usize, bytes: usize| {
+            let command = redis::cmd("OBJ.UPDATE").arg(1).arg(vec![0u8; bytes]).take();
+            let write =
+                |_| Ok(PendingWrite { command: command.clone(), id: 1, once: None, if_version: None });
+            window_length(&Vec::from_iter((0..count).map(write)))
+        };
+        assert_eq!([writes(1500, 10), writes(20, 1 << 20), writes(2, 9 << 20)], [1000, 8, 1]);
     }
 }

@@ -71,8 +71,10 @@ class Region:
         return self._router.choose(id, healthy) if healthy else None
 
     def send(self, requests: list[Request]) -> Plan[list[Outcome]]:
-        if self._health.has_failures():
-            for request in requests:
+        for request in requests:
+            if request.kind == "write":
+                request.region = self.name
+            if self._health.has_failures():
                 self._health.asking(request.address)
         outcomes = yield requests
         for position, outcome in enumerate(outcomes):
@@ -91,13 +93,13 @@ class Region:
         address = next(address for address in addresses if address in usable)
         tried.add(address)
         try:
-            info = _decode_info((yield from self._ask(address, "INFO")))
+            info = decode_info((yield from self._ask(address, "INFO")))
             self.name = self.name or info["region"]
             nodes = decode_nodes((yield from self._ask(address, "TOPOLOGY")))
             slots = yield from self._ask(address, "CLUSTER", "SLOTS", self.name)
+            self._learn(address, info, nodes, _decode_owners(slots))
         except LianaError as error:
             return error
-        self._learn(address, info, nodes, _decode_owners(slots))
         return None
 
     def _ask(self, address: str, *words: str) -> Plan[Any]:
@@ -133,5 +135,5 @@ def _decode_owners(reply: Any) -> dict[int, str]:
     return owners
 
 
-def _decode_info(reply: bytes) -> dict[str, str]:
+def decode_info(reply: bytes) -> dict[str, str]:
     return dict(line.split(":", 1) for line in reply.decode().splitlines() if ":" in line)

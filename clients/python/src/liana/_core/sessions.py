@@ -6,7 +6,7 @@ and the follower then merges those into one.
 """
 
 from abc import abstractmethod
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from typing import Any
 
@@ -17,8 +17,18 @@ from .steps import Plan
 from .writes import AddedT, ChangedT, ClearedT, IdT, PutT, Write, Writes
 
 WriteResult = Added | Put | Changed | Cleared | int
-# The most writes of a batch that are in flight. More would wait at the follower until they timed out.
-BATCH_WINDOW = 1000
+# The most writes and bytes of a batch that are in flight. More would wait until they timed out.
+WINDOW_WRITES = 1000
+WINDOW_BYTES = 8 << 20
+
+
+def windows(writes: Sequence[Write]) -> Iterator[Sequence[Write]]:
+    start = size = 0
+    for end, write in enumerate(writes, 1):
+        size += sum(len(word) for word in write.words if not isinstance(word, int))
+        if end - start == WINDOW_WRITES or size >= WINDOW_BYTES or end == len(writes):
+            yield writes[start:end]
+            start, size = end, 0
 
 
 class BaseSession(Writes[AddedT, IdT, PutT, ChangedT, ClearedT]):
@@ -48,8 +58,7 @@ class BaseSession(Writes[AddedT, IdT, PutT, ChangedT, ClearedT]):
 
     def _write_batch(self, writes: Sequence[Write]) -> Plan[list[WriteResult | LianaError]]:
         results: list[WriteResult | LianaError] = []
-        for start in range(0, len(writes), BATCH_WINDOW):
-            window = writes[start : start + BATCH_WINDOW]
+        for window in windows(writes):
             outcomes = yield from self._calls.write_batch(window, self._token)
             tokens = set()
             for write, outcome in zip(window, outcomes, strict=True):
@@ -85,7 +94,6 @@ class _Collector(Writes[None, None, None, None, None]):
     def _submit(self, write: Write) -> None:
         if not isinstance(write.id, int):
             raise InvalidCommand(f"an id must be an int, not {write.id!r}")
-        # Once part of a batch has been sent, it is too late to refuse the batch.
         for word in write.words:
             if not isinstance(word, bytes | str | int | memoryview):
                 raise InvalidCommand(f"arguments must be bytes, text or numbers, not {type(word).__name__}")

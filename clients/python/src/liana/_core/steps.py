@@ -15,7 +15,7 @@ ConnectionKind = Literal["read", "write"]
 
 
 class Origin(NamedTuple):
-    """Where an answer came from. A reconnection makes a new origin, because it may give older answers."""
+    """The connection that an answer came from. Any other, even to that follower, may give older ones."""
 
     address: str
     number: int
@@ -30,6 +30,8 @@ class Request:
     choose_second: Callable[[str], str | None] | None = None
     # The commands that go just before `words`, and are only acknowledged: MULTI and a block's writes.
     queued: Sequence[Words] = ()
+    # The region that the follower must be in. An address can move, and a ONCE key is good in one region only.
+    region: str | None = None
     # The runner sets this to where the outcome came from.
     answered_by: Origin | None = None
 

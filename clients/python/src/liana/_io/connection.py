@@ -8,24 +8,31 @@ from typing import Any, cast
 import hiredis
 
 from .._core.monitor import Progress
+from .._core.region import decode_info
 from .._core.steps import NoAnswer, Origin, Outcome, Request, Words, error_in
 from ..errors import InvalidCommand, LianaError, Overloaded, error_for
 from .loop import Cancellable, Loop, Transport
 from .settings import Settings
 
+# A follower hangs up on a longer command, which would leave every write on the connection without an outcome.
+MAX_COMMAND_BYTES = 16 << 20
+
 
 def encode(words: Words) -> bytes:
     try:
         return cast(bytes, hiredis.pack_command(cast(Any, words)))
-    except (TypeError, UnicodeError) as error:
+    except (TypeError, ValueError, BufferError) as error:
         raise InvalidCommand(f"arguments must be bytes, text or numbers: {error}") from None
 
 
 def encode_request(request: Request) -> bytes:
-    if not request.queued:
-        return encode(request.words)
     # A block is one piece, so no other command can come inside it, and no write can go without its MULTI.
-    return b"".join(map(encode, (*request.queued, request.words)))
+    command = (
+        b"".join(map(encode, (*request.queued, request.words))) if request.queued else encode(request.words)
+    )
+    if len(command) > MAX_COMMAND_BYTES:
+        raise InvalidCommand("the command is over 16 MiB")
+    return command
 
 
 class Step:
@@ -36,6 +43,12 @@ class Step:
     def __init__(self, requests: int, on_answered: Callable[[], None]) -> None:
         self.missing, self.on_answered = requests, on_answered
         self.outcomes: list[Outcome] = [None] * requests
+
+    def settle(self, place: int, outcome: Outcome) -> None:
+        self.outcomes[place] = outcome
+        self.missing -= 1
+        if not self.missing:
+            self.on_answered()
 
 
 class Call:
@@ -57,7 +70,9 @@ class Attempt:
 
 
 class Connection:
-    def __init__(self, origin: Origin, loop: Loop, settings: Settings, progress: Progress) -> None:
+    def __init__(
+        self, origin: Origin, loop: Loop, settings: Settings, progress: Progress, region: str | None
+    ) -> None:
         self.progress = progress
         self.is_closed = False
         self.origin = origin
@@ -65,8 +80,10 @@ class Connection:
         self._loop = loop
         self._parser = hiredis.Reader(replyError=_refusal)
         self._transport: Transport | None = None
+        self._region = region
+        self._handshake = settings.handshake() + ([("INFO",)] if region else [])
         # No command leaves until the handshake is answered, so any that fail before then were not sent.
-        self._handshake_replies_left = len(settings.handshake())
+        self._handshake_replies_left = len(self._handshake)
         self._unsent: list[bytes] = []
         self._waiting: deque[Attempt] = deque()
         # Each ticket has its item's position in the reply, or None if it replaces the whole reply.
@@ -113,7 +130,7 @@ class Connection:
         if self.is_closed:
             return transport.abort()
         self._transport = transport
-        transport.write(b"".join(map(encode, self._settings.handshake())))
+        transport.write(b"".join(map(encode, self._handshake)))
 
     def connection_lost(self, error: Exception | None) -> None:
         self.close(str(error) or repr(error) if error else "it closed the connection")
@@ -143,6 +160,12 @@ class Connection:
     def _take_handshake(self, reply: Any) -> None:
         if isinstance(reply, LianaError):
             return self.close(reply, refusal=reply)
+        if (
+            self._region
+            and self._handshake_replies_left == 1
+            and decode_info(reply)["region"] != self._region
+        ):
+            return self.close(f"it is no longer in the region {self._region!r}")
         self._handshake_replies_left -= 1
         self._flush()
 
@@ -184,10 +207,7 @@ class Connection:
             self.progress.overloaded += 1
         if not call.request.answered_by and not (error and call.attempts):
             call.request.answered_by = self.origin
-            call.step.outcomes[call.place] = error or outcome
-            call.step.missing -= 1
-            if not call.step.missing:
-                call.step.on_answered()
+            call.step.settle(call.place, error or outcome)
 
     def _flush(self) -> None:
         if self._transport and self._unsent and not self._handshake_replies_left and not self.is_closed:

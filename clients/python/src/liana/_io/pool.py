@@ -28,11 +28,13 @@ class Pool:
             on_answered()
             return [InvalidCommand("the client is closed")] * len(requests)
         step = Step(len(requests), on_answered)
-        # If any request cannot be encoded, none is sent.
-        commands = list(map(encode_request, requests))
         for place, request in enumerate(requests):
-            call = Call(request, commands[place], step, place)
-            self._connection(request.address, request.kind).send(call)
+            try:
+                call = Call(request, encode_request(request), step, place)
+            except InvalidCommand as error:
+                step.settle(place, error)
+            else:
+                self._connection(request.address, request.kind, request.region).send(call)
         if not self._next_tick and requests[0].choose_second:
             self._next_tick = self._loop.call_later(TICK_SECONDS, self._tick)
         return step.outcomes
@@ -48,15 +50,12 @@ class Pool:
         self._is_closed = True
         self.hang_up("the client was closed")
 
-    def _connection(self, address: str, kind: ConnectionKind) -> Connection:
+    def _connection(self, address: str, kind: ConnectionKind, region: str | None = None) -> Connection:
         connection = self._connections.get((address, kind))
         if connection is None or connection.is_closed:
             progress = self._monitor.progress(address) if kind == "read" else Progress()
-            other = self._connections.get((address, "write" if kind == "read" else "read"))
-            origin = other.origin if other and not connection else Origin(address, next(_numbers))
-            if other:
-                other.origin = origin
-            connection = Connection(origin, self._loop, self._settings, progress)
+            origin = Origin(address, next(_numbers))
+            connection = Connection(origin, self._loop, self._settings, progress, region)
             self._connections[address, kind] = connection
         return connection
 

@@ -1,0 +1,80 @@
+"""What the client checks for each connection, and before it sends."""
+
+import socket
+import threading
+from contextlib import closing, suppress
+
+import liana
+from liana import query
+from liana._core.reads import Reads
+from liana._core.sessions import windows
+from liana._core.writes import Write
+
+
+class Tunnel:
+    """An address that can be moved to another follower, as a name or a load balancer can."""
+
+    def __init__(self, target):
+        self._target, self._streams = target, []
+        self._listener = socket.create_server(("127.0.0.1", 0))
+        self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
+        threading.Thread(target=self._accept, daemon=True).start()
+
+    def move(self, target):
+        self._target, streams, self._streams = target, self._streams, []
+        for stream in streams:
+            with stream, suppress(OSError):
+                stream.shutdown(socket.SHUT_RDWR)
+
+    def close(self):
+        self._listener.shutdown(socket.SHUT_RDWR)
+        self._listener.close()
+        self.move(None)
+
+    def _accept(self):
+        with suppress(OSError):
+            while near := self._listener.accept()[0]:
+                far = socket.create_connection(self._target.split(":"))
+                self._streams += [near, far]
+                for ends in (near, far), (far, near):
+                    threading.Thread(target=self._copy, args=ends, daemon=True).start()
+
+    def _copy(self, source, sink):
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                sink.sendall(data)
+
+
+def test_no_write_goes_to_an_address_that_has_moved_to_another_region(connect, nodes, followers):
+    with closing(Tunnel(followers[0].address)) as tunnel:
+        graph = connect(tunnel.address, retry_for=30)
+        graph.topology()
+        tunnel.move(next(node.address for node in nodes if node.region == "oregon" and node.address))
+        ids = [graph.session().new_id() for _ in range(20)]
+        assert {graph.locate(id).home for id in ids} == {"virginia"}
+
+
+def test_a_fresh_read_and_a_plain_read_have_different_origins(graph, id, monkeypatch):
+    """Otherwise the plain read would be allowed an older answer, as reads of one connection are."""
+    origins, admit = set(), Reads._admit
+    monkeypatch.setattr(Reads, "_admit", lambda *args: origins.add((args[4], bool(args[5]))) or admit(*args))
+    for fresh in (False, True) * 3:
+        graph.session().get(query.obj(id), fresh=fresh)
+    assert len({origin for origin, _ in origins}) == len(origins)
+
+
+def test_a_write_that_cannot_be_sent_fails_alone_however_late_in_its_batch(connect, id):
+    batch = connect(retry_for=60).session().batch()
+    for each in range(id, id + 1000):
+        batch.delete_object(each)
+    batch.put_object(id, "post", "cut short \ud83d")
+    batch.put_object(id, "post", b"x" * (17 << 20))
+    batch.delete_object(id, once="\ud83d")
+    batch.put_object(id, "post", "fine")
+    kinds = [liana.Changed] * 1000 + [liana.InvalidCommand] * 3 + [liana.Put]
+    assert list(map(type, batch.send())) == kinds
+
+
+def test_a_batch_of_large_writes_is_sent_a_few_megabytes_at_a_time():
+    writes = [Write(1, ("OBJ.PUT", 1, "post", "x" * size), None, liana.Put) for size in [1 << 20] * 20]
+    assert list(map(len, windows(writes))) == [8, 8, 4]

@@ -100,7 +100,7 @@ fn tools_decide_nothing_from_a_follower_that_is_cut_off() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a"], 0, "--survive nothing --leaders 2 --followers 2 --shards 4");
     // The tools begin with the follower that owns the id 0.
-    let slots: Vec<(u16, u16, (String, u16, String))> = dev.client("a").call("CLUSTER SLOTS");
+    let slots: Vec<(u16, u16, (String, u16, String))> = dev.client("a").call("CLUSTER SLOTS a");
     let slot = liana_model::slot::slot_of(0);
     let (_, _, (_, _, first)) = slots.into_iter().find(|owner| (owner.0..=owner.1).contains(&slot)).unwrap();
     let healthy = if first == "a-follower-1" { "a-follower-2" } else { "a-follower-1" };

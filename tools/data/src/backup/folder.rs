@@ -51,15 +51,23 @@ impl BackupFolder {
             .mode(0o700)
             .create(&self.0)
             .with_context(|| format!("cannot make the folder {shown}"))?;
+        // A node locks its data folder too, so a folder that is not for backups is refused before it is locked.
+        self.unfinished_files()?;
         let lock = File::open(&self.0)?;
         lock_for_writing(&lock).with_context(|| format!("cannot use {shown}"))?;
+        self.unfinished_files()?.iter().try_for_each(fs::remove_file)?;
+        Ok(lock)
+    }
+
+    /// Fails if the folder holds anything but the files of an unfinished backup.
+    fn unfinished_files(&self) -> Result<Vec<PathBuf>> {
+        let shown = self.0.display();
         ensure!(!self.0.join(CHECKSUMS).exists(), "{shown} already holds a backup; choose another folder");
         let files = fs::read_dir(&self.0)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
         if let Some(file) = files.iter().find(|file| !is_from_interrupted_backup(file)) {
             bail!("{} is not part of a backup; choose an empty folder", file.display());
         }
-        files.iter().try_for_each(fs::remove_file)?;
-        Ok(lock)
+        Ok(files)
     }
 
     pub fn rows_path(&self, shard: Shard) -> PathBuf {

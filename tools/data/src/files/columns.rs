@@ -33,6 +33,10 @@ pub struct Columns {
     #[arg(long, value_name = "COLUMN=TYPE,...", value_delimiter = ',', value_parser = typed_column)]
     #[arg(conflicts_with_all = ["links", "data"])]
     pub types: Vec<(String, ColumnType)>,
+    /// Whether quotes enclose the CSV columns, or are text like any other [default: true, but with tabs only if the file
+    /// begins with a quote]
+    #[arg(long, value_name = "BOOL")]
+    pub quoted: Option<bool>,
     /// Add N x 10^12 to each object's id. Give each table its own N, from 1 to 1000, so that their ids do not collide
     #[arg(long, value_name = "N", conflicts_with = "links")]
     id_space: Option<IdSpace>,

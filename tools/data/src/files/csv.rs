@@ -14,11 +14,28 @@ use crate::sql::ColumnType;
 type Record = Vec<Vec<u8>>;
 
 /// Splits the text of a record into its fields.
-pub struct Splitter(csv_core::Reader);
+pub struct Splitter {
+    parser: csv_core::Reader,
+    delimiter: u8,
+    quoting: Quoting,
+}
+
+/// What a quote means at the start of a field.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Quoting {
+    /// It encloses the field.
+    Quoted,
+    /// It is part of the text.
+    Literal,
+    /// It could be either, so the row is invalid.
+    Unknown,
+}
 
 impl Splitter {
-    pub fn new(delimiter: u8) -> Splitter {
-        Splitter(csv_core::ReaderBuilder::new().delimiter(delimiter).build())
+    pub fn new(delimiter: u8, quoting: Quoting) -> Splitter {
+        let parser =
+            csv_core::ReaderBuilder::new().delimiter(delimiter).quoting(quoting == Quoting::Quoted).build();
+        Splitter { parser, delimiter, quoting }
     }
 
     /// Splits the record that starts with the line `text`, and takes more lines while a quote is open.
@@ -28,12 +45,12 @@ impl Splitter {
         let mut text_used = 0;
         let mut bytes_used = 0;
         let mut fields = 0;
-        self.0.reset();
+        self.parser.reset();
         loop {
             bytes.resize(text.len(), 0);
             ends.resize(text.len(), 0);
             let (state, read, wrote, ended) =
-                self.0.read_record(&text[text_used..], &mut bytes[bytes_used..], &mut ends[fields..]);
+                self.parser.read_record(&text[text_used..], &mut bytes[bytes_used..], &mut ends[fields..]);
             text_used += read;
             bytes_used += wrote;
             fields += ended;
@@ -48,18 +65,38 @@ impl Splitter {
         let record: Record =
             starts.zip(&ends[..fields]).map(|(&start, &end)| bytes[start..end].into()).collect();
         Ok(match &text[text_used..] {
-            b"" | b"\n" if record.iter().all(|field| is_properly_quoted(field, &text)) => Ok(record),
-            b"" | b"\n" => Err("a quote is not closed where its column ends".into()),
+            b"" | b"\n" => self.check_quotes(&record, &text).map(|()| record),
             _ => Err("there is a carriage return outside quotes".into()),
         })
     }
+
+    /// The parser tolerates text after a closing quote. It would drop those quotes, and take two stray quotes on different
+    /// lines for one long field. So each field must be what the text says, when it is written out again.
+    fn check_quotes(&self, record: &Record, mut text: &[u8]) -> Parsed<()> {
+        for field in record {
+            let rest = match (text.starts_with(b"\""), self.quoting) {
+                (true, Quoting::Quoted) => text.strip_prefix(&quoted(field)[..]),
+                (true, Quoting::Unknown) => {
+                    return Err(
+                        "a column begins with a quote; add --quoted true if quotes enclose the columns, \
+                                or --quoted false if they are text"
+                            .into(),
+                    );
+                }
+                _ => text.strip_prefix(&field[..]),
+            };
+            text = match rest {
+                Some([end, rest @ ..]) if [self.delimiter, b'\r', b'\n'].contains(end) => rest,
+                _ => return Err("a quote is not closed where its column ends".into()),
+            };
+        }
+        Ok(())
+    }
 }
 
-/// Checks that a field with a line break was quoted as a whole. The parser tolerates text after a closing quote, so it
-/// would take two stray quotes on different lines for one long field.
-fn is_properly_quoted(field: &[u8], text: &[u8]) -> bool {
-    let escaped = || field.split(|&byte| byte == b'"').collect::<Vec<_>>().join(&b"\"\""[..]);
-    !field.contains(&b'\n') || memchr::memmem::find(text, &[b"\"", &escaped()[..], b"\""].concat()).is_some()
+fn quoted(field: &[u8]) -> Vec<u8> {
+    let escaped = field.split(|&byte| byte == b'"').collect::<Vec<_>>().join(&b"\"\""[..]);
+    [b"\"", &escaped[..], b"\""].concat()
 }
 
 /// The index of the column that holds each part of a row.
@@ -87,6 +124,7 @@ impl ColumnMap {
             ensure!(names.len() >= 2, "there is only one column, '{}'; is --delimiter right?", names[0]);
             id = find(&columns.id1)?.unwrap_or(0);
             id2 = find(&columns.id2)?.or(Some(1));
+            ensure!(id2 != Some(id), "id1 and id2 are both the column '{}'; give --id1 and --id2", names[id]);
             time = find(&columns.time)?.or(named("time"));
             data = find(&columns.data)?.or(named("data"));
         } else {

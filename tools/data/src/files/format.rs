@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use super::csv::Quoting;
+
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
     Csv,
@@ -32,6 +34,16 @@ impl Dialect {
 
     pub(super) fn delimiter(&self, path: &Path) -> u8 {
         self.delimiter.unwrap_or(if extension(path) == "tsv" { b'\t' } else { b',' })
+    }
+
+    /// Databases write files with tabs without quoting, and spreadsheets with it. A file that `liana export` has written
+    /// shows its quoting by its first field.
+    pub(super) fn quoting(&self, path: &Path, quoted: Option<bool>, first_line: &[u8]) -> Quoting {
+        match quoted {
+            Some(false) => Quoting::Literal,
+            None if self.delimiter(path) == b'\t' && !first_line.starts_with(b"\"") => Quoting::Unknown,
+            _ => Quoting::Quoted,
+        }
     }
 }
 

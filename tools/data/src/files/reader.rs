@@ -34,7 +34,8 @@ impl<'c> Reader<'c> {
         ensure!(!is_json || columns.types.is_empty(), "{name}: --types is for CSV; JSON already has types");
         if !is_json && let Some(text) = lines.next()? {
             let line = lines.number;
-            let mut splitter = Splitter::new(dialect.delimiter(Path::new(&name)));
+            let quoting = dialect.quoting(Path::new(&name), columns.quoted, &text);
+            let mut splitter = Splitter::new(dialect.delimiter(Path::new(&name)), quoting);
             let location = || format!("{name}:{line}");
             let record =
                 splitter.split(text, &mut lines)?.map_err(|reason| anyhow!(reason)).with_context(location)?;
@@ -109,6 +110,28 @@ mod tests {
         assert_eq!(bad_lines("a,b,data\n1,2,\"x\n3,4,y\n"), [2]);
         assert_eq!(bad_lines("a,b,data\n1,2,\"x\n3,4,\"y\n5,6,z\n"), [2]);
         assert_eq!(bad_lines("a,b\n1,2\r3,4\n"), [2]);
+    }
+
+    #[test]
+    fn quotes_are_never_dropped_from_a_text() {
+        assert_eq!(
+            bad_lines("a,b,data\n1,2,\"Hi\" she said\n3,4,5\" nail\n5,6,\"\"x\n7,8,\"\"\"\"\n"),
+            [2, 4]
+        );
+    }
+
+    #[test]
+    fn a_file_with_tabs_is_taken_for_quoted_only_if_it_begins_with_a_quote() {
+        let rows = read("a.tsv", false, "id\tdata\n1\t\"To be\n2\tplain\n3\t5\"\n4\t\"Hi\"\n").unwrap();
+        let valid: Vec<_> = rows.into_iter().filter(|(_, row)| row.is_ok()).collect();
+        assert_eq!(valid, [(3, object(2, "plain")), (4, object(3, "5\""))]);
+        assert_eq!(read("a.tsv", false, "\"id\"\tdata\n1\t\"a\nb\"\n").unwrap(), [(2, object(1, "a\nb"))]);
+
+        let mut columns = Columns::default();
+        columns.quoted = Some(false);
+        let lines = Lines::new("a.tsv", &b"id\tdata\n1\t\"Hi\" she said\n"[..]).unwrap();
+        let mut reader = Reader::new(lines, &Dialect::default(), false, &columns).unwrap();
+        assert_eq!(reader.next().unwrap(), Some((2, object(1, "\"Hi\" she said"))));
     }
 
     #[test]

@@ -106,14 +106,22 @@ pub enum Writer {
 impl Writer {
     pub fn create(path: &Path, dialect: &Dialect, is_links: bool) -> Result<Writer> {
         let output = OutputFile::create(path)?;
+        let delimiter = dialect.delimiter(path);
         if dialect.format(path) == Some(Format::Jsonl) {
             return Ok(Writer::Json(Box::new(output)));
         }
-        let mut csv = csv::WriterBuilder::new().delimiter(dialect.delimiter(path)).from_writer(output);
-        if !dialect.no_header {
-            csv.write_record(if is_links { &["id1", "id2", "time", "data"][..] } else { &["id", "data"] })?;
+        let csv = |output, quotes_all| {
+            let style = if quotes_all { csv::QuoteStyle::Always } else { csv::QuoteStyle::Necessary };
+            csv::WriterBuilder::new().delimiter(delimiter).quote_style(style).from_writer(output)
+        };
+        // A file with tabs is read as quoted only if it begins with a quote.
+        let mut first = csv(output, delimiter == b'\t');
+        if dialect.no_header {
+            return Ok(Writer::Csv(Box::new(first)));
         }
-        Ok(Writer::Csv(Box::new(csv)))
+        first.write_record(if is_links { &["id1", "id2", "time", "data"][..] } else { &["id", "data"] })?;
+        let output = first.into_inner().map_err(|error| error.into_error())?;
+        Ok(Writer::Csv(Box::new(csv(output, false))))
     }
 
     pub fn write(&mut self, row: &Row) -> Result<()> {

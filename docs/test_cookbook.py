@@ -29,3 +29,20 @@ def test_the_fixture_gives_each_test_a_server_of_its_own(tmp_path, monkeypatch):
     (tmp_path / "test_app.py").write_text("\n".join(examples(FIXTURE_RECIPE, "python")))
     report = output_of(sys.executable, "-m", "pytest", "--basetemp", tmp_path / "servers", folder=tmp_path)
     assert "2 passed" in report
+
+
+def test_the_search_index_skips_no_change_after_an_error(tmp_path):
+    recipe = examples(RECIPES["A search index, kept in step"], "python")[0]
+    trial = r"""
+session.put_object(291, "post", r'{"text": "unbroken \ud83d"}')
+index = SearchIndex(graph, "search.db")
+index.apply = None
+try:
+    index.catch_up()
+except TypeError:
+    del index.apply
+index.catch_up()
+print(index.search("unbroken"))
+"""
+    code = "\n".join([*examples(INTRODUCTION, "python"), recipe, trial])
+    assert output_of(sys.executable, "-c", code, folder=tmp_path) == "[291]\n"

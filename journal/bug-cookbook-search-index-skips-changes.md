@@ -1,0 +1,11 @@
+# The cookbook's search index skipped changes after an error
+
+**How it showed.** A post with half an emoji made SQLite raise. The page of changes was rolled back, and the next call saved a cursor beyond it.
+
+**Cause.** The iterator outlived the transaction, and had already moved on.
+
+**Fix.** `catch_up` opens the feed from the saved cursor each time, and text that SQLite cannot hold is replaced.
+
+**Test.** `test_the_search_index_skips_no_change_after_an_error` in `docs/test_cookbook.py`.
+
+**Cost.** None.

@@ -5,6 +5,7 @@ use liana_model::object::Object;
 use rustix::process::Signal;
 
 use crate::harness::{DevCluster, TestEnv, with_link_writes};
+use crate::tools_beside_writers::overtaking_each_add;
 
 const REGIONS: [&str; 3] = ["a", "b", "c"];
 
@@ -99,4 +100,21 @@ fn check_reports_nothing_false_under_load_and_fails_if_a_replica_is_unreachable(
         output.contains("not compared: the replicas on c-leader-1")
             && output.contains("no difference was found")
     );
+}
+
+#[test]
+fn a_repair_keeps_what_a_client_writes_after_the_check_has_looked() {
+    let env = TestEnv::new();
+    let mut dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
+    dev.client("a").call::<()>("LINK.DEFINE likes INVERSE fans");
+    dev.client("a").write("LINK.ADD 905 likes 906 TIME 5");
+    dev.process.stop(Signal::TERM);
+    tamper(&env, "a", |row| edit_head(row, 906, with_other_data));
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
+
+    let address = overtaking_each_add(env.address(), "LINK.DEL 905 likes 906");
+    env.run(&format!("check --repair --connect {address}"));
+    for list in ["905 likes", "906 fans"] {
+        assert_eq!(dev.client("a").call::<(u64, u64)>(&format!("LINK.COUNT {list} FRESH")).1, 0);
+    }
 }

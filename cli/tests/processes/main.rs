@@ -42,5 +42,6 @@ mod security;
 mod standalone;
 mod tickets;
 mod tokens;
+mod tools_beside_writers;
 mod tools_under_faults;
 mod upgrade;

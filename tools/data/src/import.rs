@@ -11,7 +11,7 @@ use indicatif::HumanCount;
 use liana_admin::ConnectArgs;
 use liana_client::{Client, Error, item};
 
-use crate::cluster::{Cluster, InFlightArgs, Loader, Overwrite};
+use crate::cluster::{Cluster, ConditionArgs, InFlightArgs, Loader, Overwrite};
 use crate::files::{Columns, Dialect, Lines, Reader};
 use crate::progress::Progress;
 use crate::row::RowType;
@@ -38,6 +38,8 @@ pub struct Args {
     #[arg(long, conflicts_with = "replace_other_types")]
     keep_existing: bool,
     #[command(flatten)]
+    conditions: ConditionArgs,
+    #[command(flatten)]
     dialect: Dialect,
     #[command(flatten)]
     in_flight: InFlightArgs,
@@ -50,7 +52,7 @@ pub struct Args {
 impl Args {
     fn overwrite(&self) -> Overwrite {
         if self.keep_existing {
-            Overwrite::Nothing
+            Overwrite::Nothing(self.conditions)
         } else if self.replace_other_types {
             Overwrite::Anything
         } else {
@@ -78,6 +80,9 @@ pub fn run(args: Args) -> Result<()> {
     args.connect.run(async |client| {
         let cluster = &Cluster::new(client).await?;
         prepare_type(&cluster.client, &args).await?;
+        if args.keep_existing && args.row_type.is_links() {
+            args.conditions.check_cluster(&cluster.client, args.row_type.kind()).await?;
+        }
         let mut counts = RowCounts::default();
         for reader in readers {
             progress.print(format!(

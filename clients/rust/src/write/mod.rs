@@ -106,6 +106,12 @@ impl Write<'_, verb::AddLink> {
     pub fn data(self, data: impl AsRef<[u8]>) -> Self {
         self.option("DATA", data.as_ref())
     }
+
+    /// Fails with [`Error::Conflict`] unless the link and its inverse have these digests. Liana's tools use this.
+    #[doc(hidden)]
+    pub fn if_link(self, [link, inverse]: [u64; 2]) -> Self {
+        self.option("IFLINK", (link, inverse))
+    }
 }
 
 impl<'a, V: verb::Verb> IntoFuture for Write<'a, V> {

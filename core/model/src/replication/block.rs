@@ -139,6 +139,7 @@ impl BlockWrite {
             Operation::Add { kind, data } => Some(BlockWrite::Add { shard: 0, kind, data }),
             Operation::NewId => Some(BlockWrite::NewId { shard: 0 }),
             Operation::Object { id, if_version, edit } => Some(BlockWrite::Object { id, if_version, edit }),
+            Operation::Link { edit: LinkEdit::AddIf { .. }, .. } => None,
             Operation::Link { id1, kind, id2, edit } => Some(BlockWrite::Link { id1, kind, id2, edit }),
             _ => None,
         }
@@ -184,7 +185,9 @@ impl BlockWrite {
         match self {
             BlockWrite::Add { data, .. }
             | BlockWrite::Object { edit: Put { data, .. } | Update(data) | Merge(data), .. }
-            | BlockWrite::Link { edit: LinkEdit::Add { data, .. }, .. } => data.len(),
+            | BlockWrite::Link { edit: LinkEdit::Add { data, .. } | LinkEdit::AddIf { data, .. }, .. } => {
+                data.len()
+            }
             _ => 0,
         }
     }

@@ -6,6 +6,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use super::outbox::{InverseWrite, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest};
 use crate::block::{Block, BlockReceipt, BlockWrite};
@@ -180,6 +181,21 @@ pub enum LinkEdit {
     Delete,
     /// Moves the link to the list of another type.
     Retype(LinkType),
+    /// As `Add`, but it is a conflict if the link is not as the writer saw it. It needs format 10, and cannot be in a block.
+    AddIf {
+        /// As for `Add`.
+        time: Option<u64>,
+        /// As for `Add`.
+        data: Bytes,
+        /// The [digests](link_digest) of the link and of its inverse. The ordering shard compares those that it holds,
+        /// which is enough, since every write to the link passes through them.
+        expected: [u64; 2],
+    },
+}
+
+/// Sums up one side of a link by its time and data, and is 0 if that side is absent. It is never odd.
+pub fn link_digest(side: Option<(u64, &[u8])>) -> u64 {
+    side.map_or(0, |(time, data)| (xxh3_64_with_seed(data, time) >> 2).max(1) * 2)
 }
 
 /// What came of a [`Command`].
@@ -187,7 +203,7 @@ pub enum LinkEdit {
 pub enum Outcome {
     /// The command is committed and applied.
     Done(Receipt),
-    /// `IFVERSION` did not match the object's version, which is this.
+    /// `IFVERSION` did not match the object's version, which is this. For `IFLINK`, it is the version of the list.
     Conflict(Version),
     /// The write would have replaced an object of this other type, and `KEEPTYPE` forbade that.
     OtherType(String),
@@ -289,7 +305,9 @@ impl Operation {
                 Operation::Add { data, .. }
                 | Operation::Reconfigure { config: data }
                 | Operation::Object { edit: Put { data, .. } | Update(data) | Merge(data), .. }
-                | Operation::Link { edit: LinkEdit::Add { data, .. }, .. } => data.len(),
+                | Operation::Link {
+                    edit: LinkEdit::Add { data, .. } | LinkEdit::AddIf { data, .. }, ..
+                } => data.len(),
                 Operation::Block(block) => block.0.iter().map(BlockWrite::size).sum(),
                 _ => 0,
             }

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use liana_model::command::{Digest, LinkEdit, ObjectEdit, Operation};
+use liana_model::format::Format;
 use liana_model::list::Link;
 use liana_model::purge::PurgeTarget;
 use liana_model::token::Token;
@@ -110,6 +111,7 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     let mut session = None;
     let mut data_given = None;
     let mut priority = None;
+    let mut expected = None;
     while let Some(word) = arguments.next() {
         match (Keyword::new(word).as_bytes(), &mut operation) {
             (b"INVERSE", Operation::Define { inverse, .. }) => {
@@ -143,11 +145,26 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
                 set_once(&mut data_given, (), word)?;
                 *data = arguments.data("the data", Link::MAX_DATA)?;
             }
+            (b"IFLINK", Operation::Link { edit: LinkEdit::Add { .. }, .. }) => {
+                set_once(&mut expected, link_digests(arguments)?, word)?;
+            }
             _ => return Err(unexpected(word)),
         }
     }
+    if let (Some(expected), Operation::Link { edit, .. }) = (expected, &mut operation)
+        && let LinkEdit::Add { time, data } = edit
+    {
+        *edit = LinkEdit::AddIf { time: *time, data: data.clone(), expected };
+    }
     let once = key.map(|key| digest(key, &operation, place)).transpose()?;
     Ok(WriteRequest { operation, place, once, session, priority })
+}
+
+fn link_digests(arguments: &mut Arguments) -> Parsed<[u64; 2]> {
+    if arguments.topology.format() < Format::SAFEGUARDS {
+        return Err(invalid("IFLINK needs format 10; see liana upgrade finalize"));
+    }
+    Ok([arguments.number("the link's digest")?, arguments.number("the inverse's digest")?])
 }
 
 pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {

@@ -101,9 +101,10 @@ impl Applier<'_> {
             Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),
             Operation::Reconfigure { config } => self.reconfigure(config).into(),
             Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command),
-            Operation::Link { id1, kind, id2, edit } => {
-                self.edit_link((id1, kind, id2), edit, inverse_shard, once)?
-            }
+            Operation::Link { id1, kind, id2, edit } => match self.link_conflict((id1, kind, id2), &edit)? {
+                Some(conflict) => conflict.into(),
+                None => self.edit_link((id1, kind, id2), edit, inverse_shard, once)?,
+            },
         };
         self.remember_reply(once, &result);
         Ok(result)

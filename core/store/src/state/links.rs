@@ -4,7 +4,9 @@
 //! shard's lists are made at once. The rest go, in the same batch, into the [outbox](super::outbox) as one inverse
 //! write.
 
-use liana_model::command::{Digest, InverseWrite, LinkEdit, Operation, Receipt, VersionRequest};
+use liana_model::command::{
+    Digest, InverseWrite, LinkEdit, Operation, Outcome, Receipt, VersionRequest, link_digest,
+};
 use liana_model::{Key, ShardId};
 
 use super::applier::Applier;
@@ -24,7 +26,7 @@ impl Applier<'_> {
     ) -> Result<CommandResult> {
         let (id1, kind, _) = link;
         let named_list = Key::list(id1, kind.id);
-        let is_add = matches!(edit, LinkEdit::Add { .. });
+        let is_add = matches!(edit, LinkEdit::Add { .. } | LinkEdit::AddIf { .. });
         let (local, mut remote): (Assignments, Assignments) = self
             .assignments_for(link, edit)?
             .into_iter()
@@ -61,6 +63,20 @@ impl Applier<'_> {
         Ok(self.add_to_outbox(inverse_shard, inverse, receipt))
     }
 
+    /// Returns the conflict, if the edit has a condition that a side of the link on this shard does not meet.
+    pub fn link_conflict(&self, link: LinkId, edit: &LinkEdit) -> Result<Option<Outcome>> {
+        let LinkEdit::AddIf { expected, .. } = *edit else { return Ok(None) };
+        for (side, expected) in both_directions(link, None).iter().zip(expected) {
+            if self.is_local(side.list.id) {
+                let found = self.find_link(side.list, side.id2)?;
+                if link_digest(found.as_ref().map(|(time, data)| (*time, &data[..]))) != expected {
+                    return Ok(Some(Outcome::Conflict(self.list_version(side.list)?)));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Answers the retry of a write that has been applied. The first attempt's inverse write may not have arrived yet,
     /// so the retry queues an empty inverse write behind it, and waits for that.
     pub fn answer_retry(
@@ -80,7 +96,7 @@ impl Applier<'_> {
 
     fn assignments_for(&self, link: LinkId, edit: LinkEdit) -> Result<Assignments> {
         match edit {
-            LinkEdit::Add { time, data } => {
+            LinkEdit::Add { time, data } | LinkEdit::AddIf { time, data, .. } => {
                 let now_ms = self.applied.watermark.wall_us / 1000;
                 Ok(both_directions(link, Some((time.unwrap_or(now_ms), data))))
             }

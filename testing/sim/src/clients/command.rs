@@ -138,13 +138,14 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
         .option("IFVERSION", *if_version),
         Operation::Link { id1, kind, id2, edit } => {
             let command = match edit {
-                LinkEdit::Add { .. } => "LINK.ADD",
+                LinkEdit::Add { .. } | LinkEdit::AddIf { .. } => "LINK.ADD",
                 LinkEdit::Delete => "LINK.DEL",
                 LinkEdit::Retype(_) => "LINK.RETYPE",
             };
             let words = words.data(command).word(id1).data(name(kind.id)).word(id2);
             match edit {
                 LinkEdit::Add { time, data } => words.option("TIME", *time).data("DATA").data(data),
+                LinkEdit::AddIf { .. } => unreachable!("only the tools add links conditionally"),
                 LinkEdit::Delete => words,
                 LinkEdit::Retype(new) => words.data(name(new.id)),
             }

@@ -48,6 +48,7 @@ impl Model {
         let old = present[0];
         let found = present.iter().any(Option::is_some);
         let (result, values) = match edit {
+            LinkEdit::AddIf { .. } => unreachable!("only the tools add links conditionally"),
             LinkEdit::Add { time, .. } => {
                 let time = time.unwrap_or(self.shards[usize::from(shard)].wall_us / 1000);
                 (!found, vec![(kind, Some(Link { time, id2, data: write }))])

@@ -15,11 +15,12 @@ use std::collections::BTreeSet;
 
 use anyhow::Result;
 use futures_util::future::try_join_all;
-use liana_client::{Count, Link, item};
+use liana_client::{Count, Error, Link, item};
+use liana_model::command::link_digest;
 
 use super::findings::Findings;
 use super::matcher::LinkPair;
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, ConditionArgs};
 
 const BATCH_SIZE: usize = 4000;
 /// This many pairs fit in one `READ`, which answers a list's count and its link from the same version.
@@ -40,7 +41,7 @@ enum Verdict {
 pub async fn confirm_suspects(
     cluster: &Cluster,
     mut suspects: impl Iterator<Item = LinkPair>,
-    repairs: bool,
+    repairs: Option<ConditionArgs>,
     findings: &Findings<'_>,
 ) -> Result<()> {
     loop {
@@ -87,18 +88,31 @@ async fn report_or_repair(
     cluster: &Cluster,
     pair: &LinkPair,
     reading: &Reading,
-    repairs: bool,
+    repairs: Option<ConditionArgs>,
     findings: &Findings<'_>,
 ) -> Result<()> {
-    if !repairs {
+    let Some(conditions) = repairs else {
         findings.report_difference(format!("inverse differs: {}", describe(pair, reading)));
         return Ok(());
-    }
-    let sides = pair.0.iter().zip(reading).filter_map(|(list, (_, link))| Some((list, link.as_ref()?)));
-    let ((id1, kind), link) =
+    };
+    let sides = (0..2).filter_map(|side| Some((side, reading[side].1.as_ref()?)));
+    let (kept, link) =
         sides.max_by_key(|(_, link)| link.time).expect("sides that differ are not both missing");
-    cluster.client.add_link(*id1, kind, link.id2).time(link.time).data(&link.data).await?;
-    findings.report_repair(format!("inverse repaired: {}", describe(pair, reading)));
+    let (id1, kind) = &pair.0[kept];
+    let mut add = cluster.client.add_link(*id1, kind, link.id2).time(link.time).data(&link.data);
+    if conditions.are_needed() {
+        let value = |side: usize| reading[side].1.as_ref().map(|link| (link.time, &link.data[..]));
+        add = add.if_link([kept, 1 - kept].map(|side| link_digest(value(side))));
+    }
+    match add.await {
+        Ok(_) => findings.report_repair(format!("inverse repaired: {}", describe(pair, reading))),
+        // A client has written the link meanwhile, and its write has set both sides.
+        Err(Error::Conflict(_)) => findings.count_false_alarm(),
+        Err(error) => {
+            conditions.check_cluster(&cluster.client, kind).await?;
+            return Err(error.into());
+        }
+    }
     Ok(())
 }
 

@@ -22,7 +22,7 @@ use liana_admin::ConnectArgs;
 use self::counts::CountChecker;
 use self::findings::Findings;
 use self::matcher::InverseMatcher;
-use crate::cluster::{Cluster, Page};
+use crate::cluster::{Cluster, ConditionArgs, Page};
 use crate::progress::Progress;
 
 /// The arguments of `liana check`.
@@ -32,6 +32,8 @@ pub struct Args {
     /// Rewrite each link whose inverse is missing or different, which can happen after `liana recover`
     #[arg(long)]
     repair: bool,
+    #[command(flatten)]
+    conditions: ConditionArgs,
     #[command(flatten)]
     connect: ConnectArgs,
 }
@@ -48,7 +50,8 @@ pub fn run(args: Args) -> Result<()> {
         let progress = Progress::new(count as u64 + 1);
         let findings = Findings::new(&progress);
         let (matcher, rows) = compare(cluster, &findings, &progress).await?;
-        finish_matching(cluster, matcher, args.repair, &findings, &progress).await?;
+        finish_matching(cluster, matcher, args.repair.then_some(args.conditions), &findings, &progress)
+            .await?;
         println!("Checked {} objects and links {}", HumanCount(rows), progress.finish());
         findings.conclude()
     })
@@ -59,7 +62,7 @@ pub(crate) async fn check_inverses(cluster: &Cluster) -> Result<()> {
     let progress = Progress::new(0);
     let findings = Findings::new(&progress);
     let matcher = match_next_pass(cluster, InverseMatcher::default(), &progress).await?;
-    finish_matching(cluster, matcher, false, &findings, &progress).await?;
+    finish_matching(cluster, matcher, None, &findings, &progress).await?;
     progress.finish();
     findings.ensure_none()
 }
@@ -68,7 +71,7 @@ pub(crate) async fn check_inverses(cluster: &Cluster) -> Result<()> {
 async fn finish_matching(
     cluster: &Cluster,
     mut matcher: InverseMatcher,
-    repairs: bool,
+    repairs: Option<ConditionArgs>,
     findings: &Findings<'_>,
     progress: &Progress,
 ) -> Result<()> {

@@ -5,8 +5,10 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Instant;
 
 use liana_client::{Client, Error, Id, Sequence, Window, item};
+use liana_model::command::link_digest;
 use tokio::task::JoinSet;
 
+use super::ConditionArgs;
 use crate::row::Row;
 
 const MAX_BYTES: usize = 32 << 20;
@@ -25,7 +27,7 @@ pub enum Overwrite {
     /// A row that would replace an object of another type fails with a conflict.
     SameType,
     /// As `SameType`, but a row whose object or link already exists is skipped, and counts as not new.
-    Nothing,
+    Nothing(ConditionArgs),
 }
 
 /// Identifies what a row writes. A link and its reverse have the same key, since one may be the other's inverse.
@@ -129,20 +131,26 @@ async fn write(client: &Client, kind: &str, row: Row, overwrite: Overwrite) -> l
         Row::Object { id, data } => match overwrite {
             Overwrite::Anything => client.put_object(id, kind, data).await,
             Overwrite::SameType => client.put_object_keeping_type(id, kind, data).await,
-            Overwrite::Nothing => return put_object_if_absent(client, id, kind, data).await,
+            Overwrite::Nothing(_) => return put_object_if_absent(client, id, kind, data).await,
         },
         Row::Link { id1, id2, time, data } => {
-            // Links have no conditional write, so a link that someone adds right after this read is still replaced.
-            if matches!(overwrite, Overwrite::Nothing)
-                && client.read(item::link(id1, kind, id2)).fresh().await?.is_some()
-            {
-                return Ok(false);
-            }
             let mut add = client.add_link(id1, kind, id2).data(data);
             if let Some(time) = time {
                 add = add.time(time);
             }
-            add.await
+            if let Overwrite::Nothing(conditions) = overwrite {
+                // The condition is checked on one side, which a recovery may have lost while the named side is there.
+                if client.read(item::link(id1, kind, id2)).fresh().await?.is_some() {
+                    return Ok(false);
+                }
+                if conditions.are_needed() {
+                    add = add.if_link([link_digest(None); 2]);
+                }
+            }
+            match add.await {
+                Err(Error::Conflict(_)) => return Ok(false),
+                outcome => outcome,
+            }
         }
     };
     written.map(|written| written.result)

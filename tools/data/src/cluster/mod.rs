@@ -1,7 +1,9 @@
 //! Reads a cluster's shards, and writes rows to it in bulk.
 
+mod conditions;
 mod loader;
 mod shards;
 
+pub use conditions::ConditionArgs;
 pub use loader::{InFlightArgs, Loader, Overwrite};
 pub use shards::{Cluster, Page, ReadView, Scan, ScannedList, Shard};

@@ -55,7 +55,7 @@ impl Client {
         Write::new(&self.pool, id, ("OBJ.PUT", id, kind, data.as_ref()))
     }
 
-    /// As [`Client::put_object`], but fails with [`Error::Conflict`](crate::Error::Conflict) if the id has an
+    /// As [`Client::put_object`], but fails with [`Error::Conflict`] if the id has an
     /// object of another type.
     pub fn put_object_keeping_type(
         &self,

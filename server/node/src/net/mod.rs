@@ -8,7 +8,7 @@ mod https;
 mod mesh;
 mod socket;
 pub mod strangers;
-mod timeouts;
+pub mod timeouts;
 mod tls;
 mod unauthenticated;
 

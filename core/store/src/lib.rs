@@ -65,6 +65,7 @@ pub use assignment::{ShardSet, WorkerAssignment};
 pub use event::{Event, ReplyAddress};
 pub use large_entries::LargeEntryQueue;
 pub use read::{FeedView, Reader, ShardView, StoredItem};
+pub use replica::CursorVerdict;
 pub use replica::Replica;
 pub use replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};
 pub use replica::snapshot::chunk_write::{ChunkWrite, ChunkWriteResult};

@@ -36,7 +36,10 @@ fn outbox_length(cluster: &Cluster) -> u64 {
 }
 
 fn is_inverse_write(message: &Message) -> bool {
-    matches!(message, Message::Propose(Proposal { command: Command::OutboxWrites { .. }, .. }))
+    matches!(
+        message,
+        Message::Propose(Proposal { command: Command::OutboxWrites { .. } | Command::Delivery { .. }, .. })
+    )
 }
 
 #[test]

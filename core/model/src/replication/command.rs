@@ -8,9 +8,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-pub use super::outbox::{InverseWrite, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest};
+pub use super::outbox::{InverseWrite, Lineage, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest};
 use crate::block::{Block, BlockReceipt, BlockWrite};
 use crate::catalog::LinkType;
+use crate::history::ShardPosition;
 use crate::purge::{PurgeStep, PurgeTarget};
 use crate::{Id, Millis, NodeId, ShardId, Version};
 
@@ -56,6 +57,10 @@ pub enum Command {
     },
     /// Advances some of the shard's [purges](crate::purge).
     PurgeSteps(Vec<PurgeStep>),
+    /// [`Command::OutboxWrites`] with its lineage, which replaces it from
+    /// [`Format::SAFEGUARDS`](crate::format::Format::SAFEGUARDS) on.
+    #[expect(missing_docs, reason = "the other fields are those of `OutboxWrites`")]
+    Delivery { from: ShardId, confirmed: u64, first: u64, writes: Vec<OutboxWrite>, lineage: Box<Lineage> },
 }
 
 /// A client's write, with what makes it safe to retry.
@@ -232,6 +237,9 @@ pub enum Outcome {
         /// It is `None` if the reply to some write is unknown.
         receipt: Option<BlockReceipt>,
     },
+    /// A [`Command::Delivery`] was not applied, because its lineage does not show that it follows from this position of
+    /// the source, which an earlier delivery had.
+    LineageUnproven(ShardPosition),
 }
 
 /// What a client is told of a committed write, and what its token must cover.
@@ -324,7 +332,9 @@ impl Command {
             Command::Write(Write { operation: Operation::Block(block), .. }) => {
                 block.0.iter().filter(|write| write.is_retype()).count()
             }
-            Command::OutboxWrites { writes, .. } => writes.iter().map(OutboxWrite::retypes).sum(),
+            Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => {
+                writes.iter().map(OutboxWrite::retypes).sum()
+            }
             _ => 0,
         }
     }
@@ -344,7 +354,7 @@ impl Command {
     pub fn size(&self) -> usize {
         match self {
             Command::Write(write) => write.operation.size(),
-            Command::OutboxWrites { writes, .. } => {
+            Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => {
                 COMMAND_HEADER_BYTES + writes.iter().map(OutboxWrite::size).sum::<usize>()
             }
             Command::PurgeSteps(steps) => {

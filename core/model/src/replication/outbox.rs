@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use crate::block::BlockPart;
 use crate::command::{Digest, WRITE_HEADER_BYTES};
+use crate::history::ShardPosition;
 use crate::purge::PurgeDelete;
 use crate::{Id, Key, TypeId, Version};
 
@@ -16,6 +17,18 @@ pub struct OutboxWrite {
     pub payload: OutboxPayload,
     /// The row's original sequence number, if a recovery has since renumbered it.
     pub first_number: Option<u64>,
+}
+
+/// What a delivery says of the history that it comes from. Sequence numbers identify writes only within one history that
+/// has lost nothing, so a destination keeps the position of the last delivery, and the next must follow from it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    /// How far the sender has applied the source's log.
+    pub position: ShardPosition,
+    /// The end of the sender's failover log: the nonce and the last version of each of its latest terms.
+    pub ended_terms: Vec<(u32, Version)>,
+    /// A position that the destination has asked about, and in which the sender has found no sign of a loss.
+    pub accepted: Option<ShardPosition>,
 }
 
 /// The kinds of work that a shard can hand to another.
@@ -87,6 +100,32 @@ impl OutboxWrite {
             OutboxPayload::PurgeDelete(_) => WRITE_HEADER_BYTES,
             OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.size()).sum(),
         }
+    }
+}
+
+impl Lineage {
+    /// Whether this shows that the sender's history has passed through `earlier`, or has replaced the history of
+    /// `earlier`. One primary's entries never diverge, so the same nonce is enough.
+    pub fn follows(&self, earlier: &ShardPosition) -> bool {
+        fail::fail_point!("delivery-ignores-lineage", |_| true);
+        let is_within = |nonce, last| earlier.nonce == nonce && earlier.version <= last;
+        if self.accepted.is_some_and(|it| it.history == earlier.history && is_within(it.nonce, it.version)) {
+            return true;
+        }
+        if earlier.history != self.position.history {
+            return earlier.history < self.position.history;
+        }
+        earlier.nonce == self.position.nonce
+            || self.ended_terms.iter().any(|&(nonce, last)| is_within(nonce, last))
+    }
+
+    /// The position that a destination keeps after this delivery, if it had `earlier`.
+    pub fn furthest(&self, earlier: Option<ShardPosition>) -> ShardPosition {
+        let own = self.position;
+        let is_further = |it: &ShardPosition| {
+            (it.history, it.nonce) == (own.history, own.nonce) && it.version > own.version
+        };
+        earlier.filter(is_further).unwrap_or(own)
     }
 }
 

@@ -66,9 +66,10 @@ fn authorize_proposal(
         _ if proposal.origin != from => Err(Forbidden::LeadersOnly),
         Command::Write(write) if needs_admin(&write.operation) && !is_admin() => Err(Forbidden::NeedsAdmin),
         Command::Write(_) | Command::Barrier => Ok(()),
-        Command::OutboxWrites { .. } | Command::TrimOutbox { .. } | Command::PurgeSteps(_) => {
-            Err(Forbidden::LeadersOnly)
-        }
+        Command::OutboxWrites { .. }
+        | Command::Delivery { .. }
+        | Command::TrimOutbox { .. }
+        | Command::PurgeSteps(_) => Err(Forbidden::LeadersOnly),
     }
 }
 

@@ -10,7 +10,7 @@ use liana_model::format::Format;
 use liana_model::{Id, Key, ShardId, TypeId, Version};
 
 use super::Replica;
-use crate::engine::{Result, Space, decode, keys};
+use crate::engine::{Result, Space, keys};
 use crate::read::Reader;
 use crate::state::{EntryPayload, OutboxCursor};
 
@@ -72,10 +72,7 @@ impl Replica {
 
     /// How far this shard has applied the inverse writes of the shard `from`.
     pub fn outbox_cursor(&self, reader: &Reader, from: ShardId) -> Result<OutboxCursor> {
-        match reader.view.get(Space::Graph, &self.prefix().outbox_cursor(from))? {
-            Some(row) => decode(&row),
-            None => Ok(OutboxCursor::default()),
-        }
+        OutboxCursor::decode(reader.view.get(Space::Graph, &self.prefix().outbox_cursor(from))?)
     }
 
     /// The `ONCE` keys that the shard remembers.

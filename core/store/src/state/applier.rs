@@ -51,7 +51,10 @@ impl Applier<'_> {
         match command {
             Command::Write(write) => self.write(write),
             Command::OutboxWrites { from, confirmed, first, writes } => {
-                self.receive_outbox_writes(from, confirmed, first, writes)
+                self.receive_outbox_writes(from, confirmed, first, writes, None)
+            }
+            Command::Delivery { from, confirmed, first, writes, lineage } => {
+                self.receive_outbox_writes(from, confirmed, first, writes, Some(&lineage))
             }
             Command::PurgeSteps(steps) => {
                 self.apply_purge_steps(steps)?;

@@ -37,31 +37,32 @@
 //! - So numbers rise, and are consecutive within a backlog, but jump between backlogs. Each delivery says which number
 //!   is the last confirmed, and the cursor jumps there.
 //! - A cursor is a row like any other, and is prefetched when a delivery needs it.
+//!
+//! # Numbers that are used again
+//!
+//! A source whose voters have all gone back to old disks would use its numbers again, and so may one that was recovered
+//! without knowledge of every cursor. Its new writes would pass for duplicates. So a cursor also keeps the source's
+//! position, and a delivery is applied only if its [`Lineage`] follows from that position. A new history moves the
+//! cursor back if it must. Any other delivery is answered with the position, which the source then judges as it would a
+//! follower's report.
 
 use std::collections::BTreeMap;
 
-use liana_model::command::{InverseWrite, OutboxPayload, OutboxWrite, Outcome, Receipt, VersionRequest};
+use liana_model::command::{
+    InverseWrite, Lineage, OutboxPayload, OutboxWrite, Outcome, Receipt, VersionRequest,
+};
+use liana_model::history::ShardPosition;
 use liana_model::{ShardId, Version};
-use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
 use super::applier::Applier;
 use super::entry::{CommandResult, PendingInverse};
 use super::outbox_backlog::OutboxBacklog;
+use super::outbox_cursor::OutboxCursor;
 use crate::engine::Result;
 
-/// How far a destination has applied the inverse writes of one source.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub struct OutboxCursor {
-    /// Every inverse write up to this number has been applied.
-    pub received: u64,
-    /// What `received` was before the last gap in the source's sequence numbers. A source that has started a new
-    /// history renumbers its outbox, and this tells which of those inverse writes had already arrived under their first
-    /// numbers.
-    pub received_before_jump: u64,
-    /// Every inverse write that had this version or a lower one on the source has been applied.
-    pub source_version: Version,
-}
+/// How many of its ended terms a delivery names. After more elections than this, the first delivery takes two attempts.
+const TERMS_IN_LINEAGE: usize = 4;
 
 impl StateMachine {
     /// The backlogs that are not empty, by destination.
@@ -80,6 +81,15 @@ impl StateMachine {
 
     pub fn last_sequence(&self) -> u64 {
         self.applied.last_sequence
+    }
+
+    /// What a delivery from this copy says of its history.
+    pub fn lineage(&self, accepted: Option<ShardPosition>) -> Lineage {
+        Lineage {
+            position: self.position(),
+            ended_terms: self.failover_log.last_terms(TERMS_IN_LINEAGE),
+            accepted,
+        }
     }
 }
 
@@ -127,10 +137,11 @@ impl Applier<'_> {
         confirmed: u64,
         first: u64,
         writes: Vec<OutboxWrite>,
+        lineage: Option<&Lineage>,
     ) -> Result<CommandResult> {
-        let mut cursor: OutboxCursor = self.rows.load(self.prefix.outbox_cursor(from))?.unwrap_or_default();
-        if confirmed > cursor.received {
-            cursor = OutboxCursor { received: confirmed, received_before_jump: cursor.received, ..cursor };
+        let mut cursor = OutboxCursor::decode(self.rows.get(self.prefix.outbox_cursor(from))?)?;
+        if let Err(position) = cursor.begin_delivery(confirmed, lineage) {
+            return Ok(Outcome::LineageUnproven(position).into());
         }
         let mut versions = Vec::new();
         let mut parts = Vec::new();
@@ -157,7 +168,7 @@ impl Applier<'_> {
                     }
                 }
             }
-            self.rows.save(self.prefix.outbox_cursor(from), &cursor);
+            self.rows.put(self.prefix.outbox_cursor(from), cursor.encode());
             self.applied.highest_cursor = self.applied.highest_cursor.max(cursor.received);
         }
         let outcome = Outcome::OutboxApplied {

@@ -112,8 +112,7 @@ impl Applier<'_> {
             self.delete_both_sides(link, inverse_shard)?;
             return Ok(false);
         }
-        let cursor: OutboxCursor =
-            self.rows.load(self.prefix.outbox_cursor(ordering_shard))?.unwrap_or_default();
+        let cursor = OutboxCursor::decode(self.rows.get(self.prefix.outbox_cursor(ordering_shard))?)?;
         let delete = PurgeDelete { id1, kind, id2, newest_version: cursor.source_version };
         self.push_to_outbox(ordering_shard, OutboxPayload::PurgeDelete(delete));
         Ok(true)

@@ -66,6 +66,12 @@ impl Store {
         Ok(())
     }
 
+    /// Takes a destination's report that it has applied the shard's outbox through this number. Returns whether the
+    /// report can be about this replica's writes. If it cannot, it may show a loss.
+    pub fn check_cursor(&mut self, shard: ShardId, received: u64) -> bool {
+        self.replicas.get_mut(&shard).is_some_and(|replica| replica.check_cursor(received))
+    }
+
     /// Takes a follower's reminder that the replica had reported this position before it restarted. A replica that
     /// still has the position's entry may then answer reads, even if it cannot reach its primary.
     pub fn receive_reminder(&mut self, shard: ShardId, reported: ShardPosition) {

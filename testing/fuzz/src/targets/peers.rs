@@ -91,7 +91,10 @@ impl Samples {
                     vec![body[0], 0, body[3]]
                 }
                 Message::Group { .. } | Message::Stream { .. } => vec![body[0], body[2]],
-                Message::Propose(Proposal { command: Command::OutboxWrites { .. }, .. }) => vec![body[0], 0],
+                Message::Propose(Proposal {
+                    command: Command::OutboxWrites { .. } | Command::Delivery { .. },
+                    ..
+                }) => vec![body[0], 0],
                 Message::Propose(Proposal {
                     command: Command::Write(Write { operation: Operation::Block(_), .. }),
                     ..

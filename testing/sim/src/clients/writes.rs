@@ -1,7 +1,8 @@
 //! Checks the reply to a write against the model.
 
 use liana_model::cluster::Topology;
-use liana_model::command::Operation;
+use liana_model::command::{LinkEdit, Operation};
+use liana_model::format::Format;
 use liana_model::{Id, Key, Map, ShardId};
 use liana_protocol::resp::Value as Reply;
 
@@ -94,7 +95,35 @@ impl SentWrite {
             Promise::NoSilentLoss,
             "write {id} needs a shard that is lost, but got {reply:?}"
         );
-        Ok(data_loss.forked.keys().any(|shard| may_need_any || shards.contains(shard)))
+        let has_met_fork = data_loss.forked.keys().any(|shard| may_need_any || shards.contains(shard));
+        if has_met_fork && reply.code().is_none() {
+            self.check_inverse_from_fork(topology, model)?;
+        }
+        Ok(has_met_fork)
+    }
+
+    /// Demands that a link which a fork has acknowledged has reached its other shard, if the model still follows that one.
+    fn check_inverse_from_fork(&self, topology: &Topology, model: &Model) -> Checked {
+        let id = self.id;
+        let operation = &model.registry.writes[id].operation;
+        let Operation::Link { id1, kind, id2, edit: LinkEdit::Add { .. } } = *operation else {
+            return Ok(());
+        };
+        let (Some((_, Some(far))), Some(inverse)) = (topology.shards_for(operation), kind.inverse) else {
+            return Ok(());
+        };
+        // An older format has no lineage, and so notices only a cursor that is above all of the fork's numbers.
+        if model.data_loss.may_show_fork(far) || topology.format() < Format::SAFEGUARDS {
+            return Ok(());
+        }
+        let list =
+            if topology.shard_of(id1) == far { Key::list(id1, kind.id) } else { Key::list(id2, inverse) };
+        check!(
+            model.items.states(list).iter().any(|state| state.links().iter().any(|link| link.data == id)),
+            Promise::Inverses,
+            "write {id} was acknowledged by a fork, and shard {far} has never had its side of the link"
+        );
+        Ok(())
     }
 
     /// Checks the reply, and records what it acknowledges. Returns whether the write was decided, by an

@@ -12,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::ShardId;
 
+use crate::time::Micros;
+
 /// The shards for which a check is relaxed or added. All of the sets are empty in a cluster that has lost
 /// nothing.
 #[derive(Default)]
@@ -24,6 +26,8 @@ pub struct DataLoss {
     pub may_fork: BTreeSet<ShardId>,
     /// The shards that have forked, each with the index of an entry that it has lost.
     pub forked: BTreeMap<ShardId, u64>,
+    /// When each shard in `forked` first made a delivery to a cursor that has seen what it lost.
+    pub shown_by_cursor: BTreeMap<ShardId, Micros>,
     /// These shards have just been recovered, so their reads may still show a former history.
     pub recovering: BTreeSet<ShardId>,
     /// The shards in `recovering` that had forked before their recovery.
@@ -39,6 +43,7 @@ impl DataLoss {
     pub(super) fn begin_history(&mut self, shard: ShardId) {
         self.refusing.remove(&shard);
         self.may_fork.remove(&shard);
+        self.shown_by_cursor.remove(&shard);
         self.recovering.insert(shard);
         if self.forked.remove(&shard).is_some() {
             self.recovering_from_fork.insert(shard);

@@ -6,7 +6,7 @@
 //! moment at which it is applied.
 
 use liana_model::catalog::LinkType;
-use liana_model::command::{InverseWrite, LinkAssignment, LinkEdit, OutboxPayload, OutboxWrite};
+use liana_model::command::{InverseWrite, Lineage, LinkAssignment, LinkEdit, OutboxPayload, OutboxWrite};
 use liana_model::{Id, Key, ShardId, Version};
 
 use super::items::Link;
@@ -83,22 +83,39 @@ impl Model {
         (from, to): (ShardId, ShardId),
         (confirmed, first): (u64, u64),
         sent: Vec<OutboxWrite>,
+        lineage: Option<Lineage>,
     ) -> Checked {
         let outbox = self.outboxes.entry((from, to)).or_default();
+        let mut goes_back = false;
+        if let (Some(lineage), Some(earlier)) = (&lineage, outbox.source) {
+            let lost_index = self.data_loss.forked.get(&from);
+            if !outbox.source_may_be_fork && lost_index.is_some_and(|&index| earlier.entry.index >= index) {
+                self.data_loss.shown_by_cursor.entry(from).or_insert(self.now);
+            }
+            if !lineage.follows(&earlier) {
+                return Ok(());
+            }
+            goes_back = lineage.position.history != earlier.history && confirmed < outbox.done;
+        }
         let base = outbox.base;
         check!(
             (first..).take(sent.len()).all(|number| number <= base || outbox.issued.contains_key(&number)),
             Promise::Inverses,
             "shard {to} was sent an inverse write that shard {from} never committed"
         );
-        let done = outbox.done.max(confirmed.min(outbox.skippable()));
+        let done = if goes_back { confirmed } else { outbox.done.max(confirmed.min(outbox.skippable())) };
         // An earlier batch is missing, so the destination must ignore this one.
         if first > done + 1 {
             return Ok(());
         }
-        if done > outbox.done {
+        if done != outbox.done {
             outbox.done_before_jump = outbox.done;
         }
+        if goes_back {
+            self.purges.forget_deliveries(from, to);
+        }
+        outbox.source = lineage.map(|lineage| lineage.furthest(outbox.source));
+        outbox.source_may_be_fork = self.data_loss.may_show_fork(from);
         outbox.done = done.max(first - 1 + sent.len() as u64);
         let before_jump = outbox.done_before_jump;
         let is_new = |(number, logged): &(u64, OutboxWrite)| {

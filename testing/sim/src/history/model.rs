@@ -110,7 +110,10 @@ impl Model {
                     self.write(shard, operation)?
                 }
                 Command::OutboxWrites { from, confirmed, first, writes } => {
-                    self.apply_inverse_writes((from, shard), (confirmed, first), writes)?
+                    self.apply_inverse_writes((from, shard), (confirmed, first), writes, None)?
+                }
+                Command::Delivery { from, confirmed, first, writes, lineage } => {
+                    self.apply_inverse_writes((from, shard), (confirmed, first), writes, Some(*lineage))?
                 }
                 Command::PurgeSteps(steps) => {
                     steps.into_iter().for_each(|step| self.apply_purge_step(shard, step))

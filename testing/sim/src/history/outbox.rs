@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use liana_model::history::ShardPosition;
 use liana_model::purge::PurgeDelete;
 use liana_model::{Id, Key, Version};
 
@@ -59,6 +60,9 @@ pub struct Outbox {
     /// The inverse writes up to this number may have been lost with their shard, so the destination may skip
     /// them.
     pub excused: u64,
+    /// The source's position in the last delivery, and whether that may lie off the source's true history.
+    pub source: Option<ShardPosition>,
+    pub source_may_be_fork: bool,
 }
 
 impl Outbox {

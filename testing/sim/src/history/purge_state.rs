@@ -37,6 +37,10 @@ impl Purges {
         }
     }
 
+    pub fn forget_deliveries(&mut self, from: ShardId, to: ShardId) {
+        self.delivered.remove(&(from, to));
+    }
+
     pub fn note_delivery(&mut self, from: ShardId, to: ShardId, source_version: Version) {
         let delivered = self.delivered.entry((from, to)).or_default();
         *delivered = source_version.max(*delivered);

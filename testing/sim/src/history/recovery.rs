@@ -170,6 +170,8 @@ impl Model {
             let may_be_lost = if had_forked { incoming.last } else { incoming.done };
             incoming.excused = incoming.excused.max(may_be_lost);
             incoming.done = cursor.received;
+            incoming.source = cursor.source;
+            incoming.source_may_be_fork |= had_forked;
             incoming.done_before_jump = cursor.received_before_jump;
         }
         let keys = replica.once_keys(reader).expect("a recovered shard is readable");

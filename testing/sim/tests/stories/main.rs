@@ -23,6 +23,7 @@ mod logs;
 mod lost_config;
 mod membership_changes;
 mod moves;
+mod outbox_numbers;
 mod outdated_configs;
 mod prefetch;
 mod purges;

@@ -18,6 +18,9 @@ pub struct LossEvidence {
     /// primary's nonce. A single position would not do, since after a divergence, a position from the new writes would
     /// replace the one that shows the lost writes.
     unreached: BTreeMap<u32, UnreachedPosition>,
+    /// Another shard's outbox cursor was above every number that this primary had used, and this was to be its next entry.
+    /// Either a later primary has used those numbers, and the entry will never be committed, or they have been lost.
+    cursor_ahead_at: Option<LogPosition>,
 }
 
 struct UnreachedPosition {
@@ -41,7 +44,15 @@ impl LossEvidence {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.rebuilding_peers.is_empty() && self.unreached.is_empty()
+        self.rebuilding_peers.is_empty() && self.unreached.is_empty() && !self.has_cursor_ahead()
+    }
+
+    pub fn has_cursor_ahead(&self) -> bool {
+        self.cursor_ahead_at.is_some()
+    }
+
+    pub fn note_cursor_ahead(&mut self, next_entry: LogPosition) {
+        self.cursor_ahead_at.get_or_insert(next_entry);
     }
 
     pub fn has_unreached_positions(&self) -> bool {
@@ -77,7 +88,8 @@ impl LossEvidence {
         applied: LogPosition,
         relation_to: impl Fn(&ShardPosition) -> Relation,
     ) -> bool {
-        let mut has_diverged = false;
+        self.cursor_ahead_at.take_if(|entry| entry.term < applied.term);
+        let mut has_diverged = self.cursor_ahead_at.is_some_and(|entry| entry <= applied);
         self.unreached.retain(|_, UnreachedPosition { position, must_precede }| {
             let relation = relation_to(position);
             let is_overdue =

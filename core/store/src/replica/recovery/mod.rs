@@ -15,11 +15,12 @@
 //! - [`quorum`]: when the votes and acknowledgments of recovering voters count. [`acknowledgments`] applies that on a
 //!   primary.
 //! - [`restart`]: when a restarted replica stops recovering, and when it may answer reads.
-//! - [`loss`] and [`evidence`]: how replicas find out that their shard is lost.
+//! - [`loss`], [`evidence`] and [`cursors`]: how replicas find out that their shard is lost.
 //!
 //! [`crate::copies`] explains how a damaged copy is quarantined, and how an operator starts a new history from one.
 
 mod acknowledgments;
+pub mod cursors;
 pub mod evidence;
 mod loss;
 pub mod quorum;

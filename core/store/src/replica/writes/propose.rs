@@ -30,6 +30,10 @@ impl Replica {
         if self.members().awaits_voters && command != Command::Barrier {
             return Err(Refusal::NoPrimary);
         }
+        // The sender has heard of the new format before this node has, and will try again.
+        if matches!(command, Command::Delivery { .. }) && self.format_for_entries() < Format::SAFEGUARDS {
+            return Err(Refusal::NoPrimary);
+        }
         if !self.proposals.has_room_for(&command) {
             return Err(Refusal::Overloaded);
         }

@@ -73,6 +73,12 @@ pub fn check_forks(lost: &[ShardId], survivors: &[Survivor], scenario: &mut Scen
             Promise::NoSilentLoss,
             "shard {shard} has lost entry {lost_index} and goes on serving, despite {evidence:?}"
         );
+        let shown_at = cluster.model.data_loss.shown_by_cursor.get(&shard);
+        check!(
+            shown_at.is_none_or(|at| at + SETTLE > cluster.world.now()),
+            Promise::NoSilentLoss,
+            "shard {shard} has lost entry {lost_index} and goes on serving, despite another shard's cursor"
+        );
         scenario.totals.count_outcome("shards forked, and nothing that survived showed it");
         is_undetectable = true;
     }

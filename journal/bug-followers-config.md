@@ -19,3 +19,6 @@ Without keys the exception stays, because any client of a follower may then chan
 `leaders_that_have_lost_the_config_take_it_from_an_operator_and_a_new_follower_refuses_meanwhile`.
 
 **Cost.** One more step for the operator, after every leader has lost both its disk and its record of the config.
+
+**A sibling.** A follower's report of a later history made a leader quarantine its copy, adopt that history and spread it. The report now only makes the replica refuse, as any evidence of a loss does,
+and a leader's message must bring the history. `a_followers_word_of_a_later_history_stops_a_replica_but_neither_replaces_its_history_nor_its_copy` shows it.

@@ -107,6 +107,13 @@ if [ "$start" = dev ]; then
 else
     regions=(local)
     start_server serve --data "$scratch/standalone" --port "$port" --threads 1 --memory "${SIZE:-$((2 * cache_kib))KiB}"
+    # Shards may move only from a server that has a cluster file. Such a server logs that it is ready, and prints nothing.
+    "$liana" reconfigure file --connect "$address" >"$scratch/cluster.toml"
+    stop_server
+    "$liana" serve --cluster "$scratch/cluster.toml" --node local-leader-1 --data "$scratch/standalone" --threads 1 \
+        --memory "${SIZE:-$((2 * cache_kib))KiB}" >"$scratch/output" 2>&1 &
+    server=$!
+    until "$liana" status --connect "$address" >/dev/null 2>&1; do kill -0 "$server" && sleep 0.2; done
 fi
 "$liana" bench load --address "$address" "${graph[@]}"
 token=$(ask OBJ.PUT 4611686018427387000 note first)

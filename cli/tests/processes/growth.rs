@@ -29,7 +29,7 @@ fn home_of(db: &mut Client, id: u64) -> String {
 }
 
 #[test]
-fn a_standalone_server_grows_to_four_regions_without_a_restart_and_is_then_retired() {
+fn a_standalone_server_grows_to_four_regions_and_is_then_retired() {
     let env = TestEnv::new();
     let mut server = env.serve(SMALL);
     let mut db = Client::connect(&env.address());
@@ -44,6 +44,13 @@ fn a_standalone_server_grows_to_four_regions_without_a_restart_and_is_then_retir
     assert!(reconfigure_failing(&env, remote).contains("liana reconfigure advertise"));
     assert!(reconfigure_failing(&env, "advertise 127.0.0.2").contains("nothing answers"));
 
+    std::fs::write(env.path("cluster.toml"), reconfigure(&env, "file")).unwrap();
+    let as_node = format!("serve --cluster cluster.toml --node local-leader-1 --data data {SMALL}");
+    assert!(server.stop(Signal::TERM).success());
+    let mut server = env.spawn(&as_node);
+    await_health(&env);
+    let mut db = Client::connect(&env.address());
+
     let mut nodes = Vec::new();
     while_verifying(&env, || {
         nodes.extend((1..=3).flat_map(|number| add_region(&env, number)));
@@ -53,6 +60,7 @@ fn a_standalone_server_grows_to_four_regions_without_a_restart_and_is_then_retir
     assert_eq!(add(&mut db), first_ids);
     assert!(first_ids.iter().all(|&id| home_of(&mut db, id) == "local"));
     assert!(server.stop(Signal::TERM).success());
+    // The old command line still works on the right disk.
     let mut server = env.serve(SMALL);
     await_health(&env);
 
@@ -127,7 +135,8 @@ fn a_standalone_server_with_keys_is_advertised_and_joined_and_then_restarts_as_a
         env.run(&format!("keys --keys cluster.keys node {node} --cluster r1.toml"));
         env.spawn(&format!("serve --cluster r1.toml --node {node} --data {node} {flags}"))
     });
-    attempt("reconfigure resume").unwrap();
+    let mut resume = env.spawn_with(&format!("reconfigure resume --connect {}", env.address()), &environment);
+    assert!(!resume.wait().success() && resume.output().contains("the change is not done"));
     let mut remote = log_in(&format!("127.0.0.1:{port}"));
     assert_eq!(remote.data(format!("1 SESSION {token}")).as_deref(), Some("first"));
 
@@ -137,5 +146,6 @@ fn a_standalone_server_with_keys_is_advertised_and_joined_and_then_restarts_as_a
         "serve --cluster grown.toml --node local-leader-1 --data data --bind 0.0.0.0 {flags}"
     ));
     eventually("both tiers are back", || attempt("status").is_some());
+    assert!(attempt("reconfigure resume").unwrap().contains("Done"));
     assert_eq!(log_in(&env.address()).data("1 FRESH").as_deref(), Some("first"));
 }

@@ -177,3 +177,46 @@ fn leaders_that_have_lost_the_config_take_it_from_an_operator_and_a_new_follower
     });
     assert!(is_refused(&mut new));
 }
+
+#[test]
+fn a_former_sole_voter_on_an_old_disk_knows_of_the_change_from_its_record_while_it_is_cut_off() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 3, "nothing");
+    let ids = 0..20;
+    cluster.await_health();
+    cluster.client("a-follower-1").write_all(ids.clone().map(|id| format!("OBJ.PUT {id} note old")));
+    cluster.kill("a-leader-1");
+    let copy =
+        std::process::Command::new("cp").arg("-a").args([env.path("a-leader-1"), env.path("old")]).status();
+    assert!(copy.unwrap().success());
+    cluster.serve("a-leader-1", "cluster.toml");
+    cluster.await_health();
+    cluster.attempt("reconfigure survive node").unwrap();
+    cluster.client("a-follower-1").write_all(ids.clone().map(|id| format!("OBJ.PUT {id} note new")));
+
+    cluster.ports.clone().keys().for_each(|name| cluster.kill(name));
+    fs::remove_dir_all(env.path("a-leader-1")).unwrap();
+    fs::rename(env.path("old"), env.path("a-leader-1")).unwrap();
+    ["a-leader-1", "a-follower-1"].into_iter().for_each(|name| cluster.serve(name, "cluster.toml"));
+    let mut client = cluster.client("a-follower-1");
+    let catalog_write = client.try_call::<redis::Value>("LINK.DEFINE forked");
+    assert!(catalog_write.is_err(), "{catalog_write:?}");
+
+    ["a-leader-2", "a-leader-3", "a-follower-2"]
+        .into_iter()
+        .for_each(|name| cluster.serve(name, "cluster.toml"));
+    cluster.await_health();
+    assert!(ids.into_iter().all(|id| client.data(format!("{id} FRESH")).as_deref() == Some("new")));
+}
+
+#[test]
+fn a_move_is_not_done_until_a_leader_that_cannot_write_its_record_has_a_new_cluster_file() {
+    let env = TestEnv::new();
+    fs::create_dir(env.path("cluster.toml.a-leader-2.latest")).unwrap();
+    let cluster = Cluster::start(&env, 3, "nothing");
+    let refusal = cluster.attempt("reconfigure survive node").unwrap_err();
+    assert!(refusal.contains("not done") && refusal.contains("a-leader-2"), "{refusal}");
+
+    fs::write(env.path("cluster.toml"), cluster.attempt("reconfigure file").unwrap()).unwrap();
+    eventually("the change is done", || cluster.attempt("reconfigure resume").is_ok());
+}

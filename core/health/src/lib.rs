@@ -30,7 +30,9 @@ pub use keys::KeysReport;
 pub use lag::LagMeter;
 pub use latencies::Latencies;
 pub use problems::{explain_loss, name_shards};
-pub use report::{Condition, DamageReport, FollowerReport, Member, PurgeReport, ReplicaReport, Report};
+pub use report::{
+    Condition, ConfigRecordReport, DamageReport, FollowerReport, Member, PurgeReport, ReplicaReport, Report,
+};
 pub use shards::{ShardState, ShardStatus};
 pub use status::{NodeStatus, RegionStatus, Status};
 pub use traffic::{Totals, Traffic};

@@ -91,6 +91,13 @@ pub fn outdated_files(reports: &[(&Member, &Report)]) -> Option<String> {
     line(warning, "node", &outdated.map(|(member, _)| member.name.clone()).collect::<Vec<_>>())
 }
 
+/// Leaders that know of a move only from their disks could elect a second primary if those disks went back in time.
+pub fn missing_records(reports: &[(&Member, &Report)]) -> Option<String> {
+    let lacking = reports.iter().filter(|(_, report)| report.config_record.is_some_and(|it| !it.is_recorded));
+    let warning = "needs a new cluster file, because shards have moved; run `liana reconfigure resume`";
+    line(warning, "node", &lacking.map(|(member, _)| member.name.clone()).collect::<Vec<_>>())
+}
+
 /// Explains a high latency that is no fault of the cluster's, because the clients have asked for it.
 pub fn note_on_consistent_reads(reports: &[(&Member, &Report)]) -> Option<String> {
     let is_slow = |report: &Report| report.traffic.cause_of_late_reads(Stage::is_for_consistency).is_some();

@@ -71,12 +71,24 @@ pub struct Report {
     /// Whether a reconfiguration has steps left. Only the leader that [has the catalog's primary](Self::leads_catalog) says so.
     #[serde(default)]
     pub has_unfinished_change: bool,
+    /// Present if the node is a leader of a release that keeps such a record.
+    #[serde(default)]
+    pub config_record: Option<ConfigRecordReport>,
     /// Whether a leader keeps the rest of its disk's space for deletes.
     pub disk_is_nearly_full: bool,
     /// The damage that a leader has found on its disk.
     pub damage: DamageReport,
     /// Present if the node has keys.
     pub keys: Option<KeysReport>,
+}
+
+/// Whether a leader would still know where the shards have moved if it came back on an old or an empty disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ConfigRecordReport {
+    /// The epoch of the cluster config that this is about.
+    pub epoch: u64,
+    /// Whether a file outside the data folder has all the moves of that config.
+    pub is_recorded: bool,
 }
 
 /// What damage has done to a leader's disk, or to those of several.

@@ -111,6 +111,7 @@ impl Status {
                 .into_iter()
                 .chain(problems::unfinished_change(&reports))
                 .chain(problems::outdated_files(&reports))
+                .chain(problems::missing_records(&reports))
                 .collect(),
             awaits_bootstrap,
             takes_writes: takes_writes(&shards, &reports),

@@ -8,18 +8,21 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, bail};
+use liana_health::ConfigRecordReport;
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
 use liana_model::format::Formats;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 
-use crate::disk::DataFolder;
+use crate::disk::{ConfigRecord, DataFolder};
 use crate::metrics::Metrics;
 
 /// A follower answers every command within this time.
 const GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// How often a leader that lacks a record of the config looks for a new cluster file.
+const RECORD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub struct Lifecycle {
@@ -81,6 +84,38 @@ impl Lifecycle {
             }
         }
         Ok(())
+    }
+
+    /// Keeps a leader's record of the config up to date, and reports how far it goes. A standalone server has none.
+    pub async fn keep_record(self: Arc<Self>, record: Option<ConfigRecord>, metrics: Arc<Metrics>) {
+        let mut configs = self.config.subscribe();
+        let mut has_warned = false;
+        loop {
+            let config = configs.borrow_and_update().clone();
+            let (epoch, record) = (config.epoch(), record.clone());
+            let update = tokio::task::spawn_blocking(move || match record {
+                Some(record) => record.update(&config),
+                None if config.has_moved_shards() => bail!("it has no cluster file outside its data folder"),
+                None => Ok(()),
+            });
+            match update.await {
+                Ok(Err(error)) => {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(
+                            "shards have moved, and this leader needs a new cluster file: {error:#}"
+                        );
+                    }
+                    metrics.reports.publish_record(ConfigRecordReport { epoch, is_recorded: false });
+                    _ = tokio::time::timeout(RECORD_RETRY_INTERVAL, configs.changed()).await;
+                }
+                Ok(Ok(())) => {
+                    has_warned = false;
+                    metrics.reports.publish_record(ConfigRecordReport { epoch, is_recorded: true });
+                    _ = configs.changed().await;
+                }
+                Err(_runtime_is_stopping) => return,
+            }
+        }
     }
 
     /// Begins a graceful shutdown. Returns once the leader has handed over its primaries and the follower has closed

@@ -127,7 +127,7 @@ fn list_unreachable(unreachable: &[UnreachableNode]) -> String {
 /// Until its history starts, a leader cannot tell a new cluster from one that has lost its disks, so without keys it
 /// takes a cluster config from any follower. That config may be forged.
 async fn check_no_later_config(nodes: &Nodes) -> Result<()> {
-    for (leader, its_epoch) in nodes.leaders_epochs().await {
+    for liana_health::Report { node: leader, epoch: its_epoch, .. } in nodes.leaders_reports().await {
         ensure!(
             its_epoch == 0,
             "{leader} has a later cluster config than the cluster file. Either the cluster is not new, or a node's \

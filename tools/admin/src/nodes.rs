@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail};
 use liana_health::admin::{Action, INVENTORY_PATH, Inventory, ORDERS_PATH, Order, Outcome};
-use liana_health::{Member, Status};
+use liana_health::{Member, Report, Status};
 use liana_http::survey::{self, NodeClient};
 use liana_model::cluster::{ClusterSpec, NodeSpec, Role, Topology};
 use liana_model::recovery::Declined;
@@ -81,11 +81,11 @@ impl Nodes {
         survey::status(self.members.clone(), &self.node_client).await
     }
 
-    /// The epoch of the cluster config at each leader that answers, by the leader's name.
-    pub(crate) async fn leaders_epochs(&self) -> Vec<(String, u64)> {
+    /// The report of each leader that answers.
+    pub(crate) async fn leaders_reports(&self) -> Vec<Report> {
         let leaders = self.members.iter().filter(|member| member.role == Role::Leader).cloned().collect();
         let reports = survey::reports(leaders, &self.node_client).await;
-        reports.into_iter().filter_map(|(leader, report)| Some((leader.name, report.ok()?.epoch))).collect()
+        reports.into_iter().filter_map(|(_, report)| report.ok()).collect()
     }
 
     /// Fetches every node's inventory. Fails only if a node rejects the credentials.

@@ -49,3 +49,17 @@ fn a_false_report_that_makes_the_catalog_count_as_lost_earns_a_follower_no_trust
     cluster.wait(3000);
     assert!(!cluster.has_trusted_followers);
 }
+
+#[test]
+fn a_followers_word_of_a_later_history_stops_a_replica_but_neither_replaces_its_history_nor_its_copy() {
+    let mut cluster = Cluster::three_regions();
+    let real = cluster.replica(LEADER, 0).position();
+    let position = ShardPosition { history: real.history.successor(0), ..real };
+    cluster.send(FOLLOWER, LEADER, Message::FurthestSeen { shard: 0, position });
+    cluster.wait(1000);
+    for leader in [LEADER, SECOND_LEADER] {
+        let replica = cluster.replica(leader, 0);
+        assert_eq!((replica.history(), replica.quarantined_copies()), (real.history, 0));
+        assert_eq!(replica.loss(Now::default()), Some(Loss::Divergence));
+    }
+}

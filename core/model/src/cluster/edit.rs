@@ -68,6 +68,17 @@ impl Topology {
         self.shards().filter(|&shard| self.placement(shard).is_moving())
     }
 
+    /// Whether any shard has ever finished a move.
+    pub fn has_moved_shards(&self) -> bool {
+        self.shards().any(|shard| self.placement(shard).arrived != LogPosition::default())
+    }
+
+    /// Whether this config records each shard's last arrival, as `later` does. A voter with such a config refuses every
+    /// candidate whose log is from before that arrival.
+    pub fn knows_moves_of(&self, later: &Topology) -> bool {
+        self.shards().all(|shard| self.placement(shard).arrived == later.placement(shard).arrived)
+    }
+
     /// Whether a reconfiguration has steps left. This may plan every shard's placement, so an event loop must not call it.
     pub fn is_changing(&self) -> bool {
         self.moving().next().is_some() || self.next_step(&BTreeMap::new(), 1).is_some()

@@ -1,7 +1,7 @@
 //! Passes what peers and followers send to the replica that it concerns.
 
 use liana_model::cluster::Role;
-use liana_model::history::ShardPosition;
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::GroupMessage;
@@ -52,18 +52,20 @@ impl Store {
         }
     }
 
-    /// Takes a follower's report that it has seen the shard at this position. That may show a loss, or a later history.
+    /// Takes a follower's report that it has seen the shard at this position. That may show a loss.
     ///
     /// A read-only store judges the report too, although it cannot save its verdict. If it went on serving, the follower
     /// would advance along the fork, and forget the only evidence of the loss.
-    pub fn observe_position(&mut self, shard: ShardId, position: ShardPosition) -> Result<()> {
-        self.follow_history(shard, position.history)?;
-        let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
+    pub fn observe_position(&mut self, shard: ShardId, position: ShardPosition) {
+        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        // A follower's key may be stolen, so its word of a later history only stops the replica. A leader must confirm it.
+        if position.history > replica.history() && replica.history() != HistoryId::NONE {
+            replica.mark_diverged();
+        }
         replica.observe_position(position);
         if self.is_writable() {
             self.needs_flush.insert(shard);
         }
-        Ok(())
     }
 
     /// Takes a destination's report that it has applied the shard's outbox through this number. Returns whether the

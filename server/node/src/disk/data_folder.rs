@@ -119,10 +119,7 @@ impl DataFolder {
     /// Returns the file with the newest cluster config that the node knows, unless that file is missing or damaged.
     /// The catalog has the config too, so the node loses nothing by starting from its cluster file instead.
     pub fn saved_config_file(path: &Path) -> Option<PathBuf> {
-        let file = path.join(CONFIG);
-        let text = super::bad_sectors::read_text(&file)?;
-        let (_checksum_line, config) = text.split_once('\n')?;
-        if with_checksum(config) == text { Some(file) } else { None }
+        Some(path.join(CONFIG)).filter(|file| has_checksum(file))
     }
 
     /// Replaces the saved config atomically.
@@ -193,8 +190,14 @@ impl DataFolder {
 }
 
 /// Puts a comment with the text's checksum on the first line.
-fn with_checksum(toml: &str) -> String {
+pub(super) fn with_checksum(toml: &str) -> String {
     format!("# checksum {:016x}\n{toml}", xxh3_64(toml.as_bytes()))
+}
+
+/// Whether the file exists, and is as [`with_checksum`] made it.
+pub(super) fn has_checksum(file: &Path) -> bool {
+    let text = super::bad_sectors::read_text(file).unwrap_or_default();
+    text.split_once('\n').is_some_and(|(_checksum_line, toml)| with_checksum(toml) == text)
 }
 
 /// Checks a folder that has no valid identity. It must be new, or be a node's folder whose identity has been damaged.

@@ -18,6 +18,7 @@
 //! they write through a [`WriteQueue`], and their reads run in the [`ReaderPool`].
 
 mod bad_sectors;
+mod config_record;
 mod data_folder;
 mod erased_through;
 mod identity;
@@ -30,6 +31,7 @@ mod synced_position;
 mod token_keys;
 mod write_queue;
 
+pub use config_record::{ConfigRecord, read_cluster_file};
 pub use data_folder::DataFolder;
 pub use reader_count::reader_count;
 pub use reader_pool::ReaderPool;

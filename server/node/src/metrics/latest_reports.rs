@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 
-use liana_health::Report;
+use liana_health::{ConfigRecordReport, Report};
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::Formats;
 use liana_model::{Millis, NodeId};
@@ -22,6 +22,7 @@ pub struct LatestReports {
     reports: Mutex<BTreeMap<&'static str, (Millis, Report)>>,
     /// A leader's latest cluster config.
     config: Mutex<Option<Arc<PublishedConfig>>>,
+    record: Mutex<Option<ConfigRecordReport>>,
     lag: GaugeVec,
     clock_offset: Gauge,
     degraded_shards: IntGaugeVec,
@@ -45,6 +46,7 @@ impl LatestReports {
         LatestReports {
             reports: Mutex::default(),
             config: Mutex::default(),
+            record: Mutex::default(),
             lag: register(registry, GaugeVec::new(lag, &["tier", "home"])),
             clock_offset: register(
                 registry,
@@ -94,6 +96,11 @@ impl LatestReports {
         }
     }
 
+    /// Publishes whether a leader has recorded its config outside its data folder.
+    pub fn publish_record(&self, record: ConfigRecordReport) {
+        *lock(&self.record) = Some(record);
+    }
+
     /// Whether the published config has a reconfiguration with steps left.
     pub fn is_cluster_changing(&self) -> bool {
         let config = lock(&self.config).clone();
@@ -104,7 +111,8 @@ impl LatestReports {
     pub fn latest(&self) -> impl Iterator<Item = (Role, Report)> {
         [Role::Leader, Role::Follower].into_iter().filter_map(|role| {
             let (at, report) = lock(&self.reports).get(role.as_str())?.clone();
-            Some((role, Report { age_ms: clock::now().since(at), ..report }))
+            let config_record = lock(&self.record).filter(|_| role == Role::Leader);
+            Some((role, Report { age_ms: clock::now().since(at), config_record, ..report }))
         })
     }
 

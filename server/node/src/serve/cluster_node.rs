@@ -4,14 +4,14 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
 use liana_security::Keyring;
 
-use super::process::{self, StandaloneAddresses, Tier};
+use super::process::{self, Origin, Tier};
 use crate::context::Options;
-use crate::disk::DataFolder;
+use crate::disk::{ConfigRecord, DataFolder, read_cluster_file};
 use crate::net::{Ports, listen};
 use crate::reload::ReloadSignal;
 
@@ -23,10 +23,13 @@ pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
     let me = from_file
         .find_node(name)
         .with_context(|| format!("there is no node '{name}' in {}", file.display()))?;
+    let is_leader = from_file.node(me).role == Role::Leader;
+    let record = ConfigRecord::beside(file, name, &options.data).filter(|_| is_leader);
+    let saved = saved_config(&options.data).into_iter().chain(record.as_ref().and_then(ConfigRecord::saved));
     // The file may name a format that the cluster has left long ago, and that this release no longer knows.
-    let topology = newest_config(from_file, &options.data);
+    let topology = newest_config(from_file, saved);
     DataFolder::check(&options.data, &topology, me)?;
-    serve_config(topology, me, options, None, reload)
+    serve_config(topology, me, options, Origin::ClusterFile(record), reload)
 }
 
 /// Runs the node `me` at the addresses in the config. If `me` is a leader that shares its process with a follower, that
@@ -35,7 +38,7 @@ pub(super) fn serve_config(
     topology: Topology,
     me: NodeId,
     mut options: Options,
-    standalone: Option<StandaloneAddresses>,
+    origin: Origin,
     reload: ReloadSignal,
 ) -> Result<()> {
     let node = topology.node(me);
@@ -53,7 +56,7 @@ pub(super) fn serve_config(
     let http = listen(&node.http, options.bind)?;
     process::check_exposure(&http, &options)?;
     options.memory /= tiers.len();
-    process::run(topology, tiers, http, options, standalone, reload)
+    process::run(topology, tiers, http, options, origin, reload)
 }
 
 pub(super) fn open_keyring(options: &Options, node: &str) -> Result<Option<Arc<Keyring>>> {
@@ -72,26 +75,11 @@ fn open_tier(topology: &Topology, id: NodeId, options: &Options) -> Result<Tier>
     Ok(Tier { node: id, ports: Ports { main, cluster }, keys })
 }
 
-/// Prefers the config that the node saved in its data folder, if that config is a later epoch of the same cluster.
-fn newest_config(from_file: Topology, data: &Path) -> Topology {
-    if let Some(saved) = saved_config(data)
-        && saved.epoch() > from_file.epoch()
-        && from_file.check_successor(&saved).is_ok()
-    {
-        return saved;
-    }
-    from_file
+/// Prefers a config that the node has saved, if that is a later epoch of the same cluster.
+fn newest_config(from_file: Topology, saved: impl Iterator<Item = Topology>) -> Topology {
+    saved.fold(from_file, |newest, saved| if newest.is_succeeded_by(&saved) { saved } else { newest })
 }
 
 pub(super) fn saved_config(data: &Path) -> Option<Topology> {
     read_cluster_file(&DataFolder::saved_config_file(data)?).ok()
-}
-
-fn read_cluster_file(file: &Path) -> Result<Topology> {
-    let text = std::fs::read_to_string(file)?;
-    let spec = toml::from_str(&text).map_err(|error: toml::de::Error| {
-        let line = error.span().map_or(1, |span| text[..span.start].matches('\n').count() + 1);
-        anyhow!("line {line}: {}", error.message().replace('\n', "; "))
-    })?;
-    Ok(Topology::new(spec)?)
 }

@@ -15,7 +15,7 @@ use tracing::field::display;
 use crate::admin::{self, AdminChannel};
 use crate::context::{NodeContext, Options};
 use crate::descriptors::{self, ConnectionLimits};
-use crate::disk::DataFolder;
+use crate::disk::{ConfigRecord, DataFolder};
 use crate::follower::LocalAcceptor;
 use crate::lifecycle::{Lifecycle, StopSignals};
 use crate::metrics::Metrics;
@@ -39,6 +39,14 @@ pub struct StandaloneAddresses {
     pub http: String,
 }
 
+/// How the process was told which cluster it belongs to.
+pub enum Origin {
+    /// By its data folder alone.
+    Standalone(StandaloneAddresses),
+    /// By a cluster file. A leader keeps its record of the config beside that.
+    ClusterFile(Option<ConfigRecord>),
+}
+
 /// Refuses a listener beyond loopback, unless the node has TLS keys or the operator has accepted the risk.
 pub fn check_exposure(listener: &TcpListener, options: &Options) -> Result<()> {
     let address = listener.local_addr()?;
@@ -55,7 +63,7 @@ pub fn run(
     tiers: Vec<Tier>,
     http: TcpListener,
     mut options: Options,
-    standalone: Option<StandaloneAddresses>,
+    origin: Origin,
     reload: ReloadSignal,
 ) -> Result<()> {
     let roles: Vec<_> = tiers.iter().map(|tier| topology.node(tier.node).role).collect();
@@ -68,6 +76,10 @@ pub fn run(
     descriptors::reserve_file_table(&http, connection_limits);
 
     let me = tiers[0].node;
+    let (standalone, record) = match origin {
+        Origin::Standalone(addresses) => (Some(addresses), None),
+        Origin::ClusterFile(record) => (None, record),
+    };
     let is_standalone = standalone.is_some();
     let folder = Arc::new(DataFolder::claim(&options.data, &topology, me, is_standalone)?);
     log_start(&topology, &tiers, &http, &options);
@@ -93,6 +105,9 @@ pub fn run(
         context.metrics.clone(),
     )?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    if roles.contains(&Role::Leader) {
+        runtime.spawn(context.lifecycle.clone().keep_record(record, context.metrics.clone()));
+    }
     runtime.block_on(supervise(&context, tiers, &folder, http, standalone))
 }
 

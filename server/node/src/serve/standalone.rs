@@ -14,7 +14,7 @@ use liana_model::format::{Format, Formats};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::cluster_node::{open_keyring, saved_config, serve_config};
-use super::process::{self, StandaloneAddresses, Tier};
+use super::process::{self, Origin, StandaloneAddresses, Tier};
 use crate::context::Options;
 use crate::disk::DataFolder;
 use crate::net::{Ports, listen};
@@ -55,7 +55,7 @@ pub fn serve_standalone(ports: StandalonePorts, options: Options) -> Result<()> 
     let follower = saved.node(FOLLOWER);
     let clients = follower.client.clone().expect("a valid follower has a client address");
     let addresses = StandaloneAddresses { clients, http: follower.http.clone() };
-    serve_config(saved, LEADER, options, Some(addresses), reload)
+    serve_config(saved, LEADER, options, Origin::Standalone(addresses), reload)
 }
 
 fn began_standalone(config: &Topology) -> bool {
@@ -99,7 +99,7 @@ fn serve_alone(
         Tier { node: FOLLOWER, ports: Ports { main: client, cluster: Some(cluster) }, keys: follower_keys },
     ];
     options.memory /= tiers.len();
-    process::run(topology, tiers, http, options, Some(addresses), reload)
+    process::run(topology, tiers, http, options, Origin::Standalone(addresses), reload)
 }
 
 fn first_spec(id: String, format: Format, nodes: Vec<NodeSpec>) -> ClusterSpec {

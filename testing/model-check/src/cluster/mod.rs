@@ -57,7 +57,7 @@ pub enum Action {
         /// The node that never receives it.
         to: Node,
     },
-    /// A node learns of a later history from a peer's status report, or from a follower.
+    /// A node learns of a later history from a peer's status report.
     LearnHistory(Node, History),
     /// The node restarts with its disk intact.
     Restart(Node),

@@ -1,7 +1,8 @@
 //! Gives nodes old or empty disks, as far as promise 1 (durability) allows.
 //!
 //! The promises hold while only a minority of each shard's voters has lost data. A node counts towards that
-//! minority until it has caught up.
+//! minority until it has caught up. A shard has both its old and its new voters until a change is done, and from then
+//! on its former voters may all lose their data.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -43,7 +44,7 @@ impl DiskRollbacks {
     fn may_roll_back(&mut self, node: NodeId, cluster: &Cluster) -> bool {
         let world = &cluster.world;
         let topology = cluster.world.topology();
-        let voters = |shard: ShardId| &world.voters_ever[usize::from(shard)];
+        let voter_sets = |shard: ShardId| world.voter_sets[usize::from(shard)].iter();
         // A former voter has caught up once it knows that it no longer votes, and has deleted its replica.
         let has_not_caught_up = |node, shard| match cluster.health(node, shard) {
             Some(health) => health <= Health::Recovering,
@@ -52,13 +53,13 @@ impl DiskRollbacks {
             None => world.config_at(node).is_none_or(|config| config.epoch() < topology.epoch()),
         };
         self.rolled_back.retain(|&node| {
-            topology.shards().any(|shard| voters(shard).contains(&node) && has_not_caught_up(node, shard))
+            let votes_in = |shard| voter_sets(shard).any(|voters| voters.contains(&node));
+            topology.shards().any(|shard| votes_in(shard) && has_not_caught_up(node, shard))
         });
-        let is_safe = |shard| {
-            let rolled_back =
-                voters(shard).iter().filter(|&&voter| voter == node || self.rolled_back.contains(&voter));
-            2 * rolled_back.count() < world.fewest_voters[usize::from(shard)]
+        let keeps_majority = |voters: &Vec<NodeId>| {
+            let is_rolled_back = |voter: &&NodeId| **voter == node || self.rolled_back.contains(voter);
+            2 * voters.iter().filter(is_rolled_back).count() < voters.len()
         };
-        self.backups.contains_key(&node) && topology.shards().all(is_safe)
+        self.backups.contains_key(&node) && topology.shards().flat_map(voter_sets).all(keeps_majority)
     }
 }

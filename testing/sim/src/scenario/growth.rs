@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use liana_model::RegionId;
 use liana_model::cluster::{ClusterSpec, Role, Survive};
 
+use super::disk_rollbacks::DiskRollbacks;
 use super::operator::Operator;
 use super::stages::Stage;
 use super::state::Scenario;
@@ -46,7 +47,7 @@ pub fn run(scenario: &mut Scenario) -> Checked {
 }
 
 fn carry_out(stages: Vec<Stage>, scenario: &mut Scenario) -> Checked {
-    let survived_nothing = scenario.cluster.world.topology().spec().survive == Survive::Nothing;
+    let old_disks = DiskRollbacks::new(&scenario.cluster);
     for stage in &stages {
         if let Stage::RetireRegion(region) = *stage {
             move_clients_from(region, scenario)?;
@@ -65,11 +66,8 @@ fn carry_out(stages: Vec<Stage>, scenario: &mut Scenario) -> Checked {
     scenario.check_convergence()?;
     reconfiguration::check_removed_followers(scenario)?;
     reconfiguration::check_members(scenario)?;
-    if survived_nothing {
-        scenario.cluster.world.renew_cluster_files();
-    }
     scenario.traffic.use_followers(&scenario.cluster.world.tier(Role::Follower));
-    Ok(())
+    reconfiguration::restore_region(old_disks, scenario)
 }
 
 /// The runbook asks for this before a region is retired, because its followers stop at once.

@@ -5,6 +5,7 @@
 
 use liana_model::cluster::{Edit, Role, Survive};
 
+use super::disk_rollbacks::DiskRollbacks;
 use super::operator::{Operator, add_node};
 use super::random_faults;
 use super::state::Scenario;
@@ -34,6 +35,7 @@ pub fn run(scenario: &mut Scenario) -> Checked {
         operator.random_edits = scenario.random.in_range(1..=6);
     }
     scenario.operator = Some(operator);
+    let old_disks = DiskRollbacks::new(&scenario.cluster);
     if variant > 1 {
         let head_start = scenario.random.in_range(..3 * SECOND);
         scenario.run_for(head_start)?;
@@ -43,7 +45,29 @@ pub fn run(scenario: &mut Scenario) -> Checked {
     finish(scenario)?;
     scenario.check_convergence()?;
     check_removed_followers(scenario)?;
-    check_members(scenario)
+    check_members(scenario)?;
+    restore_region(old_disks, scenario)
+}
+
+/// Ends a change. A region then usually comes back with as many disks from before the change as promise 1 allows, and
+/// often it is cut off at first.
+pub(super) fn restore_region(mut old_disks: DiskRollbacks, scenario: &mut Scenario) -> Checked {
+    scenario.cluster.world.renew_cluster_files();
+    if scenario.random.one_in(3) {
+        return Ok(());
+    }
+    let world = &scenario.cluster.world;
+    let region = world.region(world.topology().region_of(scenario.random.pick(&world.tier(Role::Leader))));
+    scenario.cluster.clients.allow_failures();
+    if scenario.random.one_in(2) {
+        scenario.cluster.world.isolate(&region);
+    }
+    for &node in &region {
+        old_disks.roll_back(node, false, &mut scenario.cluster);
+    }
+    region.iter().try_for_each(|&node| scenario.cluster.world.start(node))?;
+    scenario.run_for(4 * SECOND)?;
+    scenario.heal_and_check()
 }
 
 /// Runs until the operator has had nothing to do for a while, and then removes the operator.

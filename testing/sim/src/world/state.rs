@@ -26,10 +26,8 @@ pub struct World {
     pub(super) setup: Setup,
     pub(super) environment: Environment,
     pub(super) machines: Vec<Machine>,
-    /// For each shard, every node that has been one of its voters in any cluster config.
-    pub voters_ever: Vec<BTreeSet<NodeId>>,
-    /// For each shard, the fewest voters that it has had in a config with which some leader might still start.
-    pub fewest_voters: Vec<usize>,
+    /// For each shard, each set of voters that it has had or been given since the last change of the cluster was done.
+    pub voter_sets: Vec<BTreeSet<Vec<NodeId>>>,
     /// The lowest and the highest offset that any wall clock has had, in microseconds.
     pub(super) skew_range: (i64, i64),
     pub(super) clock_errors: ClockErrors,
@@ -51,8 +49,7 @@ impl World {
             setup,
             environment: Environment::new(topology.clone(), Random::new(seed)),
             machines: Vec::new(),
-            voters_ever: vec![BTreeSet::new(); topology.shards().len()],
-            fewest_voters: vec![usize::MAX; topology.shards().len()],
+            voter_sets: vec![BTreeSet::new(); topology.shards().len()],
             skew_range: (0, 0),
             clock_errors: ClockErrors::default(),
             allowed_format: topology.format(),
@@ -68,22 +65,19 @@ impl World {
     fn adopt_config(&mut self, topology: Arc<Topology>) {
         let new = self.machines.len() as NodeId..topology.nodes().len() as NodeId;
         self.machines.extend(new.map(|me| Machine::new(me, topology.clone(), &self.setup)));
-        for (shard, voters) in topology.shards().zip(&mut self.voters_ever) {
-            voters.extend(&topology.group(shard).voters);
-        }
-        for (shard, fewest) in topology.shards().zip(&mut self.fewest_voters) {
-            *fewest = topology.group(shard).voters.len().min(*fewest);
+        for (shard, sets) in topology.shards().zip(&mut self.voter_sets) {
+            sets.insert(topology.group(shard).voters.clone());
         }
         self.environment.topology = topology;
     }
 
-    /// Gives every leader the newest config as its cluster file, as the runbook asks once a cluster that survived
-    /// nothing has gained voters. No shard may be moving.
+    /// Gives every leader the newest config as its cluster file, which `liana reconfigure` demands before it
+    /// is done. No shard may be moving.
     pub fn renew_cluster_files(&mut self) {
         let config = self.topology().clone();
         assert_eq!(config.moving().count(), 0, "a moving shard may still have its former voters");
         self.tier(Role::Leader).into_iter().for_each(|node| self.renew_cluster_file(node));
-        self.fewest_voters = config.shards().map(|shard| config.group(shard).voters.len()).collect();
+        self.voter_sets = config.shards().map(|shard| [config.group(shard).voters.clone()].into()).collect();
     }
 
     /// Gives one leader the latest config as its cluster file.

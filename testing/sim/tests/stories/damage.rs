@@ -184,7 +184,8 @@ fn a_follower_exposes_an_old_disk_that_has_filled_up_since_it_forked() -> Checke
 
     cluster.world.pause(HOME.follower);
     restore_old_disks(&mut cluster, old_disks)?;
-    cluster.run_for(SECOND)?;
+    // A sole voter listens for a second before it elects itself.
+    cluster.run_for(2 * SECOND)?;
     cluster.world.fill_disk(HOME.leader);
     cluster.world.kill(HOME.leader);
     cluster.world.start(HOME.leader)?;

@@ -138,3 +138,25 @@ fn a_region_that_is_gone_for_good_is_retired_and_the_others_then_survive_the_los
     cluster.run_for(4 * SECOND)?;
     save(&mut cluster, FAR.follower, put(id, "goes on"))
 }
+
+/// Two old disks of five and the voter that missed the change would be all the voters that those three know of.
+#[test]
+fn three_voters_do_not_become_five_until_all_three_know_of_it() -> Checked {
+    let mut setup = three_regions();
+    (setup.spec.shards, setup.spec.planned_regions) = (5, Some(5));
+    let (mut cluster, id) = start_cluster(setup)?;
+    cluster.world.pause(FAR.leader);
+    cluster.run_for(3 * SECOND)?;
+    let config = cluster.world.topology();
+    let mut edits = Stage::AddRegion(3, 40).edits(config);
+    edits.extend(Stage::AddRegion(4, 40).edits(&config.edited(&edits).unwrap().unwrap()));
+    let members = |cluster: &Cluster| {
+        cluster.world.store(HOME.leader).unwrap().replica(SHARD).unwrap().members().clone()
+    };
+    reconfigure(&mut cluster, &edits, 2 * ENOUGH)?;
+    assert_eq!((members(&cluster).voters.len(), members(&cluster).outgoing.len()), (5, 3));
+    save(&mut cluster, HOME.follower, put(id, "goes on"))?;
+
+    cluster.world.resume(FAR.leader);
+    finish(&mut cluster)
+}

@@ -34,3 +34,23 @@ fn an_empty_leader_whose_cluster_file_names_none_of_its_peers_is_rebuilt_by_them
     assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "kept");
     Ok(())
 }
+
+/// The whole machines are restored, so the leaders' files are as old as their disks.
+#[test]
+fn former_voters_of_one_region_hear_of_the_move_before_they_elect_a_primary_from_old_disks() -> Checked {
+    let mut setup = Setup::standard(3, Survive::Node);
+    setup.spec.rtt_ms =
+        (0..3).map(|from| (0..3).map(|to| if from == to { 0.0 } else { 200.0 }).collect()).collect();
+    let (mut cluster, id) = start_cluster(setup)?;
+    let former_voters = cluster.world.topology().group(SHARD).voters.clone();
+    let follower = *cluster.world.tier(Role::Follower).last().unwrap();
+    let old_disks: Vec<_> = former_voters.iter().map(|&node| (node, cluster.world.back_up(node))).collect();
+    reconfigure(&mut cluster, &[Edit::Survive(Survive::Region)], 60 * SECOND)?;
+    save(&mut cluster, follower, put(id, "new"))?;
+
+    old_disks.into_iter().for_each(|(node, disk)| cluster.world.swap_disk(node, disk));
+    former_voters.iter().try_for_each(|&node| cluster.world.start(node))?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "new");
+    Ok(())
+}

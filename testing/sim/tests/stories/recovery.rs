@@ -99,7 +99,11 @@ fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Chec
         let copies = |cluster: &Cluster| {
             let copies = cluster.world.copies(FAR.leader, SHARD).expect("a node can list its copies");
             let is_old = |copy: &&CopyReport| copy.position.history <= World::FIRST_HISTORY;
-            copies.iter().filter(is_old).filter(|copy| copy.state != CopyState::Rebuilding).count()
+            // The new live copy may have nothing yet but the new primary's term, which no part of a snapshot has.
+            let is_new = |copy: &CopyReport| {
+                copy.state == CopyState::Rebuilding || (copy.term > 0 && copy.position.version == 0)
+            };
+            copies.iter().filter(is_old).filter(|copy| !is_new(copy)).count()
         };
         let before = copies(&cluster);
 
@@ -199,9 +203,7 @@ fn two_recoveries_from_the_same_old_disk_do_not_hand_out_the_same_ids() -> Check
         cluster.world.lose_writes(HOME.leader, old_disk.after_power_cut());
         cluster.world.start(HOME.leader)?;
         cluster.run_for(5 * SECOND)?;
-        // The follower tells the node of the later history, which supersedes the old disk's.
-        let state = if round < 2 { CopyState::Rebuilding } else { CopyState::Superseded };
-        recover_all(&mut cluster, HOME.leader, state)?;
+        recover_all(&mut cluster, HOME.leader, CopyState::Rebuilding)?;
         if round == 0 {
             old_disk = cluster.world.back_up(HOME.leader);
         }

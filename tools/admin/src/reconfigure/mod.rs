@@ -6,18 +6,19 @@
 //!    config lives in the catalog shard, and is replaced by compare-and-set on its epoch.
 //! 2. It reconciles. In each step it marks a few shards as moving, waits until their Raft groups have made the
 //!    membership change by themselves, and then records that their moves are complete, which lets the old replicas
-//!    be deleted.
+//!    be deleted. It is done once the running leaders have [recorded](records) the moves outside their data folders.
 //!
 //! `liana reconfigure resume` runs only the second phase.
 
 mod names;
 mod new_region;
 pub(crate) mod reconciler;
+mod records;
 mod request;
 mod standalone;
 mod summary;
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -84,10 +85,17 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
         println!("Recorded. To move the shards, run: liana reconfigure resume");
         return Ok(());
     }
-    reconciler
+    let began = Instant::now();
+    let config = reconciler
         .move_shards(args.at_once.into())
         .await
-        .context("stopped half-way, which is safe; to continue, run: liana reconfigure resume")
+        .context("stopped half-way, which is safe; to continue, run: liana reconfigure resume")?;
+    if config.has_moved_shards() {
+        records::await_records(&args.connect.nodes_of(config.spec())?, &config).await?;
+    }
+    let seconds = began.elapsed().as_secs_f64();
+    println!("Done in {seconds:.1} s. The cluster config is at epoch {}.", config.epoch());
+    Ok(())
 }
 
 /// The file is also needed to repair a cluster whose catalog is down.

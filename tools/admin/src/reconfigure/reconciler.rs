@@ -86,10 +86,9 @@ impl<'a> Reconciler<'a> {
         if index == 0 { Ok(None) } else { Ok(Some(LogPosition { term, index })) }
     }
 
-    /// Moves up to `at_once` shards at a time, and returns once every shard is where it should be.
-    pub async fn move_shards(&mut self, at_once: usize) -> Result<()> {
-        let began = Instant::now();
-        let mut printed_at = began;
+    /// Moves up to `at_once` shards at a time, and returns the config in which every shard is where it should be.
+    pub async fn move_shards(&mut self, at_once: usize) -> Result<Topology> {
+        let mut printed_at = Instant::now();
         let mut moved = 0;
         loop {
             let config = self.fetch().await?;
@@ -107,9 +106,7 @@ impl<'a> Reconciler<'a> {
                 );
                 printed_at = Instant::now();
             } else if config.moving().count() == 0 {
-                let seconds = began.elapsed().as_secs_f64();
-                println!("Done in {seconds:.1} s. The cluster config is at epoch {}.", config.epoch());
-                return Ok(());
+                return Ok(config);
             } else if printed_at.elapsed() > PROGRESS_INTERVAL {
                 println!("{}", describe_wait(&config));
                 printed_at = Instant::now();

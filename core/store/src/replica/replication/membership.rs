@@ -98,9 +98,25 @@ impl Replica {
         if !has_committed_jointly || !members.is_quorum(|node| self.is_healthy_member(node)) {
             return None;
         }
+        if !self.old_disks_cannot_undo_change() {
+            return None;
+        }
         next.learners.extend(members.retiring());
         next.outgoing.clear();
         Some(next)
+    }
+
+    /// More of the outgoing voters must know of the change than the new group may lose, or they could all be without it,
+    /// and elect a primary unanimously. From three voters to five, that takes all three. A voter that is gone for good
+    /// is excused once the operator removes it.
+    fn old_disks_cannot_undo_change(&self) -> bool {
+        fail::fail_point!("growth-without-every-old-voter", |_| true);
+        let Members { voters, outgoing, .. } = self.members();
+        let change_index = self.as_primary.as_ref().map_or(0, |primary| primary.membership_change_index);
+        let knows = |&node: &NodeId| node == self.node.id || self.raft.matched(node) > change_index;
+        let is_excused = |&node: &NodeId| !self.node.topology.changes().is_staying(node);
+        outgoing.iter().filter(|node| knows(node)).count() > (voters.len() - 1) / 2
+            || outgoing.iter().all(|node| knows(node) || is_excused(node))
     }
 
     /// Acts on a membership change that the state machine has just applied.

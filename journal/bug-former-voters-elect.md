@@ -1,0 +1,27 @@
+# Disks from before a change of voters elected a second primary
+
+**How it showed.** A region, a former sole voter, or two voters of five came back on old disks. They were all the voters that those disks knew of, so they elected a primary unanimously, gave stale `FRESH` reads,
+acknowledged writes that were lost, and stopped the intact majority. The scripts are `restored_region_*`, `old_disk_of_former_sole_voter`, `old_disk_of_grown_server_loses_writes`,
+`one_old_disk_stops_healthy_majority` and `two_old_disks_of_five_outvote_majority`.
+
+**Cause.** Unanimity is sound only if the voters know who the voters are, and they knew it only from the disk that was restored. The config's record of the last arrival would have stopped them, but it was on that disk too.
+
+**Fix.** Such an election needs every former voter, and a voter whose config has the last arrival refuses it. So one rule suffices: a former voter must have that config before it votes. It has three ways to get it.
+
+1. **A record outside the disk.** A leader copies each config beside its cluster file, or else the operator replaces that file. `liana reconfigure` is not done until every leader that answers has the moves in one of the two, and a majority of each shard's voters answers.
+2. **Its peers.** [Any leader can hand the config over](bug-outdated-leader-refuses-peers.md). Restarted voters that share a region wait one second and four round trips for that, and 1.8 s at most, before they campaign. Voters in several regions need not, since those would all have to be restored.
+3. **The log.** A group leaves joint consensus only once more of the outgoing voters know of the change than the new group may lose. From three to five, that is all three, unless the missing one is being removed.
+
+**Tests.** The stories `former_voters_of_one_region_hear_of_the_move_before_they_elect_a_primary_from_old_disks` and `three_voters_do_not_become_five_until_all_three_know_of_it`, with a planted defect each,
+and two tests of processes in `outdated_configs.rs`. Once a change is done, the simulator now lets all former voters lose their disks, and usually restores a region from before the change, cut off or not.
+
+**Cost.** No format changes. After a restart of all of them, a sole voter or the voters of one region elect about a second later. With a read-only cluster file, each change that moves shards needs new files.
+A standalone server must restart once with `--cluster` in order to grow. Three voters cannot become five while one is down.
+
+**Left.** These two executions give the restored nodes the same inputs, so no rule can separate them:
+
+- A region's machines are copied, lose power, and restart while they are cut off. Its voters must elect a primary (promise 6).
+- The machines are copied, the shard moves and takes writes, and the copies restart, with their cluster files, while they are cut off.
+
+In the second, the fork acknowledges writes. When the partition heals, the present voters take it for evidence of a loss and refuse until an operator chooses a branch. To let them go on, they would have to tell that fork from a true branch
+that they have lost, and a position does not say under which voters it was written. A leader that was removed has a record only if it could write one.

@@ -1,0 +1,79 @@
+//! The last step of a change: every running leader must know of the shards' moves from a file outside its data folder.
+//!
+//! Former voters can elect a primary from old disks only if all of them take part. One that has such a record refuses.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use liana_health::Report;
+use liana_model::cluster::{Role, Topology};
+
+use crate::Nodes;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a running leader may take to hear of the config and to save it.
+const PATIENCE: Duration = Duration::from_secs(20);
+/// A leader notices a new cluster file within this time.
+const FILE_IS_READ_WITHIN: Duration = Duration::from_secs(2);
+
+/// Returns once every leader that answers has recorded the moves of `config`, and fails if one needs the operator.
+pub async fn await_records(nodes: &Nodes, config: &Topology) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let reports = nodes.leaders_reports().await;
+        let recorded = |report: &Report| report.config_record.filter(|it| it.epoch >= config.epoch());
+        let lacking = reports.iter().filter(|report| recorded(report).is_none_or(|it| !it.is_recorded));
+        let lacking: Vec<_> = lacking.collect();
+        let have_tried = lacking.iter().all(|report| recorded(report).is_some());
+        let is_late = began.elapsed() > PATIENCE;
+        if lacking.is_empty() {
+            let silent = silent_leaders(config, &reports);
+            if is_late || !lacks_majority(config, &silent) {
+                return report_silent(config, &silent);
+            }
+        } else if is_late || (have_tried && began.elapsed() > FILE_IS_READ_WITHIN) {
+            bail!(advice(&lacking));
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
+fn silent_leaders<'a>(config: &'a Topology, reports: &[Report]) -> BTreeSet<&'a str> {
+    let leaders = config.present_nodes().filter(|node| node.role == Role::Leader).map(|node| &*node.name);
+    leaders.filter(|&name| reports.iter().all(|report| report.node != name)).collect()
+}
+
+/// A shard that has just moved has a running majority, so if that is silent, this machine cannot reach it.
+fn lacks_majority(config: &Topology, silent: &BTreeSet<&str>) -> bool {
+    config.shards().map(|shard| &config.group(shard).voters).any(|voters| {
+        2 * voters.iter().filter(|&&voter| silent.contains(&*config.node(voter).name)).count() >= voters.len()
+    })
+}
+
+fn report_silent(config: &Topology, silent: &BTreeSet<&str>) -> Result<()> {
+    let names = Vec::from_iter(silent.iter().copied()).join(", ");
+    ensure!(
+        !lacks_majority(config, silent),
+        "the shards have moved, but the change is not done, because too many leaders do not answer at their HTTP \
+         addresses: {names}. When they do, run: liana reconfigure resume"
+    );
+    if !silent.is_empty() {
+        println!("No answer from {names}. Such a leader records the change when it is back.");
+    }
+    Ok(())
+}
+
+fn advice(lacking: &[&Report]) -> String {
+    let names: Vec<_> = lacking.iter().map(|report| &*report.node).collect();
+    format!(
+        "the shards have moved, but the change is not done, because these leaders would forget it if they came back on \
+         an old disk: {}.\n\
+         1. Run: liana reconfigure file > cluster.toml\n\
+         2. Put that file in place of each one's cluster file, outside its data folder. It need not restart, unless it \
+         runs an older release, or is a standalone server. That must from now on be started with: liana serve \
+         --cluster cluster.toml --node local-leader-1\n\
+         3. Run: liana reconfigure resume",
+        names.join(", ")
+    )
+}

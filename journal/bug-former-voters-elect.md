@@ -14,6 +14,7 @@ acknowledged writes that were lost, and stopped the intact majority. The scripts
 
 **Tests.** The stories `former_voters_of_one_region_hear_of_the_move_before_they_elect_a_primary_from_old_disks` and `three_voters_do_not_become_five_until_all_three_know_of_it`, with a planted defect each,
 and two tests of processes in `outdated_configs.rs`. Once a change is done, the simulator now lets all former voters lose their disks, and usually restores a region from before the change, cut off or not.
+[A coarse model](../testing/model-check/src/voter_change.rs) checks the counting behind 1 and 3. The main model still has a fixed set of voters.
 
 **Cost.** No format changes. After a restart of all of them, a sole voter or the voters of one region elect about a second later. With a read-only cluster file, each change that moves shards needs new files.
 A standalone server must restart once with `--cluster` in order to grow. Three voters cannot become five while one is down.

@@ -149,3 +149,15 @@ fn a_standalone_server_with_keys_is_advertised_and_joined_and_then_restarts_as_a
     assert!(attempt("reconfigure resume").unwrap().contains("Done"));
     assert_eq!(log_in(&env.address()).data("1 FRESH").as_deref(), Some("first"));
 }
+
+#[test]
+fn a_grown_server_that_starts_on_an_empty_disk_with_its_old_command_line_is_stopped_by_its_peers() {
+    let env = TestEnv::new();
+    let flags = format!("--peer-port {} {SMALL}", env.port + 2);
+    let mut server = env.serve(&flags);
+    let _nodes = add_region(&env, 1);
+    assert!(reconfigure_failing(&env, "resume").contains("the change is not done"));
+    server.stop(Signal::KILL);
+    let output = env.run_failing(&format!("serve --data empty --port {} {flags}", env.port));
+    assert!(output.contains("whose leaders are dialling it"), "{output}");
+}

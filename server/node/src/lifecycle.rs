@@ -28,6 +28,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct Lifecycle {
     /// The newest cluster config that any tier has adopted, or that has come over HTTP. Every tier adopts it.
     config: watch::Sender<Arc<Topology>>,
+    /// The id of another cluster, whose leader has dialled this process as one of its own nodes.
+    claimant: watch::Sender<Option<String>>,
     leaving: AtomicBool,
     /// Whether the process has a leader that is not yet ready to stop.
     leader_is_busy: AtomicBool,
@@ -35,7 +37,12 @@ pub struct Lifecycle {
 
 impl Lifecycle {
     pub fn new(config: Arc<Topology>) -> Lifecycle {
-        Lifecycle { config: watch::Sender::new(config), leaving: false.into(), leader_is_busy: false.into() }
+        Lifecycle {
+            config: watch::Sender::new(config),
+            claimant: watch::Sender::new(None),
+            leaving: false.into(),
+            leader_is_busy: false.into(),
+        }
     }
 
     /// Passes a config to the main thread, unless the main thread already has that epoch.
@@ -51,6 +58,23 @@ impl Lifecycle {
 
     pub fn config(&self) -> Arc<Topology> {
         self.config.borrow().clone()
+    }
+
+    pub fn note_claim(&self, cluster: String) {
+        self.claimant.send_replace(Some(cluster));
+    }
+
+    /// For a standalone server. One that has grown and then lost its disk starts a new cluster, and only its former peers
+    /// can show it the mistake. This returns the error with which it must then stop.
+    pub async fn claimed_by_another_cluster(&self) -> anyhow::Error {
+        let mut claims = self.claimant.subscribe();
+        let is_alone = || self.config().nodes().len() == 2;
+        let claim = claims.wait_for(|claim| claim.is_some() && is_alone()).await.map(|claim| claim.clone());
+        anyhow!(
+            "this server is a node of the cluster {}, whose leaders are dialling it, and its data folder is not that \
+             node's; start it with an empty folder, and with --cluster and a file from `liana reconfigure file`",
+            claim.ok().flatten().unwrap_or_default()
+        )
     }
 
     pub fn set_leader_ready_to_stop(&self, is_ready: bool) {

@@ -19,6 +19,7 @@
 //! - [`Rule`] names each part of the protocol that can be switched off, to show that an invariant then fails.
 //! - [`scenarios`] holds the bounds. [`check`] explores small scenarios completely, and [`random_walk`]
 //!   samples larger scenarios.
+//! - [`voter_change`] is a coarser model of its own, for old disks after a change of voters.
 //!
 //! The server implements these rules in `core/store`. A change to either must be made in both.
 
@@ -31,5 +32,6 @@ pub mod random_walk;
 pub mod replica;
 mod rules;
 pub mod scenarios;
+pub mod voter_change;
 
 pub use rules::{Rule, Rules};

@@ -18,10 +18,22 @@ use crate::context::NodeContext;
 use crate::disk::DataFolder;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// If this server has grown and then lost its disk, its peers dial it within this time, which stops it.
+const LISTEN_FOR: Duration = Duration::from_millis(1500);
 
 /// Returns when the folder has a history, or the node is stopping.
-pub async fn bootstrap_if_new(context: &NodeContext, folder: &DataFolder) -> Result<()> {
+pub async fn bootstrap_if_new(
+    context: &NodeContext,
+    folder: &DataFolder,
+    may_be_dialled: bool,
+) -> Result<()> {
     if !folder.awaits_bootstrap() {
+        return Ok(());
+    }
+    if may_be_dialled {
+        sleep(LISTEN_FOR).await;
+    }
+    if context.is_stopping() {
         return Ok(());
     }
     tracing::info!("the data folder was missing or empty, so this server bootstraps a new, empty graph");

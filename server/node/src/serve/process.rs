@@ -33,10 +33,12 @@ pub struct Tier {
     pub keys: Option<Arc<Keyring>>,
 }
 
-/// The addresses that a standalone server prints once it is ready.
+/// Where a standalone server listens. It prints the addresses once it is ready.
 pub struct StandaloneAddresses {
     pub clients: String,
     pub http: String,
+    /// Whether the operator chose the port for peers, so that it stays the same even with an empty data folder.
+    pub has_fixed_peer_port: bool,
 }
 
 /// How the process was told which cluster it belongs to.
@@ -149,10 +151,11 @@ async fn supervise(
     let signals = StopSignals::listen()?;
     let acceptor = Arc::new(LocalAcceptor::default());
     let has_follower = tiers.iter().any(|tier| context.topology.node(tier.node).role == Role::Follower);
+    let may_be_dialled = standalone.as_ref().is_some_and(|addresses| addresses.has_fixed_peer_port);
     let mut running = JoinSet::new();
     for tier in tiers {
         let context = NodeContext { me: tier.node, keys: tier.keys, ..context.clone() };
-        running.spawn(run_tier(context, tier.ports, folder.clone(), acceptor.clone()));
+        running.spawn(run_tier(context, tier.ports, folder.clone(), acceptor.clone(), may_be_dialled));
     }
     let client_address = standalone.as_ref().map(|addresses| addresses.clients.clone());
     tokio::spawn(admin::log_needed_actions(context.metrics.clone(), client_address));
@@ -162,6 +165,7 @@ async fn supervise(
     let result = tokio::select! {
         stopped = wait_for_shutdown(context, folder, signals) => stopped,
         failed = http::serve(http, context, has_follower.then_some(acceptor)) => failed.context("serving HTTP"),
+        claimed = context.lifecycle.claimed_by_another_cluster(), if context.is_standalone => Err(claimed),
         Some(ended) = running.join_next() => ended?,
     };
     context.stop.store(true, Ordering::Relaxed);
@@ -173,10 +177,11 @@ async fn run_tier(
     ports: Ports,
     folder: Arc<DataFolder>,
     acceptor: Arc<LocalAcceptor>,
+    may_be_dialled: bool,
 ) -> Result<()> {
     let role = context.topology.node(context.me).role;
     if context.is_standalone && role == Role::Follower {
-        admin::bootstrap_if_new(&context, &folder).await?;
+        admin::bootstrap_if_new(&context, &folder, may_be_dialled).await?;
     }
     let tier = tokio::task::spawn_blocking(move || match role {
         Role::Leader => leader::run(&context, &folder, &ports.main),
@@ -209,7 +214,7 @@ async fn announce_when_ready(context: NodeContext, standalone: Option<Standalone
         tokio::time::sleep(READINESS_POLL_INTERVAL).await;
     }
     match standalone {
-        Some(StandaloneAddresses { clients, http }) => {
+        Some(StandaloneAddresses { clients, http, .. }) => {
             let scheme = if context.keys.is_some() { "https" } else { "http" };
             println!("ready: clients on {clients}, console at {scheme}://{http}/")
         }

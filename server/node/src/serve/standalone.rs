@@ -54,7 +54,7 @@ pub fn serve_standalone(ports: StandalonePorts, options: Options) -> Result<()> 
     tracing::info!("this server has grown into a cluster, so it listens where the cluster config says");
     let follower = saved.node(FOLLOWER);
     let clients = follower.client.clone().expect("a valid follower has a client address");
-    let addresses = StandaloneAddresses { clients, http: follower.http.clone() };
+    let addresses = StandaloneAddresses { clients, http: follower.http.clone(), has_fixed_peer_port: true };
     serve_config(saved, LEADER, options, Origin::Standalone(addresses), reload)
 }
 
@@ -83,7 +83,11 @@ fn serve_alone(
         process::check_exposure(listener, &options)?;
     }
 
-    let addresses = StandaloneAddresses { clients: address_of(&client)?, http: address_of(&http)? };
+    let addresses = StandaloneAddresses {
+        clients: address_of(&client)?,
+        http: address_of(&http)?,
+        has_fixed_peer_port: ports.peer.is_some_and(|port| port != 0),
+    };
     let node = |role, address| NodeSpec::new(node_name(role), role, REGION, address, addresses.http.clone());
     let leader = node(Role::Leader, address_of(&peer)?);
     let mut follower = node(Role::Follower, addresses.clients.clone());

@@ -95,6 +95,11 @@ impl Mesh {
             Ok(admitted) => admitted,
             Err(reason) => {
                 let refusal = self.refuse(reason);
+                if self.connections[key].socket.may_be_leader()
+                    && let Some(cluster) = self.hello.claimed_by(&self.topology, &line)
+                {
+                    self.lifecycle.note_claim(cluster);
+                }
                 return if self.greet_visitor(key, &line) { Ok(()) } else { Err(refusal) };
             }
         };

@@ -1,0 +1,15 @@
+# A server that had grown started a second graph on an empty disk
+
+**How it showed.** A standalone server grew into three regions, lost its disk, and restarted with its usual command line. It bootstrapped a new graph on the same port, where every object was absent
+and writes were acknowledged (`grown_server_starts_second_graph`).
+
+**Cause.** Only its data folder said that it had grown. Its peers dialled it all the time, but it took them for another cluster's nodes, and refused them.
+
+**Fix.** [No move is done until the server runs with `--cluster`](bug-former-voters-elect.md), with which it never bootstraps itself. If the old command line is used all the same, the server stops with an error
+as soon as another cluster's leader dials it by its name. With `--peer-port`, it waits 1.5 s for that before it bootstraps.
+
+**Test.** `a_grown_server_that_starts_on_an_empty_disk_with_its_old_command_line_is_stopped_by_its_peers`.
+
+**Cost.** The first start with `--peer-port` takes 1.5 s longer. Without keys, whoever can reach that port can stop a standalone server.
+
+**Left.** The default port for peers derives from the cluster's id, so with the old command line and no `--peer-port`, nobody dials the new graph.

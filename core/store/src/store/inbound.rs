@@ -52,6 +52,13 @@ impl Store {
         }
     }
 
+    /// Takes a position that another shard's leader has seen. That may show a loss, or a later history.
+    pub fn observe_leaders_position(&mut self, shard: ShardId, position: ShardPosition) -> Result<()> {
+        self.follow_history(shard, position.history)?;
+        self.observe_position(shard, position);
+        Ok(())
+    }
+
     /// Takes a follower's report that it has seen the shard at this position. That may show a loss.
     ///
     /// A read-only store judges the report too, although it cannot save its verdict. If it went on serving, the follower

@@ -38,8 +38,8 @@ pub(super) struct PendingCommand {
 
 impl PendingCommand {
     pub fn new(number: u64, job: FeedJob, context: &mut PartitionContext) -> PendingCommand {
-        let streams: Vec<_> =
-            job.request.streams.iter().map(|&(shard, start)| Stream::new(shard, start)).collect();
+        let new_stream = |&(shard, start)| Stream::new(shard, start, context.route_status(shard).version);
+        let streams: Vec<_> = job.request.streams.iter().map(new_stream).collect();
         for stream in &streams {
             context.need_stream(stream.shard);
         }
@@ -104,6 +104,12 @@ impl PendingCommand {
         let Some(mut page) = page else { return };
         let command = self.job.request.command;
         let stream = &mut self.streams[index];
+        let blocks = matches!(command, FeedCommand::Read { block: 1.. });
+        if blocks && stream.start_before(&page, context.now.since(self.started_at), context.now) {
+            return self.send_due_requests(requests, context);
+        }
+        // The position that stands for `$` need not be that of a change.
+        page.is_position_lost &= stream.version_at_start.is_none();
         // An `XRANGE` has no second round, so its one page cannot have a gap in the middle.
         if matches!(command, FeedCommand::Read { .. }) && stream.has_gap_before(&page) {
             self.trimmed = Some(Code::Trimmed.because(format!(

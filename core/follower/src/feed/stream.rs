@@ -2,7 +2,7 @@
 
 use liana_model::catalog::Catalog;
 use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery};
-use liana_model::{Millis, NodeId, Now, ShardId, Version};
+use liana_model::{ClockBounds, Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::resp::{FeedCommand, FeedRequest, FeedStart};
 
 use super::barrier::Barrier;
@@ -19,6 +19,8 @@ pub(super) struct Stream {
     pub info: Option<FeedInfo>,
     pub progress: Progress,
     pub barrier: Barrier,
+    /// If the client asked for `$`, the shard's version when the command began, as far as this follower knew.
+    pub version_at_start: Option<Version>,
 }
 
 #[derive(Clone, Copy)]
@@ -32,7 +34,7 @@ pub(super) enum Progress {
 }
 
 impl Stream {
-    pub fn new(shard: ShardId, start: FeedStart) -> Stream {
+    pub fn new(shard: ShardId, start: FeedStart, version: Version) -> Stream {
         Stream {
             shard,
             start,
@@ -40,6 +42,7 @@ impl Stream {
             info: None,
             progress: Progress::Due,
             barrier: Barrier::default(),
+            version_at_start: (start == FeedStart::Now).then_some(version),
         }
     }
 
@@ -78,6 +81,25 @@ impl Stream {
     pub fn may_be_ahead_of(&self, page: &FeedPage) -> bool {
         matches!(self.start, FeedStart::After(position) if position.version > page.watermark)
             && !self.barrier.is_reached_by(page.watermark)
+    }
+
+    /// Decides what `$` means, if the first page, which took `waited` to come, may end with changes that were made since
+    /// the command began. Returns whether it does, and the stream must therefore be asked again.
+    ///
+    /// Versions follow the primary's clock, so they tell when a change was made. After a long wait, a change that clock
+    /// skew leaves in doubt is delivered rather than skipped.
+    pub fn start_before(&mut self, page: &FeedPage, waited: Millis, now: Now) -> bool {
+        let Some(known) = self.version_at_start.filter(|_| self.start == FeedStart::Now) else {
+            return false;
+        };
+        let allowance = if waited >= ClockBounds::TOLERANCE { ClockBounds::TOLERANCE } else { 0 };
+        let began_us = now.wall_us.saturating_sub((waited + allowance) * 1000);
+        let position = FeedId::end_of(known.max(began_us));
+        let has_missed = position < page.info.last;
+        if has_missed {
+            self.start = FeedStart::After(position);
+        }
+        has_missed
     }
 
     /// Appends the page's entries, and moves the position past them.

@@ -50,7 +50,8 @@ impl FreshnessQueue {
             if was_sent_after_read(request, *after)
                 && (read.required.wants_barrier(watermark) || read.required.version > version)
             {
-                read.required = RequiredFreshness { version, ..RequiredFreshness::default() };
+                read.required =
+                    RequiredFreshness { version, token: read.required.token, ..RequiredFreshness::default() };
             }
         }
     }

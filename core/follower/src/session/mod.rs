@@ -40,6 +40,7 @@ mod login;
 mod login_state;
 mod multi;
 mod multi_block;
+mod new_ids;
 mod pipeline_limits;
 mod read_ahead;
 mod reads;

@@ -12,10 +12,10 @@ use liana_protocol::resp::{BlockBuilder, Code, Control, InvalidBlock, ParseError
 
 use super::accounting::RawCommand;
 use super::multi_block::QueuedBlock;
+use super::new_ids::NewIds;
 use super::reads::too_busy;
 use super::state::Session;
 use super::thread_state::ThreadState;
-use super::writes::place;
 use crate::shared::NodeView;
 
 impl Session {
@@ -97,10 +97,11 @@ impl Session {
 
     fn submit_block(&mut self, writes: BlockBuilder, view: &NodeView, thread: &mut ThreadState) {
         let blocks_later_reads = writes.has_write_without_session();
-        match writes.finish(view.topology(), |placement, once| place(placement, once, view, thread)) {
+        let mut new_ids = NewIds::default();
+        match writes.finish(view.topology(), |placement, once| new_ids.place(placement, once, view, thread)) {
             Err(reason) => _ = self.reply().error(&reason.error(None)),
             Ok(request) if self.sheds_write(&request, thread) => _ = self.reply().error(&too_busy()),
-            Ok(request) => self.submit_write(Box::new(request), blocks_later_reads, view, thread),
+            Ok(request) => self.submit_write(Box::new(request), blocks_later_reads, new_ids, view, thread),
         }
     }
 

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 
 use liana_health::Stage;
-use liana_model::ShardId;
-use liana_model::command::{Digest, Operation};
-use liana_protocol::resp::{Code, ObjectPlacement, WriteRequest};
+use liana_model::command::Operation;
+use liana_protocol::resp::{Code, WriteRequest};
 
+use super::new_ids::NewIds;
 use super::state::Session;
 use super::thread_state::ThreadState;
 use crate::job::{JobKind, PartitionJob, ReplyId, WriteJob, error_reply};
@@ -32,6 +32,7 @@ impl Session {
         &mut self,
         request: Box<WriteRequest>,
         blocks_later_reads: bool,
+        mut new_ids: NewIds,
         view: &NodeView,
         thread: &mut ThreadState,
     ) {
@@ -43,13 +44,14 @@ impl Session {
         }
         let (shard, inverse_shard) = match view.topology().shards_for(&request.operation) {
             Some(shards) => shards,
-            None => (place(request.place, request.once, view, thread), None),
+            None => (new_ids.place(request.place, request.once, view, thread), None),
         };
         let block_shards = match &request.operation {
             Operation::Block(block) => block.shards(view.topology()).into(),
             _ => Box::default(),
         };
         let admin_password = self.admin_password_for(&request.operation);
+        let placing = new_ids.placing(&request.operation);
         let job = WriteJob {
             client: self.client,
             reply_id,
@@ -58,6 +60,7 @@ impl Session {
             inverse_shard,
             block_shards,
             chain: reply_id,
+            placing,
             has_few_pending_writes: self.output.unanswered_writes() <= FEW_PENDING_BYTES,
             has_waited_long: false,
             admin_password,
@@ -105,25 +108,5 @@ impl Session {
         self.defines.remove(&reply_id);
         self.own_writes.remove(&reply_id);
         self.block_order.finish(reply_id)
-    }
-}
-
-/// Picks the shard of a new id. A retry must meet its first attempt, so with `ONCE` the digest picks it.
-pub(super) fn place(
-    placement: Option<ObjectPlacement>,
-    once: Option<Digest>,
-    view: &NodeView,
-    thread: &mut ThreadState,
-) -> ShardId {
-    let topology = view.topology();
-    let home = match placement {
-        Some(ObjectPlacement::Near(id)) => return topology.shard_of(id),
-        Some(ObjectPlacement::Home(region)) => region,
-        None => topology.region_of(view.me()),
-    };
-    thread.placement_counter = thread.placement_counter.wrapping_add(1);
-    match once {
-        Some(digest) => topology.shard_for_key(home, u128::from_le_bytes(digest) as u64),
-        None => topology.shard_in(home, thread.placement_counter),
     }
 }

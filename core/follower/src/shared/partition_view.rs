@@ -7,6 +7,7 @@ use liana_cache::Cache;
 use liana_model::catalog::Catalog;
 use liana_model::change::{Change, Effect};
 use liana_model::cluster::Topology;
+use liana_model::gaps::VersionGaps;
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
 
@@ -61,6 +62,8 @@ pub(crate) struct ShardFreshness {
     pub has_fallen_back: bool,
     /// See [`Source::reads_held`].
     pub reads_held: Range<Millis>,
+    /// A token with one of these versions covers a write that has been lost.
+    pub gaps: VersionGaps,
 }
 
 impl PartitionView {
@@ -115,6 +118,10 @@ impl PartitionView {
         view.stable = source.stable();
         view.has_fallen_back = view.watermark.version < source.furthest().version;
         view.reads_held = source.reads_held();
+    }
+
+    pub(crate) fn replace_gaps_after(&mut self, shard: ShardId, version: Version, gaps: VersionGaps) {
+        self.shards[usize::from(shard)].gaps.replace_after(version, gaps);
     }
 
     /// Applies `changes`, which must be all the subscribed changes since the last watermark, and sets the new

@@ -119,10 +119,13 @@ impl Stream {
                 continue;
             }
             let missed = self.replay(follower, &request, replica, pacer, context);
-            let SubscribeRequest { stream, mut subscriptions, .. } = request;
+            let SubscribeRequest { stream, from, mut subscriptions, .. } = request;
             if missed.is_none() {
                 // The follower will drop its cache of the shard.
                 subscriptions.clear();
+            }
+            if let Some(gaps) = gaps_for(&from, replica) {
+                self.buffer.send(follower, gaps, context.connections);
             }
             let opened = StreamEvent::Opened { stream, watermark, applied, missed, health };
             self.buffer.send(follower, opened, context.connections);
@@ -149,6 +152,9 @@ impl Stream {
 
     pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, context: &mut SendContext, now: Now) {
         let previous_version = self.buffer.watermark.version;
+        if let Some(gaps) = gaps_after(previous_version, replica) {
+            self.broadcast(gaps, context.connections);
+        }
         self.buffer.advance_to(replica, now);
         let mut previous_key = None;
         for change in changes {
@@ -308,4 +314,18 @@ impl Stream {
         self.subscribers.update_all(&self.buffer, context);
         self.buffer.trim(self.replay_bytes);
     }
+}
+
+/// The event that tells a follower, which knows the gaps up to `after`, of the others, if there are any.
+fn gaps_after(after: Version, replica: &Replica) -> Option<StreamEvent> {
+    let gaps = replica.version_gaps()?.after(after);
+    (!gaps.is_empty()).then_some(StreamEvent::Gaps { after, gaps })
+}
+
+/// The same, for a new subscriber. One that comes from another history must replace all the gaps that it knows.
+fn gaps_for(from: &ShardPosition, replica: &Replica) -> Option<StreamEvent> {
+    if from.version == 0 || replica.relation(from) == Relation::Reached {
+        return gaps_after(from.version, replica);
+    }
+    Some(StreamEvent::Gaps { after: 0, gaps: replica.version_gaps()?.clone() })
 }

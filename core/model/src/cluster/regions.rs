@@ -2,7 +2,7 @@
 //!
 //! Homes can move, but one thing cannot: the retry of an `OBJ.ADD` with a `ONCE` key must reach the shard that got the
 //! first attempt, whichever configs the two followers have. So each region has a fixed set of *key shards*, among which
-//! a key chooses. The new object is homed in the region for as long as the region is home to its key shards.
+//! a key chooses. If a key shard's home has moved, it [sends the attempts on](crate::once), which costs a round trip.
 //!
 //! A cluster is therefore *planned* for a number of regions, which may be more than it has. The shards are dealt to the
 //! planned regions in turn, and are their key shards. Until a planned region is added, the others are home to its
@@ -13,6 +13,7 @@ use super::placement;
 use super::spec::ClusterSpec;
 use super::topology::Topology;
 use super::validation::{InvalidCluster, require};
+use crate::format::Format;
 use crate::graph::hash::mix64;
 use crate::{RegionId, ShardId};
 
@@ -27,6 +28,14 @@ impl Topology {
     pub fn shard_for_key(&self, home: RegionId, choice: u64) -> ShardId {
         fail::fail_point!("key-follows-home", |_| self.shard_in(home, choice));
         self.key_shard(home, choice)
+    }
+
+    /// The shard that a new object with a `ONCE` key should go to: its key shard, unless that has left the region.
+    pub fn shard_at_home(&self, home: RegionId, key_shard: ShardId, choice: u64) -> ShardId {
+        fail::fail_point!("add-stays-on-key-shard", |_| key_shard);
+        let other = self.shard_in(home, mix64(choice));
+        let has_left = self.home(key_shard) != home && self.home(other) == home;
+        if has_left && self.format() >= Format::SAFEGUARDS { other } else { key_shard }
     }
 
     pub(super) fn key_shard(&self, home: RegionId, choice: u64) -> ShardId {

@@ -12,6 +12,7 @@ pub use super::outbox::{InverseWrite, Lineage, LinkAssignment, OutboxPayload, Ou
 use crate::block::{Block, BlockReceipt, BlockWrite};
 use crate::catalog::LinkType;
 use crate::history::ShardPosition;
+use crate::once::Placement;
 use crate::purge::{PurgeStep, PurgeTarget};
 use crate::{Id, Millis, NodeId, ShardId, Version};
 
@@ -130,6 +131,8 @@ pub enum Operation {
     Block(Block),
     /// Starts to clear one list, or deletes an object and starts to clear all of its lists.
     Purge(PurgeTarget),
+    /// Decides where the new ids of a write with a `ONCE` key go, and makes no write.
+    Place(Placement),
 }
 
 /// What the tools that copy, check and reconfigure a cluster ask of one shard.
@@ -240,6 +243,9 @@ pub enum Outcome {
     /// A [`Command::Delivery`] was not applied, because its lineage does not show that it follows from this position of
     /// the source, which an earlier delivery had.
     LineageUnproven(ShardPosition),
+    /// The write was not made, because its new ids belong on these shards. If there are none, they belong on their key
+    /// shards. See [`crate::once`].
+    Placed(Vec<ShardId>),
 }
 
 /// What a client is told of a committed write, and what its token must cover.
@@ -296,6 +302,7 @@ impl Operation {
             | Operation::AdminCommand { .. }
             | Operation::Reconfigure { .. }
             | Operation::NewId
+            | Operation::Place(_)
             | Operation::Purge(_) => false,
         }
     }
@@ -317,6 +324,7 @@ impl Operation {
                     edit: LinkEdit::Add { data, .. } | LinkEdit::AddIf { data, .. }, ..
                 } => data.len(),
                 Operation::Block(block) => block.0.iter().map(BlockWrite::size).sum(),
+                Operation::Place(placement) => size_of_val(&placement.shards[..]),
                 _ => 0,
             }
     }

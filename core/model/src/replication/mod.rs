@@ -3,7 +3,9 @@
 pub mod block;
 pub mod command;
 pub mod feed;
+pub mod gaps;
 pub mod history;
+pub mod once;
 pub mod purge;
 pub mod recovery;
 pub mod scan;

@@ -19,6 +19,7 @@ impl Topology {
                 (shard, Some(to))
             }
             Operation::AdminCommand { shard, .. } => (shard, None),
+            Operation::Place(ref placement) => (placement.key_shard, None),
             Operation::Object { id, .. } => (self.shard_of(id), None),
             Operation::Purge(target) => (self.shard_of(target.id), None),
             Operation::Link { id1, kind, id2, .. } => self.shards_for_link(id1, kind, id2),

@@ -51,7 +51,7 @@ pub fn authorize_follower(from: NodeId, message: &Message, users: Option<&Users>
 pub fn needs_admin(operation: &Operation) -> bool {
     use Operation::*;
     match operation {
-        Add { .. } | NewId | Object { .. } | Link { .. } | Block(_) | Purge(_) => false,
+        Add { .. } | NewId | Place(_) | Object { .. } | Link { .. } | Block(_) | Purge(_) => false,
         Define { .. } | AdminCommand { .. } | Reconfigure { .. } => true,
     }
 }

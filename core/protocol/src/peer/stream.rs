@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use liana_model::change::Change;
+use liana_model::gaps::VersionGaps;
 use liana_model::history::ShardPosition;
 use liana_model::subscriptions::Subscription;
 use liana_model::{Key, NodeId, Version, Watermark};
@@ -72,6 +73,13 @@ pub enum StreamEvent {
     Closed,
     /// No more changes to these items will come, so the follower must drop their entries from its cache.
     SubscriptionDropped(Subscription),
+    /// Comes before the `Opened` or `Advance` that takes the follower past a gap in the shard's versions.
+    Gaps {
+        /// The follower keeps the gaps that it knows up to this version, and replaces the others.
+        after: Version,
+        /// The gaps that end after that version.
+        gaps: VersionGaps,
+    },
 }
 
 /// How good a source a replica is, from worst to best.

@@ -82,9 +82,25 @@ impl Applier<'_> {
         if shard != self.prefix.shard || (shard == self.topology.catalog_shard() && !fits_catalog) {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
         }
-        if let Operation::Block(block) = operation {
-            return self.decide_block(block, once);
+        let once = self.once_key_of(once, &operation)?;
+        if let Some(digest) = once.filter(|_| operation.new_ids() > 0)
+            && let Some(shards) = self.find_placement(digest)?
+        {
+            return Ok(Outcome::Placed(shards).into());
         }
+        match operation {
+            Operation::Block(block) => self.decide_block(block, once),
+            Operation::Place(placement) => Ok(self.place(placement, once)?.into()),
+            single => self.write_single(single, inverse_shard, once),
+        }
+    }
+
+    fn write_single(
+        &mut self,
+        operation: Operation,
+        inverse_shard: Option<ShardId>,
+        once: Option<Digest>,
+    ) -> Result<CommandResult> {
         if let Some(digest) = once
             && let Some(first) = self.find_once_key(digest)?
         {
@@ -96,9 +112,9 @@ impl Applier<'_> {
             ));
         }
         let result = match operation {
-            Operation::Add { kind, data } => self.add_object(&kind, &data)?.into(),
+            Operation::Add { kind, data } => self.add_object(&kind, &data, &[])?.into(),
             Operation::NewId => self.new_id()?.into(),
-            Operation::Block(_) => unreachable!("a block has been decided above"),
+            Operation::Block(_) | Operation::Place(_) => unreachable!("the caller handles these"),
             Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
             Operation::Purge(target) => self.start_purge(target)?.into(),
             Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),

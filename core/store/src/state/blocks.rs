@@ -1,8 +1,9 @@
 //! Decides a block on its coordinator, and applies a block's part on any shard. [`liana_model::block`] has the design.
 
-use liana_model::ShardId;
 use liana_model::block::{self, Block, BlockPart, BlockWrite, WriteIndex};
 use liana_model::command::{Digest, OutboxPayload, Outcome, Refusal};
+use liana_model::format::Format;
+use liana_model::{Id, ShardId};
 
 use super::applier::Applier;
 use super::conditions::Verdict;
@@ -29,12 +30,13 @@ impl Applier<'_> {
         if is_retry {
             pending = self.apply_block_part(BlockPart { writes: own_writes, once, is_retry })?;
         } else {
+            let avoid = self.ids_with_conditions(&own_writes);
             let checked = match self.check_conditions(own_writes)? {
                 Verdict::Accepted(writes) => writes,
                 Verdict::Refused(outcome) => return Ok(outcome.into()),
             };
             for (index, write) in checked {
-                pending.writes.push((index, self.apply_block_write(write, digest_of(once, index))?));
+                pending.writes.push((index, self.apply_block_write(write, digest_of(once, index), &avoid)?));
             }
             self.save_once_key(once, 0, 0);
         }
@@ -42,6 +44,16 @@ impl Applier<'_> {
             pending.parts.push((to, self.send_part(to, BlockPart { writes, once, is_retry })));
         }
         Ok(CommandResult::AwaitsBlock(pending))
+    }
+
+    /// The conditions are checked before the block's new objects have ids, so those must not get one of these.
+    fn ids_with_conditions(&self, writes: &[(WriteIndex, BlockWrite)]) -> Vec<Id> {
+        let id_of = |(_, write): &(WriteIndex, BlockWrite)| match write {
+            BlockWrite::Object { id, .. } if write.is_conditional() => Some(*id),
+            _ => None,
+        };
+        let is_in_force = self.applied.format >= Format::SAFEGUARDS;
+        writes.iter().filter_map(id_of).filter(|_| is_in_force).collect()
     }
 
     /// Puts the part in the outbox, in the same batch as the coordinator's own writes. Returns its sequence number.
@@ -67,7 +79,7 @@ impl Applier<'_> {
             } else if write.is_conditional() {
                 Outcome::Unknown.into()
             } else {
-                self.apply_block_write(Some(write), once)?
+                self.apply_block_write(Some(write), once, &[])?
             };
             pending.writes.push((index, result));
         }
@@ -90,11 +102,12 @@ impl Applier<'_> {
         &mut self,
         write: Option<BlockWrite>,
         once: Option<Digest>,
+        avoid: &[Id],
     ) -> Result<CommandResult> {
         let inverse_shard = write.as_ref().and_then(|write| write.shards(self.topology).1);
         let result = match write {
             None => self.receipt(0, 0).into(),
-            Some(BlockWrite::Add { kind, data, .. }) => self.add_object(&kind, &data)?.into(),
+            Some(BlockWrite::Add { kind, data, .. }) => self.add_object(&kind, &data, avoid)?.into(),
             Some(BlockWrite::NewId { .. }) => self.new_id()?.into(),
             Some(BlockWrite::Object { id, edit, .. }) => self.edit_object_unconditionally(id, edit)?.into(),
             Some(BlockWrite::Link { id1, kind, id2, edit }) => {
@@ -109,7 +122,7 @@ impl Applier<'_> {
     /// Never makes the write, even if its key has expired: the coordinator knows that the first attempt was committed.
     fn repeat_reply(&mut self, write: &BlockWrite, once: Option<Digest>) -> Result<CommandResult> {
         fail::fail_point!("retried-block-applied-again", !write.is_conditional(), |_| self
-            .apply_block_write(Some(write.clone()), once));
+            .apply_block_write(Some(write.clone()), once, &[]));
         let Some(digest) = once else { return Ok(Outcome::Unknown.into()) };
         let Some(first) = self.find_once_key(digest)? else { return Ok(Outcome::Unknown.into()) };
         let receipt = self.receipt(first.result, first.version);

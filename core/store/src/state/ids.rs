@@ -15,17 +15,17 @@ const LONGEST_JUMP: Id = 1 << 32;
 impl Applier<'_> {
     /// Hands out an id for the client to create later.
     pub fn new_id(&mut self) -> Result<Receipt> {
-        let id = self.allocate_id()?;
+        let id = self.allocate_id(&[])?;
         Ok(self.receipt(id, 0))
     }
 
-    pub fn allocate_id(&mut self) -> Result<Id> {
+    pub fn allocate_id(&mut self, avoid: &[Id]) -> Result<Id> {
         let mut jump = self.topology.shards().len() as Id;
         loop {
             let id =
                 self.ids.upcoming(self.applied.last_id, self.topology).next().expect("the ids never end");
             self.applied.last_id = id;
-            if self.rows.get(self.prefix.item(Key::object(id)))?.is_none() {
+            if !avoid.contains(&id) && self.rows.get(self.prefix.item(Key::object(id)))?.is_none() {
                 return Ok(id);
             }
             // The jump varies with the version, which follows the clock, so a client cannot take every id on which it

@@ -67,6 +67,8 @@ impl StateMachine {
             self.keep_latest_config(topology, batch)?;
         }
         self.failover_log = FailoverLog::default();
+        self.gaps = Default::default();
+        batch.delete(Space::Graph, self.prefix.version_gaps());
         self.members = Members::sole_voter(new.voter, topology.epoch());
         batch.save(Space::Graph, self.prefix.failover_log(), &self.failover_log);
         batch.save(Space::Graph, self.prefix.members(), &self.members);

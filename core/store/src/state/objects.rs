@@ -26,8 +26,9 @@ const MEDIUM_COST: usize = 16 << 10;
 const MAX_MEDIUM_COST: usize = 16 * MAX_COST;
 
 impl Applier<'_> {
-    pub fn add_object(&mut self, kind: &str, data: &[u8]) -> Result<Receipt> {
-        let id = self.allocate_id()?;
+    /// The new id is none of those to `avoid`.
+    pub fn add_object(&mut self, kind: &str, data: &[u8], avoid: &[Id]) -> Result<Receipt> {
+        let id = self.allocate_id(avoid)?;
         let version = self.set_object(Key::object(id), kind.as_bytes(), data);
         Ok(self.receipt(id, version))
     }

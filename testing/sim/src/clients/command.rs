@@ -121,6 +121,7 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
             words.data("LINK.CLEAR").word(id).data(name(*kind))
         }
         Operation::NewId => words.data("OBJ.NEWID"),
+        Operation::Place(_) => unreachable!("only a follower makes a placement"),
         Operation::Block(_) => unreachable!("a block is several commands"),
         Operation::Add { kind, data } => words.data("OBJ.ADD").data(kind).data(data),
         Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, Digest, ObjectEdit, Operation, Write};
+use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::{Id, Key, Millis, ShardId, Version};
 use liana_store::EntryPayload;
@@ -57,6 +58,8 @@ pub struct Model {
     pub(super) keys_since_recovery: BTreeMap<ShardId, BTreeSet<Digest>>,
     /// For each `ONCE` key that a block's part has brought to a shard, the period of the shard's age in which it was saved.
     pub(super) part_key_periods: BTreeMap<(ShardId, Digest), u64>,
+    /// For each key of a write with new ids, whether its key shard has sent it elsewhere.
+    pub(super) is_placed: BTreeMap<(ShardId, Digest), bool>,
     /// The shard and version of each write that came through an outbox: an inverse write, a block's part, or a purge's delete.
     pub(super) inverse_write_versions: BTreeSet<(ShardId, Version)>,
     /// When the entry that is being executed was first applied.
@@ -82,6 +85,7 @@ impl Model {
             purges: Purges::default(),
             keys_since_recovery: BTreeMap::new(),
             part_key_periods: BTreeMap::new(),
+            is_placed: BTreeMap::new(),
             inverse_write_versions: BTreeSet::new(),
             now: 0,
             types: BTreeSet::new(),
@@ -104,10 +108,13 @@ impl Model {
                     operation: Operation::AdminCommand { .. } | Operation::Reconfigure { .. },
                     ..
                 }) => {}
-                Command::Write(Write { operation, expires, .. })
+                Command::Write(Write { operation: Operation::Place(placement), expires, .. }) => {
+                    self.place(shard, placement, age <= expires && entry.format >= Format::SAFEGUARDS)
+                }
+                Command::Write(Write { operation, expires, once })
                     if age <= expires && self.charge(&operation, &mut cost) =>
                 {
-                    self.write(shard, operation)?
+                    self.write_unless_placed(shard, operation, once)?
                 }
                 Command::OutboxWrites { from, confirmed, first, writes } => {
                     self.apply_inverse_writes((from, shard), (confirmed, first), writes, None)?
@@ -166,7 +173,7 @@ impl Model {
 
     /// Executes a client's write, unless an earlier attempt took effect. The model never forgets a `ONCE`
     /// key, so a store that forgets one too soon disagrees with the model.
-    fn write(&mut self, shard: ShardId, operation: Operation) -> Checked {
+    pub(super) fn write(&mut self, shard: ShardId, operation: Operation) -> Checked<WriteId> {
         let id = self.registry.logged(&operation)?;
         if let Operation::Block(block) = &operation {
             self.decide_block(id, shard, block);
@@ -175,7 +182,7 @@ impl Model {
         } else {
             self.execute(id, shard, operation);
         }
-        Ok(())
+        Ok(id)
     }
 
     /// The retry of a write with an inverse waits for an empty inverse write.
@@ -194,7 +201,7 @@ impl Model {
             Operation::Link { id1, kind, id2, edit } => {
                 Some(self.edit_link(id, shard, far, (id1, kind, id2), edit))
             }
-            Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
+            Operation::AdminCommand { .. } | Operation::Reconfigure { .. } | Operation::Place(_) => {
                 unreachable!("`apply` skips the operations that change no item")
             }
             Operation::Purge(target) => Some(self.start_purge(shard, target)),

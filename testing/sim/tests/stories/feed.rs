@@ -6,7 +6,7 @@ use liana_model::command::{LinkEdit, Operation};
 use liana_model::feed::FeedId;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
-use liana_sim::clients::{Expectations, FeedRead, PIN, Reply, TAG};
+use liana_sim::clients::{Expectations, FeedRead, Options, PIN, Read, Reply, TAG};
 use liana_sim::{Checked, Cluster, EPOCH, MS, SECOND};
 
 use crate::damage_fixtures::*;
@@ -219,5 +219,50 @@ fn a_recovered_shard_accepts_a_position_that_has_leapt_ahead_of_a_current_replic
 
     cluster.world.heal()?;
     assert_eq!(cluster.reply(read)?, Reply::Nil);
+    Ok(())
+}
+
+#[test]
+fn dollar_is_the_time_of_the_command_although_the_first_replica_that_is_asked_has_stalled() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    put_many(&mut cluster, id, 0..1)?;
+    cluster.run_for(SECOND)?;
+    cluster.clients.allow_failures();
+    cluster.world.pause(FAR.leader);
+    let client = cluster.connect(FAR.follower);
+    let words = ["XREAD", "BLOCK", "4000", "STREAMS", "changes:0", "$"].map(str::as_bytes);
+    let read = cluster.clients.admin_command(client, &words, &mut cluster.world);
+    cluster.keep_reply(read);
+    cluster.run_for(300 * MS)?;
+
+    put_many(&mut cluster, id, 1..2)?;
+    assert_eq!(entries_in(&cluster.reply(read)?), 1);
+    Ok(())
+}
+
+#[test]
+fn a_token_and_a_position_of_a_write_that_only_they_remember_are_refused_and_earlier_ones_are_not() -> Checked
+{
+    let (mut cluster, id) = start_cluster(single_server())?;
+    let save_as = |cluster: &mut Cluster, user: usize| {
+        let write = cluster.model.registry.register(put(id, user), false).expect("the write is new");
+        cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, Some(user)))
+    };
+    save_as(&mut cluster, 0)?;
+    cluster.run_for(SECOND)?;
+    let old_disks = back_up(&cluster, &[HOME.leader]);
+    save_as(&mut cluster, 1)?;
+    let [kept, lost] = [0, 1].map(|index| id_of_entry(&cluster, index));
+    cluster.world.kill(HOME.follower);
+    restore_old_disks(&mut cluster, old_disks)?;
+    cluster.world.start(HOME.follower)?;
+    cluster.run_for(5 * SECOND)?;
+
+    let read_as = |user| Read { options: Options { session: Some(user), ..Options::default() }, ..get(id) };
+    for (user, expected) in [(1, "UNAVAILABLE"), (0, "0"), (1, "UNAVAILABLE")] {
+        assert_eq!(data_or_error(cluster.read(HOME.follower, read_as(user))?), expected);
+    }
+    assert_eq!(read_after(&mut cluster, HOME.follower, lost)?, "TRIMMED");
+    assert_eq!(read_after(&mut cluster, HOME.follower, kept)?, "0");
     Ok(())
 }

@@ -1,9 +1,11 @@
 //! A cluster grows from one leader to five regions, and the promises hold at each stage.
 
 use liana_model::NodeId;
-use liana_model::cluster::{ClusterSpec, Role, Survive};
+use liana_model::block::{Block, BlockWrite};
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::command::Operation;
 use liana_sim::clients::Reply;
+use liana_sim::history::WriteId;
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND, Stage};
 
@@ -101,6 +103,47 @@ fn an_add_that_is_retried_after_the_homes_have_moved_gets_its_first_id() -> Chec
     begin(&mut cluster, Stage::AddRegion(1, 40), ENOUGH)?;
     assert_eq!(send_all(&mut cluster)?, first_ids);
     cluster.audit()
+}
+
+#[test]
+fn adds_with_keys_stay_in_their_region_when_a_key_shard_leaves_and_are_made_once_when_it_returns() -> Checked
+{
+    let mut setup = three_regions();
+    setup.spec.shards = 6;
+    let (mut cluster, id) = start_cluster(setup)?;
+    let add = |data: String| Operation::Add { kind: "post".into(), data: data.into() };
+    let block = |writes: [Operation; 2]| {
+        Operation::Block(Block(writes.map(|it| BlockWrite::new(it).unwrap()).into()))
+    };
+    let mut first_ids = Vec::new();
+    for home in [0, 1, 0] {
+        reconfigure(&mut cluster, &[Edit::Home(SHARD, home)], 10 * SECOND)?;
+        for &(write, first_id) in &first_ids {
+            assert_eq!(new_id(&mut cluster, write)?, first_id);
+        }
+        for _ in 0..6 {
+            let name = |kind| format!("{kind} {}", first_ids.len());
+            for operation in [
+                add(name("single")),
+                block([add(name("first")), put(id, name("first"))]),
+                block([put(id, name("last")), add(name("last"))]),
+            ] {
+                let write = cluster.model.registry.register(operation, true).expect("the write is new");
+                let new = new_id(&mut cluster, write)?;
+                assert_eq!(cluster.world.topology().home(cluster.world.topology().shard_of(new)), 0);
+                first_ids.push((write, new));
+            }
+        }
+    }
+    cluster.audit()
+}
+
+/// Sends a write or a block that adds one object, and returns its id, which is the highest result.
+fn new_id(cluster: &mut Cluster, write: WriteId) -> Checked<u64> {
+    let reply = cluster.call(HOME.follower, |it, client| it.send_write(client, write, None))?;
+    let result =
+        |reply: &Reply| if let [Reply::Integer(result), ..] = reply.parts() { Some(*result) } else { None };
+    Ok(result(&reply).or(reply.parts().iter().filter_map(result).max()).expect("the write is acknowledged"))
 }
 
 /// The old disk says that its leader is the shard's only voter, and so a majority by itself.

@@ -44,7 +44,7 @@ fn print_region_changes(current: &Topology, desired: &Topology) {
         if usize::from(region) < current.regions().len() && foreign > foreign_key_shards(current, region) {
             let percent = 100 * foreign / desired.key_shards(region).len();
             println!(
-                "Note: {percent}% of the objects that {name} adds with ONCE will be homed in another region."
+                "Note: {percent}% of the objects that {name} adds with ONCE will take a round trip to another region."
             );
         }
     }

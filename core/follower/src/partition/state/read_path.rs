@@ -49,6 +49,13 @@ impl PartitionState {
 
     /// Admits a read that is fresh enough, and then answers it from the cache or from a leader.
     pub(super) fn read(&mut self, read: ReadJob, view: &PartitionView) {
+        if view.shard(read.shard).gaps.contains(read.required.token) {
+            let reason = format!(
+                "the session token covers a write that shard {} has lost, as when it is restored from old disks",
+                read.shard
+            );
+            return read.fail(&Code::Unavailable.because(reason), &mut self.context);
+        }
         let Some(read) = self.admit(read, view) else { return };
         // A hit that came here only because its partition's cache was being changed is not shed on account of
         // the misses.

@@ -41,6 +41,10 @@ impl PartitionState {
                     self.on_opened(shard, (from, have), watermark, missed, view, now);
                 }
             }
+            StreamEvent::Gaps { after, gaps } if source.is_subscribed_to(from) => {
+                view.replace_gaps_after(shard, after, gaps)
+            }
+            StreamEvent::Gaps { .. } => {}
             // Events from a stream that the follower has left are ignored.
             _ if source.node() != Some(from) => {}
             StreamEvent::Advance { follows, watermark, applied, changes, health }
@@ -192,6 +196,8 @@ impl PartitionState {
             self.close_idle_stream(shard, view);
         }
         view.sync_with_source(shard, self.context.source(shard));
+        // A read of the feed from `$` may be in another partition, and must start after this follower's own writes.
+        self.context.publish_route_status(shard);
         if self.freshness_queues[usize::from(shard)].len() > 0 {
             self.shards_to_check.insert(shard);
         }

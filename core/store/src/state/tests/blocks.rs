@@ -151,3 +151,17 @@ fn a_crash_after_the_feed_has_gone_ahead_leaves_the_same_rows_in_the_end() {
     crashed.apply_entry(payload());
     assert!(Space::STATE.into_iter().all(|space| crashed.rows_in(space) == plain.rows_in(space)));
 }
+
+#[test]
+fn a_new_object_does_not_get_an_id_that_its_block_requires_to_be_absent() {
+    let add = BlockWrite::Add { shard: 0, kind: "post".into(), data: "added".into() };
+    let mut twin = Shard::new(0);
+    twin.decide(vec![add.clone()], None);
+    let id = twin.state.last_id();
+
+    let mut shard = Shard::new(0);
+    shard.upgrade();
+    let edit = ObjectEdit::Put { kind: "post".into(), data: "put".into(), keep_type: false };
+    shard.decide(vec![add, BlockWrite::Object { id, if_version: Some(0), edit }], None);
+    assert_eq!([id, shard.state.last_id()].map(|id| shard.data(id).unwrap()), ["put", "added"]);
+}

@@ -3,6 +3,7 @@
 mod blocks;
 mod golden;
 mod list_mending;
+mod once;
 mod outbox;
 mod purges;
 mod recovery;
@@ -14,6 +15,7 @@ use bytes::Bytes;
 use liana_model::catalog::LinkType;
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive, Topology};
 use liana_model::command::{Command, LinkEdit, Operation, Outcome, Write};
+use liana_model::format::Format;
 use liana_model::{Id, Key, Millis, ShardId};
 
 use super::list_rows::Head;
@@ -61,6 +63,10 @@ impl Shard {
 
     fn apply(&mut self, command: Command) -> CommandResult {
         self.apply_entry(EntryPayload { commands: vec![command], ..EntryPayload::default() }).remove(0)
+    }
+
+    fn upgrade(&mut self) {
+        self.apply_entry(EntryPayload { format: Format::SAFEGUARDS, ..EntryPayload::default() });
     }
 
     fn edit_link(&mut self, id1: Id, kind: LinkType, id2: Id, edit: LinkEdit) -> CommandResult {

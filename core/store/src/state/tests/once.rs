@@ -1,0 +1,33 @@
+//! `ONCE` keys, of which all in these tests have the same digest.
+
+use liana_model::command::Receipt;
+
+use super::*;
+
+impl Shard {
+    /// Returns the id of the new object.
+    fn add_once(&mut self, data: &'static str) -> Id {
+        let operation = Operation::Add { kind: "post".into(), data: data.into() };
+        match self.apply(Command::Write(Write { operation, once: Some([7; 16]), expires: Millis::MAX })) {
+            CommandResult::Final(Outcome::Done(Receipt { result, .. })) => result,
+            other => panic!("an add was answered with {other:?}"),
+        }
+    }
+}
+
+#[test]
+fn two_commands_whose_digests_collide_are_two_writes_and_each_is_made_once() {
+    let mut shard = Shard::new(0);
+    shard.upgrade();
+    let ids = ["one", "two"].map(|data| shard.add_once(data));
+    assert_ne!(ids[0], ids[1]);
+    assert_eq!(["one", "two"].map(|data| shard.add_once(data)), ids);
+}
+
+#[test]
+fn a_retry_meets_a_first_attempt_from_before_the_upgrade() {
+    let mut shard = Shard::new(0);
+    let id = shard.add_once("one");
+    shard.upgrade();
+    assert_eq!(shard.add_once("one"), id);
+}

@@ -1,0 +1,37 @@
+//! How the model follows a key shard that sends a write's new ids elsewhere.
+//!
+//! The model only skips the attempts that such a shard turns away. It still takes every other attempt after the first for
+//! a retry, on whichever shard, so a write that is made twice disagrees with it.
+
+use liana_model::ShardId;
+use liana_model::command::{Digest, Operation};
+use liana_model::once::{Placement, strong_digest};
+
+use super::model::Model;
+use crate::violation::Checked;
+
+impl Model {
+    pub(super) fn place(&mut self, shard: ShardId, placement: Placement, is_in_time: bool) {
+        if is_in_time {
+            self.is_placed.entry((shard, placement.key)).or_insert(true);
+        }
+    }
+
+    pub(super) fn write_unless_placed(
+        &mut self,
+        shard: ShardId,
+        operation: Operation,
+        once: Option<Digest>,
+    ) -> Checked {
+        let key =
+            once.filter(|_| operation.new_ids() > 0).map(|digest| (shard, strong_digest(digest, &operation)));
+        if key.is_some_and(|key| self.is_placed.get(&key) == Some(&true)) {
+            return Ok(());
+        }
+        let id = self.write(shard, operation)?;
+        if self.registry.writes[id].effect.is_some() {
+            self.is_placed.extend(key.map(|key| (key, false)));
+        }
+        Ok(())
+    }
+}

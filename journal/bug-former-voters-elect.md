@@ -24,5 +24,5 @@ A standalone server must restart once with `--cluster` in order to grow. Three v
 - A region's machines are copied, lose power, and restart while they are cut off. Its voters must elect a primary (promise 6).
 - The machines are copied, the shard moves and takes writes, and the copies restart, with their cluster files, while they are cut off.
 
-In the second, the fork acknowledges writes. When the partition heals, the present voters take it for evidence of a loss and refuse until an operator chooses a branch. To let them go on, they would have to tell that fork from a true branch
+`MACHINES=1 restored_region_outvotes_intact_voters.py` shows the second. Its fork acknowledges writes. When the partition heals, the present voters take it for evidence of a loss and refuse until an operator chooses a branch. To let them go on, they would have to tell that fork from a true branch
 that they have lost, and a position does not say under which voters it was written. A leader that was removed has a record only if it could write one.

@@ -61,7 +61,7 @@ impl Visitor {
     }
 
     /// The reply to a request for a heartbeat, if it asks about any of the shards that `lost` lists.
-    pub fn notice_of_loss(message: &Message, lost: impl FnOnce() -> Vec<ShardId>) -> Option<Message> {
+    pub fn notice_of_loss(message: &Message, lost: &[ShardId]) -> Option<Message> {
         let Message::HeartbeatRequest { stamp, shards } = message else { return None };
         let entry = |shard| HeartbeatEntry {
             shard,
@@ -69,7 +69,8 @@ impl Visitor {
             health: Health::Lost,
             may_answer: false,
         };
-        let replicas: Vec<_> = lost().into_iter().filter(|shard| shards.contains(shard)).map(entry).collect();
+        let replicas: Vec<_> =
+            lost.iter().copied().filter(|shard| shards.contains(shard)).map(entry).collect();
         (!replicas.is_empty()).then_some(Message::Heartbeat { stamp: *stamp, replicas })
     }
 }

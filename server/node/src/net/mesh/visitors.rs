@@ -2,6 +2,7 @@
 //!
 //! A visitor's connection is never established, so it has the time limit of a handshake, and may be evicted like one.
 
+use std::cell::LazyCell;
 use std::io;
 use std::sync::Arc;
 
@@ -37,10 +38,10 @@ impl Mesh {
     pub(super) fn hear_visitor(&mut self, key: usize) -> io::Result<()> {
         let connection = &mut self.connections[key];
         let Some(visitor) = &connection.visitor else { return Ok(()) };
-        let lost_shards = || -> Vec<ShardId> {
+        let lost_shards = LazyCell::new(|| -> Vec<ShardId> {
             let replicas = self.metrics.reports.latest().flat_map(|(_, report)| report.replicas);
             replicas.filter(|replica| replica.loss().is_some()).map(|replica| replica.shard).collect()
-        };
+        });
         let mut rest = &connection.input[..];
         while let Some(message) = peer::decode(&mut rest).map_err(io::Error::other)? {
             if let Some(config) = visitor.later_config(&message, &self.topology) {
@@ -50,7 +51,7 @@ impl Mesh {
                 );
                 self.later_config = Some(Arc::new(config));
             } else if connection.greeting.len() < MAX_BUFFERED
-                && let Some(notice) = Visitor::notice_of_loss(&message, lost_shards)
+                && let Some(notice) = Visitor::notice_of_loss(&message, &lost_shards)
             {
                 peer::encode(&notice, &mut connection.greeting);
             }

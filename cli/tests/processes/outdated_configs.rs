@@ -58,6 +58,13 @@ impl<'a> Cluster<'a> {
         if process.wait().success() { Ok(process.output()) } else { Err(process.output()) }
     }
 
+    /// The command's output includes a warning if the catalog does not answer.
+    fn save_config_as(&self, file: &str) {
+        let output = self.attempt("reconfigure file").unwrap();
+        let lines = output.split_inclusive('\n').filter(|line| !line.starts_with("warning:"));
+        fs::write(self.env.path(file), String::from_iter(lines)).unwrap();
+    }
+
     /// Adds and starts a node, and waits until the shards have moved.
     fn add(&mut self, name: &str, flags: &str) {
         let (role, port) = (name.split('-').nth(1).unwrap(), self.port(name));
@@ -168,7 +175,7 @@ fn leaders_that_have_lost_the_config_take_it_from_an_operator_and_a_new_follower
     });
     assert!(!cluster.running["a-leader-1"].output().contains("the cluster config has changed"));
 
-    fs::write(env.path("checked.toml"), cluster.attempt("reconfigure file").unwrap()).unwrap();
+    cluster.save_config_as("checked.toml");
     cluster.kill("a-leader-1");
     cluster.serve("a-leader-1", "checked.toml");
     eventually("the new follower is admitted", || {
@@ -217,6 +224,6 @@ fn a_move_is_not_done_until_a_leader_that_cannot_write_its_record_has_a_new_clus
     let refusal = cluster.attempt("reconfigure survive node").unwrap_err();
     assert!(refusal.contains("not done") && refusal.contains("a-leader-2"), "{refusal}");
 
-    fs::write(env.path("cluster.toml"), cluster.attempt("reconfigure file").unwrap()).unwrap();
+    cluster.save_config_as("cluster.toml");
     eventually("the change is done", || cluster.attempt("reconfigure resume").is_ok());
 }

@@ -4,8 +4,8 @@
 
 **Cause.** A position is only a version, and a shard that had never been recovered accepted any.
 
-**Fix.** A restored shard, like a recovered one, accepts only 0 and the positions at or just before its own changes. It knows that it is restored from its ids, which the restore moves up to the clock before it writes anything, so no format is needed. Refusing just the positions before a shard's first change would have missed a standby that is older than the consumer's position, and would have refused harmless positions in every cluster.
+**Fix.** A restored shard, like a recovered one, accepts only 0 and the positions at or just before its own changes. It knows that it is restored from its ids, which the restore moves up to the clock before it writes anything, so no format is needed. Every shard also refuses a version from before its history began, which covers a new cluster that is filled in another way. That rule alone would have missed a standby that is older than the consumer's position.
 
-**Test.** `a_restored_cluster_neither_hands_out_the_old_ids_nor_accepts_the_old_feed_positions`.
+**Test.** `a_restored_cluster_neither_hands_out_the_old_ids_nor_accepts_the_old_feed_positions`, and `a_new_cluster_at_the_same_address_refuses_the_old_clusters_positions`.
 
 **Cost.** In a restored cluster, a consumer that is behind costs one more row read for each page, and positions that no change has had are refused.

@@ -171,3 +171,20 @@ fn a_deep_pipeline_of_reads_is_answered_in_full_and_each_read_sees_the_writes_be
     let replies: Vec<Value> = db.pipeline(["OBJ.PUT 7 user alice".into()].into_iter().chain(reads));
     assert!(replies[1..].iter().all(|reply| entries_of_stream(reply).len() == 1));
 }
+
+#[test]
+fn a_new_cluster_at_the_same_address_refuses_the_old_clusters_positions() {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let (_, old, _) = Client::connect(&env.address()).write("OBJ.PUT 7 user old");
+    server.stop(Signal::TERM);
+    std::fs::remove_dir_all(env.path("data")).unwrap();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    let stream = stream_of(&mut db, 7);
+    let (_, new, _) = db.write("OBJ.PUT 7 user new");
+    assert_eq!(db.error_code(&format!("XREAD STREAMS {stream} {old}")), "TRIMMED");
+    for position in [0, 1, new - 2] {
+        assert_eq!(entries_of_stream(&db.call(&format!("XREAD STREAMS {stream} {position}"))).len(), 1);
+    }
+}

@@ -125,7 +125,7 @@ impl PendingCommand {
                 return requests.extend(request.map(|request| (request, (self.number, index))));
             }
             self.trimmed = Some(Code::Trimmed.because(format!(
-                "{} has been recovered or restored, and has no change at that position; start again from an export",
+                "{} has been recovered or replaced, and has no change at that position; start again from an export",
                 stream_name(stream.shard)
             )));
             return;

@@ -10,7 +10,7 @@ from functools import cached_property
 class Settings:
     """The options have the same names as in redis-py. `ssl` is True, or a context of your own.
 
-    `ssl_ca_certs` alone turns TLS on too, so that a password which was meant for TLS never travels without it.
+    `ssl_ca_certs` alone turns TLS on too, so that a password meant for TLS never travels without it.
     """
 
     username: str | None = None

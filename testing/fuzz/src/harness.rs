@@ -114,9 +114,9 @@ impl Harness {
         self.run_until_idle();
     }
 
-    /// Delivers a message that no node has sent. A leader may refuse it as forbidden.
-    pub fn inject(&mut self, from: NodeId, to: NodeId, message: Message) {
-        _ = self.try_deliver(from, to, ConnectionEvent::Message(message));
+    /// Delivers a message that no node has sent. Returns false if a leader refuses it as forbidden.
+    pub fn inject(&mut self, from: NodeId, to: NodeId, message: Message) -> bool {
+        self.try_deliver(from, to, ConnectionEvent::Message(message)).is_ok()
     }
 
     fn deliver(&mut self, from: NodeId, to: NodeId, event: ConnectionEvent) {
@@ -201,7 +201,9 @@ impl Harness {
         let bytes = self.connections(from).pending(to).to_vec();
         self.connections(from).consume(to, bytes.len());
         let mut rest = &bytes[..];
-        while let Some(message) = peer::decode(&mut rest).expect("a node's own messages decode") {
+        let decode =
+            if usize::from(from) < self.leaders.len() { peer::decode } else { peer::decode_from_follower };
+        while let Some(message) = decode(&mut rest).expect("a node's own messages decode") {
             if let Some(captured) = &mut self.captured {
                 captured.push((from, to, message.clone()));
             }

@@ -2,7 +2,7 @@
 //! allocation.
 //!
 //! There is one [target](targets) for each kind of input that a node takes from outside: clients' commands,
-//! peers' messages and session tokens. Random bytes would rarely get past a parser, so each target generates
+//! peers' messages, followers' writes and session tokens. Random bytes would rarely get past a parser, so each target generates
 //! valid input and then mutates it. The targets use no coverage feedback, and keep no corpus.
 //!
 //! Inputs come in *rounds*. A round starts from a new cluster and is determined by its seed, so a round that
@@ -46,6 +46,8 @@ enum Target {
     Clients,
     /// Messages between nodes
     Peers,
+    /// Writes that are made with a follower's key
+    Followers,
     /// Session tokens
     Tokens,
 }
@@ -54,6 +56,7 @@ fn fuzz(target: Target, seeds: Range<u64>, threads: usize) -> anyhow::Result<Sta
     let run_round: fn(&mut SmallRng, &mut Round) = match target {
         Target::Clients => targets::clients::run_round,
         Target::Peers => targets::peers::run_round,
+        Target::Followers => targets::followers::run_round,
         Target::Tokens => targets::tokens::run_round,
     };
     runner::run_rounds(seeds, threads, move |seed, round| {

@@ -1,7 +1,11 @@
 //! A thief has all of a follower's files, and talks to the leader in that follower's name.
 
+use liana_model::Key;
+use liana_model::catalog::LinkType;
 use liana_model::cluster::{Edit, NodeSpec, Role, Topology};
-use liana_model::command::{AdminCommand, Command, Operation, Outcome, Write};
+use liana_model::command::{AdminCommand, Command, LinkEdit, ObjectEdit, Operation, Outcome, Write};
+use liana_model::history::{HistoryId, ShardPosition};
+use liana_model::query::Query;
 use liana_protocol::peer::raft::{
     GroupMessage, HeartbeatStep, RaftMessage, RaftMessageKind, SharedHeartbeat, SnapshotOrder,
 };
@@ -202,4 +206,75 @@ fn revoking_a_stolen_key_ends_the_thiefs_connection_and_a_new_key_lets_the_follo
 
     cluster.nodes[1] = serve(&env, "a-follower-1", "--keys cluster.keys");
     cluster.client(&cluster.passwords[1]).write_with_retries("OBJ.PUT 1 post again");
+}
+
+fn link(id2: u64, kind: LinkType) -> Operation {
+    Operation::Link { id1: 1, kind, id2, edit: LinkEdit::Add { time: None, data: Default::default() } }
+}
+
+#[test]
+fn a_leader_refuses_values_that_no_client_could_have_given() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    let keys = steal_keys(&mut cluster);
+    let shard = cluster.topology().shard_of(1);
+    let mut thief = connect(&cluster, &keys);
+    let oversized = ObjectEdit::Put { kind: "post".into(), data: vec![0; 2 << 20].into(), keep_type: false };
+    for operation in [
+        Operation::Object { id: 1, if_version: None, edit: oversized },
+        link(Key::CATALOG.id, LinkType { id: 1, inverse: None }),
+        link(1, LinkType { id: 1, inverse: Some(0) }),
+    ] {
+        let outcome = propose(&mut thief, &proposal(shard, operation), None);
+        assert!(matches!(outcome, Outcome::Invalid(_)), "{outcome:?}");
+    }
+    let position = ShardPosition { history: HistoryId(u64::MAX), ..ShardPosition::default() };
+    thief.send(&Message::FurthestSeen { shard, position }).unwrap();
+    eventually("all four are refused", || cluster.metric(LEADER_HTTP_PORT, FORBIDDEN) == 4);
+
+    let queries = vec![Query::Count; 1 << 20];
+    _ = thief.send(&Message::Query { request: 0, key: Key::list(1, 1), queries, max_bytes: 0 });
+    assert!(!thief.is_served());
+}
+
+#[test]
+fn once_the_thief_is_gone_its_links_of_no_type_stop_nothing_and_a_recovery_undoes_its_false_report() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    let keys = steal_keys(&mut cluster);
+    let shard = cluster.topology().shard_of(1);
+    let mut thief = connect(&cluster, &keys);
+    let forged = proposal(shard, link(2, LinkType { id: 777, inverse: None }));
+    assert!(matches!(propose(&mut thief, &forged, None), Outcome::Done(_)));
+    thief.send(&Message::HeartbeatRequest { stamp: 0, shards: vec![shard] }).unwrap();
+    let real = thief
+        .receive(|message| {
+            if let Message::Heartbeat { replicas, .. } = message { Some(replicas[0].position) } else { None }
+        })
+        .unwrap();
+    thief
+        .send(&Message::FurthestSeen { shard, position: ShardPosition { nonce: !real.nonce, ..real } })
+        .unwrap();
+    eventually("the shard refuses", || cluster.nodes[0].output().contains("the shard refuses"));
+    drop(thief);
+
+    cluster.nodes[1] = serve(&env, "a-follower-1", "--keys cluster.keys");
+    eventually("the loss is reported", || cluster.run_as_admin("recover").1.contains("--accept-loss"));
+    let (is_recovered, output) = cluster.run_as_admin("recover --all --accept-loss");
+    assert!(is_recovered, "{output}");
+    let mut client = cluster.client(&cluster.passwords[1]);
+    client.write_with_retries("OBJ.PUT 2 post again");
+    let (_, _, data): (u64, String, String) =
+        wait_for("the object", || client.try_call("OBJ.GET 1 FRESH").ok());
+    assert_eq!(data, "hello");
+    for command in ["backup backup", "check"] {
+        let (succeeded, output) = cluster.run_as_admin(command);
+        assert!(succeeded, "{output}");
+    }
+    // A recovery begins a new feed, in which the purge shows the link.
+    client.write_with_retries("OBJ.PURGE 1");
+    eventually("the feed passes the link", || {
+        let feed = client.try_call::<redis::Value>(&format!("XRANGE changes:{shard} - +"));
+        format!("{feed:?}").contains("#777")
+    });
 }

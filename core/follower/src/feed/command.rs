@@ -12,10 +12,11 @@ use liana_model::{Millis, Now, Version};
 use liana_protocol::peer::Message;
 use liana_protocol::resp::{Code, Error, FeedCommand, stream_name};
 
-use super::stream::{Progress, Stream, nameable_entries};
+use super::stream::{Progress, Stream};
 use super::{Requests, reply};
 use crate::context::PartitionContext;
 use crate::job::FeedJob;
+use crate::reads::catalog_check::{self, CheckedCatalog};
 use crate::timeouts::{FEED_STRAGGLER_WAIT, READ_TIMEOUT};
 
 pub(super) struct PendingCommand {
@@ -130,8 +131,13 @@ impl PendingCommand {
             )));
             return;
         }
-        let nameable = nameable_entries(&page.entries, &context.shared.schema().catalog);
+        let nameable = stream.type_names.nameable_entries(&page.entries, &context.shared.schema().catalog);
         if nameable < page.entries.len() && (nameable == 0 || command == FeedCommand::Info) {
+            if stream.type_names.check.is_none() {
+                let request = catalog_check::begin(self.job.client, self.job.arrived_at, context);
+                stream.type_names.check = page.entries.last().map(|last| (request, last.id.version));
+                requests.insert(request, (self.number, index));
+            }
             return;
         }
         page.entries.truncate(nameable);
@@ -153,6 +159,10 @@ impl PendingCommand {
     /// Takes the version of the barrier of the stream at `index`. The next tick asks for the page again.
     pub fn barrier_committed(&mut self, index: usize, version: Version) {
         self.streams[index].barrier.committed(version);
+    }
+
+    pub fn catalog_checked(&mut self, index: usize, catalog: CheckedCatalog) {
+        self.streams[index].type_names.end_check(catalog);
     }
 
     /// Returns whether any stream must be asked again.
@@ -198,6 +208,7 @@ impl PendingCommand {
             if let Progress::Sent { request, .. } = stream.progress {
                 requests.remove(&request);
             }
+            stream.type_names.check.inspect(|(request, _)| _ = requests.remove(request));
             stream.barrier.requests.iter().for_each(|request| _ = requests.remove(request));
         }
     }

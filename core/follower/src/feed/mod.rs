@@ -20,12 +20,14 @@
 //! - [`command`]: one command's progress through its streams, and when it is ready to be answered.
 //! - [`stream`]: the requests for one stream.
 //! - [`barrier`]: confirms that a position was lost in a recovery.
+//! - [`type_names`]: waits for the names of link types.
 //! - [`reply`]: Redis's replies.
 
 mod barrier;
 mod command;
 mod reply;
 mod stream;
+mod type_names;
 
 use std::collections::BTreeMap;
 
@@ -36,6 +38,7 @@ use liana_protocol::resp::{Code, Error};
 use self::command::PendingCommand;
 use crate::context::PartitionContext;
 use crate::job::{AnswerContent, FeedJob, error_reply};
+use crate::reads::catalog_check::CheckedCatalog;
 
 /// A partition sheds further commands once its unanswered ones are this many, or name this many streams together.
 const MAX_COMMANDS: usize = 8192;
@@ -43,7 +46,7 @@ const MAX_STREAMS: usize = 65_536;
 /// Once a partition's commands hold this many bytes of entries, they stop waiting for their other streams.
 const MAX_HELD_BYTES: usize = 8 << 20;
 
-/// For each request that awaits its page or its barrier: the number of its command, and the index of its stream in it.
+/// For each request that awaits its page, its barrier or the catalog: the number of its command, and the index of its stream in it.
 type Requests = BTreeMap<u64, (u64, usize)>;
 
 /// A partition's unanswered reads of the feed.
@@ -103,6 +106,14 @@ impl FeedReads {
         if let Some((number, stream)) = self.requests.remove(&request) {
             let command = self.commands.get_mut(&number).expect("a command's requests end with it");
             command.barrier_committed(stream, version);
+        }
+    }
+
+    /// Takes the result of a check of the catalog. The next tick asks for the page again.
+    pub fn catalog_checked(&mut self, request: u64, catalog: CheckedCatalog) {
+        if let Some((number, stream)) = self.requests.remove(&request) {
+            let command = self.commands.get_mut(&number).expect("a command's requests end with it");
+            command.catalog_checked(stream, catalog);
         }
     }
 

@@ -14,7 +14,7 @@ pub(super) fn render(job: &FeedJob, streams: &[Stream], catalog: &Catalog) -> Re
     match job.request.command {
         FeedCommand::Read { .. } => write_streams(reply, job.protocol, streams, catalog)?,
         FeedCommand::Range { .. } if job.request.count == 0 => _ = reply.nil_array(),
-        FeedCommand::Range { .. } => write_entries(reply, &streams[0].entries, catalog)?,
+        FeedCommand::Range { .. } => write_entries(reply, &streams[0], catalog)?,
         FeedCommand::Info => write_info(reply, &streams[0], catalog)?,
     }
     Ok(bytes)
@@ -38,7 +38,7 @@ fn write_streams(
             reply.array(2);
         }
         reply.bulk(stream_name(stream.shard));
-        write_entries(reply, &stream.entries, catalog)?;
+        write_entries(reply, stream, catalog)?;
     }
     Ok(())
 }
@@ -58,20 +58,30 @@ fn write_info(reply: &mut Reply, stream: &Stream, catalog: &Catalog) -> Result<(
     for (name, entry) in [("first-entry", first), ("last-entry", stream.entries.last())] {
         reply.bulk(name);
         match entry {
-            Some(entry) => write_entry(reply, entry, catalog)?,
+            Some(entry) => write_entry(reply, entry, stream, catalog)?,
             None => _ = reply.nil(),
         }
     }
     Ok(())
 }
 
-fn write_entries(reply: &mut Reply, entries: &[FeedEntry], catalog: &Catalog) -> Result<(), Error> {
-    reply.array(entries.len());
-    entries.iter().try_for_each(|entry| write_entry(reply, entry, catalog))
+fn write_entries(reply: &mut Reply, stream: &Stream, catalog: &Catalog) -> Result<(), Error> {
+    reply.array(stream.entries.len());
+    stream.entries.iter().try_for_each(|entry| write_entry(reply, entry, stream, catalog))
 }
 
 /// An entry is its id, and a flat array of field names and values, which are all strings.
-fn write_entry(reply: &mut Reply, entry: &FeedEntry, catalog: &Catalog) -> Result<(), Error> {
+fn write_entry(
+    reply: &mut Reply,
+    entry: &FeedEntry,
+    stream: &Stream,
+    catalog: &Catalog,
+) -> Result<(), Error> {
+    // The type was known when its page arrived, so this fails only if the catalog's shard has been recovered since then.
+    let type_name = |list: Key| {
+        let name = stream.type_names.name(list.kind, entry.id.version, catalog);
+        name.ok_or_else(|| Code::Unavailable.because("this follower has not yet heard of a link type"))
+    };
     reply.array(2).bulk(entry.id.to_string());
     let mut begin = |fields: usize, op: &str, id: u64, kind: &[u8]| {
         reply.array(2 * fields).bulk("op").bulk(op).bulk("id").bulk(id.to_string()).bulk("type").bulk(kind);
@@ -83,7 +93,7 @@ fn write_entry(reply: &mut Reply, entry: &FeedEntry, catalog: &Catalog) -> Resul
         }
         FeedChange::Delete { id, kind } => begin(3, "del", *id, kind),
         FeedChange::Link { list, id2, time, data } => {
-            begin(6, "link", list.id, type_name(*list, catalog)?);
+            begin(6, "link", list.id, type_name(*list)?.as_bytes());
             reply
                 .bulk("id2")
                 .bulk(id2.to_string())
@@ -93,15 +103,9 @@ fn write_entry(reply: &mut Reply, entry: &FeedEntry, catalog: &Catalog) -> Resul
                 .bulk(data);
         }
         FeedChange::Unlink { list, id2 } => {
-            begin(4, "unlink", list.id, type_name(*list, catalog)?);
+            begin(4, "unlink", list.id, type_name(*list)?.as_bytes());
             reply.bulk("id2").bulk(id2.to_string());
         }
     }
     Ok(())
-}
-
-/// The type was known when its page arrived, so this fails only if the catalog's shard has been recovered since then.
-fn type_name(list: Key, catalog: &Catalog) -> Result<&[u8], Error> {
-    let name = catalog.name(list.kind).map(str::as_bytes);
-    name.ok_or_else(|| Code::Unavailable.because("this follower has not yet heard of a link type"))
 }

@@ -1,11 +1,11 @@
 //! What one command has asked for, and has received, of one shard's feed.
 
-use liana_model::catalog::Catalog;
-use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery};
+use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery};
 use liana_model::{ClockBounds, Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::resp::{FeedCommand, FeedRequest, FeedStart};
 
 use super::barrier::Barrier;
+use super::type_names::TypeNames;
 use crate::shared::RouteStatus;
 use crate::timeouts::FEED_RESEND_AFTER;
 
@@ -21,6 +21,7 @@ pub(super) struct Stream {
     pub barrier: Barrier,
     /// If the client asked for `$`, the shard's version when the command began, as far as this follower knew.
     pub version_at_start: Option<Version>,
+    pub type_names: TypeNames,
 }
 
 #[derive(Clone, Copy)]
@@ -43,6 +44,7 @@ impl Stream {
             progress: Progress::Due,
             barrier: Barrier::default(),
             version_at_start: (start == FeedStart::Now).then_some(version),
+            type_names: TypeNames::default(),
         }
     }
 
@@ -119,14 +121,4 @@ impl Stream {
         let (Some(last), Some(info)) = (self.entries.last(), self.info) else { return false };
         last.id < info.last && (self.entries.len() as u64) < request.count
     }
-}
-
-/// How many of the entries come before the first link whose type this follower cannot name yet. A type that was defined
-/// in another region may be used on a shard a moment before the catalog's own stream brings it here.
-pub(super) fn nameable_entries(entries: &[FeedEntry], catalog: &Catalog) -> usize {
-    let is_nameable = |entry: &&FeedEntry| match entry.change {
-        FeedChange::Link { list, .. } | FeedChange::Unlink { list, .. } => catalog.name(list.kind).is_some(),
-        FeedChange::Put { .. } | FeedChange::Delete { .. } => true,
-    };
-    entries.iter().take_while(is_nameable).count()
 }

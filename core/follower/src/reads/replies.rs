@@ -1,5 +1,6 @@
 //! Ends a read, with its replies or with an error.
 
+use liana_model::catalog::Catalog;
 use liana_model::query::{MAX_ANSWER, Query};
 use liana_model::{Key, Version};
 use liana_protocol::resp::{Code, Error, Reply};
@@ -7,7 +8,7 @@ use liana_protocol::resp::{Code, Error, Reply};
 use super::pages::{Pages, Paging};
 use crate::admission::LARGE_ANSWER;
 use crate::context::PartitionContext;
-use crate::job::{AnswerContent, ReadJob, ReplyBytes, error_reply};
+use crate::job::{AnswerContent, JobKind, PartitionJob, ReadJob, ReplyBytes, error_reply};
 use crate::monitoring::Trace;
 use crate::shared::ItemState;
 use crate::source::seen_versions::SeenVersion;
@@ -114,7 +115,7 @@ impl ReadJob {
 
     pub fn fail(&self, error: &Error, context: &mut PartitionContext) {
         if self.key == Key::CATALOG {
-            context.answer(self.client, AnswerContent::Catalog(Err(error.clone())));
+            self.report_catalog(Err(error.clone()), context);
         }
         context.hit_counts.misses += self.parts.len() as u64;
         for (reply_id, _) in &self.parts {
@@ -154,7 +155,7 @@ impl ReadJob {
             context.answer(self.client, AnswerContent::Read(*reply_id, bytes));
         }
         if self.key == Key::CATALOG {
-            context.answer(self.client, AnswerContent::Catalog(Ok(())));
+            self.report_catalog(Ok(state.bytes), context);
         }
         match origin {
             Origin::Cache => context.hit_counts.hits += self.parts.len() as u64,
@@ -164,6 +165,15 @@ impl ReadJob {
         true
     }
 
+    /// Tells whoever asked for a refresh of the catalog, a session or a partition, that it has ended.
+    fn report_catalog(&self, state: Result<&[u8], Error>, context: &mut PartitionContext) {
+        let Some(request) = self.catalog_check else {
+            return context.answer(self.client, AnswerContent::Catalog(state.map(drop)));
+        };
+        let catalog = state.ok().map(|state| Catalog::decode(state).into());
+        context.jobs.push(PartitionJob(JobKind::CatalogChecked(request, catalog)));
+    }
+
     /// Releases the read's place in the admission window, and counts it. Its answers must just have been queued.
     /// A read that was answered reports its cost in bytes.
     fn finish(&self, result: Result<usize, Code>, context: &mut PartitionContext) {
@@ -171,7 +181,9 @@ impl ReadJob {
         let waits = self.waits.until(context.now.since(self.arrived_at()));
         context.activity.read(self.parts.len(), &waits, result.err());
         let node = context.source(self.shard).node();
-        context.trace_last_answer(Trace { waits, id: Some(self.key.id), shard: Some(self.shard), node });
+        if self.catalog_check.is_none() {
+            context.trace_last_answer(Trace { waits, id: Some(self.key.id), shard: Some(self.shard), node });
+        }
     }
 }
 

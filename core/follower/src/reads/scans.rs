@@ -11,9 +11,11 @@ use liana_model::{Key, Now};
 use liana_protocol::peer::Message;
 use liana_protocol::resp::{Code, Error, Reply};
 
+use super::catalog_check;
 use crate::context::PartitionContext;
 use crate::job::{AnswerContent, ScanJob, error_reply};
 use crate::shared::Gauge;
+use crate::timeouts::READ_TIMEOUT;
 
 /// With this many pages unanswered in all partitions, further scans are shed.
 const MAX_SCANS: usize = 64;
@@ -23,15 +25,17 @@ pub struct Scans {
     /// Each scan by its request number, and whether it has been sent. A scan of a remote replica may have to
     /// wait for a connection.
     waiting: BTreeMap<u64, (ScanJob, bool)>,
+    /// The pages that have a link type without a name, by the request number of their [`catalog_check`].
+    unnamed: BTreeMap<u64, (ScanJob, Page)>,
 }
 
 impl Scans {
     pub fn len(&self) -> usize {
-        self.waiting.len()
+        self.waiting.len() + self.unnamed.len()
     }
 
     pub fn submit(&mut self, job: ScanJob, context: &mut PartitionContext) {
-        if self.waiting.len() + context.usage.others(Gauge::Scans) >= MAX_SCANS {
+        if self.len() + context.usage.others(Gauge::Scans) >= MAX_SCANS {
             return answer(&job, Err(busy()), context);
         }
         let request = context.next_request();
@@ -39,6 +43,13 @@ impl Scans {
     }
 
     pub fn tick(&mut self, context: &mut PartitionContext, now: Now) {
+        self.unnamed.retain(|_, (job, _)| {
+            let is_late = job.deadline <= now.steady;
+            if is_late {
+                answer(job, Err(unknown_type()), context);
+            }
+            !is_late
+        });
         self.waiting.retain(|&request, (job, sent)| {
             if job.deadline <= now.steady {
                 let reason = format!("the replica of shard {} cannot be reached", job.request.scan.shard);
@@ -59,8 +70,34 @@ impl Scans {
             ScanError::Busy => busy(),
         });
         let schema = context.shared.schema();
-        answer(&job, page.and_then(|page| render(&job, page, &schema.catalog)), context);
+        match page {
+            Ok(page)
+                if page
+                    .items
+                    .iter()
+                    .any(|(key, _)| !key.is_object() && schema.catalog.name(key.kind).is_none()) =>
+            {
+                let check =
+                    catalog_check::begin(job.client, job.deadline.saturating_sub(READ_TIMEOUT), context);
+                self.unnamed.insert(check, (job, page));
+            }
+            page => answer(&job, page.map(|page| render(&job, page, &schema.catalog)), context),
+        }
     }
+
+    pub fn catalog_checked(
+        &mut self,
+        request: u64,
+        catalog: Option<&Catalog>,
+        context: &mut PartitionContext,
+    ) {
+        let Some((job, page)) = self.unnamed.remove(&request) else { return };
+        answer(&job, catalog.map(|catalog| render(&job, page, catalog)).ok_or_else(unknown_type), context);
+    }
+}
+
+fn unknown_type() -> Error {
+    Code::Unavailable.because("this follower has not yet heard of a link type")
 }
 
 fn busy() -> Error {
@@ -81,7 +118,8 @@ fn answer(job: &ScanJob, reply: Result<Vec<u8>, Error>, context: &mut PartitionC
     );
 }
 
-fn render(job: &ScanJob, Page { items, checksum, next }: Page, catalog: &Catalog) -> Result<Vec<u8>, Error> {
+/// Leaves out the lists whose types the catalog lacks, which no client can read.
+fn render(job: &ScanJob, Page { items, checksum, next }: Page, catalog: &Catalog) -> Vec<u8> {
     let mut bytes = Vec::new();
     let mut reply = Reply::new(&mut bytes, job.protocol);
     reply
@@ -95,11 +133,11 @@ fn render(job: &ScanJob, Page { items, checksum, next }: Page, catalog: &Catalog
     for (id, object) in objects {
         reply.array(4).integer(id).integer(object.version).bulk(object.kind).bulk(object.data);
     }
-    reply.array(lists.len());
     let names: Vec<_> = catalog.names().collect();
-    for (key, state) in lists {
-        let unknown = || Code::Unavailable.because("this follower has not yet heard of a link type");
-        let &(name, inverse) = names.get(usize::from(key.kind) - 1).ok_or_else(unknown)?;
+    let with_names = |(key, state): (Key, Bytes)| Some((key, state, *names.get(usize::from(key.kind) - 1)?));
+    let lists: Vec<_> = lists.into_iter().filter_map(with_names).collect();
+    reply.array(lists.len());
+    for (key, state, (name, inverse)) in lists {
         let list = List::decode(&state);
         reply
             .array(6)
@@ -113,5 +151,5 @@ fn render(job: &ScanJob, Page { items, checksum, next }: Page, catalog: &Catalog
             reply.array(3).integer(link.position.id2).integer(link.position.time).bulk(link.data);
         }
     }
-    Ok(bytes)
+    bytes
 }

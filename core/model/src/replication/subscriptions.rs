@@ -85,6 +85,14 @@ impl Subscriptions {
         }
     }
 
+    /// Whether a set that has come from a follower keeps to its own limit, and to the slots that `is_allowed`.
+    pub fn is_valid(&self, is_allowed: impl Fn(Slot) -> bool) -> bool {
+        self.slots.iter().all(|(&slot, entry)| {
+            is_allowed(slot)
+                && !matches!(entry, SlotEntry::Items(items) if items.len() > self.max_items_per_slot.into())
+        })
+    }
+
     /// Ends all subscriptions, and frees their memory.
     pub fn clear(&mut self) {
         self.slots = Map::default();

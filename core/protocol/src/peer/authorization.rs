@@ -10,9 +10,11 @@
 use std::fmt;
 
 use liana_model::NodeId;
+use liana_model::cluster::Topology;
 use liana_model::command::{Command, Operation};
 
 use super::message::{AdminProposal, Message, Proposal};
+use super::validation;
 use crate::resp::{Access, Login, Users};
 
 /// Why a leader does not act on a follower's message.
@@ -22,11 +24,24 @@ pub enum Forbidden {
     LeadersOnly,
     /// The command needs an admin's password, and came with none or with another.
     NeedsAdmin,
+    /// The message has a value that no client could have given.
+    Invalid,
 }
 
 /// Checks a message from the follower `from`. In a cluster without `users`, every client is an admin.
 #[inline]
-pub fn authorize_follower(from: NodeId, message: &Message, users: Option<&Users>) -> Result<(), Forbidden> {
+pub fn authorize_follower(
+    from: NodeId,
+    message: &Message,
+    topology: &Topology,
+    users: Option<&Users>,
+) -> Result<(), Forbidden> {
+    authorize_kind(from, message, users)?;
+    if validation::is_valid(message, topology) { Ok(()) } else { Err(Forbidden::Invalid) }
+}
+
+#[inline]
+fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Result<(), Forbidden> {
     use Message::*;
     match message {
         Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
@@ -82,6 +97,7 @@ impl fmt::Display for Forbidden {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str(match self {
             Forbidden::LeadersOnly => "only a leader may send such a message",
+            Forbidden::Invalid => "the message has a value that no client could have given",
             Forbidden::NeedsAdmin => {
                 "the command did not come with the password of an admin in the leader's users.toml"
             }

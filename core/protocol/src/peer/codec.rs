@@ -1,9 +1,19 @@
 //! A message's encoding: its length in four little-endian bytes, and then the message in `postcard` format.
 
+use postcard::de_flavors::{Flavor, Slice};
+use serde::Deserialize;
+
 use super::message::Message;
 
 /// Leaves room for the largest answer to a query.
 const MAX_MESSAGE: usize = 2 * liana_model::query::MAX_ANSWER;
+/// Leaves room for the largest command of a client.
+const MAX_FROM_FOLLOWER: usize = 17 << 20;
+/// The limit on [structure](LimitedStructure) in a follower's message. The largest block has about 50 KB.
+const MAX_STRUCTURE: usize = 128 << 10;
+/// A `Subscribe` may list eight items in each of 16,384 slots.
+const MAX_SUBSCRIBE_STRUCTURE: usize = 2 << 20;
+const SUBSCRIBE_TAG: u8 = 3;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 /// The bytes are not a message, so the connection must be closed.
@@ -22,15 +32,105 @@ pub fn encode(message: &Message, out: &mut Vec<u8>) {
 
 /// Removes the first message from `input`. Returns `None`, and removes nothing, if the message is not complete yet.
 pub fn decode(input: &mut &[u8]) -> Result<Option<Message>, Malformed> {
+    take_body(input, MAX_MESSAGE)?.map(|body| decode_body(Slice::new(body))).transpose()
+}
+
+/// Like [`decode`], but refuses a message that is larger than any that a follower sends, as soon as that shows.
+pub fn decode_from_follower(input: &mut &[u8]) -> Result<Option<Message>, Malformed> {
+    let Some(body) = take_body(input, MAX_FROM_FOLLOWER)? else { return Ok(None) };
+    let left = if body.first() == Some(&SUBSCRIBE_TAG) { MAX_SUBSCRIBE_STRUCTURE } else { MAX_STRUCTURE };
+    decode_body(LimitedStructure { bytes: Slice::new(body), left }).map(Some)
+}
+
+fn take_body<'a>(input: &mut &'a [u8], max_length: usize) -> Result<Option<&'a [u8]>, Malformed> {
     let Some((length, rest)) = input.split_first_chunk() else { return Ok(None) };
     let length = u32::from_le_bytes(*length) as usize;
-    if length > MAX_MESSAGE {
+    if length > max_length {
         return Err(Malformed);
     }
     let Some((body, rest)) = rest.split_at_checked(length) else { return Ok(None) };
     *input = rest;
-    match postcard::take_from_bytes(body) {
-        Ok((message, [])) => Ok(Some(message)),
+    Ok(Some(body))
+}
+
+fn decode_body<'a>(body: impl Flavor<'a, Remainder = &'a [u8]>) -> Result<Message, Malformed> {
+    let mut deserializer = postcard::Deserializer::from_flavor(body);
+    match (Message::deserialize(&mut deserializer), deserializer.finalize()) {
+        (Ok(message), Ok([])) => Ok(message),
         _ => Err(Malformed),
+    }
+}
+
+/// Ends a message early once it has too much *structure*: the tags, lengths and numbers, which are read byte by byte. One
+/// such byte can take forty once decoded, whereas strings and data keep their size.
+struct LimitedStructure<'a> {
+    bytes: Slice<'a>,
+    left: usize,
+}
+
+impl<'a> Flavor<'a> for LimitedStructure<'a> {
+    type Remainder = &'a [u8];
+    type Source = &'a [u8];
+
+    #[inline]
+    fn pop(&mut self) -> postcard::Result<u8> {
+        self.left = self.left.checked_sub(1).ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
+        self.bytes.pop()
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.bytes.size_hint().map(|bytes| bytes.min(self.left))
+    }
+
+    #[inline]
+    fn try_take_n(&mut self, count: usize) -> postcard::Result<&'a [u8]> {
+        self.bytes.try_take_n(count)
+    }
+
+    fn finalize(self) -> postcard::Result<&'a [u8]> {
+        self.bytes.finalize()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::query::Query;
+    use liana_model::subscriptions::Subscriptions;
+    use liana_model::{Key, MAX_NUMBER};
+
+    use super::*;
+
+    fn is_taken_from_a_follower(message: Message) -> bool {
+        let mut bytes = Vec::new();
+        encode(&message, &mut bytes);
+        decode_from_follower(&mut &bytes[..]).is_ok_and(|decoded| decoded == Some(message))
+    }
+
+    #[test]
+    fn a_follower_may_send_the_largest_real_messages_and_none_that_would_take_far_more_memory() {
+        let mut subscriptions = Subscriptions::new(8);
+        (0..100_000).for_each(|id| _ = subscriptions.insert(Key::list(MAX_NUMBER - id, 9999)));
+        let from = Default::default();
+        assert!(is_taken_from_a_follower(Message::Subscribe {
+            shard: 0,
+            stream: 0,
+            from,
+            at_least: 0,
+            subscriptions
+        }));
+        assert!(is_taken_from_a_follower(Message::HeartbeatRequest {
+            stamp: 0,
+            shards: (0..=16_384).collect()
+        }));
+        assert!(is_taken_from_a_follower(Message::ClusterConfig(vec![0; 16 << 20].into())));
+
+        let queries = vec![Query::Count; 200_000];
+        assert!(!is_taken_from_a_follower(Message::Query {
+            request: 0,
+            key: Key::CATALOG,
+            queries,
+            max_bytes: 0
+        }));
+        assert!(decode_from_follower(&mut &(64u32 << 20).to_le_bytes()[..]).is_err());
     }
 }

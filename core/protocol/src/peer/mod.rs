@@ -21,10 +21,11 @@ mod multiplexer;
 pub mod raft;
 mod stream;
 pub mod timing;
+mod validation;
 mod visitor;
 
 pub use authorization::{Forbidden, authorize_follower, needs_admin};
-pub use codec::{Malformed, decode, encode};
+pub use codec::{Malformed, decode, decode_from_follower, encode};
 pub use connections::{ConnectionEvent, Connections, Outgoing};
 pub use hello::Hello;
 pub use message::{AdminProposal, CertificateProof, HeartbeatEntry, Hedge, HedgeAnswer, Message, Proposal};

@@ -1,6 +1,7 @@
 //! The grammar of writes.
 
 use bytes::Bytes;
+use liana_model::catalog::LinkType;
 use liana_model::command::{Digest, LinkEdit, ObjectEdit, Operation};
 use liana_model::format::Format;
 use liana_model::list::Link;
@@ -12,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::arguments::{Arguments, Keyword, Parsed, Priority, set_once, unexpected};
 use super::error::{invalid, quoted};
 
+pub(crate) const MAX_PATCH: usize = 2 * object::MAX_DATA;
 const MAX_ONCE_KEY: usize = 64;
 use super::admin;
 
@@ -75,7 +77,7 @@ fn object_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
             ObjectEdit::Put { kind, data: object_data(arguments)?, keep_type: false }
         }
         b"OBJ.UPDATE" => ObjectEdit::Update(object_data(arguments)?),
-        b"OBJ.MERGE" => match arguments.data("the patch", 2 * object::MAX_DATA)? {
+        b"OBJ.MERGE" => match arguments.data("the patch", MAX_PATCH)? {
             patch if json::is_json(&patch) => ObjectEdit::Merge(patch),
             _ => return Err(invalid(json::MergeError::Patch.to_string())),
         },
@@ -91,18 +93,25 @@ fn link_write(name: &[u8], arguments: &mut Arguments) -> Parsed<Operation> {
     let edit = match name {
         b"LINK.ADD" => LinkEdit::Add { time: None, data: Bytes::new() },
         b"LINK.DEL" => LinkEdit::Delete,
-        _ => match arguments.link_type()? {
-            new if new == kind => return Err(invalid("the new type must differ from the old")),
-            new if new.inverse.is_some() != kind.inverse.is_some() => {
-                return Err(invalid("both types must have an inverse, or neither"));
-            }
-            new if id1 == id2 && kind.inverse == Some(new.id) => {
-                return Err(invalid("a link from an id to itself is already in the inverse list"));
-            }
-            new => LinkEdit::Retype(new),
-        },
+        _ => {
+            let new = arguments.link_type()?;
+            check_retype(id1, kind, id2, new).map_err(invalid)?;
+            LinkEdit::Retype(new)
+        }
     };
     Ok(Operation::Link { id1, kind, id2, edit })
+}
+
+pub(crate) fn check_retype(id1: Id, old: LinkType, id2: Id, new: LinkType) -> Result<(), &'static str> {
+    if new.id == old.id {
+        Err("the new type must differ from the old")
+    } else if new.inverse.is_some() != old.inverse.is_some() {
+        Err("both types must have an inverse, or neither")
+    } else if id1 == id2 && old.inverse == Some(new.id) {
+        Err("a link from an id to itself is already in the inverse list")
+    } else {
+        Ok(())
+    }
 }
 
 fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<WriteRequest> {

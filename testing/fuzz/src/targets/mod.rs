@@ -1,5 +1,6 @@
 //! The fuzz targets. Each has a `run_round` function, which runs one round.
 
 pub mod clients;
+pub mod followers;
 pub mod peers;
 pub mod tokens;

@@ -126,7 +126,8 @@ fn copies(survey: &Survey, is_wanted: impl Fn(&CopyReport) -> bool) -> Vec<Shard
 
 fn witnesses(shard: ShardId, copies: &[ShardCopy], survey: &Survey) -> Vec<Witness> {
     let of_followers = survey.answered.iter().filter_map(|node| {
-        let seen = node.inventory.seen.iter().find(|seen| seen.shard == shard)?;
+        let seen =
+            node.inventory.seen.iter().find(|seen| seen.shard == shard && seen.position.is_possible())?;
         Some(Witness { node: node.member.name.clone(), position: seen.position, wall_us: seen.wall_us })
     });
     let of_copies = copies.iter().map(|ShardCopy { node, report, .. }| Witness {

@@ -176,3 +176,12 @@ fn no_copy_of_a_lost_shard_is_discarded() {
     let assessment = assess(Loss::Majority, vec![voter("old", superseded)]);
     assert!(Request { discard: true, ..Request::default() }.plan(&assessment).unwrap().unwrap().is_empty());
 }
+
+#[test]
+fn a_follower_that_claims_an_impossible_position_cannot_prevent_a_recovery() {
+    let forged = ShardPosition { history: HistoryId(u64::MAX), version: u64::MAX, ..at(2, 95, 95) };
+    let assessment = assess(Loss::Divergence, vec![voter("intact", copy(at(1, 40, 40))), follower(forged)]);
+    let steps = all().plan(&assessment).unwrap().unwrap();
+    let Action::Recover(recovery) = steps[0].action else { panic!("the step is not a recovery") };
+    assert_eq!((recovery.above_history, recovery.above_version), (HistoryId(5), 40 * SECOND));
+}

@@ -137,6 +137,10 @@ impl PartitionState {
             JobKind::Acknowledge(_, committed) => self.writes.take_over(*committed),
             JobKind::AcknowledgeBlock(_, block) => self.writes.take_over_block(*block),
             JobKind::Retry { .. } => self.writes.retry_held(),
+            JobKind::CatalogChecked(request, catalog) => {
+                self.scans.catalog_checked(request, catalog.as_deref(), &mut self.context);
+                self.feed_reads.catalog_checked(request, catalog);
+            }
         }
     }
 

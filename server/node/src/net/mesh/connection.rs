@@ -3,6 +3,7 @@
 
 use std::io;
 
+use liana_model::cluster::{Role, Topology};
 use liana_model::format::Format;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::buffer::discard;
@@ -88,10 +89,19 @@ impl Connection {
     }
 
     /// Decodes every complete message of the input into `events`.
-    pub fn take_messages(&mut self, events: &mut Vec<(NodeId, ConnectionEvent)>, now: Now) -> io::Result<()> {
+    pub fn take_messages(
+        &mut self,
+        topology: &Topology,
+        events: &mut Vec<(NodeId, ConnectionEvent)>,
+        now: Now,
+    ) -> io::Result<()> {
         let Some(peer) = self.established_peer() else { return Ok(()) };
         let mut rest = &self.input[..];
-        while let Some(message) = peer::decode(&mut rest).map_err(io::Error::other)? {
+        let decode = match topology.node(peer).role {
+            Role::Leader => peer::decode,
+            Role::Follower => peer::decode_from_follower,
+        };
+        while let Some(message) = decode(&mut rest).map_err(io::Error::other)? {
             if !message.is_periodic() {
                 self.used_at = now.steady;
             }

@@ -42,8 +42,9 @@ impl Mesh {
             let replicas = self.metrics.reports.latest().flat_map(|(_, report)| report.replicas);
             replicas.filter(|replica| replica.loss().is_some()).map(|replica| replica.shard).collect()
         });
+        // A visitor has nothing larger to send than a follower has.
         let mut rest = &connection.input[..];
-        while let Some(message) = peer::decode(&mut rest).map_err(io::Error::other)? {
+        while let Some(message) = peer::decode_from_follower(&mut rest).map_err(io::Error::other)? {
             if let Some(config) = visitor.later_config(&message, &self.topology) {
                 tracing::info!(
                     peer = visitor.name,

@@ -1,0 +1,113 @@
+//! Checks the values in a follower's message, as a follower checks those in a client's command.
+//!
+//! A shard applies whatever its log holds, for ever and on every replica. So a value that no client could have given must
+//! be refused before it is proposed.
+
+use liana_model::block::{self, Block, BlockWrite};
+use liana_model::catalog::LinkType;
+use liana_model::cluster::Topology;
+use liana_model::command::{AdminCommand, Command, LinkEdit, ObjectEdit, Operation};
+use liana_model::list::Link;
+use liana_model::query::Query;
+use liana_model::slot::{SLOTS, Slot, slot_of};
+use liana_model::{Id, Key, MAX_NUMBER, ShardId, name, object};
+
+use super::message::{Message, Proposal};
+use crate::resp::{MAX_ITEMS, MAX_PATCH};
+
+/// Whether a working follower could have sent the message, which must be of a kind that followers may send.
+#[inline]
+pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
+    match message {
+        Message::Propose(proposal) => is_valid_proposal(proposal, topology),
+        Message::ProposeAsAdmin(request) => is_valid_proposal(&request.proposal, topology),
+        Message::Query { queries, .. } => are_valid_queries(queries),
+        Message::Hedge(hedge) => are_valid_queries(&hedge.queries),
+        Message::Subscribe { shard, subscriptions, .. } => {
+            subscriptions.is_valid(|slot| is_slot_of(slot, *shard, topology))
+        }
+        Message::FurthestSeen { position, .. } | Message::LastReported { reported: position, .. } => {
+            position.is_possible()
+        }
+        _ => true,
+    }
+}
+
+fn is_slot_of(slot: Slot, shard: ShardId, topology: &Topology) -> bool {
+    if shard == topology.catalog_shard() {
+        return slot == slot_of(Key::CATALOG.id);
+    }
+    usize::from(slot) < SLOTS && topology.shard_of_slot(slot) == shard
+}
+
+fn are_valid_queries(queries: &[Query]) -> bool {
+    let ids = queries.iter().map(|query| if let Query::ByIds(ids) = query { ids.len().max(1) } else { 1 });
+    ids.sum::<usize>() <= MAX_ITEMS
+}
+
+fn is_valid_proposal(proposal: &Proposal, topology: &Topology) -> bool {
+    let Command::Write(write) = &proposal.command else { return true };
+    is_valid_operation(&write.operation, topology)
+}
+
+fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
+    match operation {
+        Operation::Add { kind, data } => is_valid_object(kind, data),
+        Operation::Object { id, edit, .. } => is_valid_object_edit(*id, edit),
+        Operation::Link { id1, kind, id2, edit } => is_valid_link_edit(*id1, *kind, *id2, edit),
+        Operation::Block(block) => is_valid_block(block, topology),
+        Operation::Purge(target) => target.id <= MAX_NUMBER && target.kind != Some(0),
+        Operation::Define { name, inverse } => is_name(name) && inverse.as_deref().is_none_or(is_name),
+        Operation::AdminCommand { admin_command: AdminCommand::DrainOutbox(shard), .. } => {
+            *shard <= topology.catalog_shard()
+        }
+        // The shard checks these as it applies them.
+        Operation::NewId | Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => true,
+    }
+}
+
+fn is_valid_block(block: &Block, topology: &Topology) -> bool {
+    let is_valid_write = |write: &BlockWrite| match write {
+        BlockWrite::Add { shard, kind, data } => {
+            *shard < topology.catalog_shard() && is_valid_object(kind, data)
+        }
+        BlockWrite::NewId { shard } => *shard < topology.catalog_shard(),
+        BlockWrite::Object { id, edit, .. } => is_valid_object_edit(*id, edit),
+        BlockWrite::Link { id1, kind, id2, edit } => is_valid_link_edit(*id1, *kind, *id2, edit),
+    };
+    block.0.len() <= block::MAX_WRITES
+        && block.0.iter().map(BlockWrite::data_len).sum::<usize>() <= block::MAX_BYTES
+        && block.0.iter().all(is_valid_write)
+        && block.has_conditions_on_one_shard(topology)
+}
+
+fn is_valid_object_edit(id: Id, edit: &ObjectEdit) -> bool {
+    id <= MAX_NUMBER
+        && match edit {
+            ObjectEdit::Put { kind, data, .. } => is_valid_object(kind, data),
+            ObjectEdit::Update(data) => data.len() <= object::MAX_DATA,
+            ObjectEdit::Merge(patch) => patch.len() <= MAX_PATCH,
+            ObjectEdit::Delete => true,
+        }
+}
+
+fn is_valid_object(kind: &str, data: &[u8]) -> bool {
+    is_name(kind) && data.len() <= object::MAX_DATA
+}
+
+/// Whether the types are defined is not checked, because a leader may have no replica of the catalog.
+fn is_valid_link_edit(id1: Id, kind: LinkType, id2: Id, edit: &LinkEdit) -> bool {
+    // The type 0 would name an object instead of a list.
+    let is_type = |kind: LinkType| kind.id != 0 && kind.inverse != Some(0);
+    id1.max(id2) <= MAX_NUMBER
+        && is_type(kind)
+        && match edit {
+            LinkEdit::Add { time, data } => time.unwrap_or(0) <= MAX_NUMBER && data.len() <= Link::MAX_DATA,
+            LinkEdit::Delete => true,
+            LinkEdit::Retype(new) => is_type(*new) && crate::resp::check_retype(id1, kind, id2, *new).is_ok(),
+        }
+}
+
+fn is_name(name: &str) -> bool {
+    name::parse(name.as_bytes()).is_some()
+}

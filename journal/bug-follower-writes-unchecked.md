@@ -1,0 +1,15 @@
+# Leaders do not check the values in a follower's writes
+
+**How it showed.** With a follower's key, a link to the catalog's reserved id rewrote the link types (`follower_key_overwrites_catalog`), and an object of 128
+MiB stopped a shard for good (`follower_key_oversized_write_wedges_shard`).
+
+**Cause.** A leader checked only the kind of a follower's message.
+
+**Fix.** It now checks ids, times, type numbers, names, sizes and the limits of blocks before it proposes, and also the size of queries and subscriptions.
+Nothing changes in how an entry is applied, so it needs no format. A reminder now commits entries only in a replica that has not caught up since its restart;
+before, a follower could make any secondary apply an uncommitted entry.
+
+**Test.** `security::hostile_follower::a_leader_refuses_values_that_no_client_could_have_given`, `a_follower_cannot_make_a_running_secondary_commit_an_entry`,
+and the new fuzzer `liana-fuzz followers`.
+
+**Cost.** A few comparisons for each write. A false reminder to a replica that has just restarted is still believed.

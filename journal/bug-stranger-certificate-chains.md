@@ -6,8 +6,9 @@ took it to 2.7 GB (`stranger_certificate_chains_exhaust_memory`).
 **Cause.** The verifier searched the caller's whole chain for a path before it checked any signature, and rustls kept the parsed chain until the handshake
 ended.
 
-**Fix.** The authority signs every certificate itself, so `SingleCertificate` refuses any intermediate at once. It wraps the verifiers of clients and of servers
+**Fix.** The authority signs every certificate itself, so `SingleCertificate` never searches for a path, and refuses a chain of more than two at once. It wraps the verifiers of clients and of servers
 alike.
+A first version refused any second certificate. That shut out OpenSSL's clients, such as curl and Python, which append the authority's own.
 
 **Test.** `security::strangers::a_chain_of_certificates_and_a_long_handshake_are_refused`.
 

@@ -1,4 +1,4 @@
-//! Refuses a chain of several certificates before anything looks at it.
+//! Verifies only the first certificate of a chain, and refuses a long chain before anything looks at it.
 //!
 //! The cluster's authority signs every certificate itself, so no true chain has an intermediate. A stranger's chain can
 //! take minutes to search for a path, and ten times its size to keep.
@@ -14,8 +14,9 @@ use rustls::{CertificateError, DigitallySignedStruct, DistinguishedName, Error, 
 #[derive(Debug)]
 pub(crate) struct SingleCertificate<V: ?Sized>(pub Arc<V>);
 
-fn refuse_any(intermediates: &[CertificateDer]) -> Result<(), Error> {
-    if intermediates.is_empty() { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
+/// One more certificate is allowed and ignored, because OpenSSL's clients append the authority's own.
+fn refuse_long_chain(intermediates: &[CertificateDer]) -> Result<(), Error> {
+    if intermediates.len() <= 1 { Ok(()) } else { Err(CertificateError::UnknownIssuer.into()) }
 }
 
 /// The methods that both kinds of verifier have, which are passed on unchanged.
@@ -59,7 +60,7 @@ impl<V: ClientCertVerifier + ?Sized> ClientCertVerifier for SingleCertificate<V>
         intermediates: &[CertificateDer],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        refuse_any(intermediates)?;
+        refuse_long_chain(intermediates)?;
         self.0.verify_client_cert(certificate, &[], now)
     }
 
@@ -75,7 +76,7 @@ impl<V: ServerCertVerifier> ServerCertVerifier for SingleCertificate<V> {
         ocsp_response: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        refuse_any(intermediates)?;
+        refuse_long_chain(intermediates)?;
         self.0.verify_server_cert(certificate, &[], name, ocsp_response, now)
     }
 

@@ -96,10 +96,15 @@ fn a_chain_of_certificates_and_a_long_handshake_are_refused() {
     let keys = Identity::load(&KeyFolder(env.path("cluster.keys")), "a-follower-1").unwrap();
     let mut chain =
         Arc::unwrap_or_clone(keys.for_outgoing.client_auth_cert_resolver.resolve(&[], &[]).unwrap());
-    chain.cert.push(b"x".to_vec().into());
-    let mut with_chain = Arc::unwrap_or_clone(keys.for_outgoing);
-    with_chain.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(chain));
-    let with_chain = Arc::new(with_chain);
+    let mut with_one_more = || {
+        chain.cert.push(b"x".to_vec().into());
+        let mut config = Arc::unwrap_or_clone(keys.for_outgoing.clone());
+        config.client_auth_cert_resolver = Arc::new(SingleCertAndKey::from(chain.clone()));
+        Arc::new(config)
+    };
+    let as_openssl_sends = Credentials { tls: Some(with_one_more()), password: None };
+    as_openssl_sends.get(cluster.socket(LEADER_HTTP_PORT), "/metrics").unwrap();
+    let with_chain = with_one_more();
     assert!(!cluster.is_accepted_as_the_follower(with_chain.clone()));
     let credentials = Credentials { tls: Some(with_chain), password: None };
     assert!(credentials.get(cluster.socket(LEADER_HTTP_PORT), "/metrics").is_err());

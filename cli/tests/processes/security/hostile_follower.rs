@@ -274,7 +274,7 @@ fn once_the_thief_is_gone_its_links_of_no_type_stop_nothing_and_a_recovery_undoe
     // A recovery begins a new feed, in which the purge shows the link.
     client.write_with_retries("OBJ.PURGE 1");
     eventually("the feed passes the link", || {
-        let feed = client.try_call::<redis::Value>(&format!("XRANGE changes:{shard} - +"));
+        let feed = client.try_call::<redis::Value>(&format!("XINFO STREAM changes:{shard}"));
         format!("{feed:?}").contains("#777")
     });
 }

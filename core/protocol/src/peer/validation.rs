@@ -7,6 +7,7 @@ use liana_model::block::{self, Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Command, LinkEdit, ObjectEdit, Operation};
+use liana_model::format::Format;
 use liana_model::list::Link;
 use liana_model::query::Query;
 use liana_model::slot::{SLOTS, Slot, slot_of};
@@ -54,6 +55,9 @@ fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
     match operation {
         Operation::Add { kind, data } => is_valid_object(kind, data),
         Operation::Object { id, edit, .. } => is_valid_object_edit(*id, edit),
+        Operation::Link { edit: LinkEdit::AddIf { .. }, .. } if topology.format() < Format::SAFEGUARDS => {
+            false
+        }
         Operation::Link { id1, kind, id2, edit } => is_valid_link_edit(*id1, *kind, *id2, edit),
         Operation::Block(block) => is_valid_block(block, topology),
         Operation::Purge(target) => target.id <= MAX_NUMBER && target.kind != Some(0),
@@ -73,6 +77,7 @@ fn is_valid_block(block: &Block, topology: &Topology) -> bool {
         }
         BlockWrite::NewId { shard } => *shard < topology.catalog_shard(),
         BlockWrite::Object { id, edit, .. } => is_valid_object_edit(*id, edit),
+        BlockWrite::Link { edit: LinkEdit::AddIf { .. }, .. } => false,
         BlockWrite::Link { id1, kind, id2, edit } => is_valid_link_edit(*id1, *kind, *id2, edit),
     };
     block.0.len() <= block::MAX_WRITES
@@ -102,7 +107,9 @@ fn is_valid_link_edit(id1: Id, kind: LinkType, id2: Id, edit: &LinkEdit) -> bool
     id1.max(id2) <= MAX_NUMBER
         && is_type(kind)
         && match edit {
-            LinkEdit::Add { time, data } => time.unwrap_or(0) <= MAX_NUMBER && data.len() <= Link::MAX_DATA,
+            LinkEdit::Add { time, data } | LinkEdit::AddIf { time, data, .. } => {
+                time.unwrap_or(0) <= MAX_NUMBER && data.len() <= Link::MAX_DATA
+            }
             LinkEdit::Delete => true,
             LinkEdit::Retype(new) => is_type(*new) && crate::resp::check_retype(id1, kind, id2, *new).is_ok(),
         }

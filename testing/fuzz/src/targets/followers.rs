@@ -80,9 +80,10 @@ fn write(random: &mut SmallRng) -> BlockWrite {
             BlockWrite::Object { id: number(random), if_version: maybe(random, number), edit }
         }
         _ => {
-            let edit = match random.random_range(0..4) {
+            let edit = match random.random_range(0..6) {
                 0 => LinkEdit::Delete,
                 1 => LinkEdit::Retype(link_type(random)),
+                2 => LinkEdit::AddIf { time: maybe(random, number), data, expected: [0, number(random)] },
                 _ => LinkEdit::Add { time: maybe(random, number), data },
             };
             BlockWrite::Link { id1: number(random), kind: link_type(random), id2: number(random), edit }

@@ -31,4 +31,5 @@ pub use hello::Hello;
 pub use message::{AdminProposal, CertificateProof, HeartbeatEntry, Hedge, HedgeAnswer, Message, Proposal};
 pub use multiplexer::{ConnectionInput, Multiplexer};
 pub use stream::{Health, Primary, StreamEvent};
+pub use validation::is_ahead_of_format;
 pub use visitor::Visitor;

@@ -9,6 +9,7 @@ use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Command, LinkEdit, ObjectEdit, Operation};
 use liana_model::format::Format;
 use liana_model::list::Link;
+use liana_model::once::Placement;
 use liana_model::query::Query;
 use liana_model::slot::{SLOTS, Slot, slot_of};
 use liana_model::{Id, Key, MAX_NUMBER, ShardId, name, object};
@@ -34,6 +35,17 @@ pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
     }
 }
 
+/// Whether the proposal needs a format that this leader has not seen finalised. A replica of the previous release could
+/// not decode it. A working follower may have heard of the format first, so it must be allowed to try again.
+pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
+    let Command::Write(write) = &proposal.command else { return false };
+    topology.format() < Format::SAFEGUARDS
+        && matches!(
+            write.operation,
+            Operation::Place(_) | Operation::Link { edit: LinkEdit::AddIf { .. }, .. }
+        )
+}
+
 fn is_slot_of(slot: Slot, shard: ShardId, topology: &Topology) -> bool {
     if shard == topology.catalog_shard() {
         return slot == slot_of(Key::CATALOG.id);
@@ -55,8 +67,8 @@ fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
     match operation {
         Operation::Add { kind, data } => is_valid_object(kind, data),
         Operation::Object { id, edit, .. } => is_valid_object_edit(*id, edit),
-        Operation::Link { edit: LinkEdit::AddIf { .. }, .. } if topology.format() < Format::SAFEGUARDS => {
-            false
+        Operation::Place(Placement { shards, .. }) => {
+            shards.len() <= block::MAX_WRITES && shards.iter().all(|&shard| shard < topology.catalog_shard())
         }
         Operation::Link { id1, kind, id2, edit } => is_valid_link_edit(*id1, *kind, *id2, edit),
         Operation::Block(block) => is_valid_block(block, topology),

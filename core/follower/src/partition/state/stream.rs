@@ -67,6 +67,8 @@ impl PartitionState {
                 self.context.publish_route_status(shard);
                 self.writes.retry_held();
             }
+            // A subscription to another shard's item would make every leader refuse this follower's `Subscribe`.
+            StreamEvent::Fill { key, .. } if view.topology.shard_of(key.id) != shard => {}
             StreamEvent::Fill { key, depth, state } => {
                 // The fill for an audit does not show that any client wants the item.
                 if !self.auditor.check(shard, key, &state, view, &mut self.context) {

@@ -67,7 +67,7 @@ async fn metrics(node: Node) -> impl IntoResponse {
 
 /// The liveness probe, which passes while every tier's event loop is running, and the disk answers.
 async fn health(node: Node) -> impl IntoResponse {
-    let is_running = node.metrics.reports.latest().all(|(_, report)| report.age_ms < HUNG_AFTER);
+    let is_running = node.metrics.reports.are_younger_than(HUNG_AFTER);
     let disk_answers = node.metrics.disk.watchdog.longest_wait(clock::now().steady) < HUNG_AFTER;
     probe_response(is_running && disk_answers, "healthy")
 }

@@ -20,5 +20,6 @@ pub use keys::{CopyPrefix, RawKey, inventory as keys_of_inventory, replica as ke
 pub use memory::MemoryEngine;
 pub(crate) use readable::ReadableRows;
 pub use table::{Table, TableFile, TableWriter};
+pub(crate) use traits::read_each;
 pub use traits::{Engine, Read, StoreDamage, Visit};
 pub(crate) use write_batch::{WriteBatch, decode};

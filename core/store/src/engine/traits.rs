@@ -1,7 +1,7 @@
 //! What the store needs of an engine.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use liana_model::format::Format;
@@ -74,6 +74,12 @@ pub trait Engine: Read {
     /// must be readable without opening the engine. This call waits for the disk, but is needed only once for an upgrade.
     fn raise_format(&self, format: Format) -> Result<()>;
 
+    /// Runs `read(0)` to `read(count - 1)`, and returns when all are done. An engine may run many at once, so that they wait
+    /// for the disk together.
+    fn read_concurrently(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {
+        (0..count).for_each(read);
+    }
+
     /// A view that later writes do not change.
     fn snapshot(&self) -> Arc<dyn Read>;
 
@@ -93,4 +99,20 @@ pub trait Engine: Read {
     fn accept_loss(&self, space: Space, range: Range<RawKey>) -> Result<()> {
         self.write(Arc::new(Batch { cleared: vec![(space, range)], ..Batch::default() }))
     }
+}
+
+/// Returns what `read` gives for each item and its index, through [`Engine::read_concurrently`].
+pub fn read_each<I: Sync, T: Send>(
+    engine: &dyn Engine,
+    items: &[I],
+    read: impl Fn(usize, &I) -> T + Sync,
+) -> Vec<T> {
+    let results: Vec<_> = items.iter().map(|_| Mutex::new(None)).collect();
+    engine.read_concurrently(items.len(), &|at| {
+        *results[at].lock().expect("no holder panics") = Some(read(at, &items[at]))
+    });
+    results
+        .into_iter()
+        .map(|result| result.into_inner().ok().flatten().expect("every read has run"))
+        .collect()
 }

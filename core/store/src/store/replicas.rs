@@ -9,7 +9,7 @@ use liana_model::history::{HistoryId, ShardPosition};
 
 use super::Store;
 use crate::copies::Inventory;
-use crate::engine::{DiskError, ReadableRows, Result, Space, keys};
+use crate::engine::{DiskError, ReadableRows, Result, Space, keys, read_each};
 use crate::replica::{LocalNode, Replica};
 
 use crate::state::StateMachine;
@@ -133,12 +133,7 @@ impl Store {
         let shard = inventory.shard();
         let boot_nonce = self.node.nonce.wrapping_add(self.opened);
         match Replica::open(inventory.clone(), self.node.clone(), boot_nonce, self.batch.engine()) {
-            Ok(replica) => {
-                // The disk's own record of its format may have been lost to damage.
-                self.require_format(replica.format(), "a replica")?;
-                self.replicas.insert(shard, replica);
-                Ok(())
-            }
+            Ok(replica) => self.insert(replica),
             Err(DiskError::Damaged(reason)) => {
                 let state = ReadableRows::with(&**self.batch.engine(), |rows| {
                     StateMachine::open(rows, inventory.live(), self.topology())
@@ -149,6 +144,40 @@ impl Store {
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Opens the saved replicas of these shards concurrently, since each needs many reads in a row. Returns the shards whose
+    /// reads have failed, and changes nothing for those.
+    pub(super) fn open_intact_replicas(&mut self, shards: &[ShardId]) -> Result<Vec<ShardId>> {
+        let (engine, node) = (self.batch.engine(), &self.node);
+        let inventories = read_each(&**engine, shards, |_, &shard| Inventory::load(&**engine, shard));
+        let mut failed = Vec::new();
+        let mut saved = Vec::new();
+        for (&shard, inventory) in shards.iter().zip(inventories) {
+            match inventory {
+                Ok(inventory) => saved.extend(inventory),
+                Err(_) => failed.push(shard),
+            }
+        }
+        let first_nonce = node.nonce.wrapping_add(self.opened + 1);
+        let replicas = read_each(&**engine, &saved, |at, inventory| {
+            Replica::open(inventory.clone(), node.clone(), first_nonce.wrapping_add(at as u64), engine)
+        });
+        self.opened += saved.len() as u64;
+        for (inventory, replica) in saved.iter().zip(replicas) {
+            match replica {
+                Ok(replica) => self.insert(replica)?,
+                Err(_) => failed.push(inventory.shard()),
+            }
+        }
+        Ok(failed)
+    }
+
+    fn insert(&mut self, replica: Replica) -> Result<()> {
+        // The disk's own record of its format may have been lost to damage.
+        self.require_format(replica.format(), "a replica")?;
+        self.replicas.insert(replica.shard(), replica);
+        Ok(())
     }
 
     /// Takes a replica out of the store, and leaves its rows alone.

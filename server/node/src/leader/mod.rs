@@ -90,6 +90,7 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -
         context.metrics.disk_failed.set((start == StartMode::ReadOnly).into());
         let outcome = startup::run(context, folder, listener, start);
         context.metrics.tier(Role::Leader).ready.set(0);
+        context.metrics.reports.note_store_closed();
         start = match outcome {
             Ok(()) => StartMode::Recovering,
             Err(Failure::Disk(error @ DiskError::Invalid(_))) => {

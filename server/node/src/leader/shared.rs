@@ -72,13 +72,9 @@ impl<'a> LeaderNode<'a> {
         let mut mailboxes = Vec::new();
         let mut inboxes = Vec::new();
         let large_entries = LargeEntryQueue::default();
-        for shards in assignment.sets() {
-            let queue = Arc::new(WriteQueue::start(rocks.clone()));
-            let topology = context.topology.clone();
-            let mut leader =
-                Leader::open(queue.clone(), topology, (context.me, shards), rand::random(), settings)?;
+        for opened in open_workers(context, &rocks, assignment, settings) {
+            let (mut leader, queue) = opened?;
             leader.share_large_entry_queue(large_entries.clone(), leaders.len());
-            queue.catch_up()?;
             leaders.push(Mutex::new(leader));
             write_queues.push(queue);
             let parker = (assignment.workers() > 1).then(Parker::new);
@@ -154,4 +150,30 @@ impl<'a> LeaderNode<'a> {
             self.wake_network();
         }
     }
+}
+
+/// Opens the workers concurrently. Only the last waits for the others, because it deletes the engine's reports of damage.
+fn open_workers(
+    context: &NodeContext,
+    rocks: &Arc<RocksEngine>,
+    assignment: &WorkerAssignment,
+    settings: Settings,
+) -> Vec<Result<(Leader, Arc<WriteQueue>), Failure>> {
+    let (topology, me) = (&context.topology, context.me);
+    let open = |shards| {
+        let queue = Arc::new(WriteQueue::start(rocks.clone()));
+        let leader = Leader::open(queue.clone(), topology.clone(), (me, shards), rand::random(), settings)?;
+        queue.catch_up()?;
+        Ok((leader, queue))
+    };
+    let mut sets = Vec::from_iter(assignment.sets());
+    let last = sets.pop();
+    let mut workers: Vec<_> = std::thread::scope(|scope| {
+        let threads: Vec<_> = sets.into_iter().map(|shards| scope.spawn(|| open(shards))).collect();
+        threads.into_iter().map(|thread| thread.join().expect("a panic ends the process")).collect()
+    });
+    if workers.iter().all(Result::is_ok) {
+        workers.extend(last.map(open));
+    }
+    workers
 }

@@ -2,6 +2,7 @@
 //! requests, so neither waits for the other.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use liana_health::{ConfigRecordReport, Report};
@@ -23,6 +24,8 @@ pub struct LatestReports {
     /// A leader's latest cluster config.
     config: Mutex<Option<Arc<PublishedConfig>>>,
     record: Mutex<Option<ConfigRecordReport>>,
+    /// Whether the leader has closed its store since its last report.
+    is_reopening: AtomicBool,
     lag: GaugeVec,
     clock_offset: Gauge,
     degraded_shards: IntGaugeVec,
@@ -47,6 +50,7 @@ impl LatestReports {
             reports: Mutex::default(),
             config: Mutex::default(),
             record: Mutex::default(),
+            is_reopening: AtomicBool::new(false),
             lag: register(registry, GaugeVec::new(lag, &["tier", "home"])),
             clock_offset: register(
                 registry,
@@ -85,6 +89,21 @@ impl LatestReports {
             ..report
         };
         lock(&self.reports).insert(node.role.as_str(), (clock::now().steady, report));
+        if node.role == Role::Leader {
+            self.is_reopening.store(false, Relaxed);
+        }
+    }
+
+    /// Notes that the leader will publish no report until it has opened its store again.
+    pub fn note_store_closed(&self) {
+        self.is_reopening.store(true, Relaxed);
+    }
+
+    /// Whether every tier that should report has done so within this time. Opening a store may take any time, and a restart
+    /// would only begin that again.
+    pub fn are_younger_than(&self, age: Millis) -> bool {
+        let is_reopening = self.is_reopening.load(Relaxed);
+        self.latest().all(|(role, report)| report.age_ms < age || (role == Role::Leader && is_reopening))
     }
 
     /// Publishes a leader's cluster config.
@@ -135,6 +154,25 @@ impl LatestReports {
             ] {
                 self.degraded_shards.with_label_values(&[reason]).set(shards as i64);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::cluster::{ClusterSpec, Survive};
+
+    use super::*;
+
+    #[test]
+    fn a_leader_is_not_overdue_while_it_opens_its_store_again() {
+        let topology = Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap();
+        let reports = LatestReports::new(&Registry::new());
+        for _ in 0..2 {
+            reports.publish_report(&topology, 0, Report::default());
+            assert!(!reports.are_younger_than(0));
+            reports.note_store_closed();
+            assert!(reports.are_younger_than(0));
         }
     }
 }

@@ -40,6 +40,7 @@ mod tests;
 
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, RwLock, RwLockWriteGuard, Weak};
 
 use bytes::Bytes;
@@ -74,6 +75,9 @@ const LARGE_BATCH_BYTES: usize = 32 << 20;
 
 /// A MANIFEST grows by this much with about a terabyte of writes.
 const MAX_MANIFEST_GROWTH: u64 = 64 << 20;
+
+/// A disk needs about this many reads in flight to reach its full rate.
+const MAX_CONCURRENT_READS: usize = 64;
 
 /// The engine that all of a leader's workers share.
 pub struct RocksEngine {
@@ -314,6 +318,16 @@ impl Engine for RocksEngine {
 
     fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {
         self.view().unreadable.ranges().to_vec()
+    }
+
+    fn read_concurrently(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {
+        let next = AtomicUsize::new(0);
+        let jobs = || std::iter::repeat_with(|| next.fetch_add(1, Relaxed)).take_while(|&job| job < count);
+        std::thread::scope(|scope| {
+            for _ in 0..count.min(MAX_CONCURRENT_READS) {
+                scope.spawn(|| jobs().for_each(read));
+            }
+        });
     }
 
     fn accept_loss(&self, space: Space, range: Range<RawKey>) -> Result<()> {

@@ -234,6 +234,10 @@ impl Engine for WriteQueue {
         self.shared.engine.unreadable()
     }
 
+    fn read_concurrently(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {
+        self.shared.engine.read_concurrently(count, read);
+    }
+
     fn accept_loss(&self, space: Space, range: Range<RawKey>) -> Result<()> {
         self.catch_up()?;
         self.shared.engine.accept_loss(space, range)

@@ -325,3 +325,63 @@ fn a_manifest_from_a_later_release_stops_the_start_and_changes_nothing() {
     assert!(matches!(disk.try_open(false), Err(DiskError::Invalid(_))));
     assert_eq!(disk.files(""), before);
 }
+
+/// Lets no read of a replica's first row finish until another replica's is under way too.
+struct PairedReads {
+    rocks: Arc<RocksEngine>,
+    arrived: (std::sync::Mutex<usize>, std::sync::Condvar),
+}
+
+impl Read for PairedReads {
+    fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
+        if space == Space::Graph {
+            let (arrived, changed) = &self.arrived;
+            let mut arrived = arrived.lock().unwrap();
+            *arrived += 1;
+            changed.notify_all();
+            let wait =
+                changed.wait_timeout_while(arrived, std::time::Duration::from_secs(60), |count| *count < 2);
+            assert!(!wait.unwrap().1.timed_out(), "the replicas are opened one after another");
+        }
+        self.rocks.get(space, key)
+    }
+
+    fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
+        self.rocks.scan(space, range, visit)
+    }
+}
+
+impl Engine for PairedReads {
+    fn write(&self, batch: Arc<Batch>) -> Result<()> {
+        self.rocks.write(batch)
+    }
+
+    fn raise_format(&self, _: Format) -> Result<()> {
+        Ok(())
+    }
+
+    fn snapshot(&self) -> Arc<dyn Read> {
+        self.rocks.snapshot()
+    }
+
+    fn read_concurrently(&self, count: usize, read: &(dyn Fn(usize) + Sync)) {
+        crate::disk::WriteQueue::start(self.rocks.clone()).read_concurrently(count, read);
+    }
+}
+
+#[test]
+fn saved_replicas_are_opened_concurrently() {
+    use liana_model::cluster::{ClusterSpec, Survive, Topology};
+    use liana_store::{Settings, ShardSet, Store};
+
+    let disk = TestDisk::new();
+    let rocks = disk.open();
+    let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap());
+    let open = |earlier_reads: usize| {
+        let engine =
+            PairedReads { rocks: rocks.clone(), arrived: (earlier_reads.into(), Default::default()) };
+        Store::open(Arc::new(engine), topology.clone(), (0, ShardSet::all()), 1, Settings::default()).unwrap()
+    };
+    open(2).bootstrap(liana_model::history::HistoryId(9)).unwrap();
+    assert_eq!(open(0).replicas().count(), 2);
+}

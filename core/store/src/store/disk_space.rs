@@ -4,14 +4,18 @@
 //! leader therefore tells the others when its disk is *nearly full*. A primary refuses the writes that add data unless
 //! the voters with room are a majority. So one small disk among three stops no write, and is allowed to fill up, just as
 //! one voter is allowed to fail.
+//!
+//! An inverse or a block's part cannot be refused once its write is committed. So the primary that orders a write also
+//! checks the voters of the write's other shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::command::{Command, Refusal};
+use liana_model::command::{Command, Operation, Refusal};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::{Connections, Message};
 
 use super::Store;
+use crate::TICK;
 
 /// What a store knows about the leaders' disks.
 #[derive(Default)]
@@ -19,7 +23,15 @@ pub struct DiskSpace {
     is_nearly_full: bool,
     /// Whether the disk of each connected leader is nearly full.
     peers: BTreeMap<NodeId, bool>,
+    /// The voters of other shards that a write has needed while they were not connected, each with the tick of the first
+    /// such write.
+    sought_since: BTreeMap<NodeId, u64>,
+    /// Those of them that are to be dialled at the next tick.
+    to_dial: BTreeSet<NodeId>,
 }
+
+/// Another shard's voter counts as unreachable if it has not connected within this many ticks.
+const DIAL_TICKS: u64 = 3000 / TICK;
 
 impl Store {
     /// Tells the store whether its own disk is nearly full.
@@ -50,6 +62,7 @@ impl Store {
             return;
         }
         self.disk_space.peers.insert(leader, false);
+        self.disk_space.sought_since.remove(&leader);
         if self.disk_space.is_nearly_full {
             self.announce_disk_space(leader, connections);
         }
@@ -63,28 +76,63 @@ impl Store {
     }
 
     /// A voter that cannot be reached counts as having no room, since the others would have to store the write.
-    pub(super) fn check_disk_space(&self, shard: ShardId, command: &Command) -> Result<(), Refusal> {
+    pub(super) fn check_disk_space(&mut self, shard: ShardId, command: &Command) -> Result<(), Refusal> {
         fail::fail_point!("disk-filled-to-the-last-byte", |_| Ok(()));
         let (Command::Write(write), Some(replica)) = (command, self.replicas.get(&shard)) else {
             return Ok(());
         };
-        let is_nearly_full = |voter| {
-            if voter == self.node.id {
-                Some(self.disk_space.is_nearly_full)
-            } else {
-                self.disk_space.peers.get(&voter).copied()
-            }
-        };
+        if !replica.is_primary() || !write.operation.adds_data() {
+            return Ok(());
+        }
         let members = replica.members();
-        match members.all_voters().find(|&voter| is_nearly_full(voter) == Some(true)) {
-            Some(voter)
-                if replica.is_primary()
-                    && write.operation.adds_data()
-                    && !members.is_quorum(|voter| is_nearly_full(voter) == Some(false)) =>
-            {
-                Err(Refusal::DiskFull(voter))
+        if let Some(voter) = members.all_voters().find(|&voter| self.is_nearly_full(voter) == Some(true))
+            && !members.is_quorum(|voter| self.is_nearly_full(voter) == Some(false))
+        {
+            return Err(Refusal::DiskFull(voter));
+        }
+        let topology = self.topology().clone();
+        let mut check = |other: ShardId| {
+            let placement = topology.placement(other);
+            let mut sets = [&placement.from, &placement.target.voters].into_iter().filter(|_| other != shard);
+            sets.try_for_each(|voters| self.check_other_voters(voters))
+        };
+        match &write.operation {
+            Operation::Block(block) => block.shards(&topology).into_iter().try_for_each(check),
+            operation => {
+                topology.shards_for(operation).and_then(|(_, other)| other).map_or(Ok(()), &mut check)
             }
+        }
+    }
+
+    /// These voters may share no shard with this node, so one that is not connected is dialled, and is at first assumed to
+    /// have room.
+    fn check_other_voters(&mut self, voters: &[NodeId]) -> Result<(), Refusal> {
+        let mut with_room = 0;
+        for &voter in voters {
+            let has_room =
+                self.is_nearly_full(voter).map(|is_nearly_full| !is_nearly_full).unwrap_or_else(|| {
+                    self.disk_space.to_dial.insert(voter);
+                    self.ticks < *self.disk_space.sought_since.entry(voter).or_insert(self.ticks) + DIAL_TICKS
+                });
+            with_room += usize::from(has_room);
+        }
+        match voters.iter().find(|&&voter| self.is_nearly_full(voter) == Some(true)) {
+            Some(&voter) if 2 * with_room <= voters.len() => Err(Refusal::DiskFull(voter)),
             _ => Ok(()),
+        }
+    }
+
+    /// Returns `None` for a leader that is not connected.
+    fn is_nearly_full(&self, leader: NodeId) -> Option<bool> {
+        if leader == self.node.id {
+            return Some(self.disk_space.is_nearly_full);
+        }
+        self.disk_space.peers.get(&leader).copied()
+    }
+
+    pub(super) fn dial_other_voters(&mut self, connections: &mut Connections) {
+        for voter in std::mem::take(&mut self.disk_space.to_dial) {
+            connections.want(voter);
         }
     }
 }

@@ -22,6 +22,7 @@ impl Store {
         self.ticks += 1;
         let is_heartbeat = self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT);
         self.renew_snapshot_allowance();
+        self.dial_other_voters(connections);
         for &peer in &self.peers {
             connections.want(peer);
         }

@@ -1,9 +1,9 @@
 //! Power cuts, old disks and full disks lose no acknowledged write.
 
 use liana_model::Key;
-use liana_model::cluster::Survive;
+use liana_model::cluster::{Survive, Topology};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
-use liana_sim::clients::{Read, Reply, TAG};
+use liana_sim::clients::{FOLLOWS, Read, Reply, TAG};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_store::engine::MemoryEngine;
@@ -136,6 +136,32 @@ fn a_shard_takes_only_deletes_while_the_voters_with_room_are_no_majority() -> Ch
     cluster.world.set_disk_is_nearly_full(NEAR.leader, false);
     cluster.run_for(SECOND)?;
     save(&mut cluster, HOME.follower, put(id, "two have room again"))?;
+    cluster.audit()
+}
+
+#[test]
+fn a_link_that_another_shard_orders_is_refused_while_its_inverse_has_no_room() -> Checked {
+    let (mut cluster, full) = start_cluster(Setup::standard(2, Survive::Nothing))?;
+    cluster.clients.allow_failures();
+    let is_ordered_elsewhere = |&id: &u64| Topology::ordering_id_first(id, full).0 == id;
+    let roomy = cluster.ids_on(SHARD + 1).find(is_ordered_elsewhere).expect("ids do not run out");
+    let link = |edit| Operation::Link { id1: roomy, kind: FOLLOWS, id2: full, edit };
+    let add = |data: &'static str| link(LinkEdit::Add { time: None, data: data.into() });
+    save(&mut cluster, NEAR.follower, add("both have room"))?;
+
+    cluster.world.set_disk_is_nearly_full(HOME.leader, true);
+    cluster.run_for(SECOND)?;
+    let refusal = cluster.write(NEAR.follower, add("one has room"))?;
+    assert!(
+        matches!(&refusal, Reply::Error(why) if why.contains("shard 0 takes only deletes")),
+        "{refusal:?}"
+    );
+    save(&mut cluster, NEAR.follower, link(LinkEdit::Delete))?;
+    save(&mut cluster, NEAR.follower, put(roomy, "this shard has room"))?;
+
+    cluster.world.set_disk_is_nearly_full(HOME.leader, false);
+    cluster.run_for(SECOND)?;
+    save(&mut cluster, NEAR.follower, add("both have room again"))?;
     cluster.audit()
 }
 

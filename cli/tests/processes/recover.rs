@@ -99,6 +99,32 @@ fn assert_recovered(env: &TestEnv, dev: &DevCluster, writes: &mut RecordedWrites
 }
 
 #[test]
+fn a_leader_with_a_full_disk_keeps_the_evidence_of_a_loss_after_its_only_witness_has_gone() {
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a"], 0, "--survive nothing --shards 1 --followers 1");
+    let (leader, data) = (&VOTERS[..1], dev.data_folder(VOTERS[0]));
+    replace_disks(&dev, leader, take_disk_snapshot);
+    let mut db = dev.client("a");
+    db.write_with_retries("OBJ.PUT 1 post lost");
+    eventually("the follower has seen the write", || db.try_call::<redis::Value>("OBJ.GET 1 FRESH").is_ok());
+    replace_disks(&dev, leader, |data| {
+        restore_disk_snapshot(data);
+        crate::harness::break_disk(data, "full");
+    });
+    let has_evidence =
+        || fs::read(data.join("evidence")).is_ok_and(|file| file.iter().any(|&byte| byte != 0));
+    eventually("the leader has saved the evidence", has_evidence);
+    // The follower reports each shard by itself.
+    std::thread::sleep(std::time::Duration::from_secs(2));
+
+    dev.fault("kill a");
+    crate::harness::repair_disk(&data, "full");
+    dev.fault("start a");
+    await_status(&env, "lost, because a node has seen committed writes");
+    eventually("the loss is proven", || dev.log(VOTERS[0]).contains("committed writes have been lost"));
+}
+
+#[test]
 fn one_empty_disk_needs_nothing_and_a_working_shard_cannot_be_recovered() {
     let env = TestEnv::new();
     let mut writes = RecordedWrites::default();

@@ -74,5 +74,6 @@ pub use state::prefetch::{PrefetchRead, PrefetchResults};
 pub use state::{
     CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse, Purges,
 };
+pub use store::UnsavedEvidence;
 pub use store::{DamageCount, OperatorResult, Store};
 pub use timeouts::TICK;

@@ -21,6 +21,7 @@ mod proposal_budget;
 mod replicas;
 pub(crate) mod snapshots;
 mod tick;
+mod unsaved_evidence;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -35,6 +36,7 @@ pub use self::damage::DamageCount;
 use self::disk_space::DiskSpace;
 pub use self::operator::OperatorResult;
 use self::proposal_budget::ProposalBudget;
+pub use self::unsaved_evidence::UnsavedEvidence;
 use crate::assignment::ShardSet;
 use crate::engine::{DiskError, Engine, Result, WriteBatch};
 use crate::event::{Event, ReplyAddress};

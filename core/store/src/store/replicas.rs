@@ -130,7 +130,6 @@ impl Store {
     /// Opens the inventory's live copy. If that is damaged, it is quarantined, and an empty replica is opened instead.
     pub(super) fn open_replica(&mut self, inventory: Inventory) -> Result<()> {
         self.opened += 1;
-        let shard = inventory.shard();
         let boot_nonce = self.node.nonce.wrapping_add(self.opened);
         match Replica::open(inventory.clone(), self.node.clone(), boot_nonce, self.batch.engine()) {
             Ok(replica) => self.insert(replica),

@@ -213,6 +213,7 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
             STORE,
             NEXT_STORE,
             erased_through::FILE,
+            super::evidence_file::FILE,
             CONFIG,
             NEW_CONFIG,
             BOOTSTRAP_PENDING,

@@ -8,6 +8,7 @@
 //!   token-keys-1, token-keys-2          the secret keys that sign session tokens        token_keys
 //!   reserve                             empty space, given up when the disk is full     space
 //!   compacted                           when the last full compaction began             erased_through
+//!   evidence                            a read-only leader's evidence of a loss         evidence_file
 //!   store/                              RocksDB, with all of a leader's replicas        rocks
 //!   store.next/                         a repaired store, just before it is swapped in  rocks::recovery
 //!   damaged-TIME/                       the originals of damaged files, for an operator rocks::recovery
@@ -21,6 +22,7 @@ mod bad_sectors;
 mod config_record;
 mod data_folder;
 mod erased_through;
+mod evidence_file;
 mod identity;
 mod reader_count;
 mod reader_pool;
@@ -33,6 +35,7 @@ mod write_queue;
 
 pub use config_record::{ConfigRecord, read_cluster_file};
 pub use data_folder::DataFolder;
+pub use evidence_file::EvidenceFile;
 pub use reader_count::reader_count;
 pub use reader_pool::ReaderPool;
 pub use rocks::{FullCompaction, RocksEngine, Scrub};

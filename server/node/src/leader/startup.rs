@@ -14,7 +14,7 @@ use super::supervisor::Supervisor;
 use super::worker::Worker;
 use super::worker_set::WorkerSet;
 use crate::context::NodeContext;
-use crate::disk::{DataFolder, DiskUsage, RocksEngine, Scrub, TokenKeyFiles, reader_count};
+use crate::disk::{DataFolder, DiskUsage, EvidenceFile, RocksEngine, Scrub, TokenKeyFiles, reader_count};
 use crate::memory::{self, LeaderBudget};
 use crate::net::Mesh;
 
@@ -51,18 +51,20 @@ pub fn run(
     let assignment = WorkerAssignment::balanced(&context.topology, context.me, context.options.workers);
     let poll = Poll::new()?;
     let (node, inboxes) = LeaderNode::open(context, rocks, &assignment, settings, &poll)?;
+    let evidence = EvidenceFile::open(folder.path());
+    node.leaders.iter().try_for_each(|leader| leader.lock().restore_evidence(evidence.evidence()))?;
     let mesh = Mesh::new(context, poll.registry(), Some(listener.try_clone()?))?;
     let key_files = TokenKeyFiles::load(folder.path(), &node.token_keys);
     let dispatcher = Dispatcher::new(context.me, node.topology(), assignment, node.token_keys.clone());
     let network = Network::new(&node, dispatcher, mesh);
-    run_threads(&node, folder, key_files, inboxes, network, poll, read_only);
+    run_threads(&node, folder, (key_files, evidence), inboxes, network, poll, read_only);
     node.outcome.into_inner().expect("the supervisor has ended")
 }
 
 fn run_threads<'a>(
     node: &'a LeaderNode,
     folder: &DataFolder,
-    key_files: TokenKeyFiles,
+    (key_files, evidence): (TokenKeyFiles, EvidenceFile),
     inboxes: Vec<WorkerInbox>,
     network: Network<'a>,
     poll: Poll,
@@ -78,7 +80,7 @@ fn run_threads<'a>(
             node.spawn(scope, "worker", move || Ok(scheduler.run_owner(worker, &parker)?));
         }
         node.spawn(scope, "network", move || scheduler.run_network(poll));
-        node.end(Supervisor::new(node, folder, key_files, disk).run(read_only));
+        node.end(Supervisor::new(node, folder, key_files, evidence, disk).run(read_only));
         scheduler.stop();
     });
 }

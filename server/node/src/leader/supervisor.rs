@@ -16,7 +16,7 @@ use super::disk_queues::{DiskSenders, MaintenanceTask};
 use super::orders::OrderHandler;
 use super::shared::{Failure, LeaderNode};
 use crate::clock::{self, Ticker};
-use crate::disk::{DataFolder, SpaceMonitor, TokenKeyFiles};
+use crate::disk::{DataFolder, EvidenceFile, SpaceMonitor, TokenKeyFiles};
 use crate::metrics::REPORT_INTERVAL;
 
 /// How often a read-only leader tests whether its disk accepts writes again.
@@ -26,6 +26,7 @@ pub struct Supervisor<'a> {
     node: &'a LeaderNode<'a>,
     folder: &'a DataFolder,
     key_files: TokenKeyFiles,
+    evidence: EvidenceFile,
     disk: DiskSenders,
     space: SpaceMonitor,
     is_stopping: bool,
@@ -39,12 +40,14 @@ impl<'a> Supervisor<'a> {
         node: &'a LeaderNode,
         folder: &'a DataFolder,
         key_files: TokenKeyFiles,
+        evidence: EvidenceFile,
         disk: DiskSenders,
     ) -> Self {
         Supervisor {
             node,
             folder,
             key_files,
+            evidence,
             disk,
             space: SpaceMonitor::new(folder.path()),
             is_stopping: false,
@@ -63,6 +66,7 @@ impl<'a> Supervisor<'a> {
             self.update_lifecycle();
             self.watch_disk_space(read_only);
             self.maintain_token_keys();
+            self.keep_evidence(read_only);
             self.report(clock::now());
             if read_only && disk_probe.fires(clock::now()) && self.folder.accepts_writes() {
                 tracing::info!("the disk works again");
@@ -85,6 +89,24 @@ impl<'a> Supervisor<'a> {
             .leaders
             .iter()
             .for_each(|leader| leader.lock().set_disk_is_nearly_full(is_nearly_full || read_only));
+    }
+
+    /// Keeps what a read-only store knows of a loss in a file, until a store that can write has judged it. A disk that fails
+    /// is tried again at the next call.
+    fn keep_evidence(&mut self, read_only: bool) {
+        if !read_only && self.evidence.evidence().is_empty() {
+            return;
+        }
+        let mut evidence: Vec<_> =
+            self.node.leaders.iter().flat_map(|leader| leader.lock().store().unsaved_evidence()).collect();
+        if !read_only {
+            evidence.retain(|piece| self.evidence.evidence().iter().any(|kept| kept.is_continued_by(piece)));
+            // A verdict must be durable before the file gives up its evidence.
+            if evidence.len() >= self.evidence.evidence().len() || !self.disk.sync_everything() {
+                return;
+            }
+        }
+        _ = self.evidence.save(evidence);
     }
 
     /// Saves the keys that peers have sent, or creates the cluster's first key. The catalog's primary has heard from a

@@ -3,7 +3,7 @@
 use liana_model::Key;
 use liana_model::cluster::{Survive, Topology};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
-use liana_sim::clients::{FOLLOWS, Read, Reply, TAG};
+use liana_sim::clients::{LIKES, Read, Reply, TAG};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_store::engine::MemoryEngine;
@@ -145,7 +145,7 @@ fn a_link_that_another_shard_orders_is_refused_while_its_inverse_has_no_room() -
     cluster.clients.allow_failures();
     let is_ordered_elsewhere = |&id: &u64| Topology::ordering_id_first(id, full).0 == id;
     let roomy = cluster.ids_on(SHARD + 1).find(is_ordered_elsewhere).expect("ids do not run out");
-    let link = |edit| Operation::Link { id1: roomy, kind: FOLLOWS, id2: full, edit };
+    let link = |edit| Operation::Link { id1: roomy, kind: LIKES, id2: full, edit };
     let add = |data: &'static str| link(LinkEdit::Add { time: None, data: data.into() });
     save(&mut cluster, NEAR.follower, add("both have room"))?;
 

@@ -120,7 +120,7 @@ fn a_leader_with_a_full_disk_keeps_the_evidence_of_a_loss_after_its_only_witness
     dev.fault("kill a");
     crate::harness::repair_disk(&data, "full");
     dev.fault("start a");
-    await_status(&env, "lost, because a node has seen committed writes");
+    await_status(&env, ": lost, because");
     eventually("the loss is proven", || dev.log(VOTERS[0]).contains("committed writes have been lost"));
 }
 

@@ -26,6 +26,7 @@ mod harness;
 mod http_memory;
 mod import;
 mod init;
+mod large_answers;
 mod large_entries;
 mod limits;
 mod lost_majority;

@@ -78,8 +78,7 @@ impl Reporter {
         let hottest = lock(&self.metrics.requests.read_samples).hottest(clock::now().steady, MAX_HOT_ITEMS);
         let types = lock(&self.metrics.requests.link_types);
         let named = hottest.into_iter().filter_map(|(key, reads_per_second)| {
-            let list =
-                if key.is_object() { None } else { Some(types.get(usize::from(key.kind) - 1)?.clone()) };
+            let list = if key.is_object() { None } else { Some(types.get(&key.kind)?.clone()) };
             Some(HotItem { id: key.id.to_string(), list, reads_per_second })
         });
         named.collect()

@@ -3,13 +3,17 @@
 use std::sync::Arc;
 
 use liana_health::ShardState;
+use liana_model::command::Operation;
+use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery, Unreadable};
-use liana_model::{Key, NodeId, ShardId};
+use liana_model::{NodeId, ShardId};
 use liana_store::Replica;
 use liana_store::Store;
 
+use crate::clients::lost_definitions;
 use crate::cluster::Cluster;
+use crate::time::SECOND;
 use crate::violation::{Checked, Promise, check, violated};
 
 impl Cluster {
@@ -87,6 +91,8 @@ impl Cluster {
             above_history: positions.iter().map(|it| it.history).max().unwrap_or_default(),
             above_term: terms.max().unwrap_or(0),
             above_version: positions.iter().map(|it| it.version).max().unwrap_or(0),
+            // No simulated client writes to a type that was defined after a recovery.
+            above_type: 0,
             above_cursor: cursors.max().unwrap_or(0),
             accepted_damage: 0,
         })
@@ -100,12 +106,27 @@ impl Cluster {
         })
     }
 
-    /// Whether the node's replica of the catalog holds any link type.
-    pub fn has_link_types(&self, node: NodeId) -> bool {
-        let shard = self.world.topology().catalog_shard();
-        let store = self.world.store(node).and_then(|it| it.of(shard)).expect("the node holds the catalog");
-        let catalog = store.replica(shard).expect("the store was chosen for it");
-        catalog.count_rows(&store.reader()).is_ok_and(|rows| rows.contains_key(&Key::CATALOG))
+    /// Does what an application and an operator do after the catalog has lost its link types: the first defines a new
+    /// type, and the second gives the lost ones their numbers back, which fails if the new type has taken one.
+    ///
+    /// Returns false in an older format, if the catalog is lost again, or if this has been done before, since the model
+    /// knows a write by its contents.
+    pub fn define_lost_types(&mut self, follower: NodeId) -> Checked<bool> {
+        if self.world.topology().format() < Format::SAFEGUARDS {
+            return Ok(false);
+        }
+        let new = Operation::Define { name: "new".into(), inverse: None };
+        for definition in std::iter::once(new).chain(lost_definitions()) {
+            let Some(write) = self.model.registry.register(definition, false) else { return Ok(false) };
+            if self
+                .call(follower, |cluster, client| cluster.send_write(client, write, None))?
+                .code()
+                .is_some()
+            {
+                return Ok(false);
+            }
+        }
+        self.run_for(SECOND).map(|()| true)
     }
 
     fn find_copy(&self, node: NodeId, shard: ShardId, number: CopyNumber) -> Checked<CopyReport> {

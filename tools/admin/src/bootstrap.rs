@@ -244,6 +244,7 @@ mod tests {
                 last_entry: Default::default(),
                 term,
                 highest_cursor: 0,
+                highest_type: 0,
                 failovers: Default::default(),
                 changes: None,
                 unreadable: Vec::new(),

@@ -133,17 +133,16 @@ fn render(job: &ScanJob, Page { items, checksum, next }: Page, catalog: &Catalog
     for (id, object) in objects {
         reply.array(4).integer(id).integer(object.version).bulk(object.kind).bulk(object.data);
     }
-    let names: Vec<_> = catalog.names().collect();
-    let with_names = |(key, state): (Key, Bytes)| Some((key, state, *names.get(usize::from(key.kind) - 1)?));
-    let lists: Vec<_> = lists.into_iter().filter_map(with_names).collect();
+    let with_name = |(key, state): (Key, Bytes)| Some((key, state, catalog.name(key.kind)?));
+    let lists: Vec<_> = lists.into_iter().filter_map(with_name).collect();
     reply.array(lists.len());
-    for (key, state, (name, inverse)) in lists {
+    for (key, state, name) in lists {
         let list = List::decode(&state);
         reply
             .array(6)
             .integer(key.id)
             .bulk(name)
-            .bulk_or_nil(inverse)
+            .bulk_or_nil(catalog.inverse_name(key.kind))
             .integer(list.version)
             .integer(list.count);
         reply.array(list.links.count());

@@ -87,8 +87,8 @@ fn info(view: &NodeView) -> String {
 }
 
 fn link_types(reply: &mut Reply, view: &NodeView) {
-    reply.array(view.catalog().names().len());
-    for (name, inverse) in view.catalog().names() {
+    reply.array(view.catalog().count());
+    for (_, name, inverse) in view.catalog().names() {
         reply.array(2).bulk(name).bulk_or_nil(inverse);
     }
 }

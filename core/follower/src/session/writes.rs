@@ -37,7 +37,7 @@ impl Session {
         thread: &mut ThreadState,
     ) {
         let reply_id = self.output.reserve_for_write(request.operation.size());
-        if matches!(request.operation, Operation::Define { .. }) {
+        if matches!(request.operation, Operation::Define { .. } | Operation::DefineLost { .. }) {
             self.defines.insert(reply_id);
         } else if blocks_later_reads {
             self.own_writes.insert(reply_id);

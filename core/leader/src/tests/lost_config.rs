@@ -43,6 +43,7 @@ fn a_false_report_that_makes_the_catalog_count_as_lost_earns_a_follower_no_trust
         above_term: real.entry.term,
         above_version: real.version,
         above_cursor: 0,
+        above_type: 0,
         accepted_damage: Unreadable::digest(&[]),
     };
     cluster.recover(SECOND_LEADER, order);

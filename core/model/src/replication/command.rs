@@ -14,7 +14,7 @@ use crate::catalog::LinkType;
 use crate::history::ShardPosition;
 use crate::once::Placement;
 use crate::purge::{PurgeStep, PurgeTarget};
-use crate::{Id, Millis, NodeId, ShardId, Version};
+use crate::{Id, Millis, NodeId, ShardId, TypeId, Version};
 
 /// A hash of a `ONCE` key together with the command that carried it. A shard remembers it to recognise a retry.
 pub type Digest = [u8; 16];
@@ -133,6 +133,9 @@ pub enum Operation {
     Purge(PurgeTarget),
     /// Decides where the new ids of a write with a `ONCE` key go, and makes no write.
     Place(Placement),
+    /// [`Operation::Define`] for a type that a recovery has lost, which gets its lists back with its number.
+    #[expect(missing_docs, reason = "the other fields are those of `Define`")]
+    DefineLost { name: String, inverse: Option<String>, number: TypeId },
 }
 
 /// What the tools that copy, check and reconfigure a cluster ask of one shard.
@@ -299,6 +302,7 @@ impl Operation {
                 )
             }),
             Operation::Define { .. }
+            | Operation::DefineLost { .. }
             | Operation::AdminCommand { .. }
             | Operation::Reconfigure { .. }
             | Operation::NewId

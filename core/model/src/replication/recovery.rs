@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::LogPosition;
 use crate::history::{FailoverLog, HistoryId, ShardPosition};
-use crate::{Id, ShardId, Version};
+use crate::{Id, ShardId, TypeId, Version};
 
 /// Distinguishes the copies of one shard on one node.
 pub type CopyNumber = u8;
@@ -55,6 +55,9 @@ pub struct CopyReport {
     pub term: u64,
     /// The highest sequence number that any other shard's outbox has delivered to it.
     pub highest_cursor: u64,
+    /// The highest link type that it has stored, if only a recovered catalog can have given out that number.
+    #[serde(default)]
+    pub highest_type: TypeId,
     /// The copy's failover log, which shows whether it has diverged from other copies.
     pub failovers: FailoverLog,
     /// How many changes the copy has had, with the writes in the rest of its log. Earlier releases do not report it.
@@ -116,6 +119,9 @@ pub struct Recovery {
     pub above_version: Version,
     /// The highest outbox cursor that any node has reported, of any shard.
     pub above_cursor: u64,
+    /// The highest link type that any node has reported, of any shard.
+    #[serde(default)]
+    pub above_type: TypeId,
     /// The [`Unreadable::digest`] of the parts that the operator was shown, and so has agreed to lose.
     pub accepted_damage: u64,
 }

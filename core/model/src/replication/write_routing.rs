@@ -14,7 +14,9 @@ impl Topology {
         Some(match *operation {
             Operation::Add { .. } | Operation::NewId => return None,
             Operation::Block(ref block) => (block.coordinator(self)?, None),
-            Operation::Define { .. } | Operation::Reconfigure { .. } => (self.catalog_shard(), None),
+            Operation::Define { .. } | Operation::DefineLost { .. } | Operation::Reconfigure { .. } => {
+                (self.catalog_shard(), None)
+            }
             Operation::AdminCommand { shard, admin_command: AdminCommand::DrainOutbox(to) } => {
                 (shard, Some(to))
             }

@@ -67,7 +67,7 @@ pub fn needs_admin(operation: &Operation) -> bool {
     use Operation::*;
     match operation {
         Add { .. } | NewId | Place(_) | Object { .. } | Link { .. } | Block(_) | Purge(_) => false,
-        Define { .. } | AdminCommand { .. } | Reconfigure { .. } => true,
+        Define { .. } | DefineLost { .. } | AdminCommand { .. } | Reconfigure { .. } => true,
     }
 }
 

@@ -42,7 +42,9 @@ pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
     topology.format() < Format::SAFEGUARDS
         && matches!(
             write.operation,
-            Operation::Place(_) | Operation::Link { edit: LinkEdit::AddIf { .. }, .. }
+            Operation::Place(_)
+                | Operation::DefineLost { .. }
+                | Operation::Link { edit: LinkEdit::AddIf { .. }, .. }
         )
 }
 
@@ -73,7 +75,9 @@ fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
         Operation::Link { id1, kind, id2, edit } => is_valid_link_edit(*id1, *kind, *id2, edit),
         Operation::Block(block) => is_valid_block(block, topology),
         Operation::Purge(target) => target.id <= MAX_NUMBER && target.kind != Some(0),
-        Operation::Define { name, inverse } => is_name(name) && inverse.as_deref().is_none_or(is_name),
+        Operation::Define { name, inverse } | Operation::DefineLost { name, inverse, .. } => {
+            is_name(name) && inverse.as_deref().is_none_or(is_name)
+        }
         Operation::AdminCommand { admin_command: AdminCommand::DrainOutbox(shard), .. } => {
             *shard <= topology.catalog_shard()
         }

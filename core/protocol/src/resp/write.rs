@@ -7,7 +7,7 @@ use liana_model::format::Format;
 use liana_model::list::Link;
 use liana_model::purge::PurgeTarget;
 use liana_model::token::Token;
-use liana_model::{Id, RegionId, json, object};
+use liana_model::{Id, RegionId, TypeId, json, object};
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::arguments::{Arguments, Keyword, Parsed, Priority, set_once, unexpected};
@@ -55,7 +55,7 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
             id: arguments.number("id1")?,
             kind: Some(arguments.link_type()?.id),
         }),
-        b"LINK.DEFINE" => Operation::Define { name: arguments.name("the link type")?.into(), inverse: None },
+        b"LINK.DEFINE" => definition(arguments)?,
         b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" | b"SHARD.PAUSE" => {
             admin::admin_command(name, arguments)?
         }
@@ -63,6 +63,26 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
         _ => return Ok(None),
     };
     with_options(operation, arguments).map(Some)
+}
+
+/// Takes all of the command's words, since it has none of the other writes' options.
+fn definition(arguments: &mut Arguments) -> Parsed<Operation> {
+    let name = arguments.name("the link type")?.into();
+    let (mut inverse, mut number) = (None, None);
+    while let Some(word) = arguments.next() {
+        match Keyword::new(word).as_bytes() {
+            b"INVERSE" => set_once(&mut inverse, arguments.name("the inverse type")?.into(), word)?,
+            b"NUMBER" if arguments.topology.format() >= Format::SAFEGUARDS => {
+                set_once(&mut number, arguments.number("the type's number")?, word)?
+            }
+            _ => return Err(unexpected(word)),
+        }
+    }
+    match number.map(TypeId::try_from) {
+        None => Ok(Operation::Define { name, inverse }),
+        Some(Ok(number)) => Ok(Operation::DefineLost { name, inverse, number }),
+        Some(Err(_)) => Err(invalid(format!("a type's number is at most {}", TypeId::MAX))),
+    }
 }
 
 fn object_data(arguments: &mut Arguments) -> Parsed<Bytes> {
@@ -123,10 +143,6 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     let mut expected = None;
     while let Some(word) = arguments.next() {
         match (Keyword::new(word).as_bytes(), &mut operation) {
-            (b"INVERSE", Operation::Define { inverse, .. }) => {
-                set_once(inverse, arguments.name("the inverse type")?.into(), word)?;
-            }
-            (_, Operation::Define { .. }) => return Err(unexpected(word)),
             (b"SESSION", _) => set_once(&mut session, arguments.token()?, word)?,
             (b"PRIORITY", _) => set_once(&mut priority, arguments.priority()?, word)?,
             (b"ONCE", _) => set_once(&mut key, arguments.word("the key")?, word)?,

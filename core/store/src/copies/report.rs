@@ -49,6 +49,7 @@ fn describe(
         last_entry: last_entry.unwrap_or(state.position().entry),
         term: log::read_term(rows, prefix)?,
         highest_cursor: state.highest_cursor(),
+        highest_type: state.highest_type(rows)?,
         failovers: state.failover_log().clone(),
         changes: Some(count_changes(rows, &state, &tail)?),
         unreadable: unreadable_parts(rows, prefix),
@@ -58,7 +59,7 @@ fn describe(
 /// The change feed counts every change but the catalog's, which are its link types and its configs.
 fn count_changes(rows: &ReadableRows, state: &StateMachine, tail: &[LogEntry]) -> Result<u64> {
     let catalog = rows.get(Space::Graph, &state.prefix().item(Key::CATALOG))?.unwrap_or_default();
-    let mut uncounted = Catalog::decode(&catalog).names().len();
+    let mut uncounted = Catalog::decode(&catalog).count();
     for entry in tail {
         let commands = EntryPayload::decode(&entry.data)?.map(|payload| payload.commands).unwrap_or_default();
         uncounted += commands.iter().filter(|command| **command != Command::Barrier).count();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use liana_model::change::Change;
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, Digest, Operation, Outcome, Receipt, Refusal, Write};
-use liana_model::{Id, ShardId, Version, Watermark};
+use liana_model::{Id, ShardId, TypeId, Version, Watermark};
 
 use super::AppliedState;
 use super::entry::{CommandResult, EntryPayload, PendingInverse};
@@ -23,6 +23,7 @@ pub(super) struct Applier<'a> {
     pub applied: &'a mut AppliedState,
     pub members: &'a Members,
     pub backlogs: &'a mut BTreeMap<ShardId, OutboxBacklog>,
+    pub highest_type: &'a mut Option<TypeId>,
     pub purges: &'a mut Purges,
     pub topology: &'a Topology,
     pub rows: Rows<'a>,
@@ -77,7 +78,10 @@ impl Applier<'_> {
         // No id lies on the catalog's shard, so an `OBJ.ADD` there would search for one for ever.
         let fits_catalog = matches!(
             operation,
-            Operation::Define { .. } | Operation::AdminCommand { .. } | Operation::Reconfigure { .. }
+            Operation::Define { .. }
+                | Operation::DefineLost { .. }
+                | Operation::AdminCommand { .. }
+                | Operation::Reconfigure { .. }
         );
         if shard != self.prefix.shard || (shard == self.topology.catalog_shard() && !fits_catalog) {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
@@ -117,7 +121,10 @@ impl Applier<'_> {
             Operation::Block(_) | Operation::Place(_) => unreachable!("the caller handles these"),
             Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
             Operation::Purge(target) => self.start_purge(target)?.into(),
-            Operation::Define { name, inverse } => self.define(&name, inverse.as_deref())?.into(),
+            Operation::Define { name, inverse } => self.define(&name, inverse.as_deref(), None)?.into(),
+            Operation::DefineLost { name, inverse, number } => {
+                self.define(&name, inverse.as_deref(), Some(number))?.into()
+            }
             Operation::Reconfigure { config } => self.reconfigure(config).into(),
             Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command),
             Operation::Link { id1, kind, id2, edit } => match self.link_conflict((id1, kind, id2), &edit)? {

@@ -62,6 +62,7 @@ impl Applier<'_> {
         if removed.is_none() && added.is_none() {
             return Ok(false);
         }
+        self.note_type_used(key.kind)?;
         let link = added.as_ref().map(|(position, data)| Link { position: *position, data });
         let state = old.list.patched(version, removed, link, HEAD_CAPACITY);
         self.update_rows(

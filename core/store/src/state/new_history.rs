@@ -10,8 +10,9 @@
 
 use liana_model::cluster::Topology;
 use liana_model::command::OutboxWrite;
+use liana_model::format::Format;
 use liana_model::history::{FailoverLog, HistoryId};
-use liana_model::{NodeId, Version, new_ids};
+use liana_model::{NodeId, TypeId, Version, new_ids};
 
 use super::{Members, OutboxBacklog, StateMachine};
 use crate::engine::{Result, Space, WriteBatch};
@@ -28,6 +29,8 @@ pub struct NewHistory {
     pub version: Version,
     /// The highest outbox cursor that any shard is known to have.
     pub highest_cursor: u64,
+    /// The highest link type that any shard is known to have stored.
+    pub highest_type: TypeId,
     /// The only voter, until the others have rejoined.
     pub voter: NodeId,
 }
@@ -65,6 +68,9 @@ impl StateMachine {
         self.restart_feed(batch);
         if self.prefix.shard == topology.catalog_shard() {
             self.keep_latest_config(topology, batch)?;
+            if topology.format() >= Format::SAFEGUARDS {
+                self.reserve_type_numbers(new.highest_type, batch)?;
+            }
         }
         self.failover_log = FailoverLog::default();
         self.gaps = Default::default();

@@ -9,7 +9,7 @@ use liana_model::change::{Change, Effect};
 use liana_model::command::{ObjectEdit, Outcome, Receipt, Refusal};
 use liana_model::feed::FeedChange;
 use liana_model::object::{MAX_DATA, Object};
-use liana_model::{Id, Key, Version, json};
+use liana_model::{Id, Key, TypeId, Version, json};
 
 use super::MAX_COST;
 use super::applier::Applier;
@@ -81,14 +81,14 @@ impl Applier<'_> {
     }
 
     /// Adds a link type to the catalog. Defining the same type again changes nothing.
-    pub fn define(&mut self, name: &str, inverse: Option<&str>) -> Result<Outcome> {
+    pub fn define(&mut self, name: &str, inverse: Option<&str>, number: Option<TypeId>) -> Result<Outcome> {
         let state = self.rows.get(self.prefix.item(Key::CATALOG))?.unwrap_or_default();
         if !self.charge(state.len() / READS_PER_REWRITE) {
             return Ok(Outcome::Refused(Refusal::Costly));
         }
         let mut catalog = Catalog::decode(&state);
-        match catalog.define(name, inverse) {
-            Ok(true) => _ = self.set_object(Key::CATALOG, b"catalog", &catalog.data()),
+        match catalog.define(name, inverse, number) {
+            Ok(true) => _ = self.set_object(Key::CATALOG, Catalog::KIND, &catalog.data()),
             Ok(false) => {}
             Err(reason) => return Ok(Outcome::Invalid(reason)),
         }

@@ -215,6 +215,7 @@ mod tests {
             above_term: 0,
             above_version: 0,
             above_cursor: 0,
+            above_type: 0,
             accepted_damage: Unreadable::digest(&listed.unreadable),
         }
     }

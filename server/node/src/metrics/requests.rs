@@ -5,6 +5,7 @@ use std::sync::Mutex;
 use liana_follower::{Activity, HedgeCounts, ShedCounts};
 use liana_health::{ByReadStage, ReadSamples, Stage};
 use liana_model::catalog::Catalog;
+use liana_model::{Map, TypeId};
 use liana_protocol::resp::Code;
 use prometheus::{IntCounter, IntCounterVec, Opts, Registry};
 
@@ -35,8 +36,8 @@ pub struct RequestMetrics {
     slow_leaders: IntCounter,
     /// A sample of recent reads, from which the reporter finds the hot items.
     pub read_samples: Mutex<ReadSamples>,
-    /// The names of the link types, in the order of their ids, for naming hot lists.
-    pub link_types: Mutex<Vec<String>>,
+    /// The names of the link types, by number, for naming hot lists.
+    pub link_types: Mutex<Map<TypeId, String>>,
 }
 
 impl RequestMetrics {
@@ -163,11 +164,12 @@ impl RequestMetrics {
         }
     }
 
-    /// Records the names of new link types. Types are never removed, so the known names stay valid.
+    /// Records the names of the link types, if their number has changed.
     pub fn learn_types(&self, catalog: &Catalog) {
         let mut known = lock(&self.link_types);
-        let count = known.len();
-        known.extend(catalog.names().skip(count).map(|(name, _)| name.to_owned()));
+        if known.len() != catalog.count() {
+            *known = catalog.names().map(|(id, name, _)| (id, name.to_owned())).collect();
+        }
     }
 
     /// Returns how many reads have been late, by the stage that took longest.

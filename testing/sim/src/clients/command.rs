@@ -59,6 +59,15 @@ pub struct Read {
     pub options: Options,
 }
 
+/// The writes that give the link types their numbers back, after a recovery of the catalog has lost them.
+pub fn lost_definitions() -> impl Iterator<Item = Operation> {
+    [LIKES, FRIEND, TAG, PIN].into_iter().map(|kind| Operation::DefineLost {
+        name: name(kind.id).into(),
+        inverse: kind.inverse.map(|inverse| name(inverse).into()),
+        number: kind.id,
+    })
+}
+
 /// The writes that define the link types.
 pub fn definitions() -> impl Iterator<Item = Operation> {
     let define = |kind: LinkType| Operation::Define {
@@ -127,6 +136,12 @@ pub(super) fn words_of_write(operation: &Operation) -> CommandBuilder {
         Operation::AdminCommand { .. } | Operation::Reconfigure { .. } => {
             unreachable!("the operator sends these as admin commands")
         }
+        Operation::DefineLost { name, inverse, number } => words
+            .data("LINK.DEFINE")
+            .data(name)
+            .option("INVERSE", inverse.as_ref())
+            .data("NUMBER")
+            .data(number.to_string()),
         Operation::Define { name, inverse } => {
             words.data("LINK.DEFINE").data(name).option("INVERSE", inverse.as_ref())
         }

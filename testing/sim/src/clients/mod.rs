@@ -21,7 +21,9 @@ mod tickets;
 mod writes;
 
 pub use client_pool::{Clients, Counts, Expectations};
-pub use command::{FRIEND, LIKED_BY, LIKES, Options, PIN, Read, ReadQuery, TAG, definitions};
+pub use command::{
+    FRIEND, LIKED_BY, LIKES, Options, PIN, Read, ReadQuery, TAG, definitions, lost_definitions,
+};
 pub use connection::CommandId;
 pub use feed::FeedRead;
 pub use liana_protocol::resp::Value as Reply;

@@ -167,7 +167,7 @@ impl SentWrite {
                 Promise::Inverses,
                 "write {member} is acknowledged, but its inverse is not saved"
             );
-            if matches!(operation, Operation::Define { .. }) {
+            if matches!(operation, Operation::Define { .. } | Operation::DefineLost { .. }) {
                 return Ok(true);
             }
             // Any token of a block must cover all of it, so the session goes on with the first.

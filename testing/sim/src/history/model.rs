@@ -65,7 +65,7 @@ pub struct Model {
     /// When the entry that is being executed was first applied.
     pub(super) now: Micros,
     /// The names of the link types that have been defined.
-    types: BTreeSet<String>,
+    pub(super) types: BTreeSet<String>,
     /// How many writes have been executed.
     effects: u64,
 }
@@ -146,6 +146,11 @@ impl Model {
         is_allowed
     }
 
+    /// Whether the catalog's present history has any link type.
+    pub fn has_link_types(&self) -> bool {
+        !self.types.is_empty()
+    }
+
     /// The shard that holds the item.
     pub fn shard_of(&self, key: Key) -> ShardId {
         self.topology.shard_of(key.id)
@@ -207,7 +212,7 @@ impl Model {
             Operation::Purge(target) => Some(self.start_purge(shard, target)),
             Operation::NewId => Some(Effect { result: self.new_id(shard), ..Effect::default() }),
             Operation::Block(_) => unreachable!("a block is executed write by write"),
-            Operation::Define { name, .. } => {
+            Operation::Define { name, .. } | Operation::DefineLost { name, .. } => {
                 if self.types.insert(name) {
                     self.next_version(shard);
                 }

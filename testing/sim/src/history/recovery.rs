@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use liana_model::catalog::Catalog;
 use liana_model::history::ShardPosition;
 use liana_model::list::List;
 use liana_model::object::Object;
@@ -176,6 +177,12 @@ impl Model {
         }
         let keys = replica.once_keys(reader).expect("a recovered shard is readable");
         self.keys_since_recovery.insert(shard, keys.into_iter().collect());
+        if shard == self.topology.catalog_shard() {
+            let rows = reader.items(std::iter::once((replica.prefix(), Key::CATALOG)));
+            let state =
+                rows.and_then(|mut rows| rows.remove(0).fill(0)).expect("a recovered shard is readable");
+            self.types = Catalog::decode(&state).names().map(|(_, name, _)| name.into()).collect();
+        }
         self.continue_purges_from(replica, reader);
         self.restart_feed(shard, watermark.version);
         self.data_loss.begin_history(shard);

@@ -240,7 +240,7 @@ impl World {
 
     /// Whether the follower has yet to learn any link type.
     pub fn lacks_catalog(&self, node: NodeId) -> bool {
-        matches!(&self.machine(node).process, Some(Process::Follower(it)) if it.shared.schema().catalog.names().len() == 0)
+        matches!(&self.machine(node).process, Some(Process::Follower(it)) if it.shared.schema().catalog.count() == 0)
     }
 
     /// Delivers a client's bytes to a follower. Clients have no network delay.

@@ -152,3 +152,17 @@ fn a_recovery_that_could_not_reach_a_cursor_from_the_future_still_delivers_its_l
     story.wipe_and_recover(&[story.source_leader])?;
     story.save_links(story.destination, 3)
 }
+
+#[test]
+fn a_catalog_that_has_lost_its_link_types_gives_their_numbers_only_to_those_who_ask() -> Checked {
+    let mut story = Story::new(Format::SAFEGUARDS)?;
+    story.save_links(story.neighbour, 2)?;
+    let Story { cluster, other_leader, .. } = &mut story;
+    wipe(cluster, &[*other_leader])?;
+    cluster.run_for(5 * SECOND)?;
+    recover_all(cluster, *other_leader, CopyState::Rebuilding)?;
+
+    assert!(cluster.define_lost_types(FOLLOWER)?);
+    story.save_links(story.neighbour, 1)?;
+    story.cluster.audit()
+}

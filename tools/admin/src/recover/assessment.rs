@@ -154,6 +154,7 @@ fn recovery_template(
         above_history: positions().map(|it| it.history).max().unwrap_or(HistoryId::NONE),
         above_term: terms.max().unwrap_or(0),
         above_version: positions().map(|it| it.version).max().unwrap_or(0),
+        above_type: copies_of_all_shards.clone().map(|copy| copy.highest_type).max().unwrap_or(0),
         above_cursor: copies_of_all_shards.map(|copy| copy.highest_cursor).max().unwrap_or(0),
     }
 }

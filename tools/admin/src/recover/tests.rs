@@ -29,6 +29,7 @@ fn copy(position: ShardPosition) -> CopyReport {
         last_entry: position.entry,
         term: position.entry.term,
         highest_cursor: 0,
+        highest_type: 0,
         failovers: FailoverLog::default(),
         changes: None,
         unreadable: Vec::new(),

@@ -1,5 +1,6 @@
 //! What `liana recover` does to lists, and to the inverse writes between two shards.
 
+use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::list::LinkPosition;
 
@@ -13,7 +14,8 @@ impl Shard {
     }
 
     fn begin_history_at(&mut self, version: u64, highest_cursor: u64) {
-        let new = NewHistory { history: HistoryId(9), term: 9, version, highest_cursor, voter: 0 };
+        let new =
+            NewHistory { history: HistoryId(9), term: 9, version, highest_cursor, highest_type: 0, voter: 0 };
         self.state.begin_history(new, &self.topology, &mut self.batch).unwrap();
     }
 }
@@ -83,6 +85,17 @@ fn a_second_recovery_does_not_renumber_waiting_inverse_writes_onto_each_other() 
     source.begin_history_at(1 << 40, (1 << 50) + 1);
     source.deliver_all(&mut destination);
     assert_eq!(destination.link_times(Key::list(bob, FOLLOWED_BY)), [3]);
+}
+
+#[test]
+fn a_shard_remembers_the_highest_link_type_that_a_recovered_catalog_has_given_out() {
+    let mut shard = Shard::new(0);
+    shard.apply_entry(EntryPayload { format: Format::SAFEGUARDS, ..EntryPayload::default() });
+    for (id, highest) in [(7, 0), (10_002, 10_002), (10_001, 10_002)] {
+        shard.add_link(shard.some_id(), LinkType { id, inverse: None }, 1, 1);
+        shard.restart();
+        assert_eq!(shard.state.highest_type(&*shard.engine).unwrap(), highest);
+    }
 }
 
 #[test]

@@ -35,7 +35,11 @@ pub fn recover_lost_shards(
     // A restart of the chosen node undoes an unfinished recovery, and a node that returns may reveal a loss.
     while !(lost.is_empty() && away.is_empty()) {
         for &shard in &lost {
-            if !recover(shard, &scenario.cluster.world.others(&away), has_faults, scenario)? {
+            recover(shard, &scenario.cluster.world.others(&away), has_faults, scenario)?;
+        }
+        if !scenario.cluster.model.has_link_types() {
+            away.clear();
+            if !restore_link_types(scenario)? {
                 return Ok(false);
             }
         }
@@ -85,8 +89,8 @@ fn check_recovered(scenario: &mut Scenario) -> Checked {
     check_repaired(&scenario.cluster)
 }
 
-/// Recovers one shard from a random copy. Returns false if that lost the link types, which the traffic needs.
-fn recover(shard: ShardId, reachable: &[NodeId], has_faults: bool, scenario: &mut Scenario) -> Checked<bool> {
+/// Recovers one shard from a random copy.
+fn recover(shard: ShardId, reachable: &[NodeId], has_faults: bool, scenario: &mut Scenario) -> Checked {
     let mut copies = scenario.cluster.list_copies(shard, reachable)?;
     let is_catalog = shard == scenario.cluster.world.topology().catalog_shard();
     if is_catalog || scenario.random.one_in(3) {
@@ -119,11 +123,21 @@ fn recover(shard: ShardId, reachable: &[NodeId], has_faults: bool, scenario: &mu
     if is_catalog {
         scenario.cluster.world.forget_lost_config();
     }
-    if is_catalog && !scenario.cluster.has_link_types(node) {
-        scenario.totals.count_outcome("runs ended with a catalog that had lost its link types");
-        return Ok(false);
-    }
-    Ok(true)
+    Ok(())
+}
+
+/// Gives a recovered catalog its link types back, while the traffic, which needs them, is paused. Returns false if that
+/// cannot be done.
+fn restore_link_types(scenario: &mut Scenario) -> Checked<bool> {
+    heal_except(&[], scenario)?;
+    scenario.cluster.run_for(REJOIN_WITHIN)?;
+    let follower = scenario.cluster.world.tier(Role::Follower)[0];
+    let is_restored = scenario.cluster.define_lost_types(follower)?;
+    scenario.totals.count_outcome(match is_restored {
+        true => "catalogs were given their link types back",
+        false => "runs ended with a catalog that had lost its link types",
+    });
+    Ok(is_restored)
 }
 
 /// Demands that a recovered shard takes writes while a minority of its voters is cut off, since those may be

@@ -39,8 +39,9 @@ pub fn summary(steps: &[Step], assessment: &Assessment, connect: &str, has_waite
     lines.push(UNSEEN_WRITES_WARNING.into());
     if recovered.contains(&assessment.catalog_shard) {
         lines.push(
-            "The catalog was recovered, so check LINK.TYPES. Lists refer to their types by number, so define any \
-             missing types\nagain in their original order, before any new type."
+            "The catalog was recovered, so check LINK.TYPES. Lists refer to their types by number, and a missing type gets \
+             its lists back\nonly with its old number: LINK.DEFINE type [INVERSE other] NUMBER n. Do that before an \
+             application defines it anew.\nThe runbook's \"After writes have been lost\" says how types are numbered."
                 .into(),
         );
     }

@@ -10,12 +10,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound::{Excluded, Unbounded};
+use std::sync::Arc;
 
+use liana_model::cluster::Topology;
 use liana_model::command::Command;
 use liana_model::purge::{Purge, PurgeStep};
-use liana_model::{Millis, Now, ShardId, Version};
+use liana_model::{Id, Millis, Now, ShardId, Version};
 use liana_store::engine::{CopyPrefix, Result};
-use liana_store::{OutboxBacklog, Reader, Replica, Store};
+use liana_store::{Reader, Replica, Store};
 
 use crate::damage::unless_damaged;
 use crate::timeouts::{PURGE_RESEND, PURGE_STEP_TIMEOUT};
@@ -25,7 +27,8 @@ const ENTRIES_PER_READ: usize = 8;
 /// One read of the store may cover only so many links. Each purge in the read has a fixed cost of this many, so that
 /// many empty purges fill a read too.
 const LINKS_PER_PURGE: usize = 4;
-/// A shard's purges pause while its outbox has this many rows, so they cannot fill it while a destination is away.
+/// A purge pauses while the outbox has this many rows for a destination that it needs, so that it cannot fill the outbox
+/// while that destination is away.
 const MAX_OUTBOX_ROWS: u64 = 16_384;
 
 /// Reads and proposes the steps of one worker's purges.
@@ -60,6 +63,7 @@ struct ShardTurn {
 /// The next steps of some purges, to be read on any thread.
 pub struct PurgeRead {
     reader: Reader,
+    topology: Arc<Topology>,
     budget: usize,
     started_at: Millis,
     shards: Vec<ShardRead>,
@@ -69,6 +73,8 @@ struct ShardRead {
     shard: ShardId,
     term: u64,
     prefix: CopyPrefix,
+    /// The destinations for which the outbox has [`MAX_OUTBOX_ROWS`], in order.
+    full_destinations: Vec<ShardId>,
     /// Each purge's version and state, and whether it should wait for the deletes that it has already sent.
     purges: Vec<(Version, Purge, bool)>,
 }
@@ -122,14 +128,31 @@ impl PurgeDriver {
                 let purges = turn.next_purges(replica, room, now);
                 room -= purges.len();
                 let term = replica.primary()?.term;
-                shards.push(ShardRead { shard: replica.shard(), term, prefix: replica.prefix(), purges });
+                let full = replica
+                    .outbox_backlogs()
+                    .iter()
+                    .filter(|(_, backlog)| backlog.count() >= MAX_OUTBOX_ROWS);
+                let full_destinations = full.map(|(&to, _)| to).collect();
+                shards.push(ShardRead {
+                    shard: replica.shard(),
+                    term,
+                    prefix: replica.prefix(),
+                    full_destinations,
+                    purges,
+                });
             }
         }
         if shards.is_empty() {
             return None;
         }
         self.is_reading = true;
-        Some(PurgeRead { reader: store.reader(), budget: self.budget, started_at: now.steady, shards })
+        Some(PurgeRead {
+            reader: store.reader(),
+            topology: store.topology().clone(),
+            budget: self.budget,
+            started_at: now.steady,
+            shards,
+        })
     }
 
     /// Queues the steps that have been read.
@@ -193,8 +216,7 @@ impl ShardTurn {
     fn is_ready(&self, replica: &Replica, now: Now) -> bool {
         let awaits_steps = replica.purges().commands_applied < self.commands_proposed
             && now.since(self.read_at) < PURGE_STEP_TIMEOUT;
-        let outbox_rows: u64 = replica.outbox_backlogs().values().map(OutboxBacklog::count).sum();
-        self.queued.is_empty() && !awaits_steps && outbox_rows < MAX_OUTBOX_ROWS
+        self.queued.is_empty() && !awaits_steps
     }
 
     /// At most `limit` purges, in the order of their turns.
@@ -228,9 +250,8 @@ impl PurgeRead {
                 }
                 read.last_purge = version;
                 // The store quarantines a damaged copy on its next tick, and the next primary goes on with the purge.
-                read.steps.extend(
-                    unless_damaged(self.read_steps(shard.prefix, turn, &mut budget))?.unwrap_or_default(),
-                );
+                read.steps
+                    .extend(unless_damaged(self.read_steps(shard, turn, &mut budget))?.unwrap_or_default());
                 budget = budget.saturating_sub(LINKS_PER_PURGE);
             }
             shards.push(read);
@@ -244,7 +265,7 @@ impl PurgeRead {
     /// Reads consecutive steps of one purge, until its pass or the budget ends.
     fn read_steps(
         &self,
-        prefix: CopyPrefix,
+        shard: &ShardRead,
         (version, mut purge, should_wait): (Version, Purge, bool),
         budget: &mut usize,
     ) -> Result<Vec<PurgeStep>> {
@@ -252,9 +273,9 @@ impl PurgeRead {
         while *budget > 0 {
             let allowed = links_per_entry(self.budget).min(*budget);
             let mut unused = allowed;
-            let step = self.reader.purge_step(prefix, (version, &purge), &mut unused)?;
+            let step = self.reader.purge_step(shard.prefix, (version, &purge), &mut unused)?;
             *budget -= allowed - unused;
-            if should_wait && !step.links.is_empty() {
+            if (should_wait && !step.links.is_empty()) || self.needs_full_destination(shard, &step) {
                 break;
             }
             let next = step.next;
@@ -263,5 +284,10 @@ impl PurgeRead {
             purge.cursor = cursor;
         }
         Ok(steps)
+    }
+
+    fn needs_full_destination(&self, shard: &ShardRead, step: &PurgeStep) -> bool {
+        let is_full = |&id2: &Id| shard.full_destinations.binary_search(&self.topology.shard_of(id2)).is_ok();
+        step.links.iter().any(|(kind, ids)| kind.inverse.is_some() && ids.iter().any(is_full))
     }
 }

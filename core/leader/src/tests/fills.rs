@@ -1,12 +1,14 @@
 use bytes::Bytes;
 use liana_model::Key;
 use liana_model::command::{LinkEdit, Operation};
+use liana_model::feed::FeedQuery;
 use liana_model::list::List;
 use liana_model::object::Object;
 use liana_model::query::Query;
 use liana_protocol::peer::{ConnectionEvent, Hedge, Message, StreamEvent};
 
 use super::cluster::*;
+use crate::Lane;
 
 /// Returns the state in the fill that ends these events.
 fn filled_state(events: &[StreamEvent]) -> Bytes {
@@ -198,4 +200,22 @@ fn reads_are_shed_while_a_busy_worker_has_many_bytes_of_results_to_take() {
 
     cluster.fetch(FOLLOWER, Key::object(ids[59]));
     assert_eq!(count_fills(&mut cluster), 1);
+}
+
+#[test]
+fn a_page_of_the_feed_does_not_queue_behind_a_read_at_a_deep_offset() {
+    let mut cluster = Cluster::one_region();
+    let post = cluster.an_id();
+    cluster.write(add_link(post, LIKES, 1));
+    cluster.open_stream(FOLLOWER);
+    cluster.lanes.clear();
+
+    let queries = vec![Query::Range { offset: 1_000_000, limit: 10 }];
+    cluster.send(
+        FOLLOWER,
+        LEADER,
+        Message::Query { request: 1, key: Key::list(post, LIKES.id), queries, max_bytes: 1000 },
+    );
+    cluster.send(FOLLOWER, LEADER, Message::ReadFeed { request: 2, shard: 0, query: FeedQuery::Ends });
+    assert_eq!(cluster.lanes, [Lane::LongWalks, Lane::Pages]);
 }

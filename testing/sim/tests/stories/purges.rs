@@ -1,10 +1,12 @@
 //! `LINK.CLEAR` and `OBJ.PURGE`. Every reply and every replica is also checked against the model.
 
 use liana_model::catalog::LinkType;
+use liana_model::cluster::Survive;
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key};
 use liana_sim::clients::{FRIEND, LIKED_BY, LIKES, TAG};
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
@@ -110,5 +112,27 @@ fn a_link_that_is_added_again_stays_although_its_delete_is_already_on_the_way() 
         assert_eq!(linked_ids(&cluster, friend, FRIEND), [person]);
         cluster.audit()?;
     }
+    Ok(())
+}
+
+#[test]
+fn a_purge_that_waits_for_an_unreachable_shard_does_not_stop_one_that_needs_no_other() -> Checked {
+    let (mut cluster, person) = start_cluster(Setup::standard(2, Survive::Nothing))?;
+    let topology = cluster.world.topology().clone();
+    let is_ordered_there = |&id2: &Id| topology.shards_for_link(person, FRIEND, id2).0 != SHARD;
+    let friends: Vec<_> = cluster.ids_on(SHARD + 1).filter(is_ordered_there).take(500).collect();
+    pipeline(&mut cluster, friends.into_iter().map(|friend| add(person, FRIEND, friend, "old")))?;
+    save(&mut cluster, HOME.follower, add(person, TAG, 1, "old"))?;
+
+    // The purge sends its deletes again every ten seconds, until the outbox takes no more.
+    cluster.world.kill(NEAR.leader);
+    save(&mut cluster, HOME.follower, clear(person, FRIEND))?;
+    cluster.run_for(400 * SECOND)?;
+    let replica = cluster.world.store(HOME.leader).unwrap().replica(SHARD).unwrap();
+    assert!((16_384..17_000).contains(&replica.outbox_backlog(SHARD + 1).count()));
+
+    save(&mut cluster, HOME.follower, clear(person, TAG))?;
+    cluster.run_for(SECOND)?;
+    assert_eq!(linked_ids(&cluster, person, TAG), [0; 0]);
     Ok(())
 }

@@ -13,11 +13,14 @@
 use liana_health::Stage;
 use liana_model::command::Command;
 use liana_model::{Millis, Now, ShardId, Version, Watermark};
-use liana_protocol::resp::Code;
+use liana_protocol::resp::{Code, Error};
 
 use crate::context::PartitionContext;
 use crate::job::{ReadJob, RequiredFreshness};
-use crate::timeouts::BARRIER_AFTER;
+use crate::timeouts::{BARRIER_AFTER, GIVE_UP_FOR, LONG_OUTAGE};
+
+/// This many reads that time out in one tick are taken for a part of a deep pipeline.
+const MANY_READS: usize = 32;
 
 /// The reads that wait for one shard's watermark.
 #[derive(Default)]
@@ -27,6 +30,8 @@ pub struct FreshnessQueue {
     waiting: Vec<(u64, ReadJob)>,
     /// The request number of the last barrier, and when it was sent.
     last_barrier: Option<(u64, Millis)>,
+    /// When many reads last failed together, or a read was last refused for that reason.
+    gave_up_at: Option<Millis>,
 }
 
 impl FreshnessQueue {
@@ -34,7 +39,14 @@ impl FreshnessQueue {
         self.waiting.len()
     }
 
-    pub fn hold(&mut self, mut read: ReadJob, context: &PartitionContext) {
+    /// A deep pipeline's reads leave their socket only as earlier ones are answered. So once many have waited in vain,
+    /// those that follow fail at once, for as long as no barrier can be sent.
+    pub fn hold(&mut self, mut read: ReadJob, context: &mut PartitionContext) {
+        let has_given_up = self.gave_up_at.is_some_and(|at| context.now.since(at) < GIVE_UP_FOR);
+        if has_given_up && context.source(read.shard).outage(context.now) > LONG_OUTAGE {
+            self.gave_up_at = Some(context.now.steady);
+            return read.fail(&not_fresh_enough(read.shard), context);
+        }
         read.enter(Stage::Freshness, context.now);
         self.waiting.push((context.requests.end, read));
     }
@@ -87,12 +99,19 @@ impl FreshnessQueue {
 
     /// Fails the reads that have passed their deadline.
     pub fn expire(&mut self, context: &mut PartitionContext, now: Now) {
+        let before = self.waiting.len();
         for (_, read) in self.waiting.extract_if(.., |(_, read)| read.deadline <= now.steady) {
-            let reason =
-                format!("no copy of shard {} that is fresh enough can be reached; try again", read.shard);
-            read.fail(&Code::Unavailable.because(reason), context);
+            read.fail(&not_fresh_enough(read.shard), context);
+        }
+        if before - self.waiting.len() >= MANY_READS {
+            self.gave_up_at = Some(now.steady);
         }
     }
+}
+
+fn not_fresh_enough(shard: ShardId) -> Error {
+    Code::Unavailable
+        .because(format!("no copy of shard {shard} that is fresh enough can be reached; try again"))
 }
 
 /// A command that was sent before a read arrived may have committed before a write that the read must see.

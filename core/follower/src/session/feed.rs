@@ -4,7 +4,7 @@
 //! connection may have only a few of these commands unanswered, and the more it has, the smaller their pages are. A deep
 //! pipeline then has about as many bytes in flight as one consumer has.
 
-use liana_protocol::resp::{Code, FeedRequest};
+use liana_protocol::resp::{Code, FeedRequest, FeedStart};
 
 use super::reads::too_busy;
 use super::state::Session;
@@ -12,13 +12,17 @@ use super::thread_state::ThreadState;
 use crate::job::{FeedJob, JobKind, PartitionJob};
 
 const MAX_UNANSWERED: usize = 64;
+/// A command with no more streams than this takes about as much memory as any other that waits.
+const FEW_STREAMS: usize = 8;
 /// The size of the entries that a connection's only unanswered command asks for.
 const REPLY_BYTES: usize = 512 << 10;
 
 impl Session {
-    /// Returns false if the command must wait. It also waits for the connection's own writes, which it must show.
+    /// Returns false if the session must pause. The command waits for the connection's own writes, which it must show.
     pub(super) fn read_feed(&mut self, request: FeedRequest, thread: &mut ThreadState) -> bool {
-        if !self.own_writes.is_empty() || self.feed_reads.len() >= MAX_UNANSWERED {
+        if (!self.own_writes.is_empty() && !may_be_overtaken(&request))
+            || self.feed_reads.len() >= MAX_UNANSWERED
+        {
             return false;
         }
         if thread.overload.refuses_feed_read(thread.now) {
@@ -36,7 +40,24 @@ impl Session {
             reply_bytes: REPLY_BYTES / self.feed_reads.len(),
             arrived_at: self.arrived_at,
         };
-        thread.jobs.push(PartitionJob(JobKind::Feed(Box::new(job))));
+        self.blocked_feed_reads.push_back(job);
+        self.release_blocked_feed_reads(thread);
         true
     }
+
+    /// Turns into jobs the reads of the feed that no longer have an unanswered write before them.
+    pub(super) fn release_blocked_feed_reads(&mut self, thread: &mut ThreadState) {
+        let oldest = self.own_writes.first().copied();
+        let is_free = |job: &FeedJob| oldest.is_none_or(|write| job.reply_id < write);
+        while self.blocked_feed_reads.front().is_some_and(is_free)
+            && let Some(job) = self.blocked_feed_reads.pop_front()
+        {
+            thread.jobs.push(PartitionJob(JobKind::Feed(Box::new(job))));
+        }
+    }
+}
+
+/// Whether the connection's later commands may go ahead while this one waits. A read from `$` would skip their writes.
+fn may_be_overtaken(request: &FeedRequest) -> bool {
+    request.streams.len() <= FEW_STREAMS && request.streams.iter().all(|&(_, start)| start != FeedStart::Now)
 }

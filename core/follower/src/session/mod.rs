@@ -47,6 +47,8 @@ mod reads;
 mod reply_buffer;
 mod sampler;
 mod state;
+#[cfg(test)]
+mod tests;
 mod thread_state;
 mod time_slice;
 mod unanswered;

@@ -15,6 +15,8 @@ const READ_BYTES: usize = 64;
 pub struct PipelineLimits {
     pub(super) pending_replies: usize,
     pub(super) write_bytes: usize,
+    /// The memory for the ids of `LINK.GET`s.
+    pub(super) query_bytes: usize,
     /// How much input a session takes while it has too many pending replies. A command takes far less memory
     /// as input than as a job.
     pub(super) read_ahead_limit: usize,
@@ -26,6 +28,7 @@ impl PipelineLimits {
         PipelineLimits {
             pending_replies: (bytes / 2 / PENDING_REPLY_BYTES).min(MAX_PENDING_REPLIES),
             write_bytes: (bytes / 2).min(MAX_WRITE_BYTES),
+            query_bytes: bytes / 2,
             read_ahead_limit: (bytes / 8).min(MAX_PENDING_REPLIES * READ_BYTES),
         }
     }

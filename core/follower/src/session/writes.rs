@@ -11,7 +11,7 @@ use super::state::Session;
 use super::thread_state::ThreadState;
 use crate::job::{JobKind, PartitionJob, ReplyId, WriteJob, error_reply};
 use crate::monitoring::Trace;
-use crate::shared::NodeView;
+use crate::shared::{Gauge, NodeView};
 use crate::timeouts::{HANDOVER_PAUSE, TIME_TO_COMMIT, TIME_TO_COMMIT_BLOCK, WRITE_TIMEOUT};
 
 /// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
@@ -36,6 +36,17 @@ impl Session {
         view: &NodeView,
         thread: &mut ThreadState,
     ) {
+        let has_few_pending_writes =
+            self.output.unanswered_writes() + request.operation.size() <= FEW_PENDING_BYTES;
+        // A write that waits behind this connection's earlier ones is not seen by any partition, which could shed it.
+        let may_be_held = self.output.unanswered_writes() > 0;
+        if may_be_held
+            && !view.shared.has_room_for_write(has_few_pending_writes, view.total(Gauge::WriteBytes))
+        {
+            thread.activity.wrote(0, Some(Code::Overloaded));
+            self.reply().error(&WriteJob::has_no_room());
+            return;
+        }
         let reply_id = self.output.reserve_for_write(request.operation.size());
         if matches!(request.operation, Operation::Define { .. } | Operation::DefineLost { .. }) {
             self.defines.insert(reply_id);
@@ -61,12 +72,12 @@ impl Session {
             block_shards,
             chain: reply_id,
             placing,
-            has_few_pending_writes: self.output.unanswered_writes() <= FEW_PENDING_BYTES,
+            has_few_pending_writes,
             has_waited_long: false,
             admin_password,
             deadline: self.arrived_at + WRITE_TIMEOUT,
         };
-        if let Some(job) = self.block_order.admit(job) {
+        if let Some(job) = self.block_order.admit(job, &view.shared.held_writes) {
             thread.jobs.push(PartitionJob(JobKind::Write(job)));
         }
     }
@@ -95,6 +106,7 @@ impl Session {
             released.extend(self.fill_write_reply(job.reply_id, reply, &trace, thread));
         }
         self.release_blocked_reads(thread);
+        self.release_blocked_feed_reads(thread);
     }
 
     fn fill_write_reply(

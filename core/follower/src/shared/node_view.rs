@@ -19,7 +19,7 @@ use super::{PartitionView, Schema, Shared, lock};
 /// No partition can apply a change while a thread holds this, except between the batches of a session. So a
 /// thread must hold it only while it runs sessions.
 pub struct NodeView<'a> {
-    shared: &'a Shared,
+    pub(crate) shared: &'a Shared,
     schema: Arc<Schema>,
     views: ReadGuards<'a, PartitionView>,
     /// Computed only if a cluster client needs it.

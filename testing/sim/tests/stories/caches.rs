@@ -211,3 +211,20 @@ fn large_replays_go_one_at_a_time_and_one_that_is_too_large_for_the_connection_i
     }
     Ok(())
 }
+
+#[test]
+fn the_rest_of_a_deep_pipeline_fails_at_once_when_its_first_reads_have_waited_in_vain() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&FAR.nodes());
+    cluster.run_for(5 * SECOND)?;
+    let client = cluster.connect(FAR.follower);
+    let began = cluster.world.now();
+    for _window in 0..3 {
+        let last = (0..100).map(|_| cluster.send_read(client, get_fresh(id))).max().expect("a read was sent");
+        cluster.keep_reply(last);
+        assert_eq!(data_or_error(cluster.reply(last)?), "UNAVAILABLE");
+    }
+    assert!(cluster.world.now() - began < 5 * SECOND);
+    Ok(())
+}

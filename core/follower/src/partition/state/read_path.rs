@@ -41,7 +41,7 @@ impl PartitionState {
             self.read(read, view);
         } else if queue.len() < MAX_AWAITING_FRESHNESS {
             self.shards_to_check.insert(read.shard);
-            queue.hold(read, &self.context);
+            queue.hold(read, &mut self.context);
         } else {
             self.shed(&read);
         }

@@ -120,6 +120,7 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
     );
     let read = ReadJob {
         catalog_check: None,
+        charge: None,
         client: 1,
         protocol: Protocol::Resp2,
         shard,

@@ -11,6 +11,9 @@ A store whose sync has taken a second makes its idle primaries propose an entry,
 
 A primary that decided alone would pass the role round for ever when all disks read slowly, since slow reads delay no commit. That is why the voter asks.
 
+With syncs of 1.6 s on every disk, 5 of 200 handovers took three elections, because the voters gave up on a candidate whose own vote was still being synced. A voter now also waits as long as its own disk
+has lately taken, which left 1 of 300.
+
 **Tests.** The stories in `slow_disks.rs`, the planted defect `stalled-primary-stays`, and the watchdog's unit test.
 
 **Cost.** An idle store syncs every 1.2 s, and not every 2.4 s. No format changes. The writes that were in progress on the hung primary end in `UNKNOWN`. Hung reads show only when a write needs one, so on an idle

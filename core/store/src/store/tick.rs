@@ -7,7 +7,7 @@ use super::Store;
 use crate::engine::{Space, keys};
 use crate::replica::replication::retention::fair_share;
 use crate::replica::{Context, Replica};
-use crate::timeouts::{HEARTBEATS_PER_IDLE_SYNC, STALLED_AFTER_TICKS, TICK, TICKS_PER_HEARTBEAT};
+use crate::timeouts::{HEARTBEATS_PER_IDLE_SYNC, TICK, TICKS_PER_HEARTBEAT};
 
 const TICKS_PER_SECOND: usize = 1000 / TICK as usize;
 
@@ -26,11 +26,10 @@ impl Store {
         for &peer in &self.peers {
             connections.want(peer);
         }
-        if self.sync_wait.tick(self.synced, self.sync) == STALLED_AFTER_TICKS {
-            self.replicas.values_mut().for_each(Replica::test_disk_with_entry);
-        }
+        let sync_wait = self.sync_wait.tick(self.synced, self.sync);
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         for (&shard, replica) in &mut self.replicas {
+            replica.count_disk_waits(sync_wait);
             replica.tick(is_heartbeat, &mut context);
             // Between heartbeat ticks, a healthy replica has only counted the time, and needs no flush.
             if (is_heartbeat && !replica.is_idle())

@@ -43,7 +43,6 @@ impl Wait {
 #[derive(Default)]
 pub struct DiskWaits {
     ticks: u64,
-    sync: Wait,
     /// The wait to apply what is committed, which covers both the sync and the reads.
     apply: Wait,
     /// The longest wait of the present period of [`DISK_WAIT_MEMORY_TICKS`], and that of the period before.
@@ -72,7 +71,7 @@ impl DiskWaits {
         self.was_relieved &= self.longest_recent() >= STALLED_AFTER_TICKS / 2;
     }
 
-    fn longest_recent(&self) -> u64 {
+    pub fn longest_recent(&self) -> u64 {
         self.longest[0].max(self.longest[1])
     }
 
@@ -86,25 +85,21 @@ impl DiskWaits {
 }
 
 impl Replica {
-    /// Must be called on each tick.
-    pub(crate) fn count_disk_waits(&mut self) {
+    /// Must be called on each tick. The store's wait for its syncs says how fast the disk is even if this shard is idle.
+    pub(crate) fn count_disk_waits(&mut self, sync: u64) {
         let waits = &mut self.disk_waits;
-        let sync = waits.sync.tick(self.raft.synced_index(), self.raft.last_index());
         let apply = waits.apply.tick(self.state.applied().index, self.raft.commit_index());
         waits.note_wait(sync.max(apply));
+        // An idle primary has no entry by which to compare its disk with the others, so it proposes one.
+        if let Some(primary) = self.as_primary.as_mut().filter(|_| sync == STALLED_AFTER_TICKS) {
+            primary.is_entry_due = true;
+        }
     }
 
     /// A primary that could apply an entry now lacks only the CPU, and its successor would inherit that load.
     pub(crate) fn is_stalled_primary(&self) -> bool {
         fail::fail_point!("stalled-primary-stays", |_| false);
         self.is_primary() && self.disk_waits.apply.ticks >= STALLED_AFTER_TICKS && !self.can_apply()
-    }
-
-    /// An idle primary has no entry by which to compare its disk with the others, so it proposes one.
-    pub(crate) fn test_disk_with_entry(&mut self) {
-        if let Some(primary) = &mut self.as_primary {
-            primary.is_entry_due = true;
-        }
     }
 
     /// Asks for a handover, if the status is from a primary whose disk is far slower than this voter's.

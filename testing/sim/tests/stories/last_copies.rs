@@ -126,12 +126,15 @@ fn an_incoming_sole_voter_that_is_rebuilding_is_elected_if_it_has_the_longer_log
     let mut operator = Operator::new(0, &cluster);
     operator.edits = vec![Edit::Home(SHARD, 1)];
     let is_joint = |cluster: &Cluster| {
-        let replica = cluster.world.store(NEAR.leader).and_then(|store| store.replica(SHARD));
+        let replica = cluster.world.store(HOME.leader).and_then(|store| store.replica(SHARD));
         replica.is_some_and(|replica| !replica.members().outgoing.is_empty())
     };
     while !is_joint(&cluster) {
         operator.act(&mut cluster)?;
         cluster.run_for(10 * MS)?;
+    }
+    for data in ["tells the new voter of the change", "syncs that it has applied the change"] {
+        save(&mut cluster, HOME.follower, put(id, data))?;
     }
     let synced = back_up(&cluster, &[HOME.leader]);
     cluster

@@ -54,6 +54,18 @@ pub const PURGE_STEP_TIMEOUT: Millis = 2000;
 /// loses nothing, so this matters only after an operator's recovery.
 pub const PURGE_RESEND: Millis = 10_000;
 
+// Two processes of one name.
+
+/// A leader repeats its introduction to its neighbours once in this many ticks. A machine that is resumed from a
+/// snapshot is noticed if the snapshot is over twice as old.
+pub const TICKS_PER_INTRODUCTION: u64 = 5;
+
+/// A running process sends a ping, or dials again, within this time and the round trips of a handshake.
+pub const INCUMBENT_SILENCE: Millis = 800;
+
+/// Two starts that are closer than this by their clocks may have come in the other order.
+pub const SURELY_LATER: Millis = 60_000;
+
 // Graceful shutdown.
 
 /// How long a stopping node keeps forwarding writes after it has handed over its primaries. It allows the new

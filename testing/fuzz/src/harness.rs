@@ -257,6 +257,7 @@ fn open(topology: &Arc<Topology>, me: NodeId, nonce: u64) -> LeaderNode {
         topology.clone(),
         assignment,
         Arc::new([TokenKey::FOR_TESTS].into_iter().collect()),
+        liana_leader::Fence::new(me, Default::default(), nonce, 0, Default::default()),
     );
     LeaderNode { dispatcher, workers, disk }
 }

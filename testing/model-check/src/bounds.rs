@@ -55,6 +55,8 @@ pub enum Fault {
     /// The replica finds unreadable rows, and is reset to only its history id. The node's connections stay
     /// open.
     Damage,
+    /// The node starts on another machine with an empty disk, and its earlier process goes on running.
+    Replacement,
 }
 
 impl Fault {

@@ -31,6 +31,8 @@ pub enum Rule {
     BootstrapRequestExpiresAtRestart,
     /// The sole voter of an unfinished recovery is not marked as rebuilding when it restarts.
     RecoveryEndsAtRestart,
+    /// A peer that has heard of a node's later process still talks to the earlier one.
+    Fence,
 }
 
 /// The whole protocol, or all of it but one rule.

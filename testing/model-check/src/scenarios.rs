@@ -4,7 +4,7 @@
 //! scenario is large in every dimension, and each scenario is designed to answer one question.
 
 use crate::Rule;
-use crate::bounds::Fault::{self, Damage, OldDisk, Rollback, Wipe};
+use crate::bounds::Fault::{self, Damage, OldDisk, Replacement, Rollback, Wipe};
 use crate::bounds::{Bounds, Start};
 use crate::properties::Invariant;
 
@@ -48,11 +48,15 @@ pub const BOOTSTRAP: Bounds =
 /// One fault just after the operator has recovered the shard.
 pub const RECOVERY: Bounds = Bounds { name: "recovery", start: Start::Recovered, terms: 1, ..ONE_FAULT };
 
+/// One node runs as two processes.
+pub const REPLACEMENT: Bounds = Bounds { name: "replacement", faults: &[Replacement], ..ONE_FAULT };
+
 const RECOVERY_IN_TWO_TERMS: Bounds =
     Bounds { name: "recovery-in-two-terms", terms: 2, faults: &[OldDisk], ..RECOVERY };
 
 /// The scenarios that `cargo test` explores.
-pub const SMALL: [Bounds; 6] = [ONE_FAULT, RESTARTS, DELAYS, DETECTED_LOSSES, BOOTSTRAP, RECOVERY];
+pub const SMALL: [Bounds; 7] =
+    [ONE_FAULT, RESTARTS, DELAYS, DETECTED_LOSSES, BOOTSTRAP, RECOVERY, REPLACEMENT];
 
 /// The scenarios that `make model-check` explores as well.
 pub const LARGE: [Bounds; 12] = [
@@ -80,10 +84,13 @@ pub const LARGE: [Bounds; 12] = [
 
 const WIDE: Bounds =
     Bounds { terms: 5, entries: 4, delayed: 2, restarts: None, total_faults: None, ..ONE_FAULT };
+const WIDE_REPLACEMENT: Bounds = Bounds { terms: 5, entries: 4, restarts: None, ..REPLACEMENT };
 const WIDE_LOSSES: Bounds = Bounds { start: Start::Empty, faults: DETECTED_FAULTS, recovery: true, ..WIDE };
 
 /// The scenarios that have too many states to visit, and are sampled by random walks.
-pub const SAMPLED: [Bounds; 5] = [
+pub const SAMPLED: [Bounds; 7] = [
+    Bounds { name: "sampled-replacement-among-three", ..WIDE_REPLACEMENT },
+    Bounds { name: "sampled-replacement-among-five", voters: 5, ..WIDE_REPLACEMENT },
     Bounds { name: "sampled-minority-of-three", ..WIDE },
     Bounds { name: "sampled-minority-of-five", voters: 5, faulty_at_once: 2, ..WIDE },
     Bounds { name: "sampled-minority-and-recovery", recovery: true, ..WIDE },
@@ -108,6 +115,7 @@ impl Rule {
             Rule::BootstrapRequestExpiresAtRestart | Rule::BootstrapOnlyBeforeElection => {
                 (Bounds { faults: &[Wipe], ..BOOTSTRAP }, Invariant::NoSilentLoss)
             }
+            Rule::Fence => (REPLACEMENT, Invariant::NoSilentLoss),
             Rule::ExplicitBootstrap => (BOOTSTRAP, Invariant::NoSecondHistory),
             Rule::RecoveryEndsAtRestart => (RECOVERY_IN_TWO_TERMS, Invariant::NoContradiction),
         }

@@ -46,6 +46,11 @@ mod every_invariant_holds {
     }
 
     #[test]
+    fn when_a_node_runs_as_two_processes() {
+        explore(scenarios::REPLACEMENT);
+    }
+
+    #[test]
     fn along_random_walks_through_wider_bounds() {
         for bounds in scenarios::SAMPLED {
             let outcome = walk(Rules::default(), bounds, 0..1000);
@@ -133,6 +138,11 @@ mod the_checker_finds_a_counterexample_without {
     #[test]
     fn a_durable_rebuilding_flag() {
         switch_off(Rule::DurableRebuildingFlag);
+    }
+
+    #[test]
+    fn the_fence_around_a_replaced_process() {
+        switch_off(Rule::Fence);
     }
 
     #[test]

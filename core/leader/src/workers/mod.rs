@@ -15,10 +15,13 @@
 //!   before any event from a node that the config adds. The catalog's worker passes each config that it commits to the
 //!   dispatcher.
 //! - **Inverse writes** to another worker's shard are *local* messages, which the dispatcher passes straight to it.
+//! - **Two processes of one name.** The dispatcher's [`Fence`] passes on only the later one's Raft messages.
 //! - **An operator's orders** concern the whole node, so they are carried out while all workers are paused.
 
 mod dispatcher;
+mod fence;
 mod queues;
 
 pub use self::dispatcher::Dispatcher;
+pub use self::fence::{Fence, Fenced};
 pub use self::queues::{Input, Output};

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
+use liana_model::incarnation::Incarnations;
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing};
 
@@ -19,6 +20,8 @@ pub enum Input {
     ClusterConfig(Arc<Topology>),
     /// A batch of inverse writes from another worker, or the outcome of one.
     Local(Message),
+    /// The node has learned of a later process of some leader, which the worker must save.
+    Incarnations(Arc<Incarnations>),
 }
 
 /// What one iteration of a worker leaves for the dispatcher.

@@ -5,6 +5,7 @@ pub mod command;
 pub mod feed;
 pub mod gaps;
 pub mod history;
+pub mod incarnation;
 pub mod once;
 pub mod purge;
 pub mod recovery;

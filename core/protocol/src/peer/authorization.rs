@@ -58,7 +58,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
             Err(Forbidden::LeadersOnly)
         }
         Heartbeat { .. } | Followers(_) | TokenKeys(_) | Stream { .. } => Err(Forbidden::LeadersOnly),
-        HedgeAnswer(_) | Scanned { .. } | FeedPage { .. } => Err(Forbidden::LeadersOnly),
+        HedgeAnswer(_) | Scanned { .. } | FeedPage { .. } | Introduction(_) => Err(Forbidden::LeadersOnly),
     }
 }
 

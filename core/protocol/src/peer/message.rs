@@ -13,7 +13,7 @@
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage` |
 //!
-//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Propose` and `Outcome`. They send `TokenKeys` to every
+//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Propose` and `Outcome`. They send `TokenKeys` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
 //! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
@@ -28,6 +28,7 @@ use liana_model::token_keys::TokenKey;
 use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::introduction::Introduction;
 use super::raft::{GroupMessage, SharedHeartbeat};
 use super::stream::{Health, StreamEvent};
 use crate::resp::Password;
@@ -233,6 +234,9 @@ pub enum Message {
         /// Whether the room that is left must be kept for deletes.
         is_nearly_full: bool,
     },
+
+    /// A leader tells another which process it is, so that an earlier process of the same name is fenced.
+    Introduction(Box<Introduction>),
 }
 
 impl Message {

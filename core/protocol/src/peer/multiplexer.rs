@@ -111,6 +111,11 @@ impl<Input: From<ConnectionInput>> Multiplexer<Input> {
         &self.topology
     }
 
+    /// How many workers the node has.
+    pub fn workers(&self) -> usize {
+        self.inputs.len()
+    }
+
     /// Whether any worker has inputs waiting.
     pub fn has_inputs(&self) -> bool {
         self.inputs.iter().any(|inputs| !inputs.is_empty())

@@ -6,6 +6,7 @@
 //! - [`inbound`], [`heartbeats`], [`tick`]: messages and time.
 //! - [`replicas`]: opens and deletes replicas as the cluster config changes.
 //! - [`mod@format`]: records a new format on the disk before anything of that format is stored.
+//! - [`incarnations`]: saves which processes are fenced.
 //! - [`damage`], [`operator`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
 //! - [`disk_space`]: refuses new data when the disks are nearly full.
 //! - [`prefetch`], [`snapshots`], [`proposal_budget`]: work for other threads, and the limits that all shards share.
@@ -15,6 +16,7 @@ mod disk_space;
 mod format;
 pub(crate) mod heartbeats;
 mod inbound;
+mod incarnations;
 mod operator;
 mod prefetch;
 mod proposal_budget;

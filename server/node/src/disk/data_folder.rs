@@ -28,6 +28,8 @@ const CONFIG: &str = "shape.toml";
 const NEW_CONFIG: &str = "shape.tmp";
 /// A marker that a standalone server writes in an empty folder, and removes once its first history is synced.
 const BOOTSTRAP_PENDING: &str = "bootstrap-pending";
+/// A marker that keeps a leader from starting again once another process has taken its place.
+const REPLACED: &str = "replaced";
 const WRITE_PROBE: &str = "probe.tmp";
 /// A new ext4 volume has this folder, and still counts as empty.
 const LOST_AND_FOUND: &str = "lost+found";
@@ -53,6 +55,7 @@ impl DataFolder {
     /// Fails unless the node may use the folder. Changes nothing.
     pub fn check(path: &Path, topology: &Topology, me: NodeId) -> Result<()> {
         Identity::check_format(path)?;
+        ensure!(!path.join(REPLACED).exists(), explain_replacement(path));
         Formats::KNOWN.check(topology.format()).map_err(|unknown| anyhow!("the cluster {unknown}"))?;
         let Some(found) = Identity::read(path) else { return check_has_no_foreign_files(path) };
         found.check_matches(&Identity::new(topology, me), path)?;
@@ -99,6 +102,13 @@ impl DataFolder {
     pub fn finish_bootstrap(&self) -> Result<()> {
         fs::remove_file(self.path.join(BOOTSTRAP_PENDING))?;
         Ok(self.directory.sync_all()?)
+    }
+
+    /// Records that another process has taken this leader's place, and returns the error with which to stop. Without
+    /// the marker, a supervisor would start the leader again and again, until it caught its successor restarting.
+    pub fn mark_replaced(&self) -> anyhow::Error {
+        _ = self.write_durably(REPLACED, &[]);
+        anyhow!(explain_replacement(&self.path))
     }
 
     /// Returns the paths of the folders that keep the originals of damaged files.
@@ -189,6 +199,14 @@ impl DataFolder {
     }
 }
 
+fn explain_replacement(path: &Path) -> String {
+    format!(
+        "another process has taken this leader's place, so this one must stay down. To use this data folder again, \
+         stop the other process, and delete {}",
+        path.join(REPLACED).display()
+    )
+}
+
 /// Puts a comment with the text's checksum on the first line.
 pub(super) fn with_checksum(toml: &str) -> String {
     format!("# checksum {:016x}\n{toml}", xxh3_64(toml.as_bytes()))
@@ -217,6 +235,7 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
             CONFIG,
             NEW_CONFIG,
             BOOTSTRAP_PENDING,
+            REPLACED,
             WRITE_PROBE,
             LOST_AND_FOUND,
         ];
@@ -246,4 +265,22 @@ fn open_private_folder(path: &Path) -> std::io::Result<File> {
         tracing::warn!("other users can enter {}, and its mode cannot be changed: {error}", path.display());
     }
     Ok(directory)
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::cluster::{ClusterSpec, Survive};
+
+    use super::*;
+
+    #[test]
+    fn a_replaced_leader_does_not_start_again_until_the_marker_is_deleted() {
+        let topology = Topology::new(ClusterSpec::uniform(1, 3, 1, Survive::Node)).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        let claim = || DataFolder::claim(folder.path(), &topology, 0, false);
+        claim().unwrap().mark_replaced();
+        assert!(claim().is_err());
+        fs::remove_file(folder.path().join(REPLACED)).unwrap();
+        assert!(claim().is_ok());
+    }
 }

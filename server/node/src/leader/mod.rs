@@ -69,6 +69,7 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use liana_leader::Fenced;
 use liana_model::cluster::Role;
 use liana_store::StartMode;
 use liana_store::engine::DiskError;
@@ -86,9 +87,10 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -
     if start == StartMode::Trusted {
         tracing::warn!("this disk is trusted to be up to date; leave out --trust-disk at the next start");
     }
+    let mut above_incarnation = 0;
     while !context.is_stopping() {
         context.metrics.disk_failed.set((start == StartMode::ReadOnly).into());
-        let outcome = startup::run(context, folder, listener, start);
+        let outcome = startup::run(context, folder, listener, start, above_incarnation);
         context.metrics.tier(Role::Leader).ready.set(0);
         context.metrics.reports.note_store_closed();
         start = match outcome {
@@ -98,6 +100,16 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -
                     "{error}. Nothing was changed; run the release that wrote {}",
                     context.options.data.display()
                 )
+            }
+            Err(Failure::Fenced(Fenced::Replaced)) => return Err(folder.mark_replaced()),
+            Err(Failure::Fenced(Fenced::Outnumbered(number))) => {
+                tracing::warn!("another process of this name had a later clock, so the leader starts again");
+                above_incarnation = number;
+                StartMode::Recovering
+            }
+            Err(Failure::Fenced(Fenced::Reverted)) => {
+                tracing::warn!("this machine has been resumed from a snapshot, so the leader starts again");
+                StartMode::Recovering
             }
             Err(Failure::Network(error)) => return Err(error.into()),
             Err(Failure::Disk(error @ DiskError::Failed(_))) if start == StartMode::ReadOnly => {

@@ -15,7 +15,7 @@ use liana_store::engine;
 use mio::Events;
 
 use super::mailbox::{Mailbox, SMALL_INPUT_BYTES};
-use super::shared::LeaderNode;
+use super::shared::{Failure, LeaderNode};
 use super::worker_set::WorkerSet;
 use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
 use crate::net::Mesh;
@@ -50,7 +50,7 @@ impl<'a> Network<'a> {
     }
 
     /// Handles the result of one poll, and returns how long the thread may sleep.
-    pub fn run_iteration(&mut self, events: &Events, workers: &WorkerSet) -> engine::Result<Duration> {
+    pub fn run_iteration(&mut self, events: &Events, workers: &WorkerSet) -> Result<Duration, Failure> {
         let now = clock::now();
         events.iter().for_each(|event| _ = self.mesh.handle_event(event));
         // While any mailbox is full, the sockets are not read, so that TCP's flow control slows the senders.
@@ -61,9 +61,13 @@ impl<'a> Network<'a> {
         let is_tick = self.ticker.fires(now);
         if is_tick {
             self.mesh.tick(self.dispatcher.mux.connections(), now);
+            self.dispatcher.tick(now);
             self.report();
         }
         self.dispatch();
+        if let Some(fenced) = self.dispatcher.fenced() {
+            return Err(Failure::Fenced(fenced));
+        }
         if self.dispatcher.mux.exchange(now.steady, clock::uncorrected) {
             clock::set_bounds(self.dispatcher.mux.clock_bounds());
         }

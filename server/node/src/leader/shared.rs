@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::thread::Scope;
 
 use crossbeam_utils::sync::Parker;
-use liana_leader::{Leader, Settings};
+use liana_leader::{Fenced, Leader, Settings};
 use liana_model::cluster::Topology;
 use liana_model::token_keys::TokenKeys;
 use liana_store::engine::DiskError;
@@ -21,6 +21,7 @@ use crate::disk::{RocksEngine, WriteQueue};
 pub enum Failure {
     Disk(DiskError),
     Network(io::Error),
+    Fenced(Fenced),
 }
 
 impl From<DiskError> for Failure {

@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 
-use liana_leader::{Dispatcher, Settings};
+use liana_leader::{Dispatcher, Fence, Settings};
 use liana_store::{StartMode, WorkerAssignment};
 use mio::Poll;
 
@@ -13,18 +13,20 @@ use super::shared::{Failure, LeaderNode, WorkerInbox};
 use super::supervisor::Supervisor;
 use super::worker::Worker;
 use super::worker_set::WorkerSet;
+use crate::clock;
 use crate::context::NodeContext;
 use crate::disk::{DataFolder, DiskUsage, EvidenceFile, RocksEngine, Scrub, TokenKeyFiles, reader_count};
 use crate::memory::{self, LeaderBudget};
 use crate::net::Mesh;
 
 /// Opens the store, and runs the leader until the store is closed. Returns `Ok` when the node is stopping, or when a
-/// disk that had failed works again.
+/// disk that had failed works again. The leader's incarnation gets a higher number than `above_incarnation`.
 pub fn run(
     context: &NodeContext,
     folder: &DataFolder,
     listener: &TcpListener,
     start: StartMode,
+    above_incarnation: u64,
 ) -> Result<(), Failure> {
     let mut budget = LeaderBudget::new(context.options.memory, memory::available());
     DiskUsage::of(folder.path())?.fit(&mut budget.store);
@@ -55,7 +57,9 @@ pub fn run(
     node.leaders.iter().try_for_each(|leader| leader.lock().restore_evidence(evidence.evidence()))?;
     let mesh = Mesh::new(context, poll.registry(), Some(listener.try_clone()?))?;
     let key_files = TokenKeyFiles::load(folder.path(), &node.token_keys);
-    let dispatcher = Dispatcher::new(context.me, node.topology(), assignment, node.token_keys.clone());
+    let saved = node.leaders[0].lock().saved_incarnations()?;
+    let fence = Fence::new(context.me, saved, rand::random(), above_incarnation, clock::now());
+    let dispatcher = Dispatcher::new(context.me, node.topology(), assignment, node.token_keys.clone(), fence);
     let network = Network::new(&node, dispatcher, mesh);
     run_threads(&node, folder, (key_files, evidence), inboxes, network, poll, read_only);
     node.outcome.into_inner().expect("the supervisor has ended")

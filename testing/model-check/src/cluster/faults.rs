@@ -9,6 +9,9 @@ use crate::replica::{Body, Disk, History, Index, Log, Membership, Nonce, Replica
 impl ShardModel {
     pub(super) fn fault_actions(&self, cluster: &Cluster, node: Node, actions: &mut Vec<Action>) {
         let Replica { disk, role, .. } = cluster.replica(node);
+        if cluster.is_earlier_process(node) {
+            return;
+        }
         if self.bounds.restarts.is_none_or(|limit| cluster.restarts_so_far < limit) {
             actions.push(Action::Restart(node));
             if *role == Role::Primary && disk.last().0 == disk.term && disk.commit < disk.last_index() {
@@ -24,6 +27,9 @@ impl ShardModel {
         if cluster.faulty.with(node).len() <= self.bounds.faulty_at_once {
             let has_old_disk = cluster.old_disk.is_some_and(|(owner, _)| owner == node);
             let faults = self.bounds.faults.iter().filter(|fault| has_old_disk || !fault.needs_old_disk());
+            // The model has only one current nonce for each node, so the earlier process must need none.
+            let faults =
+                faults.filter(|&&fault| fault != Fault::Replacement || !cluster.replica(node).recovering);
             actions.extend(faults.map(|&fault| Action::Fail(node, fault)));
         }
     }
@@ -46,6 +52,10 @@ impl ShardModel {
                 self.restart(cluster, node, Disk::empty(History::None))
             }
             Fault::Wipe => self.restart(cluster, node, Disk::bootstrapped()),
+            Fault::Replacement => {
+                cluster.set_aside(node);
+                self.restart(cluster, node, Disk::empty(History::None))
+            }
             Fault::Damage => self.reset(cluster, node, Disk::empty(cluster.replica(node).disk.history)),
         }
         cluster.ghost.reach(Milestone::DataLost);
@@ -107,7 +117,7 @@ impl Cluster {
                 *nonce = Some(Nonce::Outdated);
             }
         };
-        for replica in &mut self.replicas {
+        for replica in self.replicas.iter_mut().chain(self.replacement.as_mut().map(|it| &mut it.other)) {
             outdate_log(&mut replica.disk.log);
             outdate(&mut replica.progress[node.index()].recovering);
         }

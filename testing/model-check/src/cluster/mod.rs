@@ -5,12 +5,14 @@ mod faults;
 mod ghost;
 mod network;
 mod operator;
+mod replacement;
 mod symmetry;
 
 pub use ghost::{GhostState, Milestone};
 pub use network::Delivery;
 use tinyvec::ArrayVec;
 
+use self::replacement::Replacement;
 use crate::bounds::{Bounds, Fault, Start};
 use crate::node_set::{MAX_NODES, Node, NodeSet};
 use crate::replica::{Config, Disk, History, Message, Replica, Request, Role};
@@ -67,6 +69,8 @@ pub enum Action {
     CopyDisk(Node),
     /// The node suffers a fault.
     Fail(Node, Fault),
+    /// The node's two processes change places, as if each had taken the other's connections.
+    ChangePlaces(Node),
     /// `liana bootstrap` finds the cluster new, and sends a bootstrap request to every node.
     RequestBootstrap,
     /// The node receives its bootstrap request.
@@ -86,6 +90,7 @@ pub struct Cluster {
     broken_connections: [NodeSet; MAX_NODES],
     /// The copy that [`Action::CopyDisk`] made, and the node that it belongs to.
     old_disk: Option<(Node, Disk)>,
+    replacement: Option<Replacement>,
     /// The nodes that have lost data and have not caught up since.
     faulty: NodeSet,
     faults_so_far: u8,
@@ -143,6 +148,7 @@ impl ShardModel {
             self.replica_actions(cluster, node, actions);
             self.fault_actions(cluster, node, actions);
         }
+        cluster.replacement_actions(actions);
         self.network_actions(cluster, actions);
         self.operator_actions(cluster, actions);
     }
@@ -166,7 +172,7 @@ impl ShardModel {
 
     /// Takes one step, which must be among the [`ShardModel::possible_actions`].
     pub fn apply(&self, cluster: &mut Cluster, action: Action) {
-        let were_recovering = self.nodes().filter(|node| cluster.replica(node).recovering);
+        let mut were_recovering = self.nodes().filter(|node| cluster.replica(node).recovering);
         match action {
             Action::TimeOut(node) => self.step(cluster, node, Replica::time_out),
             Action::AskAllForPreVotes(node) => self.ask_all_for_pre_votes(cluster, node),
@@ -184,6 +190,10 @@ impl ShardModel {
             Action::PowerCut(node) => self.restart_without_fault(cluster, node, 1),
             Action::CopyDisk(node) => cluster.old_disk = Some((node, cluster.replica(node).disk)),
             Action::Fail(node, fault) => self.fail(cluster, node, fault),
+            Action::ChangePlaces(node) => {
+                cluster.change_places();
+                were_recovering.set(node, false);
+            }
             Action::RequestBootstrap => cluster.bootstrap_requests = self.nodes(),
             Action::Bootstrap(node) => self.bootstrap(cluster, node),
             Action::Recover(node) => self.recover(cluster, node),

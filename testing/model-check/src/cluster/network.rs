@@ -90,6 +90,9 @@ impl ShardModel {
         request: Request,
         delivery: Delivery,
     ) {
+        if !self.introduce(cluster, [from, to]) {
+            return;
+        }
         cluster.notice_restart(from, to);
         cluster.notice_restart(to, from);
         let message = cluster.replica(from).request(self.config(from), to, request);

@@ -18,6 +18,7 @@ impl Hash for Cluster {
             delayed,
             broken_connections,
             old_disk,
+            replacement,
             faulty,
             faults_so_far,
             restarts_so_far,
@@ -29,14 +30,19 @@ impl Hash for Cluster {
         order.sort_by_key(|node| keys[node.index()]);
         let renaming = Renaming::new(order);
 
-        for node in order.iter() {
-            let Replica { disk, recovering, role, votes, progress } = replicas[node.index()];
+        let in_place = order.iter().map(|node| replicas[node.index()]);
+        for Replica { disk, recovering, role, votes, progress } in
+            in_place.chain(replacement.map(|it| it.other))
+        {
             (renaming.disk(disk), recovering, role, renaming.votes(votes)).hash(hasher);
             if role == crate::replica::Role::Primary {
                 order.iter().for_each(|peer| progress[peer.index()].hash(hasher));
             }
-            renaming.set(broken_connections[node.index()]).hash(hasher);
         }
+        order.iter().for_each(|node| renaming.set(broken_connections[node.index()]).hash(hasher));
+        replacement
+            .map(|it| (renaming.node(it.node), it.is_earlier_in_place, renaming.set(it.fenced_by)))
+            .hash(hasher);
         let mut delayed = *delayed;
         delayed.iter_mut().for_each(|message| *message = renaming.message(*message));
         delayed.sort_by_key(|message| (message.from, message.to));

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use liana_leader::{Dispatcher, Input, Leader, Output, ReadResults, Settings};
+use liana_leader::{Dispatcher, Fence, Input, Leader, Output, ReadResults, Settings};
 use liana_model::cluster::Topology;
 use liana_model::token_keys::TokenKey;
 use liana_model::{NodeId, Now, ShardId};
@@ -62,6 +62,7 @@ impl LeaderProcess {
         (me, workers): (NodeId, u64),
         nonce: u64,
         settings: Settings,
+        (above_incarnation, now): (u64, Now),
     ) -> Result<LeaderProcess> {
         let mut random = Random::new(nonce);
         let table: Vec<_> = topology.shards().map(|_| random.in_range(..workers) as u16).collect();
@@ -79,7 +80,9 @@ impl LeaderProcess {
         }
         // The server keeps the keys in files of its own, outside the store.
         let token_keys = Arc::new([TokenKey::FOR_TESTS].into_iter().collect());
-        let dispatcher = Dispatcher::new(me, workers[0].leader.topology().clone(), assignment, token_keys);
+        let fence = Fence::new(me, workers[0].leader.saved_incarnations()?, nonce, above_incarnation, now);
+        let dispatcher =
+            Dispatcher::new(me, workers[0].leader.topology().clone(), assignment, token_keys, fence);
         Ok(LeaderProcess { dispatcher, workers, syncing: false, random })
     }
 
@@ -114,12 +117,16 @@ impl LeaderProcess {
         transport.receive(self.dispatcher.mux.topology(), environment);
         if is_tick {
             transport.tick(self.dispatcher.mux.connections(), environment);
+            self.dispatcher.tick(now);
         }
         if let Some(config) = transport.later_config.take() {
             self.dispatcher.mux.adopt(config);
         }
         for (peer, event) in transport.events.drain(..) {
             self.dispatcher.handle(peer, event).expect("a follower sends only what followers may send");
+        }
+        if self.dispatcher.fenced().is_some() {
+            return Ok(Vec::new());
         }
         self.dispatcher.mux.exchange(now.steady, || uncorrected);
         let mut work = self.run_workers(is_tick, now)?;

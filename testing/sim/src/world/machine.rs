@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use liana_leader::Leader;
+use liana_leader::{Fenced, Leader};
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::Formats;
 use liana_model::{ClockBounds, NodeId, Now};
@@ -55,6 +55,10 @@ pub struct Machine {
     pub read_only: bool,
     /// Whether the leader has just learned of a format which it does not know, and is about to stop.
     pub is_outdated: bool,
+    /// Whether the data folder says that another process has taken the leader's place.
+    pub is_replaced: bool,
+    /// The number that the leader's next incarnation must exceed, while it starts again within one process.
+    above_incarnation: u64,
     /// When the steady clock read 0.
     pub started_at: Micros,
     /// Whether the process has ever had a lower bound on its time from its peers.
@@ -84,6 +88,8 @@ impl Machine {
             paused: false,
             read_only: false,
             is_outdated: false,
+            is_replaced: false,
+            above_incarnation: 0,
             started_at: 0,
             has_had_bounds: false,
             iteration_due: false,
@@ -120,7 +126,7 @@ impl Machine {
     /// Starts the process. A leader that cannot write to its disk starts read-only instead, as the real one
     /// does.
     pub fn start(&mut self, mode: StartMode, setup: &Setup, environment: &mut Environment) -> Checked {
-        if !self.release.contains(self.disk.format().max(self.config_file.format())) {
+        if self.is_replaced || !self.release.contains(self.disk.format().max(self.config_file.format())) {
             environment.trace(self.me, format_args!("refuses its data folder"));
             return Ok(());
         }
@@ -145,7 +151,15 @@ impl Machine {
                 let mut settings = setup.leader;
                 settings.store.start = mode;
                 settings.store.formats = self.release;
-                match LeaderProcess::open(&self.disk, topology, (self.me, setup.workers), nonce, settings) {
+                let start = (std::mem::take(&mut self.above_incarnation), self.clocks(environment.now()));
+                match LeaderProcess::open(
+                    &self.disk,
+                    topology,
+                    (self.me, setup.workers),
+                    nonce,
+                    settings,
+                    start,
+                ) {
                     Ok(process) => Process::Leader(Box::new(process)),
                     Err(DiskError::Failed(_)) if !self.read_only => {
                         return self.start(StartMode::ReadOnly, setup, environment);
@@ -233,6 +247,10 @@ impl Machine {
             Process::Leader(process) => {
                 match process.iterate(is_tick, (now, own), &mut self.transport, &self.disk, environment) {
                     Ok(work) => {
+                        if let Some(fenced) = process.dispatcher.fenced() {
+                            self.obey_fence(fenced, setup, environment)?;
+                            return Ok(false);
+                        }
                         let is_busy = process.is_busy();
                         let has_deferred_work = process.leaders().any(Leader::has_deferred_work);
                         self.schedule_disk_work(work, environment);
@@ -269,6 +287,17 @@ impl Machine {
             environment.queue.after(delay, Event::Iteration(self.me));
         }
         Ok(true)
+    }
+
+    fn obey_fence(&mut self, fenced: Fenced, setup: &Setup, environment: &mut Environment) -> Checked {
+        environment.trace(self.me, format_args!("is fenced: {fenced:?}"));
+        self.kill(environment);
+        match fenced {
+            Fenced::Replaced => self.is_replaced = true,
+            Fenced::Outnumbered(number) => self.above_incarnation = number,
+            Fenced::Reverted => {}
+        }
+        self.start(StartMode::Recovering, setup, environment)
     }
 
     /// Ends a process that has learned of a format which it does not know.

@@ -250,7 +250,9 @@ fn a_node_that_loses_its_cluster_config_with_its_manifest_keeps_its_copy() -> Ch
     reconfigure(&mut cluster, &edits, 30 * SECOND)?;
     let [node] = cluster.world.tier(Role::Leader)[..] else { panic!("the old leader is still there") };
 
-    let config = cluster.world.disk(node).keys(Space::Log).pop().expect("the cluster config is the last row");
+    let config =
+        cluster.world.disk(node).keys(Space::Log).into_iter().find(|key| key.starts_with(&[0xff, 0xff, 0]));
+    let config = config.expect("the node has saved its cluster config");
     cluster.world.lose_manifest(node, &[BadBlock::between(Space::Log, &config, &config)]);
     cluster.world.start(node)?;
     assert_refuses(&mut cluster, id)?;

@@ -13,6 +13,7 @@ mod disks;
 mod elections;
 mod fallback;
 mod feed;
+mod fencing;
 mod fixtures;
 mod growth;
 mod hedging;

@@ -29,7 +29,9 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         EntryPayload, crate::raft::log::Header, crate::copies::Inventory, recovery::CopyState, state::AppliedState,
         liana_model::history::FailoverLog, state::OutboxCursor, state::once::FirstAttempt, state::list_rows::LinkTime,
         purge::Purge, feed::FeedEntry, feed::FeedChange,
+        liana_model::incarnation::Incarnations,
         // Messages.
+        peer::Objection,
         peer::Message, peer::StreamEvent, peer::Health, Outcome, Refusal, change::Effect, query::Query,
         feed::FeedQuery, scan::ScanError, Result<scan::Page, scan::ScanError>, subscriptions::Subscription, subscriptions::SlotEntry,
         raft::GroupMessage, raft::RaftMessageKind, raft::HeartbeatStep, raft::SnapshotProgress,

@@ -1,0 +1,241 @@
+//! Keeps two processes from being the same voter.
+//!
+//! A machine hangs, the operator starts its leader elsewhere, and the machine wakes. The new process was *recovering*
+//! until the others had committed an entry for it, but the old one never restarted, so both would count, and each could
+//! make a majority with different peers.
+//!
+//! So each start of a leader is an [`Incarnation`], and a node takes Raft messages only from the highest incarnation that
+//! it knows of each peer. It saves what it knows before it acknowledges another entry, and tells its *neighbours*, the
+//! leaders with which it shares a shard, before it sends them one. So whoever holds the entry that ends the new
+//! process's recovery has fenced the old one. They are a majority, which makes the old process as harmless as a dead one.
+//!
+//! That is safe whichever process has the higher incarnation. The other rules only choose the right one:
+//!
+//! - Incarnations follow the clock, so the later start is the higher, and the earlier process is told to stop.
+//! - A process that is lower only because some clock was wrong starts again with a higher number.
+//! - A process that starts from a disk which another has replaced is admitted only once that other has fallen silent.
+//!
+//! A machine that is resumed from a snapshot of its memory has its old incarnation, and has forgotten as much as an old
+//! disk has. A peer that has heard from it since the snapshot [notices](peer), and makes it start again.
+
+mod peer;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use liana_model::cluster::{Role, Topology};
+use liana_model::format::Format;
+use liana_model::incarnation::{Incarnation, Incarnations};
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::raft::GroupMessage;
+use liana_protocol::peer::{Introduction, Message, Multiplexer, Objection};
+
+use self::peer::Peer;
+use super::queues::Input;
+use crate::timeouts::{SURELY_LATER, TICKS_PER_INTRODUCTION};
+
+/// Why the driver must close the leader's store and connections.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fenced {
+    /// Another process has taken this one's place. Its data folder must not be used again.
+    Replaced,
+    /// The leader must start again, with an incarnation whose number is above this.
+    Outnumbered(u64),
+    /// The process has gone back in time. The leader must start again, so that it recovers.
+    Reverted,
+}
+
+/// What one leader knows of the processes of all leaders, itself included.
+pub struct Fence {
+    me: NodeId,
+    own: Incarnation,
+    predecessor: Option<Incarnation>,
+    /// This has the node's own incarnation only once some peer has admitted it.
+    known: Incarnations,
+    peers: BTreeMap<NodeId, Peer>,
+    /// The epoch of the config from which `neighbours` was taken.
+    epoch: Option<u64>,
+    neighbours: BTreeSet<NodeId>,
+    ticks: u64,
+    started_at: Millis,
+    uptime: Millis,
+    fenced: Option<Fenced>,
+}
+
+impl Fence {
+    /// `saved` comes from [`Leader::saved_incarnations`](crate::Leader::saved_incarnations), `nonce` must be random, and
+    /// `above` is the number in the last [`Fenced::Outnumbered`], or 0.
+    pub fn new(me: NodeId, saved: Incarnations, nonce: u64, above: u64, now: Now) -> Fence {
+        let predecessor = saved.of(me);
+        let above = above.max(predecessor.map_or(0, |earlier| earlier.number));
+        Fence {
+            me,
+            own: Incarnation { number: now.wall_us.max(above.saturating_add(1)), nonce },
+            predecessor,
+            known: saved,
+            peers: BTreeMap::new(),
+            epoch: None,
+            neighbours: BTreeSet::new(),
+            ticks: 0,
+            started_at: now.steady,
+            uptime: 0,
+            fenced: None,
+        }
+    }
+
+    pub(super) fn fenced(&self) -> Option<Fenced> {
+        fail::fail_point!("replaced-process-counts", |_| None);
+        self.fenced
+    }
+
+    /// Whether a leader's message may go on to the workers. A status is only evidence, which is true whoever has it.
+    pub(super) fn admits(&mut self, from: NodeId, message: &Message) -> bool {
+        fail::fail_point!("replaced-process-counts", |_| true);
+        let peer = self.peers.entry(from).or_default();
+        if peer.is_admitted(self.known.of(from)) {
+            peer.note_heard(self.ticks);
+            return true;
+        }
+        match message {
+            Message::Group { message, .. } => matches!(message, GroupMessage::Status(_)),
+            other => !matches!(other, Message::SharedHeartbeat(_)),
+        }
+    }
+
+    pub(super) fn connection_changed(&mut self, leader: NodeId, mux: &mut Multiplexer<Input>) {
+        self.peers.entry(leader).or_default().forget_connection();
+        self.introduce(leader, true, mux);
+    }
+
+    /// Must be called before anything is sent under a new config, which may bring new neighbours or the format.
+    pub(super) fn follow_config(&mut self, mux: &mut Multiplexer<Input>) {
+        let epoch = Some(mux.topology().epoch());
+        if std::mem::replace(&mut self.epoch, epoch) != epoch {
+            self.neighbours = neighbours_of(self.me, mux.topology());
+            self.peers.keys().for_each(|&leader| self.introduce(leader, true, mux));
+        }
+    }
+
+    pub(super) fn tick(&mut self, now: Now, mux: &mut Multiplexer<Input>) {
+        self.ticks += 1;
+        self.uptime = now.since(self.started_at);
+        let waiting = self.peers.iter().filter(|&(&leader, peer)| !peer.is_admitted(self.known.of(leader)));
+        for leader in waiting.map(|(&leader, _)| leader).collect::<Vec<_>>() {
+            if self.admit_if_due(leader, mux.topology()) {
+                self.announce(leader, mux);
+            }
+        }
+        if self.ticks.is_multiple_of(TICKS_PER_INTRODUCTION) {
+            self.neighbours.iter().for_each(|&leader| self.introduce(leader, false, mux));
+        }
+    }
+
+    pub(super) fn receive(
+        &mut self,
+        from: NodeId,
+        introduction: &Introduction,
+        mux: &mut Multiplexer<Input>,
+    ) {
+        self.follow_config(mux);
+        let peer = self.peers.entry(from).or_default();
+        if peer.note_introduction(introduction, self.known.of(from), self.ticks) {
+            self.introduce(from, true, mux);
+        }
+        let mut has_changed = self.admit_if_due(from, mux.topology());
+        for &(node, incarnation) in &introduction.known {
+            if node == self.me && incarnation > self.own {
+                self.fenced = self.fenced.or(self.yield_to(incarnation, from));
+            } else if node != self.me || incarnation == self.own {
+                has_changed |= self.known.raise(node, incarnation);
+            }
+        }
+        match introduction.objection.filter(|&(refused, _)| refused == self.own) {
+            Some((_, Objection::NameInUse)) => self.fenced = Some(Fenced::Replaced),
+            Some((_, Objection::Reverted)) => _ = self.fenced.get_or_insert(Fenced::Reverted),
+            None => {}
+        }
+        if has_changed {
+            self.announce(from, mux);
+        }
+    }
+
+    /// Returns whether the connected process has just become the one that counts.
+    fn admit_if_due(&mut self, leader: NodeId, topology: &Topology) -> bool {
+        let round_trip = topology.distance(self.me, leader);
+        let successor = self.peers[&leader].successor(self.known.of(leader), self.ticks, round_trip);
+        successor.is_some_and(|successor| self.known.raise(leader, successor))
+    }
+
+    /// Without an objection, the higher incarnation may be an earlier process with a fast clock. It is taken for a later
+    /// one only if its time is well after this start, and has passed since. Otherwise the leader starts again, which
+    /// is worth its cost only to be heard by a neighbour, and its peers then object if the other process is running.
+    fn yield_to(&self, higher: Incarnation, told_by: NodeId) -> Option<Fenced> {
+        let was_admitted = self.known.of(self.me) == Some(self.own);
+        let began_since = (SURELY_LATER..=self.uptime).contains(&((higher.number - self.own.number) / 1000));
+        if was_admitted && began_since {
+            return Some(Fenced::Replaced);
+        }
+        self.neighbours.contains(&told_by).then_some(Fenced::Outnumbered(higher.number))
+    }
+
+    /// Has each worker save what is known, and tells the neighbours and `cause`.
+    fn announce(&self, cause: NodeId, mux: &mut Multiplexer<Input>) {
+        let known = Arc::new(self.known.clone());
+        (0..mux.workers()).for_each(|worker| mux.inputs(worker).push(Input::Incarnations(known.clone())));
+        let stranger = Some(cause).filter(|cause| !self.neighbours.contains(cause));
+        self.neighbours.iter().copied().chain(stranger).for_each(|leader| self.introduce(leader, true, mux));
+    }
+
+    fn introduce(&self, to: NodeId, says_what_it_knows: bool, mux: &mut Multiplexer<Input>) {
+        let Some(peer) = self.peers.get(&to) else { return };
+        if mux.topology().format() < Format::SAFEGUARDS || !mux.connections().is_up(to) {
+            return;
+        }
+        let is_told = |node| says_what_it_knows && (node == to || self.neighbours.contains(&node));
+        let introduction = Introduction {
+            incarnation: self.own,
+            predecessor: self.predecessor,
+            received: peer.received(),
+            known: self.known.iter().filter(|&(node, _)| is_told(node)).collect(),
+            objection: peer.objection(),
+        };
+        mux.connections().send(to, &Message::Introduction(Box::new(introduction)));
+    }
+}
+
+fn neighbours_of(me: NodeId, topology: &Topology) -> BTreeSet<NodeId> {
+    let holders = |shard| topology.placement(shard).holders();
+    let held = topology.shards().filter(|&shard| holders(shard).any(|node| node == me));
+    held.flat_map(holders).filter(|&node| node != me && topology.node(node).role == Role::Leader).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::cluster::{ClusterSpec, Survive};
+
+    use super::*;
+
+    #[test]
+    fn a_process_that_goes_on_after_it_was_replaced_is_not_heard_even_by_a_peer_that_has_restarted() {
+        let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 3, 1, Survive::Node)).unwrap());
+        let mut saved = Incarnations::default();
+        saved.raise(1, Incarnation { number: 20, nonce: 0 });
+        let mut fence = Fence::new(0, saved, 0, 0, Now::default());
+        let mut mux = Multiplexer::new(0, topology, 1, Arc::default());
+        let message = Message::Group { shard: 0, message: GroupMessage::RequestHandover };
+        for (number, is_heard) in [(10, false), (20, true), (30, true), (20, false)] {
+            fence.connection_changed(1, &mut mux);
+            assert!(!fence.admits(1, &message));
+            let incarnation = Incarnation { number, nonce: 0 };
+            let introduction = Introduction {
+                incarnation,
+                predecessor: None,
+                received: 0,
+                known: Vec::new(),
+                objection: None,
+            };
+            fence.receive(1, &introduction, &mut mux);
+            assert_eq!(fence.admits(1, &message), is_heard);
+        }
+    }
+}

@@ -1,0 +1,30 @@
+//! How a leader says which process it is, and which processes it takes the other leaders to be.
+
+use liana_model::NodeId;
+use liana_model::incarnation::Incarnation;
+use serde::{Deserialize, Serialize};
+
+/// Comes before any Raft message on a connection between leaders, and is repeated twice a second.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Introduction {
+    /// The sender's process.
+    pub incarnation: Incarnation,
+    /// The process that last used the sender's data folder, if any did.
+    pub predecessor: Option<Incarnation>,
+    /// How many introductions the sender's process has had from the receiver's node. It falls only if the sender's
+    /// memory goes back in time.
+    pub received: u64,
+    /// The highest incarnations that the sender knows of other leaders, and of the receiver. A repetition has none.
+    pub known: Vec<(NodeId, Incarnation)>,
+    /// A process of the receiver's node that the sender will never listen to, and why.
+    pub objection: Option<(Incarnation, Objection)>,
+}
+
+/// Why a leader refuses a process for good.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Objection {
+    /// Another process of the same name has been heard since this one started, and is the one that counts.
+    NameInUse,
+    /// The process has forgotten some of what it has said.
+    Reverted,
+}

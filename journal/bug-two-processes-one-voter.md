@@ -1,0 +1,27 @@
+# Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once
+
+**How it showed.** A leader's machine hung, the node was started elsewhere with an empty folder, and the machine woke. Each process made a majority with one other leader, and acknowledged writes were lost
+(`replaced_leader_comes_back_and_splits_the_brain`). A virtual machine that was reverted to a snapshot of its memory helped to elect a primary that lacked a write.
+
+**Cause.** A peer was known by its name alone, and only a restart made a voter recover.
+
+**Fix.** [Each start is an incarnation](../core/leader/src/workers/fence/mod.rs), numbered by the clock. A leader takes Raft messages only from the highest one that it knows of a peer. It passes that knowledge on before any entry,
+and saves it before it acknowledges one, so the majority that ends the new process's recovery has fenced the old one for good.
+
+- The old process is told at its first contact. It leaves the file `replaced` in its folder, exits, and does not start there again until an operator deletes the file.
+- A first version took any higher incarnation that a process could have outlived for its successor. A damage seed then stopped a leader for good, after a fast clock and three old disks. Now that takes a peer that has heard
+  the two in turn, or over a minute between their starts. Otherwise the process starts again, as if it had been rebooted.
+- If it was rebooted before it could be told, its disk shows an earlier incarnation than its peers know. They admit it only if the successor stays silent, so an old disk still needs no operator.
+- Each introduction says how many the sender has had from the receiver. A number that falls shows a reverted machine, which then reopens its store and recovers. A time would not do: it passes the old reading while the machine is cut off.
+
+We rejected a nonce in each shard's log, because a peer that holds the entry but has not applied it would still count the old process. We also rejected raising a running process's number, because an entry from before the
+raise could end its recovery.
+
+**What cannot be told.** A reverted machine is noticed only by a peer that has heard from it since the snapshot, and has not restarted. Take a voter C that was cut off before the snapshot of B. In one execution, B helps A to commit a write, and is
+reverted. In the other, B is paused from the moment of the snapshot, and nothing is committed. A is dead in both, and B and C have the same state and inputs. Promise 6 demands an election in the second.
+A snapshot that is under a second old is not noticed either. A replaced machine that is rebooted while its successor is out of reach looks like an old disk, and takes over, which is safe.
+
+**Tests.** The stories in `fencing.rs`, four planted defects, the script `replaced_leader_restarts_and_deposes_its_successor`, and the model check's scenario `replacement`, in which the rule `fence` is needed.
+
+**Cost.** Format 10 adds a message and a row, so nothing is fenced until that format is finalised. Leaders that share a shard exchange about 40 bytes twice a second. A leader that starts on an old disk within a second or two
+of its last run waits that long to be heard. One whose clock is behind its predecessor's opens its store twice.

@@ -1,0 +1,107 @@
+//! Of two processes with one name only one counts, and a process that has gone back in time does not.
+
+use liana_model::{Id, NodeId};
+use liana_sim::world::{HungMachine, World};
+use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
+
+use crate::fixtures::*;
+
+fn hang(cluster: &mut Cluster, node: NodeId) -> Checked<HungMachine> {
+    cluster.world.pause(node);
+    cluster.run_for(100 * MS)?;
+    Ok(cluster.world.set_aside(node))
+}
+
+/// Returns a healthy cluster in which a new machine has taken the place of [`NEAR`]'s leader, and the old machine.
+fn replace_near_leader(seed: u64, after: Micros) -> Checked<(Cluster, Id, HungMachine)> {
+    let mut cluster = Cluster::new(World::new(three_regions(), seed));
+    cluster.boot()?;
+    cluster.clients.allow_failures();
+    let id = cluster.ids_on(SHARD).next().expect("ids do not run out");
+    let old = hang(&mut cluster, NEAR.leader)?;
+    cluster.run_for(after)?;
+    cluster.world.start(NEAR.leader)?;
+    cluster.run_for(SECOND)?;
+    cluster.await_healthy()?;
+    Ok((cluster, id, old))
+}
+
+/// The new machine and the third voter are a majority too, and would never have the write.
+#[test]
+fn a_replaced_machine_that_wakes_makes_no_majority_and_stops() -> Checked {
+    for (seed, peers_restart) in (0..6).zip([false, true].into_iter().cycle()) {
+        let (mut cluster, id, old) = replace_near_leader(seed, if peers_restart { 70 * SECOND } else { 0 })?;
+        let _new = hang(&mut cluster, NEAR.leader)?;
+        if peers_restart {
+            for node in [HOME.leader, FAR.leader] {
+                cluster.world.cut_power(node);
+                cluster.world.start(node)?;
+            }
+        } else {
+            cluster.world.isolate(&FAR.nodes());
+        }
+        cluster.world.exchange_machine(old);
+        cluster.run_for(5 * SECOND)?;
+        assert_eq!(data_or_error(cluster.write(HOME.follower, put(id, "on a fork"))?), "UNAVAILABLE");
+        assert!(cluster.world.is_replaced(NEAR.leader));
+    }
+    Ok(())
+}
+
+/// The old machine is rebooted before anyone can tell it that it has been replaced.
+#[test]
+fn a_replaced_machine_that_restarts_takes_over_only_if_its_successor_is_gone() -> Checked {
+    for (seed, successor_runs) in (0..20).zip([true, false].into_iter().cycle()) {
+        let (mut cluster, id, old) = replace_near_leader(seed, 0)?;
+        cluster.world.pause(NEAR.leader);
+        cluster.run_for(10 * MS)?;
+        let mut other = cluster.world.exchange_machine(old);
+        cluster.world.cut_power(NEAR.leader);
+        cluster.world.start(NEAR.leader)?;
+        // Two running processes take the connections from each other, and each has them for a while.
+        for _ in 0..if successor_runs { 5 } else { 0 } {
+            cluster.run_for(350 * MS)?;
+            cluster.world.pause(NEAR.leader);
+            cluster.run_for(10 * MS)?;
+            other = cluster.world.exchange_machine(other);
+        }
+        cluster.await_healthy()?;
+        save(&mut cluster, NEAR.follower, put(id, "saved"))?;
+        cluster.world.exchange_machine(other);
+        assert_eq!(cluster.world.is_replaced(NEAR.leader), successor_runs);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_leader_whose_predecessor_had_a_fast_clock_still_takes_its_place() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    for skew in [1000 * SECOND as i64, 0] {
+        cluster.world.swap_disk(NEAR.leader, Default::default());
+        cluster.world.set_clock(NEAR.leader, skew);
+        cluster.world.start(NEAR.leader)?;
+        cluster.run_for(SECOND)?;
+        cluster.await_healthy()?;
+    }
+    Ok(())
+}
+
+/// Runs are deterministic, so the machine of a cluster that has run for less time serves as the snapshot.
+#[test]
+fn a_voter_that_is_resumed_from_a_snapshot_of_its_memory_elects_no_primary_that_lacks_a_write() -> Checked {
+    let snapshot = hang(&mut start_cluster(three_regions())?.0, NEAR.leader)?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.run_for(10 * SECOND)?;
+    cluster.world.block_packets(&[HOME.leader], &[FAR.leader]);
+    save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
+
+    cluster.world.cut_power(HOME.leader);
+    cluster.world.exchange_machine(snapshot);
+    cluster.run_for(20 * SECOND)?;
+    assert_eq!(cluster.world.primary_of(SHARD), None);
+
+    cluster.world.heal()?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
+    Ok(())
+}

@@ -192,11 +192,14 @@ async fn no_write_goes_to_another_region_by_a_second_address_or_by_one_that_has_
 #[tokio::test]
 async fn a_write_that_is_too_large_fails_alone() -> Result<()> {
     let env = TestEnv::new();
-    let _server = env.serve("");
+    let server = env.serve("");
     let client = Client::connect(&env.address()).await?;
     let mut batch = client.batch();
     batch.push(client.put_object(1, "post", "fine"));
     batch.push(client.put_object(2, "post", vec![0; 17 << 20]));
     assert!(matches!(batch.send(&mut Session::new()).await[..], [Ok(_), Err(Error::Invalid(_))]));
+    // The refusal is the client's own, so nothing has been sent.
+    drop(server);
+    assert!(matches!(client.put_object(2, "post", vec![0; 17 << 20]).await, Err(Error::Invalid(_))));
     Ok(())
 }

@@ -6,7 +6,7 @@
 //!    config lives in the catalog shard, and is replaced by compare-and-set on its epoch.
 //! 2. It reconciles. In each step it marks a few shards as moving, waits until their Raft groups have made the
 //!    membership change by themselves, and then records that their moves are complete, which lets the old replicas
-//!    be deleted. It is done once the running leaders have [recorded](records) the moves outside their data folders.
+//!    be deleted. It is done once the running leaders have recorded the moves outside their data folders.
 //!
 //! `liana reconfigure resume` runs only the second phase.
 

@@ -40,7 +40,7 @@ pub(super) fn expire(
     }
     let error = if status != RequestStatus::Unsent && context.source(read.shard).node().is_some() {
         Code::Overloaded.because(format!("the leader of shard {} is too busy; try again later", read.shard))
-    } else if context.source(read.shard).knows_current_replica(now) {
+    } else if context.source(read.shard).is_catching_up(now) {
         catching_up(read.shard)
     } else {
         let shard = read.shard;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use liana_model::{Millis, Now};
 
 use super::Source;
-use super::replica::Replica;
+use super::replica::{Replica, reaches};
 use crate::timeouts::{FALL_BACK_AFTER, HOLD_READS_AFTER};
 
 impl Source {
@@ -16,7 +16,26 @@ impl Source {
     /// stale cache. It ends when the follower would conclude that its region is cut off, because such a
     /// region must keep answering reads (promise 7).
     pub fn reads_held(&self) -> Range<Millis> {
-        self.behind_since + HOLD_READS_AFTER..self.newer_seen_at.map_or(0, |at| at + FALL_BACK_AFTER)
+        // A first stream that was not current may be of any age, so it gets no time to catch up.
+        let is_of_unknown_age = !self.awaits_first_stream && !self.has_been_current;
+        let start = if is_of_unknown_age { 0 } else { self.behind_since + HOLD_READS_AFTER };
+        start..self.newer_seen_at.max(self.known_behind_at()).map_or(0, |at| at + FALL_BACK_AFTER)
+    }
+
+    /// When the follower last knew both that some replica is ahead of it, and that its region is not cut off. That
+    /// replica need not be current, or allowed to answer: whatever it has applied was committed.
+    fn known_behind_at(&self) -> Option<Millis> {
+        let (mut ahead_at, mut remote_at) = (None, None);
+        for replica in &self.replicas {
+            let Some(heartbeat) = &replica.heartbeat else { continue };
+            if !reaches(&self.position, &heartbeat.status.position) {
+                ahead_at = ahead_at.max(Some(heartbeat.dated));
+            }
+            if !replica.is_local() {
+                remote_at = remote_at.max(Some(heartbeat.dated));
+            }
+        }
+        ahead_at.min(remote_at)
     }
 
     /// Whether the stream is advancing, and comes from a current replica that is as near as any.
@@ -42,7 +61,14 @@ impl Source {
         self.lost.is_some()
     }
 
-    pub fn knows_current_replica(&self, now: Now) -> bool {
+    /// Whether reads wait only for the follower to catch up, and not for any replica of its region to become usable.
+    pub fn is_catching_up(&self, now: Now) -> bool {
+        let has_local_copy =
+            self.replicas.iter().any(|replica| replica.is_local() && replica.may_answer(now));
+        self.knows_current_replica(now) || (has_local_copy && self.reads_held().contains(&now.steady))
+    }
+
+    fn knows_current_replica(&self, now: Now) -> bool {
         self.replicas.iter().any(|replica| replica.is_current(now))
     }
 }

@@ -47,6 +47,11 @@ impl<T> Queue<T> {
         self.0.lock().expect("a panic ends the process").push(item);
     }
 
+    /// Returns items that were taken to the front of the queue.
+    pub fn put_back(&self, items: impl Iterator<Item = T>) {
+        self.0.lock().expect("a panic ends the process").splice(..0, items);
+    }
+
     /// Takes every queued item. The empty `buffer` becomes the queue's new storage.
     pub fn take_all<'a>(&self, buffer: &'a mut Vec<T>) -> std::vec::Drain<'a, T> {
         debug_assert!(buffer.is_empty(), "the items of the buffer would be queued again");

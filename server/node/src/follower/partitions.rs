@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use liana_follower::{Answer, Input, Partition, PartitionJob, Shared, input_size};
+use liana_model::Millis;
 
 use super::client_id::worker_of;
 use super::coalescer::JobCounts;
@@ -21,6 +22,10 @@ const MAX_INLINE_ITEMS: usize = 8;
 /// While any partition has more input queued than this, the network worker stops reading, and TCP's flow control
 /// slows the leaders down.
 const MAX_INPUT_BYTES: usize = 8 << 20;
+
+/// A partition applies a backlog of inputs in slices of this length. Between them it asks for heartbeats, ends the
+/// commands that are overdue, and lets the sessions see whether it has fallen behind.
+const INPUT_SLICE: Millis = 50;
 
 /// A partition, and the work that waits for it.
 pub struct SharedPartition {
@@ -159,11 +164,18 @@ impl<'a> PartitionRunner<'a> {
     }
 
     fn update(&mut self, shared_partition: &SharedPartition, partition: &mut Partition) {
-        let inputs = shared_partition.inputs.take_all(&mut self.inputs);
+        let mut inputs = shared_partition.inputs.take_all(&mut self.inputs);
+        if inputs.len() == 0 {
+            return;
+        }
+        let mut bytes = 0;
+        let slice = take_slice(&mut inputs, || clock::micros() / 1000);
+        partition.handle(slice.inspect(|input| bytes += input_size(input)), clock::now());
+        partition.publish();
+        shared_partition.input_bytes.fetch_sub(bytes, Relaxed);
         if inputs.len() > 0 {
-            shared_partition.input_bytes.fetch_sub(inputs.as_slice().iter().map(input_size).sum(), Relaxed);
-            partition.handle(inputs, clock::now());
-            partition.publish();
+            shared_partition.inputs.put_back(inputs);
+            self.node.mailboxes[shared_partition.owner].notify();
         }
     }
 
@@ -221,5 +233,31 @@ impl<'a> PartitionRunner<'a> {
         } else {
             mailbox.notify();
         }
+    }
+}
+
+/// Takes items until they have been handled for an [`INPUT_SLICE`], and leaves the others in `items`.
+fn take_slice<T>(items: &mut impl Iterator<Item = T>, clock: impl Fn() -> Millis) -> impl Iterator<Item = T> {
+    let end = clock() + INPUT_SLICE;
+    std::iter::from_fn(move || if clock() < end { items.next() } else { None })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn a_backlog_is_taken_in_slices_and_keeps_its_place_before_later_inputs() {
+        let (queue, mut buffer, time) = (Queue::default(), Vec::new(), Cell::new(0));
+        queue.push_all(&mut vec![1, 2, 3, 4]);
+        let mut inputs = queue.take_all(&mut buffer);
+        let slice =
+            take_slice(&mut inputs, || time.get()).inspect(|_| time.set(time.get() + INPUT_SLICE / 2));
+        assert_eq!(Vec::from_iter(slice), [1, 2]);
+        queue.push(5);
+        queue.put_back(inputs);
+        assert_eq!(queue.take_all(&mut buffer).as_slice(), [3, 4, 5]);
     }
 }

@@ -35,5 +35,6 @@ mod restarts;
 mod second_copy;
 mod slow_disks;
 mod snapshots;
+mod stale_followers;
 mod subscriptions;
 mod writes;

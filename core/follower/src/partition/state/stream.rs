@@ -154,7 +154,7 @@ impl PartitionState {
         }
         view.advance(shard, watermark, &missed.unwrap_or_default(), now);
         view.sync_with_source(shard, self.context.source(shard));
-        if falls_back || !is_same_history {
+        if falls_back || !is_same_history || view.shard(shard).reads_held.contains(&now.steady) {
             self.recheck_misses(shard, view);
         } else {
             self.misses.resume(shard, &mut self.context);
@@ -205,8 +205,8 @@ impl PartitionState {
         }
     }
 
-    /// The shard's waiting misses were found fresh enough at a watermark that no longer holds, so they start
-    /// again.
+    /// The shard's waiting misses were found fresh enough at a watermark that no longer holds, or before the
+    /// follower knew that it is behind, so they start again.
     fn recheck_misses(&mut self, shard: ShardId, view: &PartitionView) {
         fail::fail_point!("token-ignored-after-fallback", |_| {
             self.misses.take(shard).into_iter().for_each(|read| self.read(read, view))

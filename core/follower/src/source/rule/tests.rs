@@ -78,14 +78,14 @@ fn a_local_replica_that_is_behind_gets_two_seconds_and_a_silent_one_less() {
 }
 
 #[test]
-fn in_a_slow_election_it_takes_the_furthest_replica_but_only_if_it_hears_them_all() {
+fn in_a_slow_election_it_takes_the_furthest_replica_and_a_silent_one_only_delays_that() {
     let heartbeats = [(LOCAL, at(200), Behind), (REMOTE, at(300), Behind), (4, at(250), Behind)];
     let remote = Choice { node: REMOTE, at_least: 200 };
     assert_eq!(
         Fixture::streaming_from(LOCAL).await_move(&heartbeats).map(|(choice, _)| choice),
         Some(remote)
     );
-    assert_eq!(Fixture::streaming_from(LOCAL).await_move(&heartbeats[..2]), None);
+    assert_eq!(Fixture::streaming_from(LOCAL).await_move(&heartbeats[..2]), Some((remote, 3000)));
 
     let all_caught_up = heartbeats.map(|(node, _, health)| (node, at(200), health));
     assert_eq!(Fixture::streaming_from(LOCAL).await_move(&all_caught_up), None);
@@ -194,4 +194,40 @@ fn a_replica_that_did_not_catch_up_with_the_follower_is_passed_over_once_it_know
         fixture.on_heartbeat(LOCAL, at(150), health);
         assert_eq!(choose(&fixture.source, fixture.now), Some(Choice { node, at_least: 200 }));
     }
+}
+
+#[test]
+fn a_replica_that_is_ahead_but_may_not_answer_holds_the_reads_unless_the_region_is_cut_off() {
+    for (ahead, source) in [(REMOTE, LOCAL), (LOCAL, REMOTE)] {
+        let mut fixture = Fixture::streaming_from(source);
+        let status =
+            HeartbeatEntry { shard: 0, position: at(300), health: Health::Recovering, may_answer: false };
+        for step in 1..=40 {
+            fixture.now.steady += 250;
+            let Fixture { source: follower, now } = &mut fixture;
+            let is_cut_off = step > 20;
+            if !is_cut_off || ahead == LOCAL {
+                follower.on_heartbeat(ahead, status, now.steady, &mut Connections::new(6), *now);
+            }
+            if !is_cut_off || source == LOCAL {
+                fixture.on_heartbeat(source, at(200), Behind);
+            }
+            assert_eq!(fixture.source.reads_held().contains(&fixture.now.steady), (12..30).contains(&step));
+        }
+    }
+}
+
+#[test]
+fn a_follower_that_lags_its_own_current_source_holds_its_reads_until_it_has_caught_up() {
+    let mut fixture = Fixture::streaming_from(LOCAL);
+    // The follower takes a second over each quarter of a second of its stream.
+    for second in 1..=20 {
+        fixture.now.steady += 1000;
+        fixture.on_late_heartbeat(750 * second, LOCAL, at(200 + second), Current);
+        fixture.source.on_advanced(at(200 + second), Current, fixture.now);
+        assert_eq!(fixture.source.reads_held().contains(&(fixture.now.steady + 999)), second >= 4);
+    }
+    fixture.on_heartbeat(LOCAL, at(300), Current);
+    fixture.source.on_advanced(at(300), Current, fixture.now);
+    assert!(!fixture.source.reads_held().contains(&fixture.now.steady));
 }

@@ -18,12 +18,10 @@ use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
 use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion, SeenVersions};
 use crate::source::{HeartbeatRequests, Outage, Source};
 use crate::subscriptions::ActiveShards;
+use crate::timeouts::INACTIVE_HEARTBEAT_EVERY;
 
 /// Once this many bytes have been answered in one iteration, further large reads wait for the next tick.
 const ANSWER_BYTES_PER_ITERATION: usize = 16 << 20;
-/// How many inactive shards are polled on each tick. At this pace, each of 4,096 shards is polled about once
-/// in 100 seconds.
-const INACTIVE_PER_TICK: usize = 2;
 /// The limit on one iteration's bytes of replies is divided among the partitions, but into no more shares
 /// than this.
 const MAX_BUDGET_SHARES: usize = 4;
@@ -53,8 +51,8 @@ pub struct PartitionContext {
     pub active_shards: ActiveShards,
     /// The shards whose sources the next flush must poll.
     pub to_poll: BTreeSet<ShardId>,
-    /// The cursor with which ticks go round the inactive shards.
-    pub next_inactive: usize,
+    /// The period of [`INACTIVE_HEARTBEAT_EVERY`] in which the inactive shards were last polled.
+    inactive_polled_in: u64,
     pub heartbeat_requests: HeartbeatRequests,
     /// The writes to this partition's shards that the follower has acknowledged. Every read over HTTP must
     /// see them.
@@ -95,7 +93,7 @@ impl PartitionContext {
             sources,
             active_shards: ActiveShards::new(stream_policy, topology, owns, now),
             to_poll: BTreeSet::new(),
-            next_inactive: 0,
+            inactive_polled_in: 0,
             heartbeat_requests: HeartbeatRequests::default(),
             written: SeenVersions::new(CONNECTION_ITEMS.max(FOLLOWER_ITEMS / shared.partitions())),
             admission: Admission::new(shared.settings.window_bytes, shared.partitions()),
@@ -161,18 +159,18 @@ impl PartitionContext {
         }
     }
 
-    /// Schedules a poll of every active shard, and of the next few inactive ones.
+    /// Schedules a poll of every active shard, and of the inactive ones when that is due. Those are polled together, so
+    /// that each leader gets one message, which takes the place of a ping.
     pub fn tick(&mut self) {
         for &leader in &self.local_leaders {
             self.connections.want(leader);
         }
         self.deactivate_unused_shards();
         self.to_poll.extend(self.active_shards.shards());
-        for _ in 0..INACTIVE_PER_TICK {
-            self.next_inactive = (self.next_inactive + 1) % self.sources.len();
-            if self.owns(self.next_inactive as ShardId) {
-                self.to_poll.insert(self.next_inactive as ShardId);
-            }
+        let period = self.now.steady / INACTIVE_HEARTBEAT_EVERY;
+        if std::mem::replace(&mut self.inactive_polled_in, period) != period {
+            let owned = Vec::from_iter((0..self.sources.len() as ShardId).filter(|&shard| self.owns(shard)));
+            self.to_poll.extend(owned);
         }
     }
 

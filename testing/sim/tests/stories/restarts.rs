@@ -123,6 +123,26 @@ fn a_leader_that_comes_back_in_a_network_partition_answers_from_its_own_disk_and
 }
 
 #[test]
+fn a_disk_that_is_seconds_old_is_noticed_in_every_one_of_many_shards_that_have_no_stream() -> Checked {
+    let mut setup = Setup { stream_policy: StreamPolicy::OnDemand { linger: 5000 }, ..three_regions() };
+    setup.spec.shards = 300;
+    let (mut cluster, _) = start_cluster(setup)?;
+    cluster.run_for(8 * SECOND)?;
+    let old_disk = cluster.world.back_up(FAR.leader);
+    let ids = Vec::from_iter((0..300).step_by(75).flat_map(|shard| cluster.ids_on(shard).next()));
+    ids.iter().try_for_each(|&id| save(&mut cluster, HOME.follower, put(id, "new")))?;
+    cluster.run_for(2 * SECOND)?;
+
+    cluster.world.isolate(&FAR.nodes());
+    cluster.world.swap_disk(FAR.leader, old_disk);
+    cluster.world.start(FAR.leader)?;
+    for id in ids {
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "UNAVAILABLE");
+    }
+    Ok(())
+}
+
+#[test]
 fn one_follower_that_knew_the_replica_is_enough_for_the_whole_region() -> Checked {
     let spec = ClusterSpec::uniform(3, 1, 2, Survive::Region);
     let (mut cluster, id) =

@@ -30,13 +30,13 @@ impl Http {
     }
 }
 
-/// HTTP connections share the follower's record of its writes, so a new one is also refused what the follower wrote.
+/// HTTP connections share the follower's record of its writes, so a new one is answered from what the follower wrote.
 #[test]
 fn after_a_fallback_a_connection_is_refused_only_the_items_of_which_it_saw_a_newer_version() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a", "b", "c"], 20, "--shards 3 --followers 1");
-    let [unchanged, seen, written] = [1, 2, 3];
-    for id in [unchanged, seen, written] {
+    let [unchanged, seen, written, deleted] = [1, 2, 3, 4];
+    for id in [unchanged, seen, written, deleted] {
         dev.client("c").write_with_retries(&format!("OBJ.PUT {id} post before"));
     }
     dev.fault("cut a c-leader-1");
@@ -46,24 +46,27 @@ fn after_a_fallback_a_connection_is_refused_only_the_items_of_which_it_saw_a_new
     dev.client("a").write_with_retries(&format!("OBJ.PUT {seen} post during"));
     writer.write_with_retries(&format!("OBJ.PUT {written} post during"));
     eventually("the follower streams from another region", || reader.get(seen) == "during");
+    dev.client("a").write_with_retries(&format!("OBJ.DEL {deleted}"));
+    eventually("the writer sees the delete", || writer.data(deleted).is_none());
 
     dev.fault("isolate c");
     let mut new_client = dev.client("c");
-    for id in [seen, written] {
+    for id in [seen, written, deleted] {
         eventually("the follower falls back", || {
             let answer = dev.client("c").try_call(&format!("OBJ.GET {id}"));
             answer.is_ok_and(|(_, _, data): (u64, String, String)| data == "before")
         });
     }
     assert_eq!(new_client.data(written).unwrap(), "before");
-    assert_eq!(writer.error_code(&format!("OBJ.GET {written}")), "UNAVAILABLE");
+    assert_eq!(writer.data(written).unwrap(), "during");
+    assert_eq!(writer.error_code(&format!("OBJ.GET {deleted}")), "UNAVAILABLE");
     assert_eq!(writer.data(seen).unwrap(), "before");
     assert_eq!(
         [unchanged, seen].map(|id| reader.get(id)),
         ["before", "during"],
         "the newer entry is still cached"
     );
-    assert_eq!([seen, written].map(|id| Http::connect(&dev).get(id)), ["before", "UNAVAILABLE"]);
+    assert_eq!([seen, written].map(|id| Http::connect(&dev).get(id)), ["before", "during"]);
     eventually("the fallback is counted", || scrape(&dev.node(FOLLOWER).http, "liana_fallbacks_total") > 0);
     assert!(dev.log(FOLLOWER).contains("fell back on an older one"));
 

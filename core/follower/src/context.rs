@@ -57,6 +57,8 @@ pub struct PartitionContext {
     /// The writes to this partition's shards that the follower has acknowledged. Every read over HTTP must
     /// see them.
     pub written: SeenVersions,
+    /// The items that have been added to `written` in this iteration.
+    pub just_written: Vec<Key>,
     pub admission: Admission,
     /// Outgoing answers for sessions.
     pub answers: Vec<Answer>,
@@ -96,6 +98,7 @@ impl PartitionContext {
             inactive_polled_in: 0,
             heartbeat_requests: HeartbeatRequests::default(),
             written: SeenVersions::new(CONNECTION_ITEMS.max(FOLLOWER_ITEMS / shared.partitions())),
+            just_written: Vec::new(),
             admission: Admission::new(shared.settings.window_bytes, shared.partitions()),
             answers: Vec::new(),
             answer_bytes: 0,
@@ -293,6 +296,7 @@ impl PartitionContext {
         let is_unstable = seen.version > self.source(seen.shard).stable();
         if is_unstable {
             self.written.note(key, seen);
+            self.just_written.push(key);
         }
         is_unstable
     }

@@ -97,10 +97,18 @@ impl ReadJob {
 
     /// The lowest watermark at which the item may be shown to this reader, whatever its state.
     pub fn min_version(&self, context: &PartitionContext) -> Version {
-        let seen = if self.seen.is_absent { 0 } else { self.seen.version };
-        let written =
-            if self.sees_all_writes { context.written.get(self.shard, self.key).version } else { 0 };
-        seen.max(written)
+        let must_see = |seen: SeenVersion| if seen.is_absent { 0 } else { seen.version };
+        must_see(self.seen).max(must_see(self.written(context)))
+    }
+
+    /// The newest version that this reader must see, and whether that is a deletion.
+    pub fn newest_seen(&self, context: &PartitionContext) -> SeenVersion {
+        self.seen.and(self.written(context))
+    }
+
+    /// The item's writes through this follower, if this reader must see them all.
+    fn written(&self, context: &PartitionContext) -> SeenVersion {
+        if self.sees_all_writes { context.written.get(self.shard, self.key) } else { SeenVersion::default() }
     }
 
     /// Fails the read, because the follower has fallen back to an older version of the item than this reader
@@ -137,7 +145,10 @@ impl ReadJob {
         let mark = context.answers.len();
         let mut size = 0;
         let seen = SeenVersion::in_state(self.shard, self.key, state.bytes, state.as_of);
-        if self.seen.version > state.as_of && !(seen.is_absent && self.seen.is_absent) {
+        let goes_back =
+            |known: SeenVersion| known.version > state.as_of && !(seen.is_absent && known.is_absent);
+        let written = self.written(context);
+        if goes_back(self.seen) || (written.is_absent && goes_back(written)) {
             self.refuse_older(context);
             return true;
         }

@@ -11,14 +11,17 @@
 //! shard's *stable* version. So only versions above that are recorded. With one local replica and a stream
 //! from it, every version is stable, and the table stays empty.
 //!
-//! A table that overflows replaces its oldest entries with a *floor* for their shard, which stands for all of
-//! the shard's items. The connection may then be refused more often than necessary, but it never goes back.
+//! A table that overflows replaces its oldest entries with a *floor* for their shard, and remembers their items in a
+//! Bloom filter. The floor stands for the items that the filter may contain. The connection may then be refused more
+//! often than necessary, but it never goes back.
 
 use std::collections::BTreeMap;
 
 use liana_model::list::List;
 use liana_model::object::Object;
 use liana_model::{Key, Map, ShardId, Version};
+
+use super::dropped_items::DroppedItems;
 
 /// The limit for one connection. This many items fill a hash table of 65,536 buckets, which takes 2.1 MiB.
 pub const CONNECTION_ITEMS: usize = 57_344;
@@ -34,6 +37,8 @@ pub struct SeenVersion {
     /// The object was absent. An absent object has no version and may have just been deleted, so `version` is
     /// the shard's watermark. Finding the object absent again never counts as going back.
     pub is_absent: bool,
+    /// A write through this follower deleted the object at exactly `version`, so its state there is known.
+    pub is_deletion: bool,
 }
 
 impl SeenVersion {
@@ -46,15 +51,31 @@ impl SeenVersion {
             Some(List::decode(state).version)
         };
         fail::fail_point!("absence-not-recorded", version.is_none(), |_| SeenVersion {
-            version: 0,
-            shard,
-            is_absent: true
+            is_absent: true,
+            ..SeenVersion::written(shard, 0)
         });
-        SeenVersion { version: version.unwrap_or(watermark), shard, is_absent: version.is_none() }
+        version.map_or(SeenVersion::absent(shard, watermark), |version| SeenVersion::written(shard, version))
     }
 
     pub fn written(shard: ShardId, version: Version) -> SeenVersion {
-        SeenVersion { version, shard, is_absent: false }
+        SeenVersion { version, shard, is_absent: false, is_deletion: false }
+    }
+
+    /// An object that was absent at this watermark, or shortly before it.
+    pub fn absent(shard: ShardId, watermark: Version) -> SeenVersion {
+        SeenVersion { is_absent: true, ..SeenVersion::written(shard, watermark) }
+    }
+
+    /// What a client has seen of an item once it has seen both.
+    pub fn and(self, other: SeenVersion) -> SeenVersion {
+        let version = self.version.max(other.version);
+        SeenVersion {
+            version,
+            shard: self.shard,
+            // Once the object has been seen to exist, its absence on an older replica may date from before its creation.
+            is_absent: self.is_absent && other.is_absent,
+            is_deletion: [self, other].iter().any(|seen| seen.is_deletion && seen.version == version),
+        }
     }
 }
 
@@ -63,6 +84,8 @@ pub struct SeenVersions {
     items: Map<Key, SeenVersion>,
     /// For each shard, the highest version among the entries that were dropped for lack of room.
     floors: BTreeMap<ShardId, Version>,
+    /// The items that the floors stand for. If there are floors and this is `None`, they stand for every item.
+    dropped: Option<DroppedItems>,
     limit: usize,
     /// How many calls of [`SeenVersions::prune`] and [`SeenVersions::note`] remain before `items` is pruned.
     /// This amortizes the walk over the table.
@@ -71,23 +94,34 @@ pub struct SeenVersions {
 
 impl SeenVersions {
     pub fn new(limit: usize) -> SeenVersions {
-        SeenVersions { items: Map::default(), floors: BTreeMap::new(), limit, until_pruned: 0 }
+        SeenVersions { items: Map::default(), floors: BTreeMap::new(), dropped: None, limit, until_pruned: 0 }
     }
 
     /// The highest version at which the item may have been seen.
     #[inline]
     pub fn get(&self, shard: ShardId, key: Key) -> SeenVersion {
-        let floor = self.floors.get(&shard).copied().unwrap_or(0);
-        let exact = self.items.get(&key).copied().filter(|seen| seen.version >= floor);
-        exact.unwrap_or(SeenVersion::written(shard, floor))
+        let exact = self.items.get(&key).copied();
+        match (exact, self.floor_of(shard, key)) {
+            (Some(exact), Some(floor)) if exact.version < floor.version => exact.and(floor),
+            (_, floor) => exact.or(floor).unwrap_or(SeenVersion::written(shard, 0)),
+        }
+    }
+
+    /// What may have been seen of the item before its entry was dropped.
+    #[inline]
+    fn floor_of(&self, shard: ShardId, key: Key) -> Option<SeenVersion> {
+        let &floor = self.floors.get(&shard)?;
+        match &self.dropped {
+            Some(dropped) if !dropped.may_contain(key, false) => (key.is_object()
+                && dropped.may_contain(key, true))
+            .then_some(SeenVersion::absent(shard, floor)),
+            _ => Some(SeenVersion::written(shard, floor)),
+        }
     }
 
     pub fn note(&mut self, key: Key, seen: SeenVersion) {
         if let Some(known) = self.items.get_mut(&key) {
-            known.version = known.version.max(seen.version);
-            // Once the object has been seen to exist, its absence on an older replica may date from before
-            // its creation.
-            known.is_absent &= seen.is_absent;
+            *known = known.and(seen);
             return;
         }
         if self.items.len() >= self.limit {
@@ -101,13 +135,14 @@ impl SeenVersions {
     /// command.
     #[inline]
     pub fn prune(&mut self, stable: impl Fn(ShardId) -> Version) {
-        if self.items.is_empty() {
+        if self.items.is_empty() && self.floors.is_empty() {
             return;
         }
         self.until_pruned = self.until_pruned.saturating_sub(1);
         if self.until_pruned == 0 {
             self.retain(|seen| seen.version > stable(seen.shard));
             self.floors.retain(|&shard, floor| *floor > stable(shard));
+            self.dropped.take_if(|_| self.floors.is_empty());
             self.until_pruned = self.items.len().max(MIN_CALLS_BETWEEN_PRUNINGS);
         }
     }
@@ -116,11 +151,13 @@ impl SeenVersions {
     #[inline]
     pub fn bytes(&self) -> usize {
         self.items.capacity() * (size_of::<(Key, SeenVersion)>() + 1) * 8 / 7
+            + self.dropped.as_ref().map_or(0, |_| DroppedItems::BYTES)
     }
 
-    /// Frees the table by turning all entries into floors. Returns whether that freed any memory.
+    /// Frees the table by turning all entries into floors for whole shards. Returns whether that freed any memory.
     pub fn collapse(&mut self) -> bool {
         let had_memory = self.bytes() > 0;
+        self.dropped = None;
         self.turn_into_floors(Version::MAX);
         had_memory
     }
@@ -130,11 +167,17 @@ impl SeenVersions {
     fn overflow(&mut self) {
         let mut versions: Vec<Version> = self.items.values().map(|seen| seen.version).collect();
         let (_, &mut newest_dropped, _) = versions.select_nth_unstable(self.limit / 4);
+        if self.floors.is_empty() {
+            self.dropped = Some(DroppedItems::new());
+        }
         self.turn_into_floors(newest_dropped);
     }
 
     fn turn_into_floors(&mut self, newest_dropped: Version) {
-        for seen in self.items.values().filter(|seen| seen.version <= newest_dropped) {
+        for (&key, seen) in self.items.iter().filter(|(_, seen)| seen.version <= newest_dropped) {
+            if let Some(dropped) = &mut self.dropped {
+                dropped.insert(key, seen.is_absent);
+            }
             let floor = self.floors.entry(seen.shard).or_default();
             *floor = seen.version.max(*floor);
         }
@@ -157,7 +200,7 @@ mod tests {
         let mut versions = SeenVersions::new(CONNECTION_ITEMS);
         for id in 1..=300_000 {
             versions.note(Key::object(id), SeenVersion::written(0, id));
-            assert!(versions.bytes() < 2200 << 10);
+            assert!(versions.bytes() < (2200 << 10) + DroppedItems::BYTES);
         }
         assert!((1..=300_000).all(|id| versions.get(0, Key::object(id)).version >= id));
         assert!(
@@ -170,7 +213,7 @@ mod tests {
     #[test]
     fn an_object_that_was_seen_never_counts_as_only_absent_whatever_the_order() {
         let present = SeenVersion::written(0, 7);
-        let absent = SeenVersion { version: 8, shard: 0, is_absent: true };
+        let absent = SeenVersion::absent(0, 8);
         for order in [[present, absent], [absent, present]] {
             let mut versions = SeenVersions::new(CONNECTION_ITEMS);
             for seen in order {
@@ -178,6 +221,20 @@ mod tests {
             }
             assert_eq!(versions.get(0, Key::object(1)), SeenVersion::written(0, 8));
         }
+    }
+
+    #[test]
+    fn a_floor_stands_only_for_the_items_that_were_dropped_until_the_table_collapses() {
+        let mut versions = SeenVersions::new(CONNECTION_ITEMS);
+        versions.note(Key::object(0), SeenVersion::written(0, 1));
+        (1..=70_000).for_each(|id| versions.note(Key::object(id), SeenVersion::absent(0, id)));
+        let [present, absent] = [0, 1].map(|id| versions.get(0, Key::object(id)));
+        assert!(present.version > 1 && !present.is_absent && absent.version > 1 && absent.is_absent);
+        assert!((100_000..101_000).all(|id| versions.get(0, Key::object(id)).version == 0));
+
+        versions.collapse();
+        (1..=70_000).for_each(|id| versions.note(Key::list(id, 1), SeenVersion::written(0, id)));
+        assert_eq!(versions.get(0, Key::object(0)), SeenVersion::written(0, 70_000));
     }
 
     #[test]

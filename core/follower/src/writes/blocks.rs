@@ -6,10 +6,10 @@
 use liana_model::block::BlockReceipt;
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
-use liana_model::{ShardId, Version};
+use liana_model::{Key, ShardId, Version};
 use liana_protocol::resp::{Protocol, Reply};
 
-use super::pending::items_of;
+use super::written_items::versions_written;
 use crate::context::PartitionContext;
 use crate::job::{CommittedBlock, JobKind, PartitionJob, PendingWrite};
 use crate::shared::PartitionView;
@@ -66,17 +66,15 @@ impl CommittedBlock {
         let Operation::Block(block) = &self.write.write.request.operation else {
             unreachable!("`new` has checked that the write is a block")
         };
-        let mut items = Vec::new();
-        for (write, &(result, _)) in block.0.iter().zip(self.receipt.replies.values()) {
-            items.extend(items_of(&write.to_operation(), result));
-        }
-        for key in items {
+        let covering = |key: Key| {
             let shard = topology.shard_of(key.id);
-            if context.owns(shard)
-                && let Some(&version) = self.receipt.watermarks.get(&shard)
-            {
-                self.write.note_written(key, shard, version, context);
-            }
+            Some((shard, *self.receipt.watermarks.get(&shard)?))
+        };
+        let writes = block.0.iter().zip(self.receipt.replies.values());
+        let items =
+            writes.flat_map(|(write, &reply)| versions_written(&write.to_operation(), reply, covering));
+        for (key, seen) in Vec::from_iter(items) {
+            self.write.note_written(key, seen, context);
         }
         self.awaited.retain(|&(shard, _)| !context.owns(shard));
         match self.awaited.first() {

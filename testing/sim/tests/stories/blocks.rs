@@ -11,7 +11,7 @@ use liana_sim::{Checked, Cluster, MS, SECOND};
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
 
-fn block(operations: impl IntoIterator<Item = Operation>) -> Operation {
+pub fn block(operations: impl IntoIterator<Item = Operation>) -> Operation {
     Operation::Block(Block(operations.into_iter().map(|write| BlockWrite::new(write).unwrap()).collect()))
 }
 

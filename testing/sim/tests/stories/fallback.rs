@@ -3,13 +3,14 @@
 
 use liana_follower::ClientId;
 use liana_model::cluster::Survive;
-use liana_model::command::{ObjectEdit, Operation};
+use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, Key, NodeId};
 use liana_protocol::peer::{Message, StreamEvent};
-use liana_sim::clients::{LIKES, Options, Read, ReadQuery};
+use liana_sim::clients::{LIKES, Options, Read, ReadQuery, Reply};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
+use crate::blocks::block;
 use crate::fixtures::*;
 
 /// Writes "before" to three objects, and then cuts the far region off from the primary. The far replica
@@ -51,7 +52,7 @@ fn a_region_that_loses_the_wan_in_two_steps_answers_all_that_the_reader_has_not_
 
     assert_eq!(read_on(&mut cluster, writer, unchanged)?, "before");
     assert_eq!(read_on(&mut cluster, writer, unseen)?, "before");
-    assert_eq!(read_on(&mut cluster, writer, written)?, "UNAVAILABLE");
+    assert_eq!(read_on(&mut cluster, writer, written)?, "during");
     assert_eq!(
         data_or_error(cluster.read(FAR.follower, get(written))?),
         "before",
@@ -217,13 +218,11 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
     assert_eq!(read_on(&mut cluster, reader, kept)?, "during");
 
     // The follower streams from another region again, which no longer updates the entry, and then falls back
-    // a second time.
+    // a second time. A block's items are fetched only after its commit, so the partition loses that fetch.
     cluster.world.reconnect(&[FAR.follower], &[HOME.leader, NEAR.leader]);
     cluster.world.reconnect(&[HOME.leader, NEAR.leader], &[FAR.follower]);
     cluster.run_for(8 * SECOND)?;
-    let write = cluster.model.registry.register(put(released, "later"), false).expect("the write is new");
-    let command_id = cluster.send_write(reader, write, None);
-    assert_eq!(cluster.reply(command_id)?.code(), None);
+    save_on(&mut cluster, reader, block([put(released, "later")]))?;
     fall_back(&mut cluster)?;
     assert_eq!(read_on(&mut cluster, reader, released)?, "UNAVAILABLE");
     Ok(())
@@ -271,5 +270,62 @@ fn a_follower_that_returns_to_its_own_region_keeps_its_cache_and_stops_asking_th
         *from == FAR.follower && *to != FAR.leader && !is_upkeep
     };
     assert!(!cluster.world.take_captured().iter().any(leaves_region));
+    Ok(())
+}
+
+fn save_on(cluster: &mut Cluster, client: ClientId, operation: Operation) -> Checked {
+    let write = cluster.model.registry.register(operation, false).expect("the write is new");
+    let command_id = cluster.send_write(client, write, None);
+    assert_eq!(cluster.reply(command_id)?.code(), None);
+    Ok(())
+}
+
+fn like(id1: Id, id2: Id, edit: LinkEdit) -> Operation {
+    Operation::Link { id1, kind: LIKES, id2, edit }
+}
+
+fn add_like(id1: Id, id2: Id) -> Operation {
+    like(id1, id2, LinkEdit::Add { time: Some(id2), data: format!("{id2:400}").into() })
+}
+
+#[test]
+fn after_a_fallback_a_writer_is_answered_what_it_deleted_added_or_left_unchanged() -> Checked {
+    let (mut cluster, [deleted, liked, unchanged]) = streaming_from_another_region(three_regions())?;
+    let never_made = cluster.ids_on(SHARD).nth(3).expect("ids do not run out");
+    let writer = cluster.connect(FAR.follower);
+    for id in [deleted, never_made] {
+        save_on(&mut cluster, writer, Operation::Object { id, if_version: None, edit: ObjectEdit::Delete })?;
+    }
+    save_on(&mut cluster, writer, like(unchanged, never_made, LinkEdit::Delete))?;
+    save_on(&mut cluster, writer, add_like(liked, never_made))?;
+    fall_back(&mut cluster)?;
+
+    for id in [deleted, never_made] {
+        assert_eq!(read_on(&mut cluster, writer, id)?, "nil");
+    }
+    for (id, count) in [(liked, 1), (unchanged, 0)] {
+        let items = vec![(Key::list(id, LIKES.id), ReadQuery::Count)];
+        let command_id = cluster.send_read(writer, Read { items, options: Options::default() });
+        assert_eq!(cluster.reply(command_id)?.parts().get(1), Some(&Reply::Integer(count)));
+    }
+    Ok(())
+}
+
+#[test]
+fn a_hit_that_is_taken_back_does_not_count_as_seen() -> Checked {
+    let (mut cluster, [id, ..]) = streaming_from_another_region(three_regions())?;
+    let writer = cluster.connect(HOME.follower);
+    for id2 in cluster.ids_on(SHARD).skip(3).take(100) {
+        save_on(&mut cluster, writer, add_like(id, id2))?;
+    }
+    cluster.run_for(SECOND)?;
+    let count = (Key::list(id, LIKES.id), ReadQuery::Count);
+    cluster.read(FAR.follower, Read { items: vec![count.clone()], options: Options::default() })?;
+    cluster.world.isolate(&FAR.nodes());
+
+    let uncached = (count.0, ReadQuery::Range { offset: 95, limit: 1 });
+    let reply =
+        cluster.read(FAR.follower, Read { items: vec![count, uncached], options: Options::default() })?;
+    assert_eq!(reply.parts()[0].parts().get(1), Some(&Reply::Integer(0)), "{reply:?}");
     Ok(())
 }

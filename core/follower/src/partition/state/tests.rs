@@ -149,5 +149,5 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
         AnswerContent::Seen(_, seen) => Some(seen),
         _ => None,
     });
-    assert_eq!(recorded, Some(SeenVersion { version: 100, shard, is_absent: true }));
+    assert_eq!(recorded, Some(SeenVersion::absent(shard, 100)));
 }

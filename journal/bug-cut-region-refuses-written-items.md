@@ -1,0 +1,13 @@
+# A region that was cut off refused unchanged lists, and refused HTTP all that its follower had written
+
+**How it showed.** After a fallback, a connection was refused 50 of 50 lists in which its deletes had found nothing. New HTTP connections were refused 50 of 50 objects that another client had written.
+
+**The cause.** A write recorded the shard's watermark for each of its items, whether or not they changed. And a follower did not cache what it wrote, so it had no answer that was new enough.
+
+**The fix.** [A write records](../core/follower/src/writes/written_items.rs) the version that its reply names. While its stream is remote, a follower fetches each item just before it writes it, so the change reaches the cache before the
+acknowledgment. A new object, a block's items, and an inverse list of another partition are fetched after the commit. An object that the follower deleted is answered as absent.
+
+**The tests.** The story `after_a_fallback_a_writer_is_answered_what_it_deleted_added_or_left_unchanged`, and `cut_region_refuses_unchanged_items.py`. A story and a process test that expected the refusal now expect the written value.
+
+**The cost.** Up to two fetches for each written item that is not cached, only while the stream is remote. The item is still refused if it has been evicted, if the partition came within a round trip of a late fetch,
+or if a list is read beyond its first 50 links. So is the inverse list of a delete that found nothing: the reply names no version of it, and the replica may still hold the link there.

@@ -1,0 +1,13 @@
+# With slow disks, reads were shed for longer than promise 4 allows
+
+**This bug is still open.**
+
+**How it showed.** In [one trial](catching-up.md), two clusters shared a disk whose syncs had begun to take 2 s, and reads were refused for 39 s after a restart. With one copy on a disk of 50 ms, a region that was cut off also shed reads.
+
+**What was tried.** In the simulator, every leader's syncs took up to 2, 4 and 8 s for a minute, under four writes a second, and no read was refused. Nor was one in a region that was cut off with syncs of up to 4 s.
+With real processes, a region came back 15 MB behind while every sync took 2 s, and none of 15,720 reads was refused in 40 s. So slow syncs alone do not cause it, and the trial's 18 MB/s of writes probably exceeded what its disk could take.
+
+The second case does show, in the profile `slow` of [the promises' check](../testing/promises): 29 of 12,060 reads were refused after the only leader restarted during a partition.
+
+**Why there is no fix.** A replica whose disk takes less than its shard writes never catches up, and a follower that knows so must refuse. Only slowing the shard's writes to its slowest replica would end that, which would let one region stall all the others.
+A region that is cut off has one disk to answer its misses from, and cannot answer more than that disk reads.

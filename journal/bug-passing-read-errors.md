@@ -3,8 +3,9 @@
 - **How it showed.** One failed read of the write-ahead log at a start, or a tenth of a second of failed reads of a table, lost every shard of a standalone server
   (`one_read_error_truncates_the_log.py`, `passing_read_errors_drop_tables.py`).
 - **Cause.** The first `EIO` ended a log, or became zeros in the patched copy of a table. The same held for `CURRENT`, the synced position, the identity, the saved config and the token keys.
-- **Fix.** All of those reads go through `bad_sectors.rs`. A sector is bad only if it has failed for 30 seconds, and another file can then be read from the disk. A read error in the copy that a repair is
+- **Fix.** All of those reads go through `bad_sectors.rs`. A sector is bad only if it has failed for 30 seconds, and another file can then be read from the disk. A file of 64 KiB or more of which no part can be read is never given up. A read error in the copy that a repair is
   building is a failure of the disk, and never leads to a dropped table or a salvage.
 - **Tests.** `read_errors_that_pass_lose_nothing`, and the unit test in `bad_sectors.rs`.
 - **Cost.** A sector that is really bad delays a start, or stops the node's writes during the repair, for 30 seconds each time that it is read.
-- **What remains.** An error that affects one file for over 30 seconds, while its neighbours can be read, still counts as a bad sector. The original is kept in `damaged-*`.
+  A large file that is unreadable throughout, and for good, keeps its node out of service until an operator moves it away.
+- **What remains.** An error that affects a small file, or part of a large one, for over 30 seconds, while the rest can be read, still counts as a bad sector. The original is kept in `damaged-*`.

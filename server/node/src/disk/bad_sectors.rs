@@ -2,6 +2,7 @@
 //!
 //! The system reports both as `EIO`, but the data in a bad sector is given up, whereas a network disk that reconnects
 //! has lost nothing. So a sector counts as bad only if it has failed for [`PATIENCE`], and the disk can read other files.
+//! A large file of which nothing can be read is never given up, since bad sectors come in short runs.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
@@ -14,6 +15,8 @@ use rustix::io::Errno;
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const SECTOR: usize = 4096;
+/// A file of at least this many sectors is large, and is tried in this many places.
+const SAMPLES: u64 = 16;
 
 /// Repeats a read of the file at `path` while it fails with `EIO`. Returns `None` if the read meets a bad sector.
 pub fn retry<T>(path: &Path, read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
@@ -59,7 +62,7 @@ fn retry_for<T>(
     loop {
         // The other files are tried before the last read, so that a disk which has just come back gets another chance.
         let is_last = first_failure.is_some_and(|first| first.elapsed() >= patience);
-        let disk_works = is_last && can_read_other_file(path);
+        let disk_works = is_last && can_read_other_file(path) && !is_wholly_unreadable(path);
         match read() {
             Err(error) if is_read_error(&error) => {}
             result => return result.map(Some),
@@ -68,9 +71,9 @@ fn retry_for<T>(
             return Ok(None);
         }
         if is_last {
+            let shown = path.display();
             return Err(io::Error::other(format!(
-                "neither {} nor any file beside it can be read",
-                path.display()
+                "no part of {shown}, or no file beside it, can be read. If only that file is lost for good, move it away"
             )));
         }
         first_failure.get_or_insert_with(|| {
@@ -83,6 +86,17 @@ fn retry_for<T>(
 
 fn is_read_error(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+fn is_wholly_unreadable(path: &Path) -> bool {
+    let Ok((length, file)) = File::open(path).and_then(|file| Ok((file.metadata()?.len(), file))) else {
+        return true;
+    };
+    fails_throughout(length, |offset| file.read_at(&mut [0], offset).is_err())
+}
+
+fn fails_throughout(length: u64, fails_at: impl Fn(u64) -> bool) -> bool {
+    length >= SAMPLES * SECTOR as u64 && (0..SAMPLES).all(|sample| fails_at(length / SAMPLES * sample))
 }
 
 fn can_read_other_file(path: &Path) -> bool {
@@ -102,6 +116,13 @@ fn read_from_disk(path: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_large_file_that_fails_everywhere_has_more_wrong_with_it_than_bad_sectors() {
+        assert!(fails_throughout(1 << 20, |_| true));
+        assert!(!fails_throughout(1 << 20, |offset| offset < 900 << 10));
+        assert!(!fails_throughout(5000, |_| true));
+    }
 
     #[test]
     fn a_sector_is_bad_only_if_it_keeps_failing_while_the_disk_reads_other_files() {

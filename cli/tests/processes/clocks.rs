@@ -92,3 +92,16 @@ fn one_wrong_clock_is_reported_and_dates_no_link() {
     shift_clock(&dev.data_folder("a-leader-1"), 0);
     eventually("the status passes again", || status().0);
 }
+
+#[test]
+fn a_leader_whose_clock_is_past_every_certificates_expiry_still_makes_new_connections() {
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 0, "--followers 1 --secure");
+    shift_clock(&dev.data_folder("a-leader-1"), 2 * YEAR);
+    let connections = || dev.log("a-leader-1").matches(r#"link up peer="a-follower-1""#).count();
+    eventually("the follower has connected", || connections() > 0);
+    let before = connections();
+    dev.fault("kill a-follower-1");
+    dev.fault("start a-follower-1");
+    eventually("the follower connects again", || connections() > before);
+}

@@ -1,5 +1,7 @@
 //! Decides what counts as a problem, and words it for an operator.
 
+use std::collections::BTreeSet;
+
 use liana_model::cluster::Role;
 use liana_model::recovery::Loss;
 use liana_model::{Millis, ShardId};
@@ -68,6 +70,20 @@ fn late_reads(report: &Report) -> Option<String> {
         _ => "the follower's threads",
     };
     Some(format!("reads are late, waiting for {waiting_for}"))
+}
+
+/// Two leaders that cannot connect may both look healthy, until the loss of a third stops the shards that they share. A
+/// node that is down, or that has a problem of its own, is reported as that.
+pub fn missing_connections(reports: &[(&Member, &Report)]) -> Option<String> {
+    let healthy = || reports.iter().filter(|(_, report)| of_node(report).is_none());
+    let mut pairs = BTreeSet::new();
+    for (member, report) in healthy().filter(|(_, report)| !report.missing_peers.is_empty()) {
+        for (peer, _) in healthy().filter(|(peer, _)| report.missing_peers.contains(&peer.name)) {
+            let (one, other) = (&member.name, &peer.name);
+            pairs.insert(format!("{} and {}", one.min(other), one.max(other)));
+        }
+    }
+    line("these leaders cannot connect to each other; see their logs", "pair", &Vec::from_iter(pairs))
 }
 
 /// No node moves shards by itself, so a change that was interrupted, or recorded with `--no-wait`, waits for an operator.

@@ -74,6 +74,9 @@ pub struct Report {
     /// Present if the node is a leader of a release that keeps such a record.
     #[serde(default)]
     pub config_record: Option<ConfigRecordReport>,
+    /// Some of the leaders that a leader needs, and has long failed to connect to.
+    #[serde(default)]
+    pub missing_peers: Vec<String>,
     /// Whether a leader keeps the rest of its disk's space for deletes.
     pub disk_is_nearly_full: bool,
     /// The damage that a leader has found on its disk.

@@ -224,3 +224,16 @@ fn an_upgrade_waits_for_every_node_and_a_node_that_was_left_behind_is_a_problem(
         ["node south-leader: cannot use the cluster's format, 9; run a newer release"]
     );
 }
+
+#[test]
+fn two_leaders_that_answer_and_cannot_connect_to_each_other_are_a_problem() {
+    let mut cluster = cluster();
+    report(&mut cluster[1]).missing_peers = vec!["south-leader".into()];
+    report(&mut cluster[2]).missing_peers = vec!["west-leader".into()];
+    assert_eq!(
+        Status::new(&cluster).problems,
+        ["pair south-leader and west-leader: these leaders cannot connect to each other; see their logs"]
+    );
+    cluster[2].1 = Err("no answer".into());
+    assert!(!Status::new(&cluster).problems.concat().contains("connect"));
+}

@@ -35,6 +35,11 @@ impl Reporter {
             uptime_seconds: clock::now().steady / 1000,
             keys: self.metrics.security.keys_report(),
             has_unfinished_change: report.leads_catalog() && self.metrics.reports.is_cluster_changing(),
+            missing_peers: if report.follower.is_none() {
+                lock(&self.metrics.missing_peers).clone()
+            } else {
+                Vec::new()
+            },
             ..report
         });
         let mut reports: Vec<_> = published.collect();

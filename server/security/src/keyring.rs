@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use tokio::sync::watch;
 
-use crate::identity::Identity;
+use crate::identity::{Clock, Identity};
 use crate::key_folder::KeyFolder;
 
 /// Holds the [`Identity`] that a node uses now. A reload replaces the whole identity, or nothing of it.
@@ -13,6 +13,7 @@ use crate::key_folder::KeyFolder;
 pub struct Keyring {
     folder: KeyFolder,
     node: String,
+    clock: Clock,
     current: watch::Sender<Arc<Identity>>,
 }
 
@@ -25,9 +26,9 @@ pub struct KeyWatch {
 
 impl Keyring {
     /// Loads the node's files for the first time.
-    pub fn open(folder: &KeyFolder, node: &str) -> Result<Arc<Keyring>> {
-        let current = watch::Sender::new(Arc::new(Identity::load(folder, node)?));
-        Ok(Arc::new(Keyring { folder: folder.clone(), node: node.into(), current }))
+    pub fn open(folder: &KeyFolder, node: &str, clock: Clock) -> Result<Arc<Keyring>> {
+        let current = watch::Sender::new(Arc::new(Identity::load_with_clock(folder, node, clock)?));
+        Ok(Arc::new(Keyring { folder: folder.clone(), node: node.into(), clock, current }))
     }
 
     /// The identity that was loaded last.
@@ -44,7 +45,9 @@ impl Keyring {
 
     /// Reads the files of a process's nodes again. If any file is bad, every keyring stays as it was.
     pub fn reload_all(keyrings: &[Arc<Keyring>]) -> Result<()> {
-        let loaded = keyrings.iter().map(|keyring| Identity::load(&keyring.folder, &keyring.node));
+        let loaded = keyrings
+            .iter()
+            .map(|keyring| Identity::load_with_clock(&keyring.folder, &keyring.node, keyring.clock));
         for (keyring, identity) in keyrings.iter().zip(loaded.collect::<Result<Vec<_>>>()?) {
             keyring.current.send_replace(Arc::new(identity));
         }

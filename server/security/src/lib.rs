@@ -32,7 +32,7 @@ mod single_certificate;
 mod trust;
 
 pub use credentials::{AsyncStream, Credentials, Stream};
-pub use identity::Identity;
+pub use identity::{Clock, Identity};
 pub use key_folder::{DEFAULT_VALIDITY, KeyFolder, Revoke};
 pub use keyring::{KeyWatch, Keyring};
 pub use proof::check_proof;

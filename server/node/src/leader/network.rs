@@ -18,6 +18,7 @@ use super::mailbox::{Mailbox, SMALL_INPUT_BYTES};
 use super::shared::{Failure, LeaderNode};
 use super::worker_set::WorkerSet;
 use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
+use crate::metrics::lock;
 use crate::net::Mesh;
 
 /// A leader's connections, and the dispatcher that routes their messages to and from the workers.
@@ -139,6 +140,7 @@ impl<'a> Network<'a> {
 
     fn report(&mut self) {
         let metrics = &self.node.context.metrics;
+        *lock(&metrics.missing_peers) = self.mesh.missing_peers(clock::now());
         metrics.tier(Role::Leader).peer_connections.set(self.mesh.established_connections() as i64);
         metrics
             .reports

@@ -55,6 +55,8 @@ pub struct Metrics {
     pub requests: RequestMetrics,
     pub security: SecurityMetrics,
     pub reports: LatestReports,
+    /// Some of the leaders that this process's leader has long failed to connect to.
+    pub missing_peers: Mutex<Vec<String>>,
     /// The gauges of each tier that the process runs.
     tiers: Vec<(Role, TierMetrics)>,
 }
@@ -100,6 +102,7 @@ impl Metrics {
             Opts::new("liana_reads_total", "Items read by clients, by whether the follower's cache had them");
         let reads = register(&registry, IntCounterVec::new(reads, &["result"]));
         Metrics {
+            missing_peers: Mutex::default(),
             cpu: register(
                 &registry,
                 Counter::new("process_cpu_seconds_total", "User and system CPU time in seconds"),

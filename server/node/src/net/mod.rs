@@ -6,6 +6,7 @@
 mod addresses;
 mod https;
 mod mesh;
+mod resolver;
 mod socket;
 pub mod strangers;
 pub mod timeouts;

@@ -60,7 +60,9 @@ pub(super) fn serve_config(
 }
 
 pub(super) fn open_keyring(options: &Options, node: &str) -> Result<Option<Arc<Keyring>>> {
-    options.keys.as_ref().map(|folder| Keyring::open(folder, node)).transpose()
+    // A wrong clock that the peers have outvoted must not make every certificate look expired.
+    let clock = liana_security::Clock(|| crate::clock::now().wall_us / 1_000_000);
+    options.keys.as_ref().map(|folder| Keyring::open(folder, node, clock)).transpose()
 }
 
 fn open_tier(topology: &Topology, id: NodeId, options: &Options) -> Result<Tier> {

@@ -50,6 +50,7 @@ impl Mesh {
 
     /// Dials the peer, unless it has a connection or was dialled a moment ago.
     pub(super) fn dial(&mut self, peer: NodeId, now: Now) {
+        self.missing.note_wanted(peer, now);
         if self.by_peer.contains_key(&peer)
             || self.dialled_at.get(&peer).is_some_and(|&at| now.since(at) < REDIAL_AFTER)
         {
@@ -136,6 +137,7 @@ impl Mesh {
         connection.heard_at = now.steady;
         connection.pacer = Pacer::between(&self.topology, self.me, peer);
         self.by_peer.insert(peer, key);
+        self.missing.note_connected(peer);
         self.events.push((peer, ConnectionEvent::Up));
         tracing::info!(peer = self.topology.node(peer).name, "link up");
         Ok(())

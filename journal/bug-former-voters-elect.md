@@ -12,6 +12,9 @@ acknowledged writes that were lost, and stopped the intact majority. The scripts
 2. **Its peers.** [Any leader can hand the config over](bug-outdated-leader-refuses-peers.md). Restarted voters that share a region wait one second and four round trips for that, and 1.8 s at most, before they campaign. Voters in several regions need not, since those would all have to be restored.
 3. **The log.** A group leaves joint consensus only once more of the outgoing voters know of the change than the new group may lose. From three to five, that is all three, unless the missing one is being removed.
 
+The record at first caused a bug of its own. If every present voter went back to before the move, none could be elected, and none reported a loss, so `liana recover` declined. Such a shard now counts as lost after four seconds without a primary,
+as the story `voters_whose_disks_all_lack_the_move_in_their_records_report_a_loss_and_can_be_recovered` shows.
+
 **Tests.** The stories `former_voters_of_one_region_hear_of_the_move_before_they_elect_a_primary_from_old_disks` and `three_voters_do_not_become_five_until_all_three_know_of_it`, with a planted defect each,
 and two tests of processes in `outdated_configs.rs`. Once a change is done, the simulator now lets all former voters lose their disks, and usually restores a region from before the change, cut off or not.
 [A coarse model](../testing/model-check/src/voter_change.rs) checks the counting behind 1 and 3. The main model still has a fixed set of voters.

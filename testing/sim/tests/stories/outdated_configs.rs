@@ -1,9 +1,11 @@
 //! Nodes that have missed a change of the cluster, or have forgotten it with their disks.
 
 use liana_model::cluster::{Edit, Role, Survive};
+use liana_model::recovery::CopyState;
 use liana_sim::world::Setup;
 use liana_sim::{Checked, SECOND, add_node};
 
+use crate::damage_fixtures::*;
 use crate::fixtures::*;
 
 #[test]
@@ -53,4 +55,20 @@ fn former_voters_of_one_region_hear_of_the_move_before_they_elect_a_primary_from
     cluster.await_healthy()?;
     assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "new");
     Ok(())
+}
+
+#[test]
+fn voters_whose_disks_all_lack_the_move_in_their_records_report_a_loss_and_can_be_recovered() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    cluster.run_for(SECOND)?;
+    let old_disks = back_up(&cluster, &VOTERS);
+    reconfigure(&mut cluster, &[Edit::Drain(0)], 30 * SECOND)?;
+    cluster.world.renew_cluster_files();
+
+    restore_old_disks(&mut cluster, old_disks)?;
+    restart_followers(&mut cluster)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Live)?;
+    save(&mut cluster, HOME.follower, put(id, "recovered"))
 }

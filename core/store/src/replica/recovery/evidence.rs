@@ -14,6 +14,8 @@ const MAX_UNREACHED: usize = 16;
 pub struct LossEvidence {
     /// The peers that have said that they are rebuilding, since this replica last applied an entry.
     pub rebuilding_peers: BTreeSet<NodeId>,
+    /// The connected peers that have said, since then, that they have not applied the shard's last arrival.
+    pub peers_before_move: BTreeSet<NodeId>,
     /// The reported positions that this replica has not reached, and so cannot judge yet: the furthest one for each
     /// primary's nonce. A single position would not do, since after a divergence, a position from the new writes would
     /// replace the one that shows the lost writes.

@@ -9,3 +9,5 @@
 **Test.** `a_repair_keeps_what_a_client_writes_after_the_check_has_looked` and `an_import_that_keeps_what_exists_keeps_a_link_that_is_added_after_it_has_looked`.
 
 **Cost.** A new kind of write in format 10. In earlier formats both commands refuse to write links, unless `--no-other-writers` is given.
+
+**Review.** An independent reviewer reproduced a gap that is still open, in `testing/defects/tools/repair_brings_back_deleted_link.py`. If a link lacks its ordering side, a delete between the check's last reading and the repair changes nothing that the condition sees, so the link comes back. A condition on the list's version would not help, since a delete that finds nothing leaves that unchanged too.

@@ -7,6 +7,7 @@
 use liana_model::command::{
     Digest, InverseWrite, LinkEdit, Operation, Outcome, Receipt, VersionRequest, link_digest,
 };
+use liana_model::format::Format;
 use liana_model::{Key, ShardId};
 
 use super::applier::Applier;
@@ -27,6 +28,11 @@ impl Applier<'_> {
         let (id1, kind, _) = link;
         let named_list = Key::list(id1, kind.id);
         let is_add = matches!(edit, LinkEdit::Add { .. } | LinkEdit::AddIf { .. });
+        // A recovery may have left the link on the other shard alone, where a delete must still remove it.
+        let needs_link_here = match edit {
+            LinkEdit::Delete => self.applied.format < Format::SAFEGUARDS,
+            _ => !is_add,
+        };
         let (local, mut remote): (Assignments, Assignments) = self
             .assignments_for(link, edit)?
             .into_iter()
@@ -48,7 +54,7 @@ impl Applier<'_> {
         let receipt = self.receipt(reply.into(), version);
 
         let Some(inverse_shard) = inverse_shard else { return Ok(receipt.into()) };
-        if !is_add && !existed {
+        if needs_link_here && !existed {
             // The reply still waits for an empty inverse write, since an earlier write to the link may be in the
             // outbox.
             remote.clear();

@@ -88,3 +88,23 @@ fn a_new_backlog_is_not_mistaken_for_the_one_that_the_source_has_forgotten() {
     story.deliver(second);
     assert_eq!(story.bobs_followers(), [20]);
 }
+
+/// Replicas of an earlier release leave the link, so the new one must too until the format is finalised.
+#[test]
+fn a_delete_removes_a_link_that_a_recovery_has_left_only_on_the_destination() {
+    for (is_upgraded, expected) in [(false, &[10][..]), (true, &[])] {
+        let mut story = Story::new();
+        let sequence = story.alice_follows_bob(10);
+        story.deliver(sequence);
+        story.source = Shard::new(story.source.number());
+        if is_upgraded {
+            story.source.upgrade();
+        }
+        // The first number is one that the destination has seen, so only the second delete arrives.
+        for _ in 0..2 {
+            story.source.edit_link(story.alice, FOLLOWS, story.bob, LinkEdit::Delete);
+        }
+        story.source.deliver_all(&mut story.destination);
+        assert_eq!(story.bobs_followers(), expected);
+    }
+}

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import signal
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -71,3 +72,17 @@ def test_the_asyncio_client_leaves_its_parents_connections_alone(id):
         assert succeeds_in_a_child(lambda: not connections & sockets() and asyncio.run(read_and_close()))
         assert connections <= sockets()
         assert runner.run(read_and_close())
+
+
+def test_a_child_writes_through_a_session_in_which_its_parent_was_writing(id):
+    def write():
+        signal.alarm(30)
+        return session.put_object(id, "post", "of the child")
+
+    def fork_during_a_write():
+        return succeeds_in_a_child(write)
+        yield
+
+    with liana.Client(ADDRESS) as graph:
+        session = graph.session()
+        assert session._in_order(fork_during_a_write())

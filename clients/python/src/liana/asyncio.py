@@ -10,6 +10,7 @@ from ._core.sessions import BaseBatch, BaseBlock, BaseSession, WriteResult
 from ._core.steps import Plan
 from ._core.type_hints import A, B, C, D, ReadOptions
 from ._io.asyncio_runner import Runner
+from ._io.forks import PerProcess
 from ._io.settings import Settings, seeds_of
 from .errors import LianaError
 from .query import Query, page
@@ -71,7 +72,7 @@ class Session(BaseSession[Later[Added], Later[int], Later[Put], Later[Changed], 
     def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
         super().__init__(calls, token)
         self._runner = runner
-        self._write_lock = asyncio.Lock()
+        self._write_lock = PerProcess(asyncio.Lock)
 
     async def get(self, query: Query[A], **options: Unpack[ReadOptions]) -> A:
         return (await self.read(query, **options))[0]
@@ -109,7 +110,7 @@ class Session(BaseSession[Later[Added], Later[int], Later[Put], Later[Changed], 
         return Batch(self)
 
     async def _in_order(self, plan: Plan[Any]) -> Any:
-        async with self._write_lock:
+        async with self._write_lock.get():
             return await self._runner.run(plan)
 
 

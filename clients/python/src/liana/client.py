@@ -10,6 +10,7 @@ from ._core.sessions import BaseBatch, BaseBlock, BaseSession, WriteResult
 from ._core.steps import Plan
 from ._core.type_hints import A, B, C, D, ReadOptions
 from ._io.blocking_runner import Runner
+from ._io.forks import PerProcess
 from ._io.settings import Settings, seeds_of
 from .errors import LianaError
 from .query import Query, page
@@ -83,7 +84,7 @@ class Session(BaseSession[Added, int, Put, Changed, Cleared]):
     def __init__(self, calls: Calls, runner: Runner, token: str | None) -> None:
         super().__init__(calls, token)
         self._runner = runner
-        self._write_lock = threading.Lock()
+        self._write_lock = PerProcess(threading.Lock)
 
     def get(self, query: Query[A], **options: Unpack[ReadOptions]) -> A:
         return self.read(query, **options)[0]
@@ -124,7 +125,7 @@ class Session(BaseSession[Added, int, Put, Changed, Cleared]):
         return Batch(self)
 
     def _in_order(self, plan: Plan[Any]) -> Any:
-        with self._write_lock:
+        with self._write_lock.get():
             return self._runner.run(plan)
 
 

@@ -9,3 +9,5 @@
 **Test.** `a_recovery_that_loses_writes_reports_that_and_quarantines_the_other_copies_and_check_repairs_the_inverses`.
 
 **Cost.** Every backup of such a cluster reads it at least twice, with the check's memory of up to 1 GB. After a recovery there is no backup until the repair.
+
+**Review.** An independent reviewer made 12 backups of a restored cluster while links were added, deleted and cleared. None was refused.

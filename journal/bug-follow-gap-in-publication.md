@@ -9,3 +9,5 @@
 **The test.** `a_gap_in_the_publication_stops_it_although_the_gap_has_closed`, in [silent_changes.rs](../cli/tests/processes/follow/silent_changes.rs).
 
 **The cost.** A harmless change to the publication itself, such as a new owner, also stops the command.
+
+**Review.** An independent reviewer renamed a table and back, replaced it by another, and ran `VACUUM FULL` and `VACUUM FREEZE` on the catalog. Those were handled rightly. [Two other gaps](bug-follow-table-leaves-without-trace.md) were not.

@@ -9,3 +9,5 @@
 **The test.** `it_outlives_a_restart_of_liana_during_the_scan_for_a_truncate`, in [faults.rs](../cli/tests/processes/follow/faults.rs).
 
 **The cost.** None.
+
+**Review.** In an independent reviewer's run with kills of Liana, one broke off a scan. The command carried on, and nothing differed.

@@ -9,3 +9,5 @@
 **The test.** `a_column_that_another_has_replaced_stops_it`, in [silent_changes.rs](../cli/tests/processes/follow/silent_changes.rs).
 
 **The cost.** A checkpoint of an earlier release has no such record, and so no proof that its copy is right. Its tables are copied again once.
+
+**Review.** An independent reviewer found that [an exchange of names that is undone](bug-follow-columns-swapped-back.md) passed.

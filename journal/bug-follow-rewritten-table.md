@@ -9,3 +9,5 @@
 **The test.** `a_table_that_is_rewritten_during_the_copy_is_not_copied_as_empty`, in [silent_changes.rs](../cli/tests/processes/follow/silent_changes.rs).
 
 **The cost.** `ALTER TABLE` and `TRUNCATE` of any mapped table wait for the copy, as they do for `pg_dump`. Before, only the tables that had already been reached waited.
+
+**Review.** An independent reviewer found that `LOCK TABLE` refused a user who may read only the mapped columns. An empty `SELECT` now takes the same lock (`a_user_who_may_read_only_the_mapped_columns_can_follow`).

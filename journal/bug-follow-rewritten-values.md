@@ -9,3 +9,5 @@
 **The test.** `values_that_change_without_a_message_are_copied_again`, in [silent_changes.rs](../cli/tests/processes/follow/silent_changes.rs).
 
 **The cost.** Some harmless changes cost a whole new copy, during which later changes wait: `integer` to `bigint`, a new label of a mapped enum, and a `TRUNCATE` or `VACUUM FULL` of a table with a mapped column that was altered since the copy.
+
+**Review.** An independent reviewer rewrote a mapped column and a key with `USING`. Both were copied again. A change of owner, or of an unmapped column's type, did not stop it.

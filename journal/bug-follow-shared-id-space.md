@@ -9,3 +9,5 @@
 **The test.** `a_row_that_moves_to_another_table_of_its_id_space_keeps_its_object`, in [silent_changes.rs](../cli/tests/processes/follow/silent_changes.rs).
 
 **The cost.** A batch that deletes objects of id space 0 takes two more round trips.
+
+**Review.** An independent reviewer moved rows back and forth between two tables through 50 kills and restarts. Nothing differed at the end.

@@ -9,3 +9,5 @@
 **Test.** `quotes_are_never_dropped_from_a_text` and `a_file_with_tabs_is_taken_for_quoted_only_if_it_begins_with_a_quote`.
 
 **Cost.** An export with tabs has a quoted header, or only quoted columns if it has no header. Those of earlier releases need `--quoted true`.
+
+**Review.** An independent reviewer exported and imported quotes, tabs, line breaks and a byte order mark, as CSV and with tabs, with and without a header. Every byte came back.

@@ -58,8 +58,15 @@ pub async fn copy(
     }
     postgres.end_snapshot()?;
 
-    let progress =
-        Progress { copy_id, fingerprints, origins, last_commit: None, saved: start, writing: start };
+    let progress = Progress {
+        copy_id,
+        fingerprints,
+        origins,
+        copied_at: start.lsn,
+        last_commit: None,
+        saved: start,
+        writing: start,
+    };
     checkpoints.save_progress(&progress).await?;
     Ok(progress)
 }

@@ -120,6 +120,7 @@ pub fn check_slot(
             "is ahead of this cluster's checkpoint, as after a restore of Liana"
         }
         Some(slot) => {
+            ensure!(slot.confirmed >= progress.copied_at, LOG_DIFFERS);
             ensure!(progress.writing.lsn <= postgres.current_lsn()?, LOG_DIFFERS);
             return Ok(slot);
         }

@@ -17,6 +17,11 @@ pub struct Origin {
     pub publication: String,
     /// The table's file, which every rewrite replaces.
     pub file: Oid,
+    /// Changes if the table may have left the publication in a way that its rows do not show: a publication of all tables
+    /// leaves out one that is unlogged, and another kind sends a partition's changes as its parent's.
+    pub membership: String,
+    /// The version of each column's row, mapped or not, by the column's number.
+    pub all_column_versions: Vec<u32>,
     /// A hash of the versions of the columns' rows, which every `ALTER COLUMN` changes.
     pub column_versions: u64,
     /// A hash of the columns' types, with the labels of enums and the fields of composite types.
@@ -45,7 +50,18 @@ impl Origin {
              with --copy-again"
         );
         // `VACUUM FULL` and `TRUNCATE` replace only the file, and most forms of `ALTER COLUMN` leave it alone.
-        let was_rewritten = now.file != self.file && now.column_versions != self.column_versions;
-        Ok(if was_rewritten || now.types != self.types { Validity::Rewritten } else { Validity::Valid })
+        let was_rewritten = now.file != self.file;
+        // The stream knows columns by name, and two may have exchanged their names for a while.
+        let may_have_swapped = self.altered_columns(now) > 1;
+        let is_valid = (now.column_versions == self.column_versions || !(was_rewritten || may_have_swapped))
+            && now.types == self.types
+            && now.membership == self.membership;
+        Ok(if is_valid { Validity::Valid } else { Validity::Rewritten })
+    }
+
+    /// How many columns have been altered, added or dropped.
+    fn altered_columns(&self, now: &Origin) -> usize {
+        let unaltered = self.all_column_versions.iter().zip(&now.all_column_versions).filter(|(a, b)| a == b);
+        now.all_column_versions.len() - unaltered.count()
     }
 }

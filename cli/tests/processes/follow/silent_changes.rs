@@ -136,3 +136,79 @@ fn a_row_that_moves_to_another_table_of_its_id_space_keeps_its_object() {
     migration.commit("DELETE FROM drafts; INSERT INTO articles SELECT generate_series(1, 100)");
     assert!(migration.run("--compare").contains("Compared 100 objects and links: 0 differ"));
 }
+
+/// Makes the changes while the command is not running, so that only their traces are left for it to find.
+fn assert_copied_after(setup: &str, changes: &[&str]) {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    migration.sql(setup);
+    migration.follow("").stop(Signal::KILL);
+    changes.iter().for_each(|change| _ = migration.sql(change));
+    let _follow = migration.follow("");
+    migration.run("--wait");
+    migration.assert_same_data();
+}
+
+#[test]
+fn rows_that_were_written_while_a_table_was_unlogged_are_copied() {
+    let changes = [
+        "ALTER TABLE users SET UNLOGGED",
+        "INSERT INTO users (karma) VALUES (1)",
+        "ALTER TABLE users SET LOGGED",
+    ];
+    assert_copied_after("CREATE PUBLICATION liana FOR ALL TABLES", &changes);
+}
+
+#[test]
+fn rows_that_were_written_while_a_table_was_a_partition_are_copied() {
+    let setup = "CREATE PUBLICATION liana FOR ALL TABLES WITH (publish_via_partition_root);
+        CREATE TABLE parent (LIKE users INCLUDING ALL) PARTITION BY RANGE (id)";
+    let changes = [
+        "ALTER TABLE parent ATTACH PARTITION users DEFAULT",
+        "INSERT INTO users (karma) VALUES (1)",
+        "ALTER TABLE parent DETACH PARTITION users",
+    ];
+    assert_copied_after(setup, &changes);
+}
+
+#[test]
+fn rows_that_were_written_while_another_column_had_a_mapped_name_are_copied() {
+    let swap = "ALTER TABLE posts RENAME body TO spare; ALTER TABLE posts RENAME draft TO body;
+        ALTER TABLE posts RENAME spare TO draft";
+    let changes = [swap, "INSERT INTO posts (body, draft) VALUES ('one', 'two')", swap];
+    assert_copied_after("ALTER TABLE posts ADD draft text", &changes);
+}
+
+#[test]
+fn a_user_who_may_read_only_the_mapped_columns_can_follow() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    migration.sql(
+        "ALTER TABLE posts ADD secret text; INSERT INTO posts (body) VALUES ('copied');
+         CREATE ROLE reader LOGIN REPLICATION PASSWORD 'secret';
+         GRANT SELECT ON users, likes TO reader; GRANT SELECT (id, author_id, body, at) ON posts TO reader;
+         CREATE PUBLICATION liana FOR TABLE users, posts, likes",
+    );
+    let as_reader = |flags| migration.command(flags).replace("postgres:secret", "reader:secret");
+    let follow = env.spawn(&as_reader(""));
+    eventually("the stream begins", || follow.output().contains("Following PostgreSQL"));
+    env.run(&as_reader("--compare"));
+    migration.assert_same_data();
+}
+
+#[test]
+fn a_postgresql_that_goes_back_to_before_the_last_copy_stops_it() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut migration = Migration::new(&env);
+    migration.follow("").stop(Signal::KILL);
+    migration.postgres.crash_and_run("cp -a data snapshot");
+    migration.sql("INSERT INTO users (karma) VALUES (1)");
+    migration.follow("--copy-again").stop(Signal::KILL);
+
+    migration.postgres.crash_and_run("rm -r data && mv snapshot data");
+    migration.sql("CREATE TABLE other AS SELECT generate_series(1, 100000)");
+    migration.assert_fails_with("--wait", "PostgreSQL's log is not the one that was followed");
+}

@@ -45,14 +45,21 @@ impl Postgres {
                     (SELECT format('%s %s %s', p.oid, p.xmin, r.oid) FROM pg_publication p
                      LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid = {table} WHERE pubname = '{name}'),
                     (SELECT coalesce(max(relfilenode), 0) FROM pg_class WHERE oid = {table}),
+                    (SELECT CASE WHEN pubviaroot THEN c.xmin::text WHEN puballtables THEN relfilenode::text ELSE '' END
+                     FROM pg_class c, pg_publication WHERE c.oid = {table} AND pubname = '{name}'),
                     (SELECT string_agg(version::text, ' ' ORDER BY attname) FROM mapped),
+                    (SELECT string_agg(xmin::text, ' ' ORDER BY attnum) FROM pg_attribute
+                     WHERE attrelid = {table} AND attnum > 0),
                     (SELECT string_agg(line, ',' ORDER BY line COLLATE \"C\") FROM described)"
         );
-        let [column_numbers, publication, file, column_versions, types] = self.query_one(&sql)?;
+        let [column_numbers, publication, file, membership, column_versions, all_columns, types] =
+            self.query_one(&sql)?;
         Ok(Origin {
             column_numbers,
             publication,
             file: file.parse()?,
+            membership,
+            all_column_versions: all_columns.split_whitespace().map(str::parse).collect::<Result<_, _>>()?,
             column_versions: xxh3_64(column_versions.as_bytes()),
             types: xxh3_64(types.as_bytes()),
         })
@@ -62,7 +69,8 @@ impl Postgres {
     /// to an older snapshot, so this fails if that has already happened, or if another table has taken the name.
     pub fn lock_tables(&mut self, schema: &Schema) -> Result<()> {
         for Projection { sql_table, table_oid, .. } in &schema.projections {
-            self.execute(&format!("LOCK TABLE ONLY {sql_table} IN ACCESS SHARE MODE"))?;
+            // `LOCK TABLE` would refuse a user who may read only some of the columns.
+            self.execute(&format!("SELECT FROM ONLY {sql_table} LIMIT 0"))?;
             // The function sees the catalog as it is now, and the query sees it as of the snapshot.
             let sql = format!(
                 "SELECT FROM pg_class WHERE oid = {table_oid} AND relfilenode = pg_relation_filenode({})",

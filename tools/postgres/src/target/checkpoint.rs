@@ -7,7 +7,7 @@ use liana_data::sql::IdSpace;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::changes::StreamPosition;
+use crate::changes::{Lsn, StreamPosition};
 use crate::continuity::Commit;
 use crate::origin::Origin;
 use crate::retry::Temporary;
@@ -32,6 +32,9 @@ pub struct Progress {
     /// What the catalog said of each projection at the copy. An earlier release did not record that.
     #[serde(default)]
     pub origins: Vec<Origin>,
+    /// Where the copy's slot began. A slot before this position is that of an earlier copy.
+    #[serde(default)]
+    pub copied_at: Lsn,
     /// The last transaction that changed a mapped table, up to `writing`.
     #[serde(default)]
     pub last_commit: Option<Commit>,

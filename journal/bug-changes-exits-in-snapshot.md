@@ -9,3 +9,5 @@
 **Test.** `a_snapshot_is_finished_although_the_server_restarts_during_it`.
 
 **Cost.** The unfinished shards' rows are printed again.
+
+**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.

@@ -9,3 +9,5 @@
 **Test.** `the_command_carries_on_when_its_region_is_cut_off`.
 
 **Cost.** An idle command reads eight ids with `FRESH` every five seconds.
+
+**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.

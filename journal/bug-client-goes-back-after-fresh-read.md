@@ -9,3 +9,5 @@
 **Test.** `after_a_fallback_the_rust_client_does_not_go_back_on_a_fresh_read`, and the tests of origins in `test_connections.py` and `connections.test.ts`.
 
 **Cost.** If an object that was last shown by a `FRESH` read is deleted, the next plain read of it becomes a `FRESH` one, which fails while the region is cut off.
+
+**Review.** An independent reviewer ran the Python reproduction again, and it held. No new attack was tried.

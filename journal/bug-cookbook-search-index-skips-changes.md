@@ -9,3 +9,5 @@
 **Test.** `test_the_search_index_skips_no_change_after_an_error` in `docs/test_cookbook.py`.
 
 **Cost.** None.
+
+**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.

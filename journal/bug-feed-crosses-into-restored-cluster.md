@@ -9,3 +9,5 @@
 **Test.** `a_restored_cluster_neither_hands_out_the_old_ids_nor_accepts_the_old_feed_positions`, and `a_new_cluster_at_the_same_address_refuses_the_old_clusters_positions`.
 
 **Cost.** In a restored cluster, a consumer that is behind costs one more row read for each page, and positions that no change has had are refused.
+
+**Review.** An independent reviewer ran the Python reproduction again, and it held. No new attack was tried.

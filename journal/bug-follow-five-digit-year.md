@@ -9,3 +9,5 @@
 **The test.** `a_year_may_have_more_than_four_digits`, in [time.rs](../tools/data/src/sql/time.rs).
 
 **The cost.** None.
+
+**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.

@@ -9,3 +9,5 @@
 **The test.** `a_table_with_inherited_rows_is_neither_followed_nor_compared`, in [silent_changes.rs](../cli/tests/processes/follow/silent_changes.rs).
 
 **The cost.** None.
+
+**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.

@@ -9,3 +9,5 @@
 **Test.** `test_a_write_that_cannot_be_sent_fails_alone_however_late_in_its_batch`, `a_write_that_is_too_large_fails_alone`, and the like in `connections.test.ts`.
 
 **Cost.** The Rust and TypeScript clients add up the size of each command.
+
+**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.

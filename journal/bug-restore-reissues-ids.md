@@ -9,3 +9,5 @@
 **Test.** `a_restored_cluster_neither_hands_out_the_old_ids_nor_accepts_the_old_feed_positions`.
 
 **Cost.** New ids start near 1.8 × 10¹⁵, which JavaScript still holds exactly.
+
+**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.

@@ -9,3 +9,5 @@
 **Test.** `a_pair_of_types_is_defined_once_and_not_again_by_a_second_run`. The whole case is too slow for every run, and is in `testing/defects/connections/restore_fails_with_many_link_types.py`.
 
 **Cost.** One commit for each sixteen definitions.
+
+**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.

@@ -9,3 +9,5 @@
 **Test.** `a_folder_or_file_that_another_command_is_writing_is_left_alone`.
 
 **Cost.** The folder's file system must support `flock`.
+
+**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.

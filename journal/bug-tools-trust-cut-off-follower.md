@@ -9,3 +9,5 @@
 **Test.** `tools_decide_nothing_from_a_follower_that_is_cut_off` in `cli/tests/processes/tools_under_faults.rs`.
 
 **Cost.** `liana reconfigure file` makes one write.
+
+**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.

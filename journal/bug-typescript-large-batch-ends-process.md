@@ -9,3 +9,5 @@
 **Test.** "commands that together exceed the longest string do not end the process" in `connections.test.ts`, and each client's test of its windows.
 
 **Cost.** A batch of large writes takes a round trip for each 8 MiB.
+
+**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.

@@ -10,3 +10,6 @@
 
 **The cost.** A region that reaches another region, and knows of a newer replica that may not answer, refuses that shard with `OVERLOADED` until the replica may. Before, it served older data.
 A replica that lost its commit index in a power cut may report an older position than its log holds, and then shows the follower nothing.
+
+**What is left.** The simulator also demands promise 7 of two regions that are cut off together. If one of them has such a replica, the other now refuses, and seed 4762 fails for that reason.
+The follower hears the same as after a heal with a voter that is still opening, where promise 4 forbids the stale answer, so it cannot satisfy both. The check is unchanged, and needs a review.

@@ -10,3 +10,5 @@
 **Test.** `security::defaults::a_server_without_keys_refuses_foreign_host_names_on_every_address`.
 
 **Cost.** Whoever reaches an `--insecure` node over HTTP by a name that the node does not know must now give that flag.
+
+**Review.** The script held again. With the image's command, the probes and the metrics answered under any host name, and the graph only under `localhost`, an IP address and the name in `LIANA_HTTP_HOST`. The Helm chart was read and not run. Its values now mention `--http-host`.

@@ -14,3 +14,5 @@ the reports must show.
 `a_follower_that_claims_an_impossible_position_cannot_prevent_a_recovery`.
 
 **Cost.** None. A thief can still stop shards until it is revoked, and the recovery begins a new feed.
+
+**Review.** The script held again, and the unit test fails once the witness is no longer filtered. A forged reminder [still misleads a restarted replica](bug-reminder-commits-entry.md).

@@ -11,3 +11,5 @@ stops at 128 KiB of them, or at 2 MiB in a `Subscribe`.
 `security::hostile_follower::a_leader_refuses_values_that_no_client_could_have_given`.
 
 **Cost.** One counter in the decoder.
+
+**Review.** The script held again, and the codec's test fails once the limit on structure is raised.

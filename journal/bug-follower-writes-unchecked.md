@@ -13,3 +13,5 @@ before, a follower could make any secondary apply an uncommitted entry.
 and the new fuzzer `liana-fuzz followers`.
 
 **Cost.** A few comparisons for each write. A false reminder to a replica that has just restarted is still believed.
+
+**Review.** The scripts held again, and `liana-fuzz followers` fails once the validation is turned off. The refusal of a format that is not finalised had no test. `a_followers_proposal_of_a_format_that_is_not_finalised_reaches_no_worker` now fails without it.

@@ -10,3 +10,5 @@ anywhere but in `data`, `data_base64` or a patch.
 **Test.** `http_memory::a_body_that_would_be_far_larger_once_parsed_or_quoted_gets_a_short_refusal`.
 
 **Cost.** One more pass over each body.
+
+**Review.** The script held again, but the limit on strings could be passed: in `{"items":[["range","1","data","..."]]}` the value `data` was taken for a field's name. One request of 7 MiB then took a follower from 50 to 215 MiB for a moment, outside every budget. A comma now ends a name, and the same request takes it to 78 MiB. `a_string_that_follows_the_value_data_is_not_data` fails without that.

@@ -10,3 +10,5 @@ sent.
 **Test.** `http_memory::a_body_that_would_be_far_larger_once_parsed_or_quoted_gets_a_short_refusal`.
 
 **Cost.** One more pass over each body.
+
+**Review.** The script held again, and the unit test fails once the limit on values is raised.

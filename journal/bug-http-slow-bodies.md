@@ -9,3 +9,5 @@
 **Test.** `http_memory::a_body_that_trickles_and_a_response_that_is_not_read_lose_their_memory`.
 
 **Cost.** A client on a link slower than 256 KiB/s cannot move bodies of many megabytes. A client that keeps sending at that rate can still fill the budget.
+
+**Review.** With only the deadline for unread responses turned off, the test fails at that step.

@@ -10,3 +10,5 @@ have 32 MiB of their own. The number of connections follows `--client-memory`, w
 **Test.** `http_memory::a_response_of_middling_size_is_charged_to_the_budget`.
 
 **Cost.** While the budget is full, reads get 429 from 16 KiB. A `--client-memory` below 128 MiB allows fewer than 2,048 connections.
+
+**Review.** The script held again.

@@ -11,3 +11,5 @@ users outside its group.
 **Test.** `security::defaults::only_their_owner_can_read_a_data_folder_a_backup_an_export_and_the_key_of_liana_dev`.
 
 **Cost.** A job that copies backups as another user needs `chmod` first.
+
+**Review.** The script held again, and a new data folder had the mode 0700.

@@ -10,3 +10,5 @@ evictable. Probes take no place, with or without keys.
 **Test.** `security::strangers::connections_that_have_logged_in_do_not_keep_out_a_probe`.
 
 **Cost.** 1,920 HTTP connections can be logged in, where 2,048 could.
+
+**Review.** The script held again.

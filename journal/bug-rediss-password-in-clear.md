@@ -11,3 +11,5 @@ in the tools and in the Rust client. In Python, `ssl_ca_certs` alone turns TLS o
 **Test.** `security::clients::with_a_rediss_url_every_connection_of_a_tool_begins_with_tls`.
 
 **Cost.** None. A password with neither `--ca` nor `rediss://` is still sent without TLS, as asked.
+
+**Review.** The script held again. Python's `ssl_ca_certs` had no test. `test_an_authority_alone_turns_tls_on` now fails without the fix.

@@ -11,3 +11,5 @@ at once.
 **Test.** `security::rotation::a_removed_user_cannot_finish_an_http_write_that_it_has_begun`.
 
 **Cost.** An idle HTTP connection that last used a retired password is closed, as one for RESP is.
+
+**Review.** The script held again.

@@ -10,3 +10,5 @@
 **Test.** `a_name_that_never_resolves_takes_one_lookup_and_holds_up_no_other`.
 
 **Cost.** One short-lived thread for each named peer that is being dialled.
+
+**Review.** The script held again, and the unit test fails once lookups wait for each other.

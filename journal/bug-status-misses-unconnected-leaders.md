@@ -9,3 +9,5 @@
 **Test.** `two_leaders_that_answer_and_cannot_connect_to_each_other_are_a_problem` and `a_peer_is_missing_only_while_it_has_long_been_wanted`.
 
 **Cost.** One more field in a report, with a default.
+
+**Review.** The unit test fails without the fix.

@@ -13,3 +13,5 @@ A first version refused any second certificate. That shut out OpenSSL's clients,
 **Test.** `security::strangers::a_chain_of_certificates_and_a_long_handshake_are_refused`.
 
 **Cost.** A proxy in front of a node cannot show the `liana` commands a chain with an intermediate under `--ca`.
+
+**Review.** Both scripts held again. curl with a node's certificate (TLS 1.2 and 1.3) and `redis-cli --tls` worked in a cluster of this release and the one before, and through each step of a rotation of the CA.

@@ -11,3 +11,5 @@ the same buffers. So the port for clients charges a stranger twice the bytes tha
 **Test.** `security::strangers::strangers_that_hold_much_are_closed_long_before_a_port_is_full_and_before_any_client`, and the test of chains.
 
 **Cost.** If more than 64 new HTTP connections are each part of the way through a first request's head of over 8 KiB, the oldest are closed.
+
+**Review.** The script held again. A config that is posted without a login gets 401, and with a follower's certificate or the role `write` it gets 403. Visitors on the port for peers were [not bounded](bug-visitors-exhaust-leader.md), and now are.

@@ -9,3 +9,5 @@
 **Test.** `security::strangers::strangers_that_hold_much_are_closed_long_before_a_port_is_full_and_before_any_client`.
 
 **Cost.** None for a client that has logged in.
+
+**Review.** The script held again, and 500 honest clients that connected at once all logged in.

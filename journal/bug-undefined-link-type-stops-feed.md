@@ -13,3 +13,5 @@ of the catalog.
 followers`.
 
 **Cost.** One barrier on the catalog for each page that has a type which the follower cannot name.
+
+**Review.** The script held again.

@@ -10,3 +10,5 @@ start.
 **Test.** `clocks::a_leader_whose_clock_is_past_every_certificates_expiry_still_makes_new_connections`.
 
 **Cost.** Peers that can outvote a node's clock now also decide which certificates it takes for expired.
+
+**Review.** The test passed again. The page on rotating keys still said that such a node makes no new links, and is corrected.

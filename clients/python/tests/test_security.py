@@ -90,6 +90,12 @@ def test_passwords_roles_and_certificates_are_all_checked(connect, closed, id):
         session(ssl_ca_certs=None, password=passwords["read"], retry_for=0).get(query.obj(id))
 
 
+def test_an_authority_alone_turns_tls_on(connect, closed, id):
+    authority, passwords = closed
+    client = connect(f"127.0.0.1:{PORT}", ssl_ca_certs=authority, password=passwords["write"], retry_for=60)
+    client.session().put_object(id, "post", "secret")
+
+
 def test_a_bundle_of_two_authorities_works_through_a_rotation(connect, cluster, closed, id, tmp_path):
     authority, passwords = closed
     rotate_authority(cluster, "add")

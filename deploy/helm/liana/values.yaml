@@ -22,6 +22,7 @@ keys:
   sharedFiles: [ca.pem, ca.crl, users.toml]
 
 # Run without TLS and passwords. Anything that can reach a pod then has full access.
+# HTTP clients must then use the host in the cluster file or an IP address. Add other names with --http-host in extraArgs.
 insecure: false
 
 # A node gives half of its memory limit to its caches, and starts a thread for each core that it may use.

@@ -208,6 +208,22 @@ fn revoking_a_stolen_key_ends_the_thiefs_connection_and_a_new_key_lets_the_follo
     cluster.client(&cluster.passwords[1]).write_with_retries("OBJ.PUT 1 post again");
 }
 
+#[test]
+fn a_key_that_the_config_does_not_admit_keeps_only_one_connection() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    let later = with_another_follower(&cluster.topology());
+    std::fs::write(env.path("later.toml"), toml::to_string(later.spec()).unwrap()).unwrap();
+    env.run("keys node thief --cluster later.toml");
+    let keys = Identity::load(&KeyFolder(env.path("cluster.keys")), "thief").unwrap();
+    let visit = || Peer::connect_as(&cluster, &later, FOLLOWER + 1, keys.for_outgoing.clone());
+    eventually("the second connection replaces the first", || {
+        let visits = [visit(), visit()];
+        visits.iter().all(Result::is_ok)
+            && cluster.metric(LEADER_HTTP_PORT, "liana_unauthenticated_evicted_total") > 0
+    });
+}
+
 fn link(id2: u64, kind: LinkType) -> Operation {
     Operation::Link { id1: 1, kind, id2, edit: LinkEdit::Add { time: None, data: Default::default() } }
 }

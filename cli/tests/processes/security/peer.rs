@@ -5,6 +5,7 @@ use std::net::TcpStream;
 use std::sync::Arc;
 
 use liana_model::NodeId;
+use liana_model::cluster::Topology;
 use liana_protocol::peer::{self, Hello, Message};
 use rustls::{ClientConfig, ClientConnection, StreamOwned};
 
@@ -18,9 +19,18 @@ pub struct Peer(BufReader<StreamOwned<ClientConnection, TcpStream>>);
 impl Peer {
     /// Fails if the leader refuses the keys.
     pub fn connect(cluster: &Cluster, tls: Arc<ClientConfig>) -> io::Result<Peer> {
-        let topology = cluster.topology();
+        Peer::connect_as(cluster, &cluster.topology(), FOLLOWER, tls)
+    }
+
+    /// Connects as any node of a config, which the leader need not have.
+    pub fn connect_as(
+        cluster: &Cluster,
+        topology: &Topology,
+        node: NodeId,
+        tls: Arc<ClientConfig>,
+    ) -> io::Result<Peer> {
         let mut socket = cluster.socket(LEADER_PEER_PORT);
-        let line = Hello::new(&topology, FOLLOWER).line(&topology, LEADER);
+        let line = Hello::new(topology, node).line(topology, LEADER);
         socket.write_all(Hello::announce_tls(&line).as_bytes())?;
         let connection = ClientConnection::new(tls, liana_security::tls_name_of("a-leader-1")).unwrap();
         let mut stream = BufReader::new(StreamOwned::new(connection, socket));

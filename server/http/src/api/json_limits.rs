@@ -25,7 +25,10 @@ pub fn check(json: &str, max_depth: usize) -> Result<()> {
         if values > MAX_VALUES {
             return Err(ApiError::malformed(format!("a body holds at most {MAX_VALUES} values")));
         }
-        if *byte == b'"' {
+        if *byte == b',' {
+            // The last string was a value, and so does not name the next one.
+            last_string = &[];
+        } else if *byte == b'"' {
             let string = take_string(&mut rest);
             if string.len() > MAX_STRING && depth <= max_depth && !DATA_FIELDS.contains(&last_string) {
                 return Err(ApiError::malformed(format!("only data may be longer than {MAX_STRING} bytes")));
@@ -58,5 +61,12 @@ mod tests {
         for json in [format!(r#"{{"items":["{long}"]}}"#), format!(r#"{{"items":[{many}0]}}"#)] {
             assert!(check(&json, 2).is_err() && check(&json, 1).is_ok());
         }
+    }
+
+    #[test]
+    fn a_string_that_follows_the_value_data_is_not_data() {
+        let long = "x".repeat(MAX_STRING + 1);
+        assert!(check(&format!(r#"{{"items":[["range","1","data","{long}"]]}}"#), usize::MAX).is_err());
+        assert!(check(&format!(r#"{{"type":"data", "data" : "{long}"}}"#), usize::MAX).is_ok());
     }
 }

@@ -30,8 +30,21 @@ impl Mesh {
         if let Some(message) = visitor.first_message(&self.topology) {
             peer::encode(&message, &mut connection.greeting);
         }
-        connection.visitor = Some(visitor);
+        self.close_earlier_visit(&visitor.name);
+        self.connections[key].visitor = Some(visitor);
         true
+    }
+
+    /// A visitor keeps one connection, as any other node does, so that one key cannot fill thousands of buffers.
+    fn close_earlier_visit(&mut self, name: &str) {
+        let earlier = self
+            .connections
+            .iter()
+            .find(|(_, connection)| connection.visitor.as_ref().is_some_and(|visitor| visitor.name == name));
+        if let Some((key, _)) = earlier {
+            self.close(key, "it dialled again");
+            self.metrics.security.evicted.inc();
+        }
     }
 
     /// Acts on the messages that have arrived, if the connection is a visitor's.

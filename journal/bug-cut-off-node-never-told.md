@@ -16,3 +16,6 @@ The simulator now demands after each reconfiguration that every removed follower
 
 **Cost.** One HTTP request to every node after each change of leaders, and up to two attempts a second to reach each removed node's address, for ever.
 With keys, the post needs a leader's certificate that names its role, and the leaders must be able to reach the HTTP ports, as the console already does.
+
+**Review.** An independent reviewer reran both scripts. In a cluster with keys from the last release, a follower of that release that was removed while it was paused stopped 0.4 s after it woke.
+The post had [a bug of its own](bug-removed-leader-posts-config.md).

@@ -22,3 +22,5 @@ Without keys the exception stays, because any client of a follower may then chan
 
 **A sibling.** A follower's report of a later history made a leader quarantine its copy, adopt that history and spread it. The report now only makes the replica refuse, as any evidence of a loss does,
 and a leader's message must bring the history. `a_followers_word_of_a_later_history_stops_a_replica_but_neither_replaces_its_history_nor_its_copy` shows it.
+
+**Review.** An independent reviewer reran both scripts, and posted a forged config with a follower's key, which was refused. [A removed leader's key was not](bug-removed-leader-posts-config.md).

@@ -29,3 +29,13 @@ A standalone server must restart once with `--cluster` in order to grow. Three v
 
 `MACHINES=1 restored_region_outvotes_intact_voters.py` shows the second. Its fork acknowledges writes. When the partition heals, the present voters take it for evidence of a loss and refuse until an operator chooses a branch. To let them go on, they would have to tell that fork from a true branch
 that they have lost, and a position does not say under which voters it was written. A leader that was removed has a record only if it could write one.
+
+**Review.** An independent reviewer reran the scripts, and tried read-only cluster files and a cluster with keys that mixed two releases. With six leaders, writes resumed within 1.7 s of killing a leader,
+and of restarting one, two or all three voters.
+
+- **The two executions are indistinguishable** to the restored machines, provided that no follower of theirs has outlived the restore. But promise 6 does not demand the election, since it counts a restarted voter as lost.
+  Only a cluster that had one region when it was copied has no choice. Voters that know of other regions could wait to hear from them, at the price that a region which restarts while it is cut off takes no writes. That has not been tried.
+- **Nothing shows that the present voters must stop**, since they have the record of the move. `restored_machines_stop_intact_voters` shows that they do.
+- **Old disks are enough if the former voters were removed and could not write their records**, because `liana reconfigure` asks only the remaining leaders. `retired_region_forks_on_old_disks` shows that. It is not fixed.
+- A cluster that was started again from its first file, on empty folders, could not be bootstrapped because of its records, and the error's advice did not help. It now names them.
+- The story `half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy` had no half snapshot on the disk. It now checks that it has, and fails without either of the two deletions that it is about.

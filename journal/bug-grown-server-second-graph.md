@@ -6,10 +6,15 @@ and writes were acknowledged (`grown_server_starts_second_graph`).
 **Cause.** Only its data folder said that it had grown. Its peers dialled it all the time, but it took them for another cluster's nodes, and refused them.
 
 **Fix.** [No move is done until the server runs with `--cluster`](bug-former-voters-elect.md), with which it never bootstraps itself. If the old command line is used all the same, the server stops with an error
-as soon as another cluster's leader dials it by its name. With `--peer-port`, it waits 1.5 s for that before it bootstraps.
+as soon as another cluster's node dials it by its name. With `--peer-port`, it waits 1.5 s for that before it bootstraps.
 
 **Test.** `a_grown_server_that_starts_on_an_empty_disk_with_its_old_command_line_is_stopped_by_its_peers`.
 
 **Cost.** The first start with `--peer-port` takes 1.5 s longer. Without keys, whoever can reach that port can stop a standalone server.
 
 **Left.** The default port for peers derives from the cluster's id, so with the old command line and no `--peer-port`, nobody dials the new graph.
+`grown_server_without_peer_port_starts_second_graph` shows that.
+
+**Review.** With keys, only a certificate that named a leader's role stopped the server, so the second graph went on if the certificates were older, or if only followers had joined. Any node's certificate now does,
+as `a_server_with_keys_is_stopped_by_any_node_of_its_former_cluster_and_by_no_stranger` shows. A line without TLS does not stop a server with keys, and an HTTP request does not stop one without. Without keys, one forged greeting does,
+but its sender could as well change every item. The server may thus be the wrong one, so its error no longer asks for an empty folder without saying to keep the old one.

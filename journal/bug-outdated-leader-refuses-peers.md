@@ -12,3 +12,5 @@ the stranger as a leader, and closes the connection. The stranger is then admitt
 `an_empty_leader_takes_the_config_from_a_leader_that_its_file_does_not_name`, which uses keys.
 
 **Cost.** No format changes. Earlier certificates work as before, and gain the role only from `liana keys node`.
+
+**Review.** An independent reviewer read who may send a config as a visitor, found no way in without the certificate of a leader that has not been removed, and reran the script.

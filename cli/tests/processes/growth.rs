@@ -1,8 +1,11 @@
 //! A standalone server grows into a cluster of several regions, as the runbook describes.
 
+use std::io::Write;
+use std::net::TcpStream;
+
 use rustix::process::Signal;
 
-use crate::harness::{Client, DevCluster, Process, TestEnv, eventually};
+use crate::harness::{Client, DevCluster, Process, TestEnv, eventually, read_until_closed};
 use crate::reconfigure::{await_health, homes, reconfigure, reconfigure_failing, while_verifying};
 
 const SMALL: &str = "--threads 1 --memory 32MiB";
@@ -159,5 +162,26 @@ fn a_grown_server_that_starts_on_an_empty_disk_with_its_old_command_line_is_stop
     assert!(reconfigure_failing(&env, "resume").contains("the change is not done"));
     server.stop(Signal::KILL);
     let output = env.run_failing(&format!("serve --data empty --port {} {flags}", env.port));
-    assert!(output.contains("whose leaders are dialling it"), "{output}");
+    assert!(output.contains("whose nodes are dialling this server"), "{output}");
+}
+
+/// A leader's certificate from before format 10 names no role either, so a follower's stands in for it.
+#[test]
+fn a_server_with_keys_is_stopped_by_any_node_of_its_former_cluster_and_by_no_stranger() {
+    let env = TestEnv::new();
+    let (peer, client) = (env.port + 6, env.port + 12);
+    env.run(&format!(
+        "init --survive nothing --leader local=127.0.0.1:{peer} --follower local=127.0.0.1:{client}"
+    ));
+    let flags = format!("{SMALL} --keys cluster.keys");
+    let mut server = env.serve(&format!("{flags} --peer-port {peer}"));
+    let mut stranger = TcpStream::connect(("127.0.0.1", peer)).unwrap();
+    stranger.write_all(b"LIANA/8-10 forged local-follower-1 local-leader-1 0\n").unwrap();
+    read_until_closed(stranger);
+
+    let _follower =
+        env.spawn(&format!("serve --cluster cluster.toml --node local-follower-1 --data other {flags}"));
+    assert!(!server.wait().success());
+    let output = server.output();
+    assert!(output.contains("Keep this data folder") && !output.contains("cluster forged"), "{output}");
 }

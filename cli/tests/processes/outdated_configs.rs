@@ -2,10 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 
+use liana_model::cluster::{Edit, Topology};
+use liana_security::{Identity, KeyFolder};
 use rustix::process::{Signal, kill_process};
 
-use crate::harness::{Client, Process, TestEnv, eventually, wait_for};
+use crate::harness::{Client, Process, TestEnv, eventually, read_until_closed, wait_for};
 
 /// A cluster of the one region `a`, whose nodes are started by hand. It begins with two followers.
 struct Cluster<'a> {
@@ -88,10 +92,23 @@ impl<'a> Cluster<'a> {
 
     fn client(&self, follower: &str) -> Client {
         let address = format!("127.0.0.1:{}", self.ports[follower]);
-        wait_for("the follower listens", || std::net::TcpStream::connect(&address).ok());
+        wait_for("the follower listens", || TcpStream::connect(&address).ok());
         let mut client = Client::connect_securely(&address, &self.env.path("cluster.keys/ca.pem"));
         client.call::<()>(&format!("AUTH operator {}", self.password));
         client
+    }
+
+    /// Posts a config with the certificate of the node `from`, and returns the response.
+    fn post_config(&self, from: &str, to: &str, config: &Topology) -> String {
+        let keys = Identity::load(&KeyFolder(self.env.path("cluster.keys")), from).unwrap();
+        let socket = TcpStream::connect(("127.0.0.1", self.ports[to] + 1)).unwrap();
+        let mut stream = keys.credentials().wrap(socket).unwrap();
+        let body = serde_json::to_string(config.spec()).unwrap();
+        let headers = format!("Content-Type: application/json\r\nContent-Length: {}", body.len());
+        stream
+            .write_all(format!("POST /v1/admin/config HTTP/1.0\r\n{headers}\r\n\r\n{body}").as_bytes())
+            .unwrap();
+        read_until_closed(stream)
     }
 
     fn await_health(&self) {
@@ -123,6 +140,25 @@ fn a_follower_that_was_cut_off_while_its_only_leader_was_replaced_is_sent_the_co
     first.write_with_retries("OBJ.PUT 1 note new");
     cluster.signal("a-follower-2", Signal::CONT);
     second.await_data(1, "new");
+}
+
+#[test]
+fn neither_a_followers_key_nor_a_removed_leaders_can_post_a_config() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env, 1, "nothing");
+    cluster.add("a-leader-2", "--replace a-leader-1");
+    cluster.save_config_as("present.toml");
+    let spec = toml::from_str(&fs::read_to_string(env.path("present.toml")).unwrap()).unwrap();
+    let present = Topology::new(spec).unwrap();
+    let forged =
+        present.edited(&[Edit::Remove(present.find_node("a-follower-2").unwrap())]).unwrap().unwrap();
+
+    for thief in ["a-follower-1", "a-leader-1"] {
+        let response = cluster.post_config(thief, "a-leader-2", &forged);
+        assert!(response.starts_with("HTTP/1.0 403"), "{thief}: {response}");
+    }
+    let response = cluster.post_config("a-leader-2", "a-follower-1", &present);
+    assert!(response.starts_with("HTTP/1.0 200"), "{response}");
 }
 
 #[test]

@@ -32,8 +32,8 @@ const PUBLIC_PATHS: [&str; 3] = ["/health", "/ready", "/serving"];
 pub struct CertificateRole {
     /// What the caller may do.
     pub access: Access,
-    /// A leader may also hand over a cluster config.
-    pub is_leader: bool,
+    /// A leader may also hand over a cluster config, unless it has been removed.
+    pub may_post_config: bool,
 }
 
 /// The other end of one HTTP connection. The server must put it, in an `Arc`, in the extensions of every request.
@@ -138,8 +138,9 @@ fn check(users: Option<&Users>, caller: &Caller, request: &mut Request) -> Resul
     }
     let access = users.map_or(Ok(Access::Admin), |users| access(users, caller, request))?;
     caller.set_known()?;
-    let is_leader = request.extensions().get().is_some_and(|role: &CertificateRole| role.is_leader);
-    if is_leader && request.uri().path() == CONFIG_PATH {
+    let may_post_config =
+        request.extensions().get().is_some_and(|role: &CertificateRole| role.may_post_config);
+    if may_post_config && request.uri().path() == CONFIG_PATH {
         return Ok(());
     }
     access.allows(required_access(request))

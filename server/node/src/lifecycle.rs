@@ -28,7 +28,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub struct Lifecycle {
     /// The newest cluster config that any tier has adopted, or that has come over HTTP. Every tier adopts it.
     config: watch::Sender<Arc<Topology>>,
-    /// The id of another cluster, whose leader has dialled this process as one of its own nodes.
+    /// The id of another cluster, whose node has dialled this process as one of its own leaders.
     claimant: watch::Sender<Option<String>>,
     leaving: AtomicBool,
     /// Whether the process has a leader that is not yet ready to stop.
@@ -71,8 +71,9 @@ impl Lifecycle {
         let is_alone = || self.config().nodes().len() == 2;
         let claim = claims.wait_for(|claim| claim.is_some() && is_alone()).await.map(|claim| claim.clone());
         anyhow!(
-            "this server is a node of the cluster {}, whose leaders are dialling it, and its data folder is not that \
-             node's; start it with an empty folder, and with --cluster and a file from `liana reconfigure file`",
+            "the cluster {}, whose nodes are dialling this server, takes it for its own leader, but the data folder has \
+             another graph. Keep this data folder. If the server has grown into that cluster, start it with a new folder, \
+             and with --cluster and a file from `liana reconfigure file`. If not, start it with another --peer-port",
             claim.ok().flatten().unwrap_or_default()
         )
     }

@@ -72,12 +72,12 @@ impl Hello {
         Visitor::new(topology, self.sender(topology, line).ok()?.0)
     }
 
-    /// Returns the id of another cluster, if the line is from a node that expects this node to belong to that cluster.
-    pub fn claimed_by(&self, topology: &Topology, line: &[u8]) -> Option<String> {
+    /// Returns the id of another cluster and the sender's name, if the sender expects this node to belong to that cluster.
+    pub fn claimed_by(&self, topology: &Topology, line: &[u8]) -> Option<(String, String)> {
         let line = line.escape_ascii().to_string();
-        let [_, cluster, _, to, ..] = line.split(' ').collect::<Vec<_>>()[..] else { return None };
+        let [_, cluster, from, to, ..] = line.split(' ').collect::<Vec<_>>()[..] else { return None };
         let is_for_this_node = offered_formats(&line).is_some() && to == topology.node(self.me).name;
-        (is_for_this_node && cluster != topology.spec().id).then(|| cluster.into())
+        (is_for_this_node && cluster != topology.spec().id).then(|| (cluster.into(), from.into()))
     }
 
     /// Checks everything but whether the config admits the sender. Returns the sender's name, and the format.

@@ -14,10 +14,12 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use liana_health::admin::CONFIG_PATH;
 use liana_http::{Caller, CertificateRole, FollowerSession};
 use liana_model::Millis;
 use liana_protocol::resp::Access;
 use liana_security::Keyring;
+use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
@@ -28,6 +30,7 @@ use super::strangers::{Strangers, WatchedStream};
 use super::timeouts::{ACCEPT_RETRY_DELAY, HTTP_CONNECTION_LIFETIME, HTTP_TIMEOUT};
 use crate::clock;
 use crate::context::NodeContext;
+use crate::lifecycle::Lifecycle;
 use crate::metrics::Metrics;
 
 /// The most that is buffered of a request, which also limits the size of its headers.
@@ -47,6 +50,7 @@ struct Server {
     keys: Option<Arc<Keyring>>,
     io_timeout: Duration,
     metrics: Arc<Metrics>,
+    lifecycle: Arc<Lifecycle>,
     strangers: Arc<Strangers>,
     /// A permit for each connection that may be logged in, and so be safe from eviction.
     places: Arc<Semaphore>,
@@ -71,6 +75,7 @@ pub async fn serve_http(
         keys: context.keys.clone(),
         io_timeout,
         metrics: context.metrics.clone(),
+        lifecycle: context.lifecycle.clone(),
         strangers: Strangers::new(),
         places: Arc::new(Semaphore::new(connections - connections.div_ceil(STRANGERS_SHARE_DIVISOR))),
     });
@@ -118,10 +123,6 @@ impl Server {
             .accept_with(stream, |tls| tls.set_buffer_limit(Some(TLS_OUTPUT_BYTES)));
         let Ok(Ok(stream)) = timeout(self.io_timeout, handshake).await else { return };
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first).cloned();
-        let role = certificate.as_ref().map(|certificate| CertificateRole {
-            access: if liana_security::is_operator(certificate) { Access::Admin } else { Access::Read },
-            is_leader: liana_security::is_leader(certificate),
-        });
         let is_shut_out = async {
             while !caller.is_removed_from(&keys.identity().users)
                 && certificate
@@ -135,7 +136,7 @@ impl Server {
         tokio::select! {
             biased;
             () = is_shut_out => {}
-            () = self.serve_requests(stream, (caller.clone(), accepted_at), role) => {}
+            () = self.serve_requests(stream, (caller.clone(), accepted_at), certificate.as_ref()) => {}
         }
     }
 
@@ -144,15 +145,17 @@ impl Server {
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
         (caller, accepted_at): (Arc<Caller>, Millis),
-        role: Option<CertificateRole>,
+        certificate: Option<&CertificateDer<'_>>,
     ) {
         let mut http = http1::Builder::new();
         http.timer(TokioTimer::new()).header_read_timeout(self.io_timeout).max_buf_size(MAX_BUFFER_BYTES);
         let router = TowerToHyperService::new(self.router.clone());
         let session = FollowerSession::new(caller.address, accepted_at);
+        let role = certificate.map(role_of);
         let service = service_fn(|mut request: Request<Incoming>| {
             request.extensions_mut().insert(caller.clone());
-            if let Some(role) = role {
+            if let Some((mut role, certificate)) = role.zip(certificate) {
+                role.may_post_config &= request.uri().path() == CONFIG_PATH && !self.is_removed(certificate);
                 request.extensions_mut().insert(role);
             }
             handle_request(request, &router, &session)
@@ -163,6 +166,20 @@ impl Server {
         }
         connection.as_mut().graceful_shutdown();
         _ = timeout(HTTP_TIMEOUT, connection).await;
+    }
+
+    /// A removed node's certificate stays valid until it is revoked, and its machine may be in other hands.
+    fn is_removed(&self, certificate: &CertificateDer) -> bool {
+        let config = self.lifecycle.config();
+        let mut removed = config.changes().removed.iter().map(|&node| &config.node(node).name);
+        removed.any(|name| liana_security::is_certificate_of(certificate, name))
+    }
+}
+
+fn role_of(certificate: &CertificateDer) -> CertificateRole {
+    CertificateRole {
+        access: if liana_security::is_operator(certificate) { Access::Admin } else { Access::Read },
+        may_post_config: liana_security::is_leader(certificate),
     }
 }
 

@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 
 use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, Operation};
-use liana_model::recovery::{CopyReport, CopyState};
-use liana_model::{Id, Key};
+use liana_model::recovery::{CopyNumber, CopyState};
+use liana_model::{Id, Key, ShardId};
 use liana_sim::clients::{FRIEND, Options, Read, Reply, TAG};
 use liana_sim::world::{BadBlock, World};
 use liana_sim::{Checked, Cluster, MS, SECOND};
-use liana_store::engine::{Space, keys_of_inventory};
+use liana_store::engine::{Read as _, Space, keys_of_inventory, keys_of_replica};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -70,6 +70,24 @@ fn a_token_for_a_lost_write_works_even_if_a_fast_clock_gave_its_version() -> Che
     Ok(())
 }
 
+fn listed_copies(cluster: &Cluster) -> BTreeSet<CopyNumber> {
+    let copies = cluster.world.copies(FAR.leader, SHARD).expect("a node can list its copies");
+    copies.iter().map(|copy| copy.number).collect()
+}
+
+/// A copy that has rows on the far leader's disk, and that the leader does not list.
+fn unlisted_copy(cluster: &Cluster) -> Option<CopyNumber> {
+    let (keys, mut with_rows) = (keys_of_replica(SHARD), BTreeSet::new());
+    // In a key, the copy's number follows the shard's.
+    let mut note_copy = |key: &[u8], _: &[u8]| {
+        with_rows.insert(key[size_of::<ShardId>()]);
+        true
+    };
+    let disk = cluster.world.disk(FAR.leader);
+    disk.scan(Space::Graph, &keys.start[..]..&keys.end[..], &mut note_copy).expect("the disk is intact");
+    with_rows.difference(&listed_copies(cluster)).next().copied()
+}
+
 /// A node that loses its manifest treats every copy prefix that has any row as a copy.
 #[test]
 fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Checked {
@@ -78,6 +96,7 @@ fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Chec
         let store = &mut setup.leader.store;
         store.log_entries = 20;
         store.snapshot_chunk_bytes = 256;
+        store.snapshot_table_bytes = 256;
         store.snapshot_bytes_per_second = 5000;
         let (mut cluster, id) = start_cluster(setup)?;
         cluster.world.kill(FAR.leader);
@@ -92,24 +111,19 @@ fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Chec
         assert_refuses(&mut cluster, id)?;
         let state = if chosen == FAR.leader { CopyState::Live } else { CopyState::Damaged };
         let copy = find_copy(&cluster, chosen, SHARD, state).expect("the node has that copy");
+        let half_snapshot = unlisted_copy(&cluster).expect("half a snapshot has arrived");
         cluster.recover(SHARD, (chosen, copy), &VOTERS)?;
         let history = |cluster: &Cluster| Some(cluster.world.store(FAR.leader)?.replica(SHARD)?.history());
         assert!(cluster.run_until(SECOND, |cluster| history(cluster) > Some(World::FIRST_HISTORY))?);
         cluster.run_for(10 * MS)?;
-        let copies = |cluster: &Cluster| {
-            let copies = cluster.world.copies(FAR.leader, SHARD).expect("a node can list its copies");
-            let is_old = |copy: &&CopyReport| copy.position.history <= World::FIRST_HISTORY;
-            // The new live copy may have nothing yet but the new primary's term, which no part of a snapshot has.
-            let is_new = |copy: &CopyReport| {
-                copy.state == CopyState::Rebuilding || (copy.term > 0 && copy.position.version == 0)
-            };
-            copies.iter().filter(is_old).filter(|copy| !is_new(copy)).count()
-        };
-        let before = copies(&cluster);
+        let listed = listed_copies(&cluster);
+        assert_eq!(unlisted_copy(&cluster), None, "copy {half_snapshot}, after a recovery from {chosen}");
 
         cluster.world.lose_manifest(FAR.leader, &[]);
         cluster.world.start(FAR.leader)?;
-        assert_eq!(copies(&cluster), before, "after a recovery from {chosen}");
+        let copies = cluster.world.copies(FAR.leader, SHARD)?;
+        let found = copies.iter().filter(|copy| copy.state != CopyState::Rebuilding).map(|copy| copy.number);
+        assert_eq!(found.collect::<BTreeSet<_>>(), listed, "after a recovery from {chosen}");
     }
     Ok(())
 }

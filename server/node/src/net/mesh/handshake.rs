@@ -96,8 +96,9 @@ impl Mesh {
             Ok(admitted) => admitted,
             Err(reason) => {
                 let refusal = self.refuse(reason);
-                if self.connections[key].socket.may_be_leader()
-                    && let Some(cluster) = self.hello.claimed_by(&self.topology, &line)
+                // Any node's word will do, because an older leader's certificate names no role.
+                if let Some((cluster, sender)) = self.hello.claimed_by(&self.topology, &line)
+                    && self.connections[key].socket.is_authenticated_as(&sender)
                 {
                     self.lifecycle.note_claim(cluster);
                 }

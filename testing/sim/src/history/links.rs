@@ -7,6 +7,7 @@
 
 use liana_model::catalog::LinkType;
 use liana_model::command::{InverseWrite, Lineage, LinkAssignment, LinkEdit, OutboxPayload, OutboxWrite};
+use liana_model::format::Format;
 use liana_model::{Id, Key, ShardId, Version};
 
 use super::items::Link;
@@ -47,6 +48,8 @@ impl Model {
             list_edits((id1, kind, id2), None).filter(is_near).map(|edit| self.find_link(&edit)).collect();
         let old = present[0];
         let found = present.iter().any(Option::is_some);
+        let deletes_both_sides =
+            edit == LinkEdit::Delete && self.shards[usize::from(shard)].format >= Some(Format::SAFEGUARDS);
         let (result, values) = match edit {
             LinkEdit::AddIf { .. } => unreachable!("only the tools add links conditionally"),
             LinkEdit::Add { time, .. } => {
@@ -59,7 +62,7 @@ impl Model {
         let edits = values.into_iter().flat_map(|(kind, link)| list_edits((id1, kind, id2), link));
         let (near_edits, mut far_edits): (Vec<_>, Vec<_>) = edits.partition(is_near);
         for edit in &mut far_edits {
-            edit.applies = edit.link.is_some() || found;
+            edit.applies = edit.link.is_some() || found || deletes_both_sides;
         }
         let named = Key::list(id1, kind.id);
         let version = self.next_version(shard);

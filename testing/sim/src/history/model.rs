@@ -29,6 +29,8 @@ pub(super) struct ShardCounters {
     pub version: Version,
     /// The primary's wall clock in the last entry, which gives a link its default time.
     pub wall_us: u64,
+    /// The format of the last entry.
+    pub format: Option<Format>,
     /// The steady time that has passed in the shard's log. A write that has expired by this clock is ignored.
     pub age: Millis,
     /// The last id that `OBJ.ADD` handed out.
@@ -99,6 +101,7 @@ impl Model {
         let state = &mut self.shards[usize::from(shard)];
         state.version = entry.wall_us.max(state.version + 1);
         state.wall_us = entry.wall_us;
+        state.format = Some(entry.format);
         state.age += entry.elapsed;
         let age = state.age;
         let mut cost = 0;

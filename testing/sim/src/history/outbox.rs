@@ -20,7 +20,7 @@ pub struct ListEdit {
     pub id2: Id,
     pub link: Option<Link>,
     /// False if the shard that ordered the write found nothing to delete, so the inverse list must not
-    /// change.
+    /// change. From format 10 on, a `LINK.DEL` always applies.
     pub applies: bool,
 }
 

@@ -155,6 +155,7 @@ impl Model {
         let shard = replica.shard();
         let watermark = replica.watermark();
         self.shards[usize::from(shard)] = ShardCounters {
+            format: None,
             version: watermark.version,
             wall_us: watermark.wall_us,
             age: watermark.age,

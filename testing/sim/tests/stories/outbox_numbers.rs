@@ -6,6 +6,7 @@ use liana_model::command::{LinkEdit, Operation};
 use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId, ShardId};
+use liana_protocol::peer::Health;
 use liana_sim::clients::FRIEND;
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, SECOND};
@@ -137,6 +138,23 @@ fn a_cursor_from_many_elections_ago_shows_no_loss() -> Checked {
         story.cluster.world.start(story.source_leader)?;
         story.cluster.await_healthy()?;
     }
+    story.save_links(story.destination, 1)?;
+    story.cluster.audit()
+}
+
+#[test]
+fn links_still_reach_a_cursor_whose_term_the_source_has_forgotten() -> Checked {
+    let mut story = Story::new(Format::SAFEGUARDS)?;
+    story.save_links(story.destination, 1)?;
+    let Story { cluster, source_leader, source, .. } = &mut story;
+    for _ in 0..1100 {
+        cluster.world.kill(*source_leader);
+        cluster.world.start(*source_leader)?;
+        let has_committed =
+            |cluster: &Cluster| cluster.health(*source_leader, *source) == Some(Health::Current);
+        assert!(cluster.run_until(5 * SECOND, has_committed)?);
+    }
+    cluster.await_healthy()?;
     story.save_links(story.destination, 1)?;
     story.cluster.audit()
 }

@@ -31,7 +31,8 @@ impl Replica {
 
     /// Judges a position that a destination has had from this shard.
     pub fn judge_cursor(&self, position: &ShardPosition, now: Now) -> CursorVerdict {
-        if matches!(self.relation(position), Relation::Reached | Relation::Obsolete) {
+        // A forgotten term can never be judged, and only a delivery moves the cursor on from it.
+        if matches!(self.relation(position), Relation::Reached | Relation::Obsolete | Relation::Forgotten) {
             return CursorVerdict::Accept;
         }
         // A recovery that cannot reach the cursor, after the clocks were corrected, starts a history with a lower id.

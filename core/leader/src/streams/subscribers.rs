@@ -5,6 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use liana_model::block;
+use liana_model::change::Change;
 use liana_model::slot::{Slot, slot_of};
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::{Key, Map, NodeId, Version};
@@ -13,6 +15,9 @@ use smallvec::SmallVec;
 
 use super::context::SendContext;
 use super::replay_buffer::ReplayBuffer;
+
+/// The most data of links in one update. It is what a block may carry, so ordinary writes seldom reach it.
+const MAX_LINK_BYTES_IN_UPDATE: usize = block::MAX_BYTES;
 
 /// The leader's record of one follower's stream.
 pub struct Subscriber {
@@ -195,12 +200,13 @@ impl Subscriber {
     pub fn update(&mut self, follower: NodeId, buffer: &ReplayBuffer, context: &mut SendContext) {
         let ReplayBuffer { watermark, applied, health, .. } = *buffer;
         if self.sent_version < watermark.version || self.has_unsent_confirmation {
-            let changes = match self.unsent_changes_after.take() {
+            let mut changes = match self.unsent_changes_after.take() {
                 Some(after) => {
                     buffer.changes_after(after, &self.subscriptions, self.hot_depth, context.cache)
                 }
                 None => Vec::new(),
             };
+            invalidate_excess(&mut changes);
             let advance =
                 StreamEvent::Advance { follows: self.sent_version, watermark, applied, changes, health };
             buffer.send(follower, advance, context.connections);
@@ -228,5 +234,17 @@ impl Subscriber {
     fn still_needs_slot(&self, slot: Slot) -> bool {
         fail::fail_point!("dropped-item-unsubscribes-slot", |_| false);
         self.subscriptions.has_any_in_slot(slot)
+    }
+}
+
+/// Invalidates the lists whose changes do not fit in an update. A small block of retypes can move 64 MiB of links, and
+/// each follower's update is a copy of its own.
+fn invalidate_excess(changes: &mut [Change]) {
+    let mut room = MAX_LINK_BYTES_IN_UPDATE;
+    for change in changes.iter_mut().filter(|change| !change.key.is_object()) {
+        match room.checked_sub(change.data_len()) {
+            Some(left) => room = left,
+            None => change.make_invalidation(),
+        }
     }
 }

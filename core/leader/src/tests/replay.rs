@@ -1,5 +1,9 @@
 use liana_model::Key;
+use liana_model::block::{self, Block, BlockWrite};
+use liana_model::catalog::LinkType;
 use liana_model::change::Change;
+use liana_model::command::{LinkEdit, Operation};
+use liana_model::list::{Capacity, Link, List};
 use liana_protocol::peer::{ConnectionEvent, StreamEvent};
 
 use super::cluster::*;
@@ -58,4 +62,29 @@ fn a_replica_that_is_behind_the_follower_opens_the_stream_only_when_it_has_caugh
     cluster.handle(LEADER, other_leader, ConnectionEvent::Up);
     cluster.wait(1000);
     assert_eq!(take_replay(&mut cluster), Some(Vec::new()));
+}
+
+#[test]
+fn an_update_invalidates_the_lists_for_whose_new_links_it_has_no_room() {
+    let mut cluster = Cluster::one_region();
+    let [inbox, archive] = [7, 8].map(|id| LinkType { id, inverse: None });
+    let owners: Vec<_> = cluster.ids_on(0).take(100).collect();
+    cluster.open_stream(FOLLOWER);
+    for &id1 in &owners {
+        let edit = LinkEdit::Add { time: None, data: vec![0; Link::MAX_DATA].into() };
+        cluster.write(Operation::Link { id1, kind: inbox, id2: 1, edit });
+        cluster.fetch(FOLLOWER, Key::list(id1, archive.id));
+    }
+    cluster.take_events(FOLLOWER);
+
+    let retype = |&id1| BlockWrite::Link { id1, kind: inbox, id2: 1, edit: LinkEdit::Retype(archive) };
+    cluster.propose(OTHER_FOLLOWER, LEADER, Operation::Block(Block(owners.iter().map(retype).collect())));
+    cluster.wait(300);
+
+    let changes = cluster.take_changes(FOLLOWER);
+    assert_eq!(changes.len(), owners.len());
+    assert!(changes.iter().map(Change::data_len).sum::<usize>() <= block::MAX_BYTES);
+    let patched: Vec<_> = changes.iter().filter_map(|change| change.patch(&[], Capacity::CACHE)).collect();
+    assert_eq!(patched.len(), block::MAX_BYTES / Link::MAX_DATA);
+    assert!(patched.iter().all(|state| List::decode(state).count == 1));
 }

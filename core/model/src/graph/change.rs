@@ -49,6 +49,12 @@ impl Change {
         }
     }
 
+    /// Makes a list's change follow no version, so that it needs no data, and a cache drops the list instead.
+    pub fn make_invalidation(&mut self) {
+        debug_assert!(!self.key.is_object(), "only a list's change names the version that it follows");
+        self.effect = Effect::List { follows: Version::MAX, removed: None, added: None };
+    }
+
     /// About how much memory the change takes.
     pub fn size(&self) -> usize {
         size_of::<Change>() + self.data_len()

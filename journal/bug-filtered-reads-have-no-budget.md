@@ -8,3 +8,5 @@
 - **Tests.** `an_answer_from_a_list_with_a_bloom_filter_is_paged_like_any_other`, `a_hedge_with_a_large_answer_is_refused_even_if_its_list_is_cached`, `a_throttled_stream_defers_a_small_answer_and_not_a_large_one` and
   `reads_are_shed_while_a_busy_worker_has_many_bytes_of_results_to_take`.
 - **Cost.** A large answer about a cached list now reads the store. No format changes.
+
+**Review.** Both scripts were run again, and held. Reading found no path that leaks the count of bytes. A stream's updates had [no budget](bug-large-update-for-each-follower.md), and now have one.

@@ -7,3 +7,6 @@
 - **Tests.** `the_limit_on_a_blocks_merges_counts_their_input_only_from_the_format_that_says_so`, `a_block_whose_merge_fails_still_costs_its_entry_what_it_has_parsed` and `an_entry_of_an_old_format_takes_only_a_few_blocks_with_merges`.
 - **Cost.** A block that merges into over 16 MiB of objects gets `ERR` from format 10 on, even if it would shrink them.
 - **Left.** Until format 10 is finalised, one block that shrinks hundreds of large objects still stalls its worker. Every release must give it the same outcome, and that needs all of its merges.
+
+**Review.** Replicas of this release and of the last applied the same blocks of merges and retypes while leaders were killed, wiped and rolled back, and `liana check` found no difference.
+Before format 10 the stall remains: in `testing/defects/known/old_format_block_of_merges_stalls_worker.py`, a write to another shard took 12.6 s.

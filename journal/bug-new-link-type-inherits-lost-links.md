@@ -10,3 +10,5 @@
 - **Not chosen.** Numbers from a hash of the name would come back in any order, but 16 bits collide too often.
 - **Left.** Formats 8 and 9 reserve nothing, because an older release cannot read such a catalog. If the catalog is lost a second time, and every copy that has stored a type from after the first recovery is out of reach, that type's number is used again.
   The followers' cached catalogs could supply the lost names, but the recovery does not ask for them.
+
+**Review.** The script was run again, and held. Both cases under "Left" show on real processes, in `testing/defects/known`: `old_format_reuses_type_numbers.py` and `second_loss_of_catalog_reuses_type_number.py`.

@@ -13,3 +13,7 @@
 - **Not chosen.** A new primary could ask every shard for its cursor, and so find a loss before its first delivery. That is a message for each pair of shards at every cold start.
 - **Left.** A cursor is consulted only by a delivery. In formats 8 and 9, a fork whose numbers have passed the cursor goes unnoticed.
   If the clock passes the replaced history's id before the first delivery to its cursor, the shard is reported as lost, and must be recovered once more.
+
+**Review.** Links were added while leaders of two releases were killed and wiped, format 10 was finalised, all leaders were killed at once, and a region was drained. No shard was reported lost, and all 9,231 acknowledged links had both sides.
+A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-outbox.md), which is now fixed. The three cases under "Left" all show on real processes, in `testing/defects/known`:
+`fork_serves_until_its_first_delivery.py`, `old_format_reuses_outbox_numbers.py` and `replaced_history_makes_recovered_shard_lost.py`.

@@ -12,3 +12,7 @@
   Each is one run on four cores of a busy machine. The four blocks took 1.9 to 4.3 s in all, and in the slowest round two of them ended in `UNKNOWN`.
 - **Cost.** Entries with over 32 retypes, or with two merges in blocks, are applied by one worker at a time, even if their data is small. A worker appends and applies nothing during the flush of a large batch.
 - **Left.** One block's rows in the graph must be one batch, of which RocksDB makes two more copies. So the worst block still takes more than the ordinary margin.
+
+**Review.** In a cluster of three regions, a leader was killed six times after 4 to 6 MiB of a block's feed had reached its log, and was started again as this release or the last. One replica was also rebuilt from a snapshot.
+Each time, the three regions served the same feed, with no entry missing or repeated, and `liana check` passed. The block's changes were still [copied for each follower](bug-large-update-for-each-follower.md), which is now fixed.
+The margin is still exceeded: `testing/defects/known/retype_blocks_exceed_leader_margin.py` takes a leader with `--memory 256MiB` to 651 MiB. No safe fix was found, since the rows must be one batch.

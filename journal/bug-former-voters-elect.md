@@ -37,5 +37,6 @@ and of restarting one, two or all three voters.
   Only a cluster that had one region when it was copied has no choice. Voters that know of other regions could wait to hear from them, at the price that a region which restarts while it is cut off takes no writes. That has not been tried.
 - **Nothing shows that the present voters must stop**, since they have the record of the move. `restored_machines_stop_intact_voters` shows that they do.
 - **Old disks are enough if the former voters were removed and could not write their records**, because `liana reconfigure` asks only the remaining leaders. `retired_region_forks_on_old_disks` shows that. It is not fixed.
+- **One old disk is enough if a former sole voter could not write its record, and was down at "Done".** `voter_that_was_down_at_done_forks_on_old_disk` shows that. It is not fixed.
 - A cluster that was started again from its first file, on empty folders, could not be bootstrapped because of its records, and the error's advice did not help. It now names them.
 - The story `half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy` had no half snapshot on the disk. It now checks that it has, and fails without either of the two deletions that it is about.

@@ -5,3 +5,5 @@
 - **Fix.** The time is written into the file, with a checksum, also when the folder is made. Without a valid record, the metric is zero and a compaction is due.
 - **Test.** `a_copy_of_the_folder_neither_moves_the_time_of_the_last_pass_nor_puts_off_the_next`.
 - **Cost.** A leader makes one full compaction straight after its upgrade from an earlier release, whose record cannot be trusted.
+
+**Review.** An independent reviewer read the changed script. It asks whether the old tables are gone, which is at least as strict as asking for the program's own marker. A busy data folder of format 9 went back and forth between this release and the one before eight times, through kills and stops, and lost nothing.

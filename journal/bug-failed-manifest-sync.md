@@ -7,3 +7,5 @@
   any failure of the disk. A listener for background errors would have missed the ingestion. A repair that loses rows now also keeps any flushed log that is still in the folder.
 - **Test.** `failed_commits.rs` in `server/table-io`.
 - **Cost.** After a full disk has refused an edit, the store always reopens, where RocksDB could sometimes resume by itself.
+
+**Review.** An independent reviewer injected errors into writes, syncs, reads, opens, renames, links, deletions, truncations and `statx` of a busy standalone server, at its start, while it renewed its MANIFEST, and at its stop. Of 156 rounds, 122 met their error, and each ended with a kill. No start found damage, and no acknowledged write was lost. A failed commit of an ingestion was not tried.

@@ -7,3 +7,5 @@
 - **Fix.** RocksDB never begins a MANIFEST by itself. When one has grown by 64 MiB, the engine replaces its instance, as a repair does, so every MANIFEST begins with empty logs.
 - **Test.** `only_the_engine_begins_a_new_manifest_and_no_ingestion_then_looks_like_damage`.
 - **Cost.** After about each terabyte of writes, the node's writes pause for as long as a repair takes, and its running compactions start again.
+
+**Review.** An independent reviewer found that the script no longer reached its trigger, and made it do so: the MANIFEST now seems to grow fast, so the engine renews it after the ingestions. The script holds, and still shows the defect in the release before. A busy server was also killed 15 times during a renewal, and lost none of 33,976 writes (`kill_while_manifest_is_renewed.py`).

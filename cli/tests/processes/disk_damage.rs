@@ -3,13 +3,13 @@
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use rustix::process::Signal;
 
 use crate::harness::{
-    Client, DevCluster, RecordedWrites, TestEnv, eventually, holds_graph, peak_mebibytes, quarantine_folders,
-    scrape,
+    Client, DevCluster, Process, RecordedWrites, TestEnv, eventually, holds_graph, peak_mebibytes,
+    quarantine_folders, scrape,
 };
 
 /// Zeroes 4 KiB in the middle of each of the store's files with this extension, except for small ones.
@@ -125,6 +125,28 @@ fn read_errors_that_pass_lose_nothing() {
     }
 }
 
+#[test]
+fn a_sole_voter_gives_up_no_rows_however_long_a_read_fails() {
+    let env = TestEnv::with_read_errors();
+    let mut writes = RecordedWrites::default();
+    let mut server = env.serve("");
+    writes.write_objects(&mut Client::connect(&env.address()), 10);
+    server.stop(Signal::KILL);
+
+    fs::write(env.path("unreadable"), "MANIFEST").unwrap();
+    let mut server = env.spawn(&format!("serve --data data --port {}", env.port));
+    eventually("a read fails", || server.output().contains("trying again"));
+    // That is for how long the read is repeated.
+    std::thread::sleep(std::time::Duration::from_secs(30));
+    eventually("the node stops repeating the read", || server.output().contains("ERROR"));
+    server.stop(Signal::KILL);
+    fs::remove_file(env.path("unreadable")).unwrap();
+
+    assert!(quarantine_folders(&env.path("data")).is_empty());
+    let _server = env.serve("");
+    writes.verify(&mut Client::connect(&env.address())).unwrap();
+}
+
 /// A small new table spans the keys of every shard, and so all the rows of the older tables.
 #[test]
 fn a_recovery_keeps_the_rows_of_intact_tables_that_a_lost_table_spans() {
@@ -132,20 +154,49 @@ fn a_recovery_keeps_the_rows_of_intact_tables_that_a_lost_table_spans() {
     let mut writes = RecordedWrites::default();
     let mut server = env.serve("--raft-log-size 1KiB");
     writes.write_objects(&mut Client::connect(&env.address()), 300);
+    let add_once =
+        |n| Client::connect(&env.address()).write_with_retries(&format!("OBJ.ADD item x ONCE key-{n}")).0;
+    let ids: Vec<_> = (0..20).map(add_once).collect();
     server.stop(Signal::TERM);
     let mut server = env.serve("--raft-log-size 1KiB");
     Client::connect(&env.address()).write_with_retries("OBJ.PUT 1000000 item later");
     server.stop(Signal::TERM);
-    let files = fs::read_dir(env.path("data/store")).unwrap().map(|entry| entry.unwrap().path());
-    let tables = files.filter(|path| path.extension().is_some_and(|it| it == "sst") && holds_graph(path));
-    fs::remove_file(tables.max().unwrap()).unwrap();
+    fs::remove_file(graph_tables(&env).max().unwrap()).unwrap();
 
+    let _server = recover_every_write(&env, &writes);
+    assert_eq!((0..20).map(add_once).collect::<Vec<_>>(), ids, "the ONCE keys are kept too");
+}
+
+#[test]
+fn a_recovery_rebuilds_the_rows_of_a_lost_table_from_a_log_that_is_complete() {
+    let env = TestEnv::new();
+    let mut writes = RecordedWrites::default();
+    let mut server = env.serve("");
+    writes.write_objects(&mut Client::connect(&env.address()), 20);
+    server.stop(Signal::KILL);
+    // This start moves those objects to a table.
+    let mut server = env.serve("");
+    writes.write_objects(&mut Client::connect(&env.address()), 20);
+    server.stop(Signal::KILL);
+    graph_tables(&env).for_each(|table| fs::remove_file(table).unwrap());
+
+    recover_every_write(&env, &writes);
+}
+
+fn graph_tables(env: &TestEnv) -> impl Iterator<Item = PathBuf> {
+    let files = fs::read_dir(env.path("data/store")).unwrap().map(|entry| entry.unwrap().path());
+    files.filter(|path| path.extension().is_some_and(|it| it == "sst") && holds_graph(path))
+}
+
+/// Starts a standalone server that has lost its shards, and recovers them.
+fn recover_every_write(env: &TestEnv, writes: &RecordedWrites) -> Process {
     let server = env.spawn(&format!("serve --data data --port {}", env.port));
     eventually("the log names the remedy", || server.output().contains("liana recover"));
     eventually("every shard serves", || {
         env.spawn(&format!("recover --all --accept-loss --connect {}", env.address())).wait();
         writes.verify(&mut Client::connect(&env.address())).is_ok()
     });
+    server
 }
 
 #[test]

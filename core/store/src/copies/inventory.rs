@@ -151,6 +151,10 @@ impl Inventory {
         copies.for_each(|copy| copy.unverified = true);
     }
 
+    pub fn is_unverified(&self, number: CopyNumber) -> bool {
+        self.quarantined.iter().any(|copy| copy.number == number && copy.unverified)
+    }
+
     /// Quarantines the copy that a snapshot has just replaced, which had reached `position`.
     pub fn quarantine_spare(&mut self, position: ShardPosition) -> Result<()> {
         self.quarantined.push(QuarantinedCopy { number: self.spare, position, unverified: false });

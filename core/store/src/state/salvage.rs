@@ -13,6 +13,10 @@ use liana_model::{Id, Key, Version};
 use super::StateMachine;
 use super::list_mending::ListMender;
 use crate::engine::{CopyPrefix, Read, ReadableRows, Result, Space, WriteBatch, keys};
+use crate::timeouts::ONCE_KEY_PERIOD;
+
+/// Rows of the outbox whose numbers lie further apart than this were never in one backlog.
+const MAX_GAP_IN_BACKLOG: u64 = 1 << 20;
 
 impl StateMachine {
     /// The highest version in the copy. If the row that records it is missing or may be stale, every item is read.
@@ -34,7 +38,7 @@ impl StateMachine {
     }
 
     /// Mends the long lists, and gives `version` to those that change. That is written to the engine at once, and is
-    /// harmless if nothing follows it. The deletion of the unreadable ranges is left in `batch`.
+    /// harmless if nothing follows it. All else, such as the deletion of the unreadable ranges, is left in `batch`.
     pub fn salvage(
         &mut self,
         rows: &ReadableRows,
@@ -47,11 +51,44 @@ impl StateMachine {
             for list in find_long_lists(rows, prefix)? {
                 ListMender { prefix, list, batch }.mend(version)?;
             }
+            self.drop_old_backlogs(rows, batch)?;
+            self.raise_age_to_once_keys(rows)?;
         }
         for range in rows.skipped_in(Space::Graph, &prefix.all()) {
             batch.clear(Space::Graph, range);
         }
         Ok(())
+    }
+
+    /// Rows that were trimmed from the outbox return if their deletion is lost. Their numbers may lie far below those of
+    /// the present backlog, whose every number is visited. They have been delivered, so they are deleted again.
+    fn drop_old_backlogs(&mut self, rows: &ReadableRows, batch: &mut WriteBatch) -> Result<()> {
+        let prefix = self.prefix;
+        let mut previous = None;
+        rows.scan(Space::Graph, keys::borrow(&prefix.outbox()), &mut |key, _| {
+            let (to, sequence) = keys::parse_outbox_key(key);
+            if let Some((previous_to, previous_sequence)) = previous.replace((to, sequence))
+                && previous_to == to
+                && sequence - previous_sequence > MAX_GAP_IN_BACKLOG
+                && let Some(backlog) = self.backlogs.get_mut(&to)
+            {
+                let old = prefix.outbox_write(to, backlog.settled)..prefix.outbox_write(to, sequence);
+                batch.clear(Space::Graph, old);
+                backlog.settled = sequence - 1;
+            }
+            // The counter may be lost, and the rows are renumbered from above it.
+            self.applied.last_sequence = self.applied.last_sequence.max(sequence);
+            true
+        })
+    }
+
+    /// The `ONCE` keys are filed by the shard's age, so they could not be found if that age were lost.
+    fn raise_age_to_once_keys(&mut self, rows: &ReadableRows) -> Result<()> {
+        let age = &mut self.applied.watermark.age;
+        rows.scan(Space::Graph, keys::borrow(&self.prefix.once_in(0..u64::MAX)), &mut |key, _| {
+            *age = (*age).max(keys::period_of_once_key(key) * ONCE_KEY_PERIOD);
+            true
+        })
     }
 }
 

@@ -7,7 +7,7 @@ use liana_protocol::peer::Health;
 
 use super::Store;
 use crate::copies::{self, Inventory};
-use crate::engine::{ReadableRows, Result, Space, WriteBatch};
+use crate::engine::{CopyPrefix, Read, ReadableRows, Result, Space, WriteBatch};
 use crate::raft::MAX_COUNTER;
 use crate::replica::Replica;
 
@@ -84,20 +84,23 @@ impl Store {
         self.open_replica(promoted).map(Ok)
     }
 
-    /// Makes the copy's objects and links readable again. The range of a lost table or block can span many rows that lie
+    /// Makes the copy's objects, links and unfinished work readable again. The range of a lost table or block can span many rows that lie
     /// in intact tables, and those must be kept. Returns the damage that remains, or `None` if the scrub has found more
     /// than the operator has accepted.
     fn accept_damage(&mut self, order: &Recovery) -> Result<Option<Vec<Unreadable>>> {
         let engine = self.batch.engine().clone();
-        let prefix = self.replicas[&order.shard].inventory().prefix_of(order.copy);
-        let (mut damage, ranges) = ReadableRows::with(&*engine, |rows| {
-            Ok((
-                copies::unreadable_parts(rows, prefix),
-                rows.skipped_in(Space::Graph, &prefix.objects_and_links()),
-            ))
+        let inventory = self.replicas[&order.shard].inventory();
+        let (prefix, is_unverified) = (inventory.prefix_of(order.copy), inventory.is_unverified(order.copy));
+        let (mut damage, ranges, is_replayable) = ReadableRows::with(&*engine, |rows| {
+            let ranges = prefix.kept_by_recovery().map(|kept| rows.skipped_in(Space::Graph, &kept));
+            Ok((copies::unreadable_parts(rows, prefix), ranges.concat(), can_replay_whole_log(rows, prefix)?))
         })?;
         if Unreadable::digest(&damage) != order.accepted_damage {
             return Ok(None);
+        }
+        // Any row that was kept would prevent the replay, which restores the lost rows too.
+        if is_replayable && !is_unverified {
+            return Ok(Some(damage));
         }
         if !ranges.is_empty() {
             // If the promotion does not follow, the copy must not pass for an intact one.
@@ -122,8 +125,7 @@ impl Store {
         let replica = &self.replicas[&order.shard];
         let engine = self.batch.engine();
         let mut inventory = replica.inventory().clone();
-        let is_unverified =
-            inventory.quarantined().iter().any(|copy| copy.number == order.copy && copy.unverified);
+        let is_unverified = inventory.is_unverified(order.copy);
         if inventory.live().copy != order.copy {
             inventory.quarantine_live_copy(replica.position_unless_empty())?;
             inventory.reinstate(order.copy);
@@ -179,6 +181,13 @@ impl Store {
         self.adopt_config(self.topology().clone())?;
         self.write_and_sync().map(Ok)
     }
+}
+
+/// Whether all of the copy's state lies in unreadable ranges, and its log is intact from the first entry on.
+fn can_replay_whole_log(rows: &ReadableRows, prefix: CopyPrefix) -> Result<bool> {
+    Ok(rows.skipped_in(Space::Log, &prefix.all()).is_empty()
+        && rows.get(Space::Log, &prefix.log_entry(1))?.is_some()
+        && !rows.has_rows(Space::Graph, &prefix.all())?)
 }
 
 fn has_quarantined(replica: &Replica, number: CopyNumber) -> bool {

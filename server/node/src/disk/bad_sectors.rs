@@ -3,11 +3,15 @@
 //! The system reports both as `EIO`, but the data in a bad sector is given up, whereas a network disk that reconnects
 //! has lost nothing. So a sector counts as bad only if it has failed for [`PATIENCE`], and the disk can read other files.
 //! A large file of which nothing can be read is never given up, since bad sectors come in short runs.
+//!
+//! No time is long enough to be sure. So a node that is some shard's only voter, and cannot fetch that shard's rows again,
+//! gives up no sector of its store. It waits until the read works, or until an operator has replaced the file.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
@@ -17,6 +21,26 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const SECTOR: usize = 4096;
 /// A file of at least this many sectors is large, and is tried in this many places.
 const SAMPLES: u64 = 16;
+
+/// A process runs one node, so this holds for every store that the process reads.
+static IS_SOLE_VOTER: AtomicBool = AtomicBool::new(false);
+
+/// Says whether the node's store may have rows that are on no other disk.
+pub fn set_sole_voter(is_sole_voter: bool) {
+    IS_SOLE_VOTER.store(is_sole_voter, Relaxed);
+}
+
+/// Like [`retry`], for a file whose bad sectors cost rows. On a sole voter, a bad sector is an error.
+pub fn retry_rows<T>(path: &Path, read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
+    match retry(path, read)? {
+        None if IS_SOLE_VOTER.load(Relaxed) => Err(io::Error::other(format!(
+            "{} cannot be read, and its rows may be on no other disk. If its sectors are bad for good, stop the node, \
+             and replace the file with a copy that ddrescue has made of it",
+            path.display()
+        ))),
+        outcome => Ok(outcome),
+    }
+}
 
 /// Repeats a read of the file at `path` while it fails with `EIO`. Returns `None` if the read meets a bad sector.
 pub fn retry<T>(path: &Path, read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
@@ -39,7 +63,7 @@ pub fn copy_readable(from: &Path, to: &Path, size: u64) -> io::Result<()> {
     let copy = File::create_new(to)?;
     let mut missing: Vec<u64> = (0..size.min(source.metadata()?.len())).step_by(SECTOR).collect();
     let mut sector = [0; SECTOR];
-    retry(from, || {
+    retry_rows(from, || {
         for offset in std::mem::take(&mut missing) {
             match source.read_at(&mut sector, offset) {
                 // An error of the copy must not be taken for one of the source.

@@ -33,6 +33,7 @@ mod synced_position;
 mod token_keys;
 mod write_queue;
 
+pub use bad_sectors::set_sole_voter;
 pub use config_record::{ConfigRecord, read_cluster_file};
 pub use data_folder::DataFolder;
 pub use evidence_file::EvidenceFile;

@@ -7,6 +7,7 @@ use liana_store::{StartMode, WorkerAssignment};
 use mio::Poll;
 
 use super::disk_queues::DiskSenders;
+use super::disk_threads::is_sole_voter;
 use super::network::Network;
 use super::scheduler::Scheduler;
 use super::shared::{Failure, LeaderNode, WorkerInbox};
@@ -15,7 +16,9 @@ use super::worker::Worker;
 use super::worker_set::WorkerSet;
 use crate::clock;
 use crate::context::NodeContext;
-use crate::disk::{DataFolder, DiskUsage, EvidenceFile, RocksEngine, Scrub, TokenKeyFiles, reader_count};
+use crate::disk::{
+    DataFolder, DiskUsage, EvidenceFile, RocksEngine, Scrub, TokenKeyFiles, reader_count, set_sole_voter,
+};
 use crate::memory::{self, LeaderBudget};
 use crate::net::Mesh;
 
@@ -31,6 +34,7 @@ pub fn run(
     let mut budget = LeaderBudget::new(context.options.memory, memory::available());
     DiskUsage::of(folder.path())?.fit(&mut budget.store);
     let read_only = start == StartMode::ReadOnly;
+    set_sole_voter(is_sole_voter(&context.lifecycle.config(), context.me));
     let rocks = RocksEngine::open(folder.path(), budget.store, read_only, context.metrics.disk.clone())?;
     let _scrub = (!read_only).then(|| Scrub::start(rocks.clone(), context.options.scrub_rate));
     let settings = Settings {

@@ -62,7 +62,7 @@ fn a_list_with_stale_and_missing_rows_keeps_each_surviving_link_once() {
             for _ in 0..ids {
                 shard.add_link(list.id, LIKES, random.random_range(0..ids), random.random_range(0..50));
             }
-            shard.graph_rows(&shard.state.prefix.objects_and_links())
+            shard.graph_rows(&shard.state.prefix.kept_by_recovery()[1])
         });
         let damage = random.random_range(0.0..1.0);
         for key in old.keys().chain(new.keys()).filter(|_| random.random_bool(damage)) {

@@ -3,6 +3,7 @@
 use liana_model::command::Receipt;
 
 use super::*;
+use crate::timeouts::ONCE_KEY_PERIOD;
 
 impl Shard {
     /// Returns the id of the new object.
@@ -29,5 +30,15 @@ fn a_retry_meets_a_first_attempt_from_before_the_upgrade() {
     let mut shard = Shard::new(0);
     let id = shard.add_once("one");
     shard.upgrade();
+    assert_eq!(shard.add_once("one"), id);
+}
+
+#[test]
+fn a_retry_meets_its_first_attempt_after_a_recovery_that_has_lost_the_age_of_the_shard() {
+    let mut shard = Shard::new(0);
+    shard.apply_entry(EntryPayload { elapsed: 10 * ONCE_KEY_PERIOD, ..EntryPayload::default() });
+    let id = shard.add_once("one");
+    shard.salvage_without_counters();
+    shard.begin_history();
     assert_eq!(shard.add_once("one"), id);
 }

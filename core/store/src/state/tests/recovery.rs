@@ -113,3 +113,32 @@ fn a_long_list_in_an_unverified_copy_is_counted_again() {
     ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, batch)).unwrap();
     assert_eq!(Head::decode(&shard.head(list)).list.count, 199);
 }
+
+impl Shard {
+    /// Salvages the copy as if it had lost its counters.
+    pub(super) fn salvage_without_counters(&mut self) {
+        self.batch.delete(Space::Graph, self.state.prefix.applied_state());
+        self.batch.write().unwrap();
+        self.restart();
+        let Shard { engine, batch, state, .. } = self;
+        ReadableRows::with(&**engine, |rows| state.salvage(rows, true, 1 << 40, batch)).unwrap();
+    }
+}
+
+#[test]
+fn an_inverse_write_of_an_earlier_history_that_damage_has_brought_back_is_dropped() {
+    let (mut source, mut destination) = source_and_destination();
+    let (alice, bob, to) = (source.some_id(), destination.some_id(), destination.number());
+    source.add_link(alice, FOLLOWS, bob, 1);
+    let key = source.state.prefix.outbox_write(to, source.state.outbox_backlog(to).issued);
+    let old_row = source.batch.get(key.clone()).unwrap().unwrap();
+    source.begin_history();
+    source.add_link(alice, FOLLOWS, bob, 2);
+    source.batch.put(Space::Graph, key, old_row);
+
+    source.salvage_without_counters();
+    assert_eq!(source.state.outbox_backlog(to).count(), 2);
+    source.begin_history();
+    source.deliver_all(&mut destination);
+    assert_eq!(destination.link_times(Key::list(bob, FOLLOWED_BY)), [2]);
+}

@@ -120,7 +120,7 @@ impl RecordReader {
             self.file.seek(SeekFrom::Start(self.block_start + self.block.len() as u64))?;
             (&self.file).take((BLOCK_BYTES - self.block.len()) as u64).read_to_end(&mut self.block)
         };
-        bad_sectors::retry(&self.path, read_rest).map(drop)
+        bad_sectors::retry_rows(&self.path, read_rest).map(drop)
     }
 }
 

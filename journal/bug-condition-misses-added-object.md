@@ -9,3 +9,5 @@
 **Test.** `a_new_object_does_not_get_an_id_that_its_block_requires_to_be_absent`.
 
 **Cost.** Format 10, because replicas must choose the same id. Formats 8 and 9 keep the bug.
+
+**Review.** An independent reviewer read the change and reran its reproduction, which held. Nothing new was tried.

@@ -10,3 +10,5 @@ To refuse every such read during a long outage would be simpler, but a single re
 **Test.** The story `the_rest_of_a_deep_pipeline_fails_at_once_when_its_first_reads_have_waited_in_vain`.
 
 **Cost.** Under such a load, reads that arrive in the last seconds of an outage are refused, and do not wait for its end.
+
+**Review.** An independent reviewer read the change and reran both reproductions, which held. In one, the last answer came after 5.3 s by the client's clock, of the 6 that it allows. Nothing new was tried.

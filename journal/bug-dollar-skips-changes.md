@@ -12,3 +12,6 @@ After a wait of half a second, it also allows that much for clock skew. The wate
 **Test.** The story `dollar_is_the_time_of_the_command_although_the_first_replica_that_is_asked_has_stalled`.
 
 **Cost.** One more request in that case. After a stall, a consumer may also be given changes from the half second before its command.
+
+**Review.** An independent reviewer could not make `$` skip a change by a short stall of the local leader, even with the primary's clock 0.4 s behind. With that clock and a source 0.15 s away, it skips one every time:
+`testing/defects/known/dollar_skips_change_within_clock_skew.py`.

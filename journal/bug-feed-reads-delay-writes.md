@@ -9,3 +9,5 @@
 **Test.** The story `reads_of_the_feed_between_writes_hold_up_no_later_write`.
 
 **Cost.** None.
+
+**Review.** An independent reviewer read the change and reran its reproduction, which held. Nothing new was tried.

@@ -16,3 +16,6 @@
 **Tests.** `freezes::a_follower_runs_no_command_that_has_waited_in_a_socket_or_a_backlog_through_a_long_suspend`, and the story `a_write_does_not_outlive_its_key_in_a_follower_whose_clocks_were_stopped` with the planted defect `expiry-extended`.
 
 **Cost.** Clients must reconnect after a follower's freeze of over 30 s. A write that reaches a follower whose copy of the shard is about a minute behind is refused, where it used to wait for the follower to catch up.
+
+**Review.** An independent reviewer read the change, and did not rerun its two long scripts. A client that stops reading does get its write made twice: `testing/defects/uptime/unread_replies_delay_once_write_past_its_key.py`.
+No fix was tried. Closing such a connection would not cover a client that reads slowly, or one that freezes just before it sends.

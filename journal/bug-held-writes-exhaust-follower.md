@@ -9,3 +9,5 @@
 **Test.** `writes_that_are_held_behind_their_connections_earlier_ones_count_against_the_nodes_limit`.
 
 **Cost.** Such writes get `OVERLOADED` at the documented limit.
+
+**Review.** An independent reviewer read the change and reran its reproduction, which held. Nothing new was tried.

@@ -11,3 +11,6 @@ whichever config that attempt's follower has. The follower then makes the write 
 
 **Cost.** Format 10: an operation and an outcome. Those adds take one more commit, in the other region, and still need the key shard to be up. A block that is placed, or that begins with such an add, waits for its connection's
 earlier blocks on the same items instead of joining their chain.
+
+**Review.** An independent reviewer retried keyed adds, alone and in blocks, through two followers at once while homes moved away and back and leaders were killed. Every retry got the first id.
+Reading the code showed that [a placement could expire too early](bug-placement-expires-before-its-key.md), which is fixed.

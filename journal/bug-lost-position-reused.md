@@ -10,4 +10,6 @@ that consumer goes on from there, and is never told `TRIMMED`.
 **What was considered.** The [gaps](bug-token-of-lost-write.md) that catch a rollback do not help, because the new history has really used the version. Each history could keep its versions to one residue modulo a small number.
 That needs a format, makes versions rise several times faster than writes, and needs a residue that differs from those of lost histories that no survivor knows. It has not been tried.
 
-**Test.** The story `a_lost_position_is_trimmed_even_if_a_new_change_has_got_its_version` is expected to fail.
+**Test.** `testing/defects/known/lost_position_passes_after_recovery.py` is expected to fail.
+
+**Review.** An independent reviewer showed it on real processes, where 23 of 300 lost positions were accepted. That script replaces the story that was expected to fail.

@@ -11,3 +11,5 @@ counted its inputs. The last of these could date a link and its version before t
 **Test.** `freezes::maxage_counts_from_a_reads_arrival_although_its_thread_was_stopped_in_mid_iteration` stops a real thread just after it has read the clock.
 
 **Cost.** One reading of the clocks for each 32 sockets.
+
+**Review.** An independent reviewer read where the follower's workers, its partitions and the leader's workers read the clock, found no reading that comes before its input, and reran the script, which held.

@@ -10,3 +10,5 @@ A leader does not, because a version that it has put ahead stays ahead.
 **Tests.** The story `a_follower_whose_steady_clock_was_stopped_judges_maxage_by_its_wall_clock`, with the planted defect `stopped-clock-unnoticed`. The test of a long suspend in `freezes.rs` needs the new clock.
 
 **Cost.** After a follower's clock has wrongly jumped ahead, its `MAXAGE` reads need a barrier until a leader has told it the time, which takes up to 5 s. Each reading of the clocks takes one more call, without a system call.
+
+**Review.** An independent reviewer read the change and reran the script, which held. Nothing new was tried.

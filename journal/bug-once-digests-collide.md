@@ -12,3 +12,6 @@ Changing the follower's hash would have been simpler. But that hash also picks t
 **Tests.** `state::tests::once`, for a collision and for a retry across the upgrade.
 
 **Cost.** Format 10. Every replica hashes each keyed write twice, once to prefetch and once to apply, and looks up two more absent rows.
+
+**Review.** An independent reviewer made nine kinds of keyed write and block on the previous release, and retried them through two followers during a rolling upgrade, the finalisation of format 10, moves of homes and failovers.
+All 6,727 acknowledgments of about 1,800 writes agreed with each write's first. Two crafted keys do still collide: `testing/defects/known/crafted_once_keys_collide.py`.

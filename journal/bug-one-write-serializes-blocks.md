@@ -9,3 +9,5 @@
 **Test.** `blocks_that_have_waited_for_one_write_start_together`.
 
 **Cost.** None. A write that follows a block, and blocks with different coordinators, still wait for each other.
+
+**Review.** An independent reviewer read how chains are extended, and [attacked the order of writes](bug-pipelined-writes-reordered.md) with pipelines of blocks, single writes and purges. It held.

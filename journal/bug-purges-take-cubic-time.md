@@ -9,3 +9,5 @@
 **Test.** `many_purges_behind_many_links_list_those_links_once`.
 
 **Cost.** None.
+
+**Review.** An independent reviewer read the change, and [attacked the order of writes](bug-pipelined-writes-reordered.md) with purges among pipelined links. It held.

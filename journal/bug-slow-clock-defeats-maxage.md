@@ -10,3 +10,5 @@ The simulator now excuses only the error that is left after correction, and only
 **Test.** The story `a_follower_whose_slow_clock_was_outvoted_keeps_the_true_time_however_long_it_is_cut_off`, with the planted defect `outvoted-clock-forgotten`.
 
 **Cost.** A node that is cut off ignores a change of its clock until it has reached its peers again, or has restarted.
+
+**Review.** An independent reviewer read the change and reran the script, which held. Nothing new was tried.

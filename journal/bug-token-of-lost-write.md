@@ -12,3 +12,6 @@ A floor is never evidence. No valid token lies in a gap, so a failover refuses n
 **Test.** The story `a_token_and_a_position_of_a_write_that_only_they_remember_are_refused_and_earlier_ones_are_not`, with the planted defect `skipped-versions-forgotten`.
 
 **Cost.** Format 10: a row and a stream event. A follower keeps up to 4 KiB for each shard. A user with such a token cannot read that shard until the token is dropped, or is replaced by that of a new write there.
+
+**Review.** After a rolling upgrade, five moves of homes and five failovers, an independent reviewer tried 1,134 reads with earlier tokens and 896 earlier positions, and none was refused.
+A lost write's token still gets the older value in two cases, which `testing/defects/known` shows: `token_of_lost_write_passes_ahead_of_the_clock.py` and `later_write_hides_token_of_lost_write.py`.

@@ -9,3 +9,5 @@
 **Tests.** `the_ids_of_waiting_reads_slow_their_connection` and `the_ids_of_waiting_reads_are_bounded_even_if_their_connections_have_closed`.
 
 **Cost.** Reads of over 16 ids that miss get `OVERLOADED` once such reads hold a quarter of `--client-memory`.
+
+**Review.** An independent reviewer read the change and reran its reproduction, which held. Nothing new was tried.

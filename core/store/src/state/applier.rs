@@ -88,7 +88,7 @@ impl Applier<'_> {
         }
         let once = self.once_key_of(once, &operation)?;
         if let Some(digest) = once.filter(|_| operation.new_ids() > 0)
-            && let Some(shards) = self.find_placement(digest)?
+            && let Some(shards) = self.renew_placement(digest)?
         {
             return Ok(Outcome::Placed(shards).into());
         }

@@ -14,6 +14,7 @@
 //! | `reconfiguration` | A trial in which the `operator` changes the cluster config |
 //! | `upgrade` | A trial in which nodes change their release, and the `upgrader` finalises a new format |
 //! | `growth` | A second run for some seeds, in which a small cluster goes through `stages` of growth |
+//! | `throttling` | A second run for some seeds, in which a fault strikes the pipeline of a throttled connection |
 //! | `damage` | The trials of `liana-sim --damage` |
 
 mod commands;
@@ -31,6 +32,7 @@ mod run;
 mod setup;
 mod stages;
 mod state;
+mod throttling;
 mod totals;
 mod traffic;
 mod upgrade;

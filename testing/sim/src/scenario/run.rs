@@ -8,19 +8,23 @@ use liana_model::format::Formats;
 use super::state::Scenario;
 use super::totals::Totals;
 use super::traffic::Traffic;
-use super::{failover, growth, partition_after_faults, random_faults, reconfiguration, setup, upgrade};
+use super::{
+    failover, growth, partition_after_faults, random_faults, reconfiguration, setup, throttling, upgrade,
+};
 use crate::clients::{Expectations, Read};
 use crate::cluster::{Cluster, REPLY_TIMEOUT};
 use crate::random::Random;
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, Violation, check, violated};
-use crate::world::World;
+use crate::world::{Setup, World};
 
 /// Promise 4: this long after the last fault ends, every follower is current.
 const CONVERGE_WITHIN: Micros = 5 * SECOND;
 
 /// One seed in this many goes on to a run of [`growth`].
 const GROWTH_ONE_IN: u64 = 10;
+/// One seed in this many goes on to a run of [`throttling`].
+const THROTTLING_ONE_IN: u64 = 20;
 
 /// Runs one seed of `liana-sim`. The same seed always gives the same run. With `trace`, every message,
 /// command and fault is printed.
@@ -28,6 +32,9 @@ pub fn simulate(seed: u64, trace: bool) -> Checked<Totals> {
     let mut totals = run_scenario(seed, trace, setup::spec, Scenario::run_trials)?;
     if seed % GROWTH_ONE_IN == GROWTH_ONE_IN - 1 {
         totals.add(Totals { runs: 0, ..run_scenario(seed, trace, growth::spec, growth::run)? });
+    }
+    if seed.is_multiple_of(THROTTLING_ONE_IN) {
+        totals.add(Totals { runs: 0, ..run_with_setup(seed, trace, throttling::setup, throttling::run)? });
     }
     Ok(totals)
 }
@@ -40,8 +47,17 @@ pub(super) fn run_scenario(
     spec: fn(&mut Random) -> ClusterSpec,
     trials: fn(&mut Scenario) -> Checked,
 ) -> Checked<Totals> {
+    run_with_setup(seed, trace, |random| setup::draw(random, spec), trials)
+}
+
+fn run_with_setup(
+    seed: u64,
+    trace: bool,
+    draw: impl FnOnce(&mut Random) -> Setup,
+    trials: fn(&mut Scenario) -> Checked,
+) -> Checked<Totals> {
     let mut random = Random::new(seed);
-    let mut world = World::new(setup::draw(&mut random, spec), random.in_range(..));
+    let mut world = World::new(draw(&mut random), random.in_range(..));
     if trace {
         println!("{:?}", world.setup());
         world.start_tracing();

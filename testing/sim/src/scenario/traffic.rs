@@ -105,6 +105,25 @@ impl Traffic {
         }
     }
 
+    /// Pipelines many writes to a few objects and links, with some blocks, purges and retries among them.
+    pub fn send_deep_pipeline(&mut self, follower: NodeId, client: ClientId, cluster: &mut Cluster) {
+        let region = cluster.world.topology().region_of(follower);
+        let mut last = self.commands.write(&cluster.model);
+        for _ in 0..200 {
+            last = match self.random.in_range(..40) {
+                0 => self.commands.write(&cluster.model),
+                1 => self.commands.block(Some(last), &cluster.model),
+                2 if self.has_purges => self.commands.purge(),
+                3 => {
+                    self.retry(client, region, cluster);
+                    continue;
+                }
+                _ => self.commands.write_like(&last, &cluster.model),
+            };
+            self.send_new(last.clone(), client, region, cluster);
+        }
+    }
+
     fn draw_connection(&mut self) -> usize {
         self.random.in_range(..self.connections.len() as u64) as usize
     }

@@ -182,23 +182,6 @@ fn a_lost_position_from_a_fast_clock_is_trimmed_before_and_after_the_versions_pa
     Ok(())
 }
 
-/// A known issue, so this is expected to fail: a position is only a version, and a new change can get the same one.
-#[test]
-#[should_panic(expected = "the lost position was accepted")]
-fn a_lost_position_is_trimmed_even_if_a_new_change_has_got_its_version() {
-    let (mut cluster, id, last_seen) = lose_change_of_fast_clock(0, 120 * SECOND).unwrap();
-    put_many(&mut cluster, id, 2000..2002).unwrap();
-    let skew = last_seen.version - 2 * MS - (EPOCH + cluster.world.now());
-    cluster.world.set_clock(HOME.leader, skew as i64);
-    put_many(&mut cluster, id, 20..21).unwrap();
-    cluster.world.set_clock(HOME.leader, 0);
-    put_many(&mut cluster, id, 21..2000).unwrap();
-    let range = id_of_entry(&cluster, 2)..id_of_entry(&cluster, 1979);
-    assert!(range.contains(&last_seen), "the new versions {range:?} did not pass {last_seen}");
-    let reply = read_after(&mut cluster, HOME.follower, last_seen);
-    assert!(reply.is_ok_and(|reply| reply == "TRIMMED"), "the lost position was accepted");
-}
-
 /// While versions are ahead of the clock they rise by one, so a new history would hand out the lost ones again.
 #[test]
 fn a_lost_position_is_trimmed_even_if_both_histories_were_ahead_of_the_clock() -> Checked {

@@ -1,6 +1,7 @@
 //! `ONCE` keys, of which all in these tests have the same digest.
 
 use liana_model::command::Receipt;
+use liana_model::once::{Placement, strong_digest};
 
 use super::*;
 use crate::timeouts::ONCE_KEY_PERIOD;
@@ -41,4 +42,24 @@ fn a_retry_meets_its_first_attempt_after_a_recovery_that_has_lost_the_age_of_the
     shard.salvage_without_counters();
     shard.begin_history();
     assert_eq!(shard.add_once("one"), id);
+}
+
+/// The first attempt is placed, and then refused by the chosen shard. So the attempt that takes effect there can be any
+/// later one, and its retry must be sent to the same shard.
+#[test]
+fn a_placement_lasts_as_long_after_each_attempt_as_a_key_does() {
+    let add = Operation::Add { kind: "post".into(), data: "one".into() };
+    let place = |shard| {
+        Operation::Place(Placement { key_shard: 0, key: strong_digest([7; 16], &add), shards: vec![shard] })
+    };
+    for later_attempt in [place(2), add.clone()] {
+        let mut shard = Shard::new(0);
+        shard.upgrade();
+        for operation in [&place(1), &later_attempt, &later_attempt, &later_attempt] {
+            let write = Write { operation: operation.clone(), once: Some([7; 16]), expires: Millis::MAX };
+            let result = shard.apply(Command::Write(write));
+            assert!(matches!(&result, CommandResult::Final(Outcome::Placed(to)) if to == &[1]), "{result:?}");
+            shard.apply_entry(EntryPayload { elapsed: ONCE_KEY_PERIOD, ..EntryPayload::default() });
+        }
+    }
 }

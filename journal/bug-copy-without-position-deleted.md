@@ -10,3 +10,6 @@ operator discards it. The log does not say what was committed, so that write is 
 **Tests.** `a_damaged_copy_without_a_position_is_deleted_only_if_the_others_have_its_last_write`, and the planted defect `copy-without-position-deleted`. The simulator's operator now discards such copies.
 
 **Cost.** Some damage to a minority leaves a copy for the operator to discard. No format changes.
+
+**Review.** A reviewer found that [the copy was still deleted while the clocks were behind](bug-copy-deleted-while-clocks-are-behind.md). The simulator's operator discarded every copy without a position, which hid
+any that was kept needlessly. It now reads the copy's log itself, and leaves the copy to the node if that log shows it to be redundant. That the shard serves on is shown by `copy_without_position_exposes_no_loss`.

@@ -18,3 +18,8 @@ has lately taken, which left 1 of 300.
 
 **Cost.** An idle store syncs every 1.2 s, and not every 2.4 s. No format changes. The writes that were in progress on the hung primary end in `UNKNOWN`. Hung reads show only when a write needs one, so on an idle
 shard the first write ends in `UNKNOWN`, and the later ones succeed.
+
+**Review.** On real processes, a reviewer hung one leader's reads alone (in one region and in three), and its writes and syncs (with and without a bulk load), with writes to every shard. The last write
+that failed was sent 1.6 s after the fault, and writes succeeded again within 2.8 s. `/health` failed after 30 s for reads and for syncs, and passed again after the heal. With every disk slow by a random 0.1 to 4 s,
+redrawn each second, 9 of 160 simulated minutes had a change of primary, 8 of them with slow reads. One disk can be five times as slow as another there. The first write to each idle shard still fails
+when only reads hang, however long ago they began to (`hung_reads_fail_first_write_of_idle_shard`).

@@ -11,3 +11,5 @@ and beyond both the arrival and this replica. Until then it stays as it is, and 
 
 **Cost.** Such a leader keeps the replica, and is not ready, until it reaches a working holder. A holder of an earlier release answers only on a new connection. A removed leader that missed the move stops with its
 replicas still on its disk. No format changes.
+
+**Review.** A reviewer read the change and reran its story and its script, and found nothing.

@@ -13,3 +13,5 @@ Beyond that the shard goes on serving. To refuse would let one healthy replica t
 **Tests.** `a_learner_exposes_an_old_disk_after_hundreds_of_terms` and `a_copy_whose_term_the_voters_have_forgotten_is_kept_when_a_snapshot_replaces_it`.
 
 **Cost.** Up to 16 KiB for each replica, in place of 4. A replica that returns after more terms than are remembered leaves a copy for the operator to discard.
+
+**Review.** A reviewer read the change, and confirmed in a story that the shard serves on beyond the remembered terms (`witness_is_ignored_after_1024_terms`).

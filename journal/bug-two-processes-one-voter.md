@@ -25,3 +25,8 @@ A snapshot that is under a second old is not noticed either. A replaced machine 
 
 **Cost.** Format 10 adds a message and a row, so nothing is fenced until that format is finalised. Leaders that share a shard exchange about 40 bytes twice a second. A leader that starts on an old disk within a second or two
 of its last run waits that long to be heard. One whose clock is behind its predecessor's opens its store twice.
+
+**Review.** On real processes, a reviewer upgraded a cluster from the last release, restored a backup from format 9, restarted one leader 25 times and all of them 8 times in quick succession, and swapped in old and empty
+disks 24 times while a peer was paused. No leader was taken for replaced, and no write was lost. A story did find [a false verdict](bug-leader-falsely-replaced.md). The two executions above hold, if no follower
+that has seen the write reaches B or C, and the hypervisor gives no sign. They do not cover a peer that heard B after the snapshot and has restarted, which could have saved what it heard
+(`resumed_snapshot_passes_restarted_peer`), nor a snapshot that is under a second old.

@@ -86,6 +86,29 @@ fn a_leader_whose_predecessor_had_a_fast_clock_still_takes_its_place() -> Checke
     Ok(())
 }
 
+/// Only [`HOME`]'s leader hears the process with the fast clock, and it is down when the next one is admitted.
+#[test]
+fn a_leader_is_not_taken_for_replaced_by_a_predecessor_with_a_fast_clock() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    cluster.world.kill(FAR.leader);
+    cluster.world.kill(NEAR.leader);
+    cluster.world.set_clock(NEAR.leader, 70 * SECOND as i64);
+    cluster.world.start(NEAR.leader)?;
+    cluster.run_for(SECOND)?;
+
+    cluster.world.kill(HOME.leader);
+    cluster.world.swap_disk(NEAR.leader, Default::default());
+    cluster.world.set_clock(NEAR.leader, 0);
+    cluster.world.start(NEAR.leader)?;
+    cluster.world.start(FAR.leader)?;
+    cluster.run_for(80 * SECOND)?;
+    cluster.world.start(HOME.leader)?;
+    cluster.run_for(5 * SECOND)?;
+    assert!(!cluster.world.is_replaced(NEAR.leader));
+    cluster.await_healthy()
+}
+
 /// Runs are deterministic, so the machine of a cluster that has run for less time serves as the snapshot.
 #[test]
 fn a_voter_that_is_resumed_from_a_snapshot_of_its_memory_elects_no_primary_that_lacks_a_write() -> Checked {
@@ -103,5 +126,27 @@ fn a_voter_that_is_resumed_from_a_snapshot_of_its_memory_elects_no_primary_that_
     cluster.world.heal()?;
     cluster.await_healthy()?;
     assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
+    Ok(())
+}
+
+/// [`FAR`]'s leader hears the machine after the snapshot, but keeps that only in memory.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_voter_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_has_restarted() -> Checked {
+    let snapshot = hang(&mut start_cluster(three_regions())?.0, NEAR.leader)?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.run_for(10 * SECOND)?;
+    cluster.world.block_packets(&[NEAR.leader], &[FAR.leader]);
+    cluster.world.kill(FAR.leader);
+    cluster.world.start(FAR.leader)?;
+    cluster.run_for(10 * SECOND)?;
+    cluster.world.block_packets(&[HOME.leader], &[FAR.leader]);
+    save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
+
+    cluster.world.cut_power(HOME.leader);
+    cluster.world.exchange_machine(snapshot);
+    cluster.world.reconnect_all();
+    let is_elected = |cluster: &Cluster| cluster.world.primary_of(SHARD).is_some();
+    assert!(!cluster.run_until(20 * SECOND, is_elected)?, "the defect: the primary lacks a write");
     Ok(())
 }

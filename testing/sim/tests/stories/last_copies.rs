@@ -97,24 +97,68 @@ fn a_copy_whose_term_the_voters_have_forgotten_is_kept_when_a_snapshot_replaces_
 }
 
 #[test]
-fn a_damaged_copy_without_a_position_is_deleted_only_if_the_others_have_its_last_write() -> Checked {
-    for others_have_it in [true, false] {
-        let (mut cluster, id) = start_cluster(three_regions())?;
-        let old_disks = back_up(&cluster, &[HOME.leader, NEAR.leader]);
-        save(&mut cluster, HOME.follower, put(id, "the last write"))?;
-        cluster.run_for(SECOND)?;
-        let progress = rows(&cluster, FAR.leader, SHARD, Space::Graph).remove(0);
-        cluster.world.kill(FAR.leader);
-        flip_bit(&mut cluster, FAR.leader, Space::Graph, &progress);
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_learner_exposes_an_old_disk_after_more_terms_than_are_remembered() -> Checked {
+    let (cluster, _) = witness_returns_after(1100)?;
+    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
+    Ok(())
+}
 
-        if !others_have_it {
-            restore_old_disks(&mut cluster, old_disks)?;
-            restart_followers(&mut cluster)?;
-        }
-        cluster.world.start(FAR.leader)?;
-        cluster.run_for(20 * SECOND)?;
+/// Damages the position of [`FAR`]'s copy, after the others have perhaps gone back to disks that lack the last write.
+fn lose_position(cluster: &mut Cluster, id: Id, others_have_last_write: bool) -> Checked {
+    let old_disks = back_up(cluster, &[HOME.leader, NEAR.leader]);
+    save(cluster, HOME.follower, put(id, "the last write"))?;
+    cluster.run_for(SECOND)?;
+    let progress = rows(cluster, FAR.leader, SHARD, Space::Graph).remove(0);
+    cluster.world.kill(FAR.leader);
+    flip_bit(cluster, FAR.leader, Space::Graph, &progress);
+
+    if !others_have_last_write {
+        restore_old_disks(cluster, old_disks)?;
+        restart_followers(cluster)?;
+    }
+    cluster.world.start(FAR.leader)?;
+    cluster.run_for(20 * SECOND)
+}
+
+/// Sets every clock this many seconds ahead, and waits until the nodes no longer correct them.
+fn set_clocks(cluster: &mut Cluster, skew: i64) -> Checked {
+    for node in cluster.world.nodes() {
+        cluster.world.set_clock(node, skew * SECOND as i64);
+    }
+    cluster.run_for(40 * SECOND)
+}
+
+/// While the clocks are behind a shard's versions, an entry's time says nothing of its version.
+#[test]
+fn a_damaged_copy_without_a_position_is_deleted_only_if_the_others_have_its_last_write() -> Checked {
+    for (others_have_it, skew) in [(true, 0), (false, 0), (true, -100), (false, -100)] {
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        save(&mut cluster, HOME.follower, put(id, "on every disk"))?;
+        set_clocks(&mut cluster, skew)?;
+        lose_position(&mut cluster, id, others_have_it)?;
         assert_eq!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged).is_none(), others_have_it);
     }
+    Ok(())
+}
+
+#[test]
+fn a_damaged_copy_without_a_position_or_a_feed_is_kept() -> Checked {
+    let mut setup = three_regions();
+    setup.leader.store.feed.age = 0;
+    let (mut cluster, id) = start_cluster(setup)?;
+    set_clocks(&mut cluster, -100)?;
+    lose_position(&mut cluster, id, false)?;
+    assert!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged).is_some());
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_damaged_copy_without_a_position_exposes_old_disks() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    lose_position(&mut cluster, id, false)?;
+    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
     Ok(())
 }
 

@@ -1,6 +1,7 @@
 //! A primary whose disk hangs, or is far slower than the others, hands over. If every disk is slow, it stays.
 
 use liana_model::Id;
+use liana_model::cluster::Edit;
 use liana_sim::world::Latencies;
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
@@ -39,6 +40,20 @@ fn writes_resume_within_five_seconds_when_the_primarys_syncs_or_reads_hang() -> 
         save(&mut cluster, FAR.follower, put(id, "from another region"))?;
         assert!(cluster.world.now() - hung_at < 5 * SECOND);
     }
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn an_idle_primary_hands_over_once_another_shard_has_shown_that_its_reads_hang() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    let idle = cluster.ids_on(SHARD + 1).next().expect("ids do not run out");
+    reconfigure(&mut cluster, &[Edit::Home(SHARD + 1, 0)], 20 * SECOND)?;
+    assert_eq!(cluster.world.primary_of(SHARD + 1), Some(HOME.leader));
+    cluster.world.set_latencies(HOME.leader, Latencies { read: FOR_EVER, ..usual() });
+    keep_writing(&mut cluster, id, 10)?;
+    let reply = cluster.write(NEAR.follower, put(idle, "the first in a while"))?;
+    assert_eq!(reply.code(), None, "the defect: a write fails ten seconds after the reads hung");
     Ok(())
 }
 

@@ -21,6 +21,7 @@
 mod peer;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
@@ -32,7 +33,7 @@ use liana_protocol::peer::{Introduction, Message, Multiplexer, Objection};
 
 use self::peer::Peer;
 use super::queues::Input;
-use crate::timeouts::{SURELY_LATER, TICKS_PER_INTRODUCTION};
+use crate::timeouts::{OUT_OF_TOUCH_AFTER, SURELY_LATER, TICKS_PER_INTRODUCTION};
 
 /// Why the driver must close the leader's store and connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,6 +60,10 @@ pub struct Fence {
     ticks: u64,
     started_at: Millis,
     uptime: Millis,
+    /// The uptime at the latest introduction from any leader.
+    heard_at: Millis,
+    /// The latest stretch of the uptime in which the process was out of touch with all other leaders.
+    out_of_touch: Range<Millis>,
     fenced: Option<Fenced>,
 }
 
@@ -79,6 +84,8 @@ impl Fence {
             ticks: 0,
             started_at: now.steady,
             uptime: 0,
+            heard_at: 0,
+            out_of_touch: 0..0,
             fenced: None,
         }
     }
@@ -137,6 +144,7 @@ impl Fence {
         mux: &mut Multiplexer<Input>,
     ) {
         self.follow_config(mux);
+        self.note_contact();
         let peer = self.peers.entry(from).or_default();
         if peer.note_introduction(introduction, self.known.of(from), self.ticks) {
             self.introduce(from, true, mux);
@@ -159,6 +167,13 @@ impl Fence {
         }
     }
 
+    fn note_contact(&mut self) {
+        let before = std::mem::replace(&mut self.heard_at, self.uptime);
+        if self.uptime >= before + OUT_OF_TOUCH_AFTER {
+            self.out_of_touch = before..self.uptime;
+        }
+    }
+
     /// Returns whether the connected process has just become the one that counts.
     fn admit_if_due(&mut self, leader: NodeId, topology: &Topology) -> bool {
         let round_trip = topology.distance(self.me, leader);
@@ -167,12 +182,13 @@ impl Fence {
     }
 
     /// Without an objection, the higher incarnation may be an earlier process with a fast clock. It is taken for a later
-    /// one only if its time is well after this start, and has passed since. Otherwise the leader starts again, which
-    /// is worth its cost only to be heard by a neighbour, and its peers then object if the other process is running.
+    /// one only if its time is well after this start, and this process was then out of touch, as one that gets replaced
+    /// is. Otherwise the leader starts again, which is worth its cost only to be heard by a neighbour, and its peers then
+    /// object if the other process is running.
     fn yield_to(&self, higher: Incarnation, told_by: NodeId) -> Option<Fenced> {
         let was_admitted = self.known.of(self.me) == Some(self.own);
-        let began_since = (SURELY_LATER..=self.uptime).contains(&((higher.number - self.own.number) / 1000));
-        if was_admitted && began_since {
+        let began_at = (higher.number - self.own.number) / 1000;
+        if was_admitted && began_at >= SURELY_LATER && self.out_of_touch.contains(&began_at) {
             return Some(Fenced::Replaced);
         }
         self.neighbours.contains(&told_by).then_some(Fenced::Outnumbered(higher.number))

@@ -1,9 +1,13 @@
 //! The trials with damage that the cluster must repair without an operator.
 
 use liana_model::cluster::Role;
-use liana_model::recovery::CopyState;
+use liana_model::command::Command;
+use liana_model::history::{HistoryId, Relation, ShardPosition};
+use liana_model::recovery::{CopyReport, CopyState, Unreadable};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::Health;
+use liana_store::EntryPayload;
+use liana_store::engine::{RawKey, Read, Space};
 
 use super::disk_damage::{DiskDamage, draw_block_in, is_damaged};
 use super::minority_damage::MinorityDamage;
@@ -14,6 +18,7 @@ use crate::scenario::state::Scenario;
 use crate::scenario::{random_faults, reconfiguration};
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check};
+use crate::world::World;
 
 const POLL_INTERVAL: Micros = 100 * MS;
 /// How long the other shards are watched after one replica is damaged.
@@ -89,18 +94,48 @@ pub fn among_faults(scenario: &mut Scenario) -> Checked {
 }
 
 /// Discards the damaged copies that a node must keep because it cannot tell whether they are the last ones.
-/// These are copies of a shard that has moved away, and copies whose position cannot be read.
+/// These are copies of a shard that has moved away, copies of an unknown history if the shard has had
+/// several, and copies without a position whose log does not show them to be redundant.
 pub fn discard_left_behind(cluster: &mut Cluster) -> Checked {
     let topology = cluster.world.topology().clone();
     for shard in topology.shards() {
+        let was_recovered = cluster.model.former.keys().any(|(of, _)| *of == shard);
         for (node, copy) in cluster.list_copies(shard, &cluster.world.tier(Role::Leader))? {
-            let is_unidentified = copy.position.version == 0;
+            let is_unidentified = (was_recovered && copy.position.history == HistoryId::UNKNOWN)
+                || (copy.position.version == 0 && !log_shows_redundancy(&cluster.world, node, &copy));
             if copy.state == CopyState::Damaged && (is_unidentified || !topology.group(shard).has(node)) {
                 cluster.discard(node, &copy)?;
             }
         }
     }
     Ok(())
+}
+
+/// Whether the copy's log and feed are intact, and the node's replica has passed through the last write in that log, or
+/// through its last entry if it has no write.
+fn log_shows_redundancy(world: &World, node: NodeId, copy: &CopyReport) -> bool {
+    let Some(replica) = world.store(node).and_then(|store| store.replica(copy.shard)) else { return false };
+    let disk = world.disk(node);
+    let prefix = [&copy.shard.to_be_bytes()[..], &[copy.number]].concat();
+    let rows = RawKey::from_slice(&prefix)..RawKey::from_slice(&[&prefix[..], &[0xff]].concat());
+    let may_lack_rows = copy.unreadable.contains(&Unreadable::Unverified);
+    if may_lack_rows || disk.is_damaged(Space::Log, &rows) || disk.is_damaged(Space::Feed, &rows) {
+        return false;
+    }
+    let is_entry = |key: &RawKey| rows.contains(key) && key.len() > prefix.len();
+    let payload = |key: RawKey| {
+        let row = disk.get(Space::Log, &key).ok()??;
+        EntryPayload::decode(&row[size_of::<u64>()..]).ok()?
+    };
+    let log: Vec<_> = disk.keys(Space::Log).into_iter().filter(is_entry).filter_map(payload).collect();
+    if log.iter().any(|entry| !entry.feed_retention.keeps_entries()) {
+        return false;
+    }
+    let last_write = log.iter().rfind(|entry| entry.commands.iter().any(|it| *it != Command::Barrier));
+    last_write.or(log.last()).is_some_and(|entry| {
+        let position = ShardPosition { nonce: entry.nonce, version: entry.wall_us, ..replica.position() };
+        replica.relation(&position) == Relation::Reached
+    })
 }
 
 /// Expects the `writable` shards to take writes, and every shard that is not excused to answer with recent

@@ -24,3 +24,6 @@ A run of 400 processes on eight shared cores timed out while it prepared its rea
 
 **The cost.** No format changes. When dozens of a region's leaders fail at once, the search takes two or three turns of about three round trips each, where it took one. Reads wait meanwhile.
 While hundreds of shards have no current replica for a long time, a further shard whose source names no primary must wait for a turn among them.
+
+**Review.** With 96 leaders in the simulator, a reviewer killed 1, 12 and all 32 of a follower's local leaders, and isolated 1 and all 32. Reads were answered and writes resumed.
+A heal after which no shard had a primary [gave stale reads](bug-stale-until-a-scout-comes.md), which is fixed. The scripts of 200 processes were not run again.

@@ -11,3 +11,8 @@ acknowledgment. A new object, a block's items, and an inverse list of another pa
 
 **The cost.** Up to two fetches for each written item that is not cached, only while the stream is remote. The item is still refused if it has been evicted, if the partition came within a round trip of a late fetch,
 or if a list is read beyond its first 50 links. So is the inverse list of a delete that found nothing: the reply names no version of it, and the replica may still hold the link there.
+
+**Review.** In five runs on real processes, a reviewer sent 500 random commands through a follower that streamed from another region: writes with and without `ONCE`, retypes, blocks that delete and create one object, and writes from elsewhere.
+The region was then cut off, and every item was read on each connection, and every object over HTTP. With one partition and with several, and with caches of 32 KiB and 64 MiB, no answer was wrong or older than its reader had written or seen.
+About 5% of the lists and a fifth of the objects were refused. In the three runs that recorded it, nearly all of those objects were absent by then.
+**One needless refusal is still open:** `cut_region_refuses_unchanged_inverses.py` shows the inverse lists of deletes that found nothing.

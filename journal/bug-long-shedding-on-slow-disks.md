@@ -11,3 +11,5 @@ The second case does show, in the profile `slow` of [the promises' check](../tes
 
 **Why there is no fix.** A replica whose disk takes less than its shard writes never catches up, and a follower that knows so must refuse. Only slowing the shard's writes to its slowest replica would end that, which would let one region stall all the others.
 A region that is cut off has one disk to answer its misses from, and cannot answer more than that disk reads.
+
+**Review.** `slow_disk_sheds_reads_in_partition.py` shows the second case by overloading the disk. Of 60,000 misses at once, 48,533 were refused. Of 10,000, none was. The reviewer did not try the first case.

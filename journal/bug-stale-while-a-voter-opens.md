@@ -9,3 +9,5 @@
 **The tests.** The story `a_follower_moves_to_a_newer_replica_although_another_is_silent`, and `followers_stay_stale_while_a_voter_opens.py`. A unit test of the rule demanded the old behaviour, and now demands the move.
 
 **The cost.** In an election that lasts over three seconds, a follower may move to another region and back, and its reads wait for a round trip.
+
+**Review.** A reviewer ran `stale_long_after_a_heal.py` with disks of 50 and 400 ms, and the last stale answer came after 3.1 s. The changed unit test demands what promise 4 does. A large cluster [was still stale](bug-stale-until-a-scout-comes.md), which is fixed.

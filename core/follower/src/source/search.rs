@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
 
-use super::replica::Replica;
+use super::replica::{Replica, reaches};
 use super::{HeartbeatRequests, Scouts, Source};
 use crate::shared::lock;
 use crate::timeouts::{ASK_PRIMARY_AFTER, FALL_BACK_AFTER, HEARTBEAT_EVERY};
@@ -31,6 +31,7 @@ impl Source {
         let needed = [self.stream.node(), current.map(|replica| replica.node), self.overdue_primary(now)];
         // The catalog's source tells all the others whether the region is cut off, so it must not wait for a turn.
         let takes_turns = !self.keeps_remote_connections && !self.is_catalog;
+        let mut awaits_turn = false;
         for replica in &mut self.replicas {
             if replica.round_trip > reach {
                 if self.keeps_remote_connections {
@@ -42,11 +43,13 @@ impl Source {
                 || lock(scouts).admit(replica, self.other_regions, now)
             {
                 requests.add(self.shard, replica, connections, now);
+            } else {
+                awaits_turn = true;
             }
         }
         match current {
             Some(replica) if takes_turns && is_find(&replica) => lock(scouts).note_find(&replica, now),
-            None if takes_turns && reach > 0 => self.learn_from_finds(lock(scouts).newest_find_at(), now),
+            None if takes_turns && reach > 0 => self.learn_from_scouts(&mut lock(scouts), awaits_turn, now),
             _ => {}
         }
     }
@@ -87,17 +90,30 @@ impl Source {
         (now.since(self.lags_primary_since) >= ASK_PRIMARY_AFTER + 2 * round_trip).then_some(primary)
     }
 
-    /// While the scouts keep making finds, a shard that has heard from no other region is probably behind too, and its
-    /// region is not cut off. So it holds its reads as if it had seen the newer replica itself.
-    fn learn_from_finds(&mut self, newest_find_at: Option<Millis>, now: Now) {
+    /// Holds the reads of a shard that is probably behind, as if it had seen the newer replica itself. That is so while the
+    /// scouts keep making finds and the shard has heard from no other region. It is also so while the shard waits for a
+    /// turn and [may have missed writes](Source::may_have_missed_writes), unless the region is cut off.
+    fn learn_from_scouts(&mut self, scouts: &mut Scouts, awaits_turn: bool, now: Now) {
+        let is_recent = |at: &Millis| now.since(*at) < FALL_BACK_AFTER;
         let mut remote = self.replicas.iter().filter(|replica| !replica.is_local());
-        let Some(round_trip) = remote.clone().next().map(|nearest| nearest.round_trip) else { return };
-        if newest_find_at.is_some_and(|at| now.since(at) < FALL_BACK_AFTER)
-            && remote.all(|replica| replica.recent_heartbeat(now).is_none())
-        {
-            self.note_contact(now.steady.saturating_sub(HEARTBEAT_EVERY), round_trip);
-            self.newer_seen_at = self.newer_seen_at.max(newest_find_at);
+        let heard_at = remote.clone().filter_map(|replica| Some(replica.recent_heartbeat(now)?.dated)).max();
+        let Some(round_trip) = remote.next().map(|nearest| nearest.round_trip) else { return };
+        scouts.remote_heard_at = scouts.remote_heard_at.max(heard_at).filter(is_recent);
+        if scouts.remote_heard_at.is_none() && now.steady >= self.fall_back_at {
+            scouts.cut_off_at = Some(now.steady);
         }
+        let found_at = scouts.newest_find_at().filter(|at| is_recent(at) && heard_at.is_none());
+        let doubted_at =
+            scouts.remote_heard_at.filter(|_| awaits_turn && self.may_have_missed_writes(scouts));
+        if let Some(at) = found_at.max(doubted_at) {
+            self.note_contact(now.steady.saturating_sub(HEARTBEAT_EVERY), round_trip);
+            self.newer_seen_at = self.newer_seen_at.max(Some(at));
+        }
+    }
+
+    /// Whether the shard has had no news since its region was cut off, or has heard of a position that it has yet to reach.
+    fn may_have_missed_writes(&self, scouts: &Scouts) -> bool {
+        self.informed_at < scouts.cut_off_at || !reaches(&self.position, &self.furthest_heard)
     }
 }
 

@@ -171,3 +171,32 @@ fn a_follower_serves_nothing_stale_when_all_of_its_many_local_replicas_lag_after
     }
     Ok(())
 }
+
+/// No shard can elect a primary, as one region is slow to start and the other has restarted. So the scouts make no find.
+#[test]
+fn a_follower_serves_nothing_stale_when_none_of_its_many_shards_has_a_primary_after_a_heal() -> Checked {
+    for restarts_follower in [false, true] {
+        let mut large = heal_with_lagging_replicas(150.0)?;
+        let world = &mut large.cluster.world;
+        world.region(0).into_iter().for_each(|node| world.kill(node));
+        for node in world.region(1).into_iter().filter(|&node| restarts_follower || node != large.writer) {
+            world.kill(node);
+            world.start(node)?;
+        }
+        large.cluster.run_for(5 * SECOND)?;
+        for _ in 0..4 {
+            let answers = large.read_all()?;
+            assert!(!answers.contains("before"), "{answers:?}");
+        }
+        large.cluster.run_for(15 * SECOND)?;
+        assert_eq!(
+            large.read_all()?,
+            [if restarts_follower { "OVERLOADED" } else { "during" }.into()].into()
+        );
+
+        large.cluster.world.isolate(&large.cluster.world.region(WATCHED));
+        large.cluster.run_for(5 * SECOND)?;
+        assert_eq!(large.read_all()?, ["before".into()].into());
+    }
+    Ok(())
+}

@@ -30,7 +30,7 @@ fn maxage_counts_from_a_reads_arrival_although_its_thread_was_stopped_in_mid_ite
 }
 
 #[test]
-fn a_follower_runs_no_command_that_has_waited_in_a_socket_or_a_backlog_through_a_long_suspend() {
+fn a_follower_makes_no_write_that_has_waited_in_a_socket_or_a_backlog_through_a_long_suspend() {
     let env = TestEnv::with_fault_injection();
     let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --threads 2");
     let address = dev.node(FROZEN).client.as_ref().unwrap();
@@ -39,6 +39,8 @@ fn a_follower_runs_no_command_that_has_waited_in_a_socket_or_a_backlog_through_a
     let connect = |address: &str, text: &str| send(TcpStream::connect(address).unwrap(), text);
     let open = connect(address, "PING\r\n");
     BufReader::new(&open).read_line(&mut String::new()).unwrap();
+    let mut reader = dev.client_of(FROZEN);
+    reader.call::<()>("PING");
 
     dev.fault(&format!("pause {FROZEN}"));
     let write = "OBJ.PUT 1 post late ONCE key\r\nQUIT\r\n";
@@ -55,5 +57,8 @@ fn a_follower_runs_no_command_that_has_waited_in_a_socket_or_a_backlog_through_a
         dev.client_of(FROZEN)
             .try_call("OBJ.GET 1 FRESH")
             .is_ok_and(|found: redis::Value| found == redis::Value::Nil)
+    });
+    eventually("a connection that only reads is still served", || {
+        reader.try_call::<redis::Value>("OBJ.GET 1").is_ok()
     });
 }

@@ -36,6 +36,10 @@ impl Session {
         view: &NodeView,
         thread: &mut ThreadState,
     ) {
+        if self.may_have_old_input {
+            self.ended = true;
+            return;
+        }
         let has_few_pending_writes =
             self.output.unanswered_writes() + request.operation.size() <= FEW_PENDING_BYTES;
         // A write that waits behind this connection's earlier ones is not seen by any partition, which could shed it.

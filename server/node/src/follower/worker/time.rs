@@ -5,7 +5,8 @@
 //!
 //! Nor may it be much later. A write that has waited in a socket through a long freeze may have been made through
 //! another follower since, and its `ONCE` key may have expired. Nothing tells how long a command has waited there, so
-//! all connections from before the freeze are closed unread. To a client, that means `UNKNOWN`.
+//! a connection from before the freeze is closed at its next write. To a client, that means `UNKNOWN`. A read may be
+//! of any age, and is answered.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -27,18 +28,20 @@ impl Worker<'_> {
         let before = std::mem::replace(&mut self.thread_state.now, clock::now());
         let gap = self.thread_state.now.since(before.steady);
         if gap > LONG_FREEZE {
-            self.close_clients_after_freeze(gap);
+            self.distrust_clients_after_freeze(gap);
         }
     }
 
     #[cold]
-    fn close_clients_after_freeze(&mut self, gap: Millis) {
+    fn distrust_clients_after_freeze(&mut self, gap: Millis) {
         let seconds = gap / 1000;
-        tracing::warn!(seconds, "a thread has not run for a long time, so its clients are disconnected");
+        tracing::warn!(
+            seconds,
+            "a thread has not run for a long time, so its clients must reconnect to write"
+        );
         self.node.admits_from.fetch_max(self.thread_state.now.steady + BACKLOG_DRAIN_TIME, Relaxed);
         for (_, client) in &mut self.clients {
-            // The commands that have been taken have deadlines, and are still answered.
-            if client.session.is_paused() { client.disconnect() } else { client.session.end_input() }
+            client.session.distrust_input();
         }
     }
 

@@ -7,6 +7,8 @@
 
 mod command;
 mod reply;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -66,6 +68,27 @@ pub struct Follower {
     gateway: Arc<Gateway>,
     session: FollowerSession,
     budget: MemoryBudget,
+    /// What the request's method allows it to do.
+    access: Access,
+}
+
+/// Whether a command may change the graph, which decides what its client is told if no reply comes.
+#[derive(Clone, Copy)]
+enum Access {
+    Read,
+    Write,
+}
+
+impl Access {
+    fn unanswered(self) -> ApiError {
+        match self {
+            Access::Read => ApiError::new("UNAVAILABLE", "the follower did not answer; try again"),
+            Access::Write => ApiError::new(
+                "UNKNOWN",
+                "the follower did not answer; send a write again with the same once key",
+            ),
+        }
+    }
 }
 
 impl Gateway {
@@ -75,14 +98,15 @@ impl Gateway {
 
     /// Sends a command on a new connection. This is for the console's own queries, which belong to no session.
     pub async fn send(&self, command: Command) -> Result<Reply> {
-        self.send_for(&FollowerSession::new((Ipv4Addr::UNSPECIFIED, 0).into(), Millis::MAX), command, None)
-            .await
+        let session = FollowerSession::new((Ipv4Addr::UNSPECIFIED, 0).into(), Millis::MAX);
+        self.send_for(&session, command, Access::Read, None).await
     }
 
     async fn send_for(
         &self,
         session: &FollowerSession,
         command: Command,
+        access: Access,
         reservation: Option<&mut Reservation>,
     ) -> Result<Reply> {
         let _permit = self.in_flight.try_acquire().map_err(|_| {
@@ -99,9 +123,7 @@ impl Gateway {
         let mut connection = connection.map_err(|error| {
             ApiError::new("UNAVAILABLE", format!("this follower cannot take the request: {error}"))
         })?;
-        let reply = command.exchange(&mut connection, reservation).await.map_err(|_| {
-            ApiError::new("UNKNOWN", "the follower did not answer; send a write again with the same once key")
-        })?;
+        let reply = command.exchange(&mut connection, reservation).await.map_err(|_| access.unanswered())?;
         *state = SessionState::Open(connection);
         reply.or_error()
     }
@@ -122,7 +144,7 @@ impl FollowerSession {
 impl Follower {
     /// Sends a command whose reply is always small.
     pub async fn send(&self, command: Command) -> Result<Reply> {
-        self.gateway.send_for(&self.session, command, None).await
+        self.gateway.send_for(&self.session, command, self.access, None).await
     }
 
     /// Makes room for the response to a write before the write is sent, because that response must never be refused.
@@ -138,7 +160,8 @@ impl Follower {
         convert: impl FnOnce(Reply) -> Result<T> + Send + 'static,
     ) -> Result<Response> {
         let mut reservation = self.budget.reserve();
-        let reply = self.gateway.send_for(&self.session, command, Some(&mut reservation)).await?;
+        let reply =
+            self.gateway.send_for(&self.session, command, Access::Read, Some(&mut reservation)).await?;
         if reservation.is_refused() {
             return Err(response_too_large_for_budget());
         }
@@ -160,7 +183,8 @@ impl FromRequestParts<Arc<Gateway>> for Follower {
     async fn from_request_parts(parts: &mut Parts, gateway: &Arc<Gateway>) -> Result<Follower> {
         let session = parts.extensions.get().cloned().expect("the server gives each request its session");
         let budget = parts.extensions.get().cloned().expect("every request passes through limit_memory");
-        Ok(Follower { gateway: gateway.clone(), session, budget })
+        let access = if parts.method.is_safe() { Access::Read } else { Access::Write };
+        Ok(Follower { gateway: gateway.clone(), session, budget, access })
     }
 }
 

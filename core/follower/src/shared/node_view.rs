@@ -21,6 +21,8 @@ use super::{PartitionView, Schema, Shared, lock};
 pub struct NodeView<'a> {
     pub(crate) shared: &'a Shared,
     schema: Arc<Schema>,
+    /// Whether the cluster config has removed this follower.
+    pub(crate) is_removed: bool,
     views: ReadGuards<'a, PartitionView>,
     /// Computed only if a cluster client needs it.
     working_owners: OnceCell<Arc<SlotOwners>>,
@@ -30,9 +32,11 @@ impl<'a> NodeView<'a> {
     /// Locks the published views for reading. Each thread must use its own `reader` number, below
     /// [`Settings::readers`](crate::Settings::readers).
     pub fn open(shared: &'a Shared, reader: usize) -> NodeView<'a> {
+        let schema = shared.schema();
         NodeView {
             shared,
-            schema: shared.schema(),
+            is_removed: schema.topology.is_removed(shared.me),
+            schema,
             views: shared.views.read(reader),
             working_owners: OnceCell::new(),
         }

@@ -21,6 +21,23 @@ fn a_region_that_was_retired_while_it_was_cut_off_learns_so_within_five_seconds_
     Ok(())
 }
 
+/// A real process takes up to five seconds to stop, and the simulated one never does.
+#[test]
+fn a_follower_that_has_learned_of_its_removal_refuses_reads_that_its_cache_could_answer() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup::standard(4, Survive::Region))?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "old");
+    cluster.world.isolate(&FAR.nodes());
+    reconfigure(&mut cluster, &[Edit::RetireRegion(2)], 60 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "new"))?;
+
+    cluster.world.heal()?;
+    cluster.run_for(5 * SECOND)?;
+    let answer = data_or_error(cluster.read(FAR.follower, get(id))?);
+    assert!(answer.starts_with("UNAVAILABLE"), "{answer}");
+    Ok(())
+}
+
 #[test]
 fn an_empty_leader_whose_cluster_file_names_none_of_its_peers_is_rebuilt_by_them() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;

@@ -39,6 +39,10 @@ impl PartitionState {
             read.fail(&shard_is_lost(read.shard), &mut self.context);
         } else if read.required.is_met(&view.watermark(read.shard)) {
             self.read(read, view);
+        } else if view.topology.is_removed(view.me) {
+            let error =
+                Code::Unavailable.because("this follower has been removed from the cluster; use another");
+            read.fail(&error, &mut self.context);
         } else if queue.len() < MAX_AWAITING_FRESHNESS {
             self.shards_to_check.insert(read.shard);
             queue.hold(read, &mut self.context);

@@ -80,7 +80,7 @@ audit: build ## Record clients' histories under faults, disk damage and load, an
 	@scripts/build-previous.sh
 	testing/audit/audit.py $(AUDIT)
 
-promises: build ## Record clients' histories in ten kinds of cluster, and check them against the list of promises
+promises: build ## Record clients' histories in many kinds of cluster, and check them against the list of promises
 	@scripts/test/promises.sh $(PROFILES)
 
 defects: build ## Run the reproduction of every defect that was ever found on real processes, as root

@@ -9,3 +9,5 @@
 **Test.** `a_delete_removes_a_link_that_a_recovery_has_left_only_on_the_destination`, and `testing/defects/tools/delete_spares_one_sided_link.py`.
 
 **Cost.** The delete of an absent link costs one more lookup on the other shard. Formats 8 and 9 keep the bug, since two releases must write the same outbox.
+
+**Review.** An independent reviewer read the change and the simulator's model, which still predicts both sides exactly. A delete of a link that neither side has still changes no version, and adds nothing to the feed.

@@ -5,3 +5,5 @@
 - **Fix.** The sender accepts a position whose term it has forgotten.
 - **Test.** `links_still_reach_a_cursor_whose_term_the_source_has_forgotten`.
 - **Cost.** After 1,024 terms, a cursor shows a loss only if it is above every number that the source has used.
+
+**Review.** An independent reviewer read the change, and found no fault.

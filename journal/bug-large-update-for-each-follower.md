@@ -6,3 +6,5 @@
 - **Tests.** `an_update_invalidates_the_lists_for_whose_new_links_it_has_no_room`, and `testing/defects/writes/large_block_is_copied_for_each_follower.py`.
 - **Cost.** The next read of such a list is a miss. No format changes.
 - **Left.** Objects are always sent whole, so a block of merges can still put 16 MiB in each follower's update.
+
+**Review.** An independent reviewer read how a follower applies an invalidation, and found no fault.

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use liana_model::list::{Link, LinkPosition, List};
-use liana_model::{Key, TypeId, Version};
+use liana_model::{Id, Key, TypeId, Version};
 
 use super::list_rows::{Head, LinkTime};
 use super::lists::HEAD_CAPACITY;
@@ -64,6 +64,7 @@ impl ListMender<'_> {
 
     fn restore_rows_from(&mut self, head: &Head, inverse: Option<TypeId>) -> Result<()> {
         for (link, version) in head.links() {
+            self.drop_rows_older_than(link.position.id2, version)?;
             let key = self.prefix.link_row(self.list, link.position);
             if self.batch.get(key.clone())?.is_none() {
                 self.batch.put(Space::Graph, key, Bytes::copy_from_slice(link.data));
@@ -71,6 +72,20 @@ impl ListMender<'_> {
             self.index_link(link.position, version, inverse)?;
         }
         self.batch.write()
+    }
+
+    /// Rows whose deletion was lost would give a link its old time and data, and a version that an earlier purge deletes.
+    fn drop_rows_older_than(&mut self, id2: Id, version: Version) -> Result<()> {
+        let key = self.prefix.link_time(self.list, id2);
+        if let Some(stale) = self.batch.load::<LinkTime>(key.clone())?.filter(|found| found.version < version)
+        {
+            self.batch.delete(
+                Space::Graph,
+                self.prefix.link_row(self.list, LinkPosition { time: stale.time, id2 }),
+            );
+            self.batch.delete(Space::Graph, key);
+        }
+        Ok(())
     }
 
     /// Gives a link row its link time, or deletes the row if the same link survives at the time that its link time names.

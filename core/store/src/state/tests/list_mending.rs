@@ -89,3 +89,24 @@ fn a_list_with_stale_and_missing_rows_keeps_each_surviving_link_once() {
         assert_eq!([all.len(), Head::decode(&shard.head(list)).list.count as usize], [survivors.len(); 2]);
     }
 }
+
+/// The table with the deletions of a long list's rows is lost, and a later one has the short list that it has become.
+#[test]
+fn a_link_in_an_intact_head_outweighs_its_stale_rows() {
+    let mut shard = Shard::new(0);
+    let list = Key::list(shard.some_id(), LIKES.id);
+    (0..100).for_each(|id2| _ = shard.add_link(list.id, LIKES, id2, 1));
+    let stale = shard.state.prefix.link_rows_of(&(list..=list)).map(|range| shard.graph_rows(&range));
+    (0..100).for_each(|id2| _ = shard.edit_link(list.id, LIKES, id2, LinkEdit::Delete));
+    for (id2, time) in [(99, 1), (98, 2)] {
+        shard.edit_link(list.id, LIKES, id2, LinkEdit::Add { time: Some(time), data: "again".into() });
+    }
+    let intact = shard.head(list);
+    stale.into_iter().flatten().for_each(|(key, row)| shard.batch.put(Space::Graph, key, row));
+    shard.batch.write().unwrap();
+
+    shard.salvage_unverified();
+    let mended = shard.head(list);
+    assert!(Head::decode(&mended).links().take(2).eq(Head::decode(&intact).links()));
+    assert_eq!(Head::decode(&mended).list.count, 100);
+}

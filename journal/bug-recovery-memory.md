@@ -2,8 +2,8 @@
 
 - **How it showed.** A store of 41 MiB took the leader to 787 MiB, and its recovery had not ended after 82 seconds (`recover_of_salvaged_copy_exhausts_memory.py`).
 - **Cause.** Every long list was written again, all in one batch. Each list added range deletions, which every later step of that batch had to search.
-- **Fix.** Two scans show whether a list's rows agree, and such a list is left alone. Any other is mended in place, a page at a time, before the promotion (`list_mending.rs`). No step drops a surviving link,
+- **Fix.** Two scans show whether a list's rows agree, and such a list is left alone. Any other is mended in place, a page at a time, before the promotion (`list_repair.rs`). No step drops a surviving link,
   so a crash does no harm.
-- **Tests.** `state/tests/list_mending.rs`.
+- **Tests.** `state/tests/list_repair.rs`.
 - **Cost.** None.
 - **What remains.** The scans still run while the leader's workers are paused, for a time that is proportional to the shard's size.

@@ -94,7 +94,7 @@ pub fn unfinished_change(reports: &[(&Member, &Report)]) -> Option<String> {
 }
 
 /// A node with an empty data folder has only its cluster file, and takes a later config only from a node that proves that
-/// it is a leader. If there is none, an operator must vouch for the config.
+/// it is a leader. If there is none, an operator must confirm the config.
 pub fn outdated_files(reports: &[(&Member, &Report)]) -> Option<String> {
     let latest = reports.iter().map(|(_, report)| report.epoch).max()?;
     let is_leader = |member: &Member| member.role == Role::Leader;

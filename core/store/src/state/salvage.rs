@@ -2,7 +2,7 @@
 //!
 //! An object or a short list is one row, so it is whole even if it is stale. A long list has a head and two rows for
 //! each link, and damage can leave those at odds. So in a copy that could not be verified, each long list is
-//! [mended](super::list_mending).
+//! [repaired](super::list_repair).
 
 use std::collections::BTreeSet;
 
@@ -11,7 +11,7 @@ use liana_model::object::Object;
 use liana_model::{Id, Key, Version};
 
 use super::StateMachine;
-use super::list_mending::ListMender;
+use super::list_repair::ListRepair;
 use crate::engine::{CopyPrefix, Read, ReadableRows, Result, Space, WriteBatch, keys};
 use crate::timeouts::ONCE_KEY_PERIOD;
 
@@ -37,7 +37,7 @@ impl StateMachine {
         Ok(latest)
     }
 
-    /// Mends the long lists, and gives `version` to those that change. That is written to the engine at once, and is
+    /// Repairs the long lists, and gives `version` to those that change. That is written to the engine at once, and is
     /// harmless if nothing follows it. All else, such as the deletion of the unreadable ranges, is left in `batch`.
     pub fn salvage(
         &mut self,
@@ -49,7 +49,7 @@ impl StateMachine {
         let prefix = self.prefix;
         if is_unverified {
             for list in find_long_lists(rows, prefix)? {
-                ListMender { prefix, list, batch }.mend(version)?;
+                ListRepair { prefix, list, batch }.run(version)?;
             }
             self.drop_old_backlogs(rows, batch)?;
             self.raise_age_to_once_keys(rows)?;

@@ -102,3 +102,15 @@ pub fn whole_number<'de, D: Deserializer<'de>>(field: D) -> Result<u64, D::Error
     let integer = number.as_u64().or(float.map(|float| float as u64));
     integer.ok_or_else(|| serde::de::Error::custom("expected a whole number, 0 or more"))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_whole_number_with_a_decimal_point_is_read_exactly() {
+        let read = |text| whole_number(&mut serde_json::Deserializer::from_str(text)).ok();
+        assert_eq!(read("2145659921270385.0"), Some(2_145_659_921_270_385));
+        assert_eq!(read("2145659921270385.5"), None);
+    }
+}

@@ -2,7 +2,7 @@
 
 mod blocks;
 mod golden;
-mod list_mending;
+mod list_repair;
 mod once;
 mod outbox;
 mod purges;

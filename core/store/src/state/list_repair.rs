@@ -1,6 +1,6 @@
 //! Brings the [three kinds of row](super::lists) of a long list back into agreement after damage.
 //!
-//! A link survives if it is in the list's head, or has its link row. The list is mended in place and a page at a time,
+//! A link survives if it is in the list's head, or has its link row. The list is repaired in place and a page at a time,
 //! so a list of any length takes little memory. No step drops a surviving link, so the work can be cut short and repeated.
 
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -17,7 +17,7 @@ use crate::engine::{CopyPrefix, RawKey, Result, Space, WriteBatch, decode, keys}
 /// A page is longer than any head.
 const PAGE_ROWS: usize = 256;
 
-pub struct ListMender<'a> {
+pub struct ListRepair<'a> {
     pub prefix: CopyPrefix,
     pub list: Key,
     /// It is written after each step, so that the next step's scans see its changes.
@@ -31,9 +31,9 @@ struct Tally {
     sum: u64,
 }
 
-impl ListMender<'_> {
+impl ListRepair<'_> {
     /// Does nothing to a list whose rows agree. Any other list gets this version.
-    pub fn mend(mut self, version: Version) -> Result<()> {
+    pub fn run(mut self, version: Version) -> Result<()> {
         let row = self.batch.get(self.prefix.item(self.list))?.unwrap_or_default();
         let head = Head::decode(&row);
         if self.is_consistent(&head)? {
@@ -42,8 +42,8 @@ impl ListMender<'_> {
         let first_time = self.page(self.link_times())?.first().map(|(_, row)| decode::<LinkTime>(row));
         let inverse = first_time.transpose()?.map_or(head.inverse, |first| first.inverse);
         self.restore_rows_from(&head, inverse)?;
-        self.for_each_row(self.link_rows(), |mender, key, _| {
-            mender.index_link(keys::position_of_link_row(key), 0, inverse)
+        self.for_each_row(self.link_rows(), |repair, key, _| {
+            repair.index_link(keys::position_of_link_row(key), 0, inverse)
         })?;
         self.for_each_row(self.link_times(), Self::drop_time_without_link)?;
         self.rewrite_head(version, inverse)?;
@@ -191,13 +191,13 @@ impl ListMender<'_> {
     fn for_each_row(
         &mut self,
         mut range: Range<RawKey>,
-        mut mend: impl FnMut(&mut Self, &[u8], &[u8]) -> Result<()>,
+        mut visit: impl FnMut(&mut Self, &[u8], &[u8]) -> Result<()>,
     ) -> Result<()> {
         loop {
             let page = self.page(range.clone())?;
             let Some((last, _)) = page.last() else { return Ok(()) };
             range.start = last.iter().copied().chain([0]).collect();
-            page.iter().try_for_each(|(key, row)| mend(self, key, row))?;
+            page.iter().try_for_each(|(key, row)| visit(self, key, row))?;
             self.batch.write()?;
         }
     }

@@ -17,9 +17,16 @@ has lately taken, which left 1 of 300.
 **Tests.** The stories in `slow_disks.rs`, the planted defect `stalled-primary-stays`, and the watchdog's unit test.
 
 **Cost.** An idle store syncs every 1.2 s, and not every 2.4 s. No format changes. The writes that were in progress on the hung primary end in `UNKNOWN`. Hung reads show only when a write needs one, so on an idle
-shard the first write ends in `UNKNOWN`, and the later ones succeed.
+node the first write ends in `UNKNOWN`.
 
 **Review.** On real processes, a reviewer hung one leader's reads alone (in one region and in three), and its writes and syncs (with and without a bulk load), with writes to every shard. The last write
 that failed was sent 1.6 s after the fault, and writes succeeded again within 2.8 s. `/health` failed after 30 s for reads and for syncs, and passed again after the heal. With every disk slow by a random 0.1 to 4 s,
-redrawn each second, 9 of 160 simulated minutes had a change of primary, 8 of them with slow reads. One disk can be five times as slow as another there. The first write to each idle shard still fails
-when only reads hang, however long ago they began to (`hung_reads_fail_first_write_of_idle_shard`).
+redrawn each second, 9 of 160 simulated minutes had a change of primary, 8 of them with slow reads. One disk can be five times as slow as another there. The first write to each idle shard still failed
+when only reads hung, however long ago they had begun to (`hung_reads_fail_first_write_of_idle_shard`).
+
+**Idle shards.** A hung read is a fact about the node, so its workers now [share how long they have waited](../core/store/src/store/read_waits.rs) for their prefetches. After 3.5 s every primary of the node
+sends its status, and a voter that is level with it asks for the role, unless its own node's reads have lately stalled too. The stories of idle primaries in `slow_disks.rs` show it. No format changes, but a voter
+of an older release does not ask. If every disk takes over 3.5 s to read, an idle shard may move to a voter whose node has read nothing.
+
+**Still open.** A node on which no write has needed a read does not find out, so the writes that reach it in the 4 s or so after its first may fail (`hung_reads_fail_first_write_of_idle_node`). A periodic read
+through the engine was considered and not built: a cache would answer it, so it would pass in the simulator and test no real disk. The probe must bypass RocksDB's cache and the kernel's.

@@ -9,6 +9,7 @@
 //! - [`incarnations`]: saves which processes are fenced.
 //! - [`damage`], [`operator`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
 //! - [`disk_space`]: refuses new data when the disks are nearly full.
+//! - [`read_waits`]: how long the node has been waiting for its reads.
 //! - [`prefetch`], [`snapshots`], [`proposal_budget`]: work for other threads, and the limits that all shards share.
 
 mod damage;
@@ -20,6 +21,7 @@ mod incarnations;
 mod operator;
 mod prefetch;
 mod proposal_budget;
+mod read_waits;
 mod replicas;
 pub(crate) mod snapshots;
 mod tick;
@@ -38,6 +40,8 @@ pub use self::damage::DamageCount;
 use self::disk_space::DiskSpace;
 pub use self::operator::OperatorResult;
 use self::proposal_budget::ProposalBudget;
+pub use self::read_waits::NodeReadWaits;
+use self::read_waits::ReadWait;
 pub use self::unsaved_evidence::UnsavedEvidence;
 use crate::assignment::ShardSet;
 use crate::engine::{DiskError, Engine, Result, WriteBatch};
@@ -89,6 +93,7 @@ pub struct Store {
     /// The number of the latest sync that is done, and the wait for those that are not.
     synced: u64,
     sync_wait: Wait,
+    read_wait: ReadWait,
     /// What `sync` was on the last heartbeat tick.
     sync_at_last_heartbeat: u64,
     ticks: u64,
@@ -133,6 +138,7 @@ impl Store {
             sync: 0,
             synced: 0,
             sync_wait: Wait::default(),
+            read_wait: ReadWait::default(),
             sync_at_last_heartbeat: 0,
             ticks: 0,
             checks_for_damage: true,

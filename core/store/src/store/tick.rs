@@ -27,9 +27,10 @@ impl Store {
             connections.want(peer);
         }
         let sync_wait = self.sync_wait.tick(self.synced, self.sync);
+        let read_wait = self.count_read_wait();
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         for (&shard, replica) in &mut self.replicas {
-            replica.count_disk_waits(sync_wait);
+            replica.count_disk_waits(sync_wait, read_wait);
             replica.tick(is_heartbeat, &mut context);
             // Between heartbeat ticks, a healthy replica has only counted the time, and needs no flush.
             if (is_heartbeat && !replica.is_idle())

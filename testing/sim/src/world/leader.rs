@@ -11,7 +11,7 @@ use liana_model::cluster::Topology;
 use liana_model::token_keys::TokenKey;
 use liana_model::{NodeId, Now, ShardId};
 use liana_store::engine::{MemoryEngine, Result};
-use liana_store::{Replica, Store, WorkerAssignment};
+use liana_store::{NodeReadWaits, Replica, Store, WorkerAssignment};
 
 use super::environment::{DiskWork, Environment};
 
@@ -80,6 +80,10 @@ impl LeaderProcess {
         }
         // The server keeps the keys in files of its own, outside the store.
         let token_keys = Arc::new([TokenKey::FOR_TESTS].into_iter().collect());
+        let read_waits = NodeReadWaits::default();
+        for (number, worker) in workers.iter_mut().enumerate() {
+            worker.leader.share_read_waits(read_waits.clone(), number);
+        }
         let fence = Fence::new(me, workers[0].leader.saved_incarnations()?, nonce, above_incarnation, now);
         let dispatcher =
             Dispatcher::new(me, workers[0].leader.topology().clone(), assignment, token_keys, fence);

@@ -44,12 +44,8 @@ fn writes_resume_within_five_seconds_when_the_primarys_syncs_or_reads_hang() -> 
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn an_idle_primary_hands_over_once_another_shard_has_shown_that_its_reads_hang() -> Checked {
-    let (mut cluster, id) = start_cluster(three_regions())?;
-    let idle = cluster.ids_on(SHARD + 1).next().expect("ids do not run out");
-    reconfigure(&mut cluster, &[Edit::Home(SHARD + 1, 0)], 20 * SECOND)?;
-    assert_eq!(cluster.world.primary_of(SHARD + 1), Some(HOME.leader));
+    let (mut cluster, id, idle) = start_with_idle_shard(1)?;
     cluster.world.set_latencies(HOME.leader, Latencies { read: FOR_EVER, ..usual() });
     keep_writing(&mut cluster, id, 10)?;
     let reply = cluster.write(NEAR.follower, put(idle, "the first in a while"))?;
@@ -89,5 +85,61 @@ fn a_cluster_whose_disks_are_all_slow_keeps_its_primaries() -> Checked {
         keep_writing(&mut cluster, id, 60)?;
         assert_eq!(term(&cluster), first_term);
     }
+    Ok(())
+}
+
+/// Returns an id of the busy shard, and one of an idle shard that has the same primary.
+fn start_with_idle_shard(workers: u64) -> Checked<(Cluster, Id, Id)> {
+    let mut setup = three_regions();
+    setup.workers = workers;
+    let (mut cluster, id) = start_cluster(setup)?;
+    let idle = cluster.ids_on(SHARD + 1).next().expect("ids do not run out");
+    reconfigure(&mut cluster, &[Edit::Home(SHARD + 1, 0)], 20 * SECOND)?;
+    assert_eq!(cluster.world.primary_of(SHARD + 1), Some(HOME.leader));
+    Ok((cluster, id, idle))
+}
+
+fn idle_term(cluster: &Cluster) -> Option<u64> {
+    Some(cluster.world.store(NEAR.leader)?.replica(SHARD + 1)?.primary()?.term)
+}
+
+#[test]
+fn an_idle_primary_hands_over_within_five_seconds_of_a_hung_read_and_only_once() -> Checked {
+    for workers in [1, 3, 8] {
+        let (mut cluster, id, idle) = start_with_idle_shard(workers)?;
+        let first_term = idle_term(&cluster);
+        cluster.world.set_latencies(HOME.leader, Latencies { read: FOR_EVER, ..usual() });
+        keep_writing(&mut cluster, id, 5)?;
+        assert_eq!(idle_term(&cluster), first_term.map(|term| term + 1));
+        keep_writing(&mut cluster, id, 30)?;
+        assert_eq!(idle_term(&cluster), first_term.map(|term| term + 1));
+        save(&mut cluster, HOME.follower, put(idle, "the first in a while"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn an_idle_primary_stays_when_the_reads_of_all_disks_are_slow() -> Checked {
+    for read in [3 * SECOND, 8 * SECOND] {
+        let (mut cluster, id, _) = start_with_idle_shard(1)?;
+        let first_term = idle_term(&cluster);
+        for region in [HOME, NEAR, FAR] {
+            cluster.world.set_latencies(region.leader, Latencies { read, ..usual() });
+        }
+        keep_writing(&mut cluster, id, 60)?;
+        assert_eq!(idle_term(&cluster), first_term);
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_node_that_takes_no_writes_finds_out_that_its_reads_hang() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    cluster.world.set_latencies(HOME.leader, Latencies { read: FOR_EVER, ..usual() });
+    cluster.run_for(10 * SECOND)?;
+    let reply = cluster.write(NEAR.follower, put(id, "the first in a while"))?;
+    assert_eq!(reply.code(), None, "the defect: a write fails ten seconds after the reads hung");
     Ok(())
 }

@@ -9,13 +9,18 @@
 //! 2. A voter that has applied more, and whose own disk has lately been several times faster, asks for a handover.
 //! 3. The primary hands over at once, and does not ask for the role again until its disk has been fast for a while.
 //!
+//! An idle primary reads nothing, so it never falls behind when only reads hang. It goes by the reads of the other shards
+//! instead. While one of those hangs it sends its status too, and a voter that is merely level with it asks.
+//!
 //! Waits are counted in ticks, so that a pause of the process is not blamed on its disk.
 
 use liana_model::NodeId;
 use liana_protocol::peer::raft::{GroupMessage, ReplicaStatus};
 
 use crate::replica::{Context, Replica};
-use crate::timeouts::{DISK_WAIT_MEMORY_TICKS, STALLED_AFTER_TICKS, TICKS_PER_HEARTBEAT};
+use crate::timeouts::{
+    DISK_WAIT_MEMORY_TICKS, READ_HANGS_AFTER_TICKS, STALLED_AFTER_TICKS, TICKS_PER_HEARTBEAT,
+};
 
 /// A voter takes over only from a primary that has waited this many times as long as the voter itself lately has.
 const SLOWER_BY: u64 = 5;
@@ -45,9 +50,11 @@ pub struct DiskWaits {
     ticks: u64,
     /// The wait to apply what is committed, which covers both the sync and the reads.
     apply: Wait,
+    /// The node's wait for the reads of any shard.
+    read: u64,
     /// The longest wait of the present period of [`DISK_WAIT_MEMORY_TICKS`], and that of the period before.
     longest: [u64; 2],
-    /// The first and the latest tick of an unbroken run of statuses that showed the primary to be behind this replica.
+    /// The first and the latest tick of an unbroken run of statuses that showed the primary to need relief.
     primary_behind: Option<(u64, u64)>,
     /// The replica gave up the primary's role because of its disk, which has not been fast since.
     was_relieved: bool,
@@ -85,11 +92,14 @@ impl DiskWaits {
 }
 
 impl Replica {
-    /// Must be called on each tick. The store's wait for its syncs says how fast the disk is even if this shard is idle.
-    pub(crate) fn count_disk_waits(&mut self, sync: u64) {
+    /// Must be called on each tick. The store's waits say how fast the disk is even if this shard is idle.
+    pub(crate) fn count_disk_waits(&mut self, sync: u64, read: u64) {
         let waits = &mut self.disk_waits;
         let apply = waits.apply.tick(self.state.applied().index, self.raft.commit_index());
-        waits.note_wait(sync.max(apply));
+        waits.read = read;
+        // A short wait for another shard's read may be only a queue.
+        let stalled_read = if read >= STALLED_AFTER_TICKS { read } else { 0 };
+        waits.note_wait(sync.max(apply).max(stalled_read));
         // An idle primary has no entry by which to compare its disk with the others, so it proposes one.
         if let Some(primary) = self.as_primary.as_mut().filter(|_| sync == STALLED_AFTER_TICKS) {
             primary.is_entry_due = true;
@@ -102,12 +112,23 @@ impl Replica {
         self.is_primary() && self.disk_waits.apply.ticks >= STALLED_AFTER_TICKS && !self.can_apply()
     }
 
+    /// Whether this replica is a primary that is stalled, or that its next write would stall.
+    pub(crate) fn needs_relief(&self) -> bool {
+        self.is_stalled_primary() || (self.is_primary() && self.disk_waits.read >= READ_HANGS_AFTER_TICKS)
+    }
+
     /// Asks for a handover, if the status is from a primary whose disk is far slower than this voter's.
     pub(crate) fn offer_relief(&mut self, from: NodeId, status: &ReplicaStatus, context: &mut Context) {
-        if self.raft.primary() != Some(from) || status.position.entry.index >= self.applied().index {
+        let (theirs, ours) = (status.position.entry.index, self.applied().index);
+        let is_level = theirs == ours && ours == self.raft.last_index();
+        if self.raft.primary() != Some(from) || !(theirs < ours || is_level) {
             return;
         }
         let primarys_wait = self.disk_waits.note_primary_behind();
+        // A healthy primary also sends a status now and then, but does not repeat it.
+        if is_level && primarys_wait == STALLED_AFTER_TICKS {
+            return;
+        }
         if primarys_wait >= SLOWER_BY * self.disk_waits.longest_recent() && self.could_take_over(context) {
             self.send(from, GroupMessage::RequestHandover, context.connections);
         }

@@ -1,6 +1,7 @@
 //! The prefetches of all of a store's replicas: their queue, their memory, and the reads themselves.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -81,6 +82,9 @@ pub struct PrefetchQueue {
     waiting: RequestQueues,
     /// The weight of the lookups that have been started and not finished.
     in_flight: usize,
+    /// The numbers of the reads that have been started and not finished, in rising order.
+    unfinished: VecDeque<u64>,
+    reads_numbered: u64,
     entries_numbered: u64,
     max_in_flight: usize,
     /// The memory of each replica that has prepared any entries, and the sum.
@@ -95,6 +99,8 @@ impl PrefetchQueue {
         PrefetchQueue {
             waiting: RequestQueues::default(),
             in_flight: 0,
+            unfinished: VecDeque::new(),
+            reads_numbered: 0,
             entries_numbered: 0,
             max_in_flight: MAX_IN_FLIGHT / workers,
             held: Map::default(),
@@ -143,14 +149,22 @@ impl PrefetchQueue {
             let (requests, weight) = self.waiting.next_batch(self.max_in_flight - self.in_flight);
             self.in_flight += weight;
             let snapshot = snapshot.get_or_insert_with(|| engine.snapshot()).clone();
-            reads.push(PrefetchRead { snapshot, requests, weight });
+            reads.push(PrefetchRead { number: self.reads_numbered, snapshot, requests, weight });
+            self.unfinished.push_back(self.reads_numbered);
+            self.reads_numbered += 1;
         }
         reads
     }
 
     pub fn finish(&mut self, results: PrefetchResults) -> Vec<FetchedRows> {
         self.in_flight -= results.weight;
+        self.unfinished.retain(|&number| number != results.number);
         results.rows
+    }
+
+    /// The numbers from that of the oldest unfinished read to that of the next read.
+    pub fn unfinished_reads(&self) -> Range<u64> {
+        self.unfinished.front().copied().unwrap_or(self.reads_numbered)..self.reads_numbered
     }
 }
 
@@ -204,6 +218,7 @@ impl RequestQueues {
 
 /// A batch of prefetches, to be run on any thread.
 pub struct PrefetchRead {
+    number: u64,
     snapshot: Arc<dyn Read>,
     requests: Vec<Request>,
     weight: usize,
@@ -211,6 +226,7 @@ pub struct PrefetchRead {
 
 /// The rows that a [`PrefetchRead`] has read, for [`Store::finish_prefetch`](crate::Store::finish_prefetch).
 pub struct PrefetchResults {
+    number: u64,
     rows: Vec<FetchedRows>,
     weight: usize,
 }
@@ -241,7 +257,8 @@ impl PrefetchRead {
             };
             FetchedRows { shard, entry, rows }
         };
-        Ok(PrefetchResults { rows: self.requests.into_iter().map(answer).collect(), weight: self.weight })
+        let rows = self.requests.into_iter().map(answer).collect();
+        Ok(PrefetchResults { number: self.number, rows, weight: self.weight })
     }
 
     /// For each request, its row or its list's head, and then its link's time.

@@ -183,7 +183,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bug-two-processes-one-voter.md)
 - [Writes and blocks that follow a block fail in a healthy cluster](bug-writes-behind-blocks-refused.md)
 
-### Fixed (107)
+### Fixed (111)
 
 - [`liana reconfigure add-region` never returned for some round trips, and committed configs without end](bug-add-region-never-returns.md)
 - [A backup left out the links whose inverse a recovery had lost](bug-backup-drops-one-sided-links.md)
@@ -230,6 +230,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [The tests of full disks passed without running](bug-full-disk-tests-skipped.md)
 - [Writes that waited behind a block were not counted, and took a follower to gigabytes](bug-held-writes-exhaust-follower.md)
 - [An HTTP error quotes the whole request, outside any budget](bug-http-error-echo.md)
+- [The HTTP API refused some large whole numbers that had a decimal point](bug-http-large-whole-number.md)
 - [A parsed HTTP body takes fifteen times what the budget counted](bug-http-parsed-bodies.md)
 - [A slow HTTP client keeps the memory for large requests for minutes](bug-http-slow-bodies.md)
 - [HTTP responses under 256 KiB are charged to no budget](bug-http-small-responses.md)
@@ -269,6 +270,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [Keeping the rows of intact tables made a recovery ignore a complete log](bug-recovery-ignores-complete-log.md)
 - [A recovery of a salvaged copy needed twenty times the shard's size in memory](bug-recovery-memory.md)
 - [With a `rediss://` URL, the tools also send the password in the clear](bug-rediss-password-in-clear.md)
+- [A follower that knew of its removal answered with old data while it stopped](bug-removed-follower-answers-while-stopping.md)
 - [A removed leader's key could install a cluster config](bug-removed-leader-posts-config.md)
 - [A removed user can still write over HTTP](bug-removed-password-writes-over-http.md)
 - [A restored cluster handed out the old cluster's ids](bug-restore-reissues-ids.md)
@@ -278,6 +280,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [A cut-off follower went back to its slow clock, and answered `MAXAGE` with stale data](bug-slow-clock-defeats-maxage.md)
 - [One slow host name blocks every lookup of a node](bug-slow-name-blocks-lookups.md)
 - [A leader with many shards took minutes to start on a slow disk](bug-slow-opening.md)
+- [A recovery preferred a list's stale rows to its intact head, and a finished purge then deleted later links](bug-stale-rows-outweigh-head.md)
 - [In a large cluster, shards stayed stale until a scout came, if none had a primary](bug-stale-until-a-scout-comes.md)
 - [A follower stayed stale while a voter was opening its store](bug-stale-while-a-voter-opens.md)
 - [`liana status` passes although two leaders cannot connect to each other](bug-status-misses-unconnected-leaders.md)
@@ -287,6 +290,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [The systemd unit gave up on a node after five seconds](bug-systemd-gives-up.md)
 - [`liana backup` and `liana reconfigure` believed a follower that was cut off](bug-tools-trust-cut-off-follower.md)
 - [A large batch ended the TypeScript application's process](bug-typescript-large-batch-ends-process.md)
+- [A stopping follower answered HTTP reads with UNKNOWN](bug-unanswered-http-read-is-unknown.md)
 - [One link of an undefined type stops a shard's feed and all backups](bug-undefined-link-type-stops-feed.md)
 - [The first pages of large answers took a follower to 750 MiB](bug-unfinished-pages-exceed-follower-memory.md)
 - [A removed follower's key fills a leader's memory](bug-visitors-exhaust-leader.md)

@@ -154,7 +154,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../README.md#known-issues) list what is still open, and
 [the list of promises](../testing/promises/PROMISES.md) says which promises are still broken.
 
-### Open, or fixed in part (26)
+### Open, or fixed in part (27)
 
 - [A backup makes blocks fail](bug-backup-fails-blocks.md)
 - [Bulk writers get another client's writes refused](bug-bulk-writers-refuse-others.md)
@@ -174,6 +174,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [After 256 terms, the only witness of a loss was ignored and overwritten](bug-old-witness-overwritten.md)
 - [Two different commands could share a `ONCE` digest, and the second was dropped](bug-once-digests-collide.md)
 - [A shard used its outbox numbers again, and links were acknowledged with one side missing](bug-outbox-numbers-used-again.md)
+- [Pipelined merges into a large object fail with no fault](bug-pipelined-merges-refused.md)
 - [A follower's key makes a restarted replica apply an uncommitted entry](bug-reminder-commits-entry.md)
 - [Four blocks of retypes took a leader to 1.5 GiB, and again at each start](bug-retype-blocks-exhaust-leader.md)
 - [Blocks of large retypes hold up other clients' links](bug-retypes-block-the-outbox.md)

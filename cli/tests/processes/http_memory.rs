@@ -27,13 +27,13 @@ fn a_body_that_would_be_far_larger_once_parsed_or_quoted_gets_a_short_refusal() 
     let _server = env.serve("");
     let http = Client::connect(&env.address()).http_addresses("follower").remove(0);
     let shards: Vec<_> = (0..50_000).map(|shard| format!(r#""{shard}":"0""#)).collect();
-    for (path, body) in [
-        ("/v1/read", format!(r#"{{"items":"{}"}}"#, "\x7f".repeat(1 << 20))),
-        ("/v1/changes/read", format!(r#"{{"after":{{{}}}}}"#, shards.join(","))),
-        ("/v1/write", format!(r#"{{"writes":[{{"write":"put","id":[{}0]}}]}}"#, "0,".repeat(1 << 20))),
+    for (status, path, body) in [
+        (422, "/v1/read", format!(r#"{{"items":"{}"}}"#, "\x7f".repeat(1 << 20))),
+        (400, "/v1/changes/read", format!(r#"{{"after":{{{}}}}}"#, shards.join(","))),
+        (400, "/v1/write", format!(r#"{{"writes":[{{"write":"put","id":[{}0]}}]}}"#, "0,".repeat(1 << 20))),
     ] {
         let response = read_until_closed(begin(&http, &format!("POST {path}"), body.len(), &body));
-        assert!(response.len() < 4096 && response.starts_with("HTTP/1.0 400"), "{path}");
+        assert!(response.len() < 4096 && response.starts_with(&format!("HTTP/1.0 {status}")), "{path}");
     }
 }
 

@@ -31,7 +31,8 @@ pub fn check(json: &str, max_depth: usize) -> Result<()> {
         } else if *byte == b'"' {
             let string = take_string(&mut rest);
             if string.len() > MAX_STRING && depth <= max_depth && !DATA_FIELDS.contains(&last_string) {
-                return Err(ApiError::malformed(format!("only data may be longer than {MAX_STRING} bytes")));
+                // The OpenAPI document allows any string as a position, so this request may be well formed.
+                return Err(ApiError::new("ERR", format!("only data may be longer than {MAX_STRING} bytes")));
             }
             last_string = string;
         }

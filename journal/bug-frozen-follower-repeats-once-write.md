@@ -22,3 +22,6 @@ No fix was tried. Closing such a connection would not cover a client that reads 
 
 **A bug of the first fix.** It closed every connection, also those that only read. `a_paused_follower_costs_its_leader_bounded_memory_and_catches_up_when_it_resumes` then failed whenever a busy machine
 stretched its pause beyond 30 s. A late read is harmless, so only a write now closes the connection.
+
+**Review.** A reviewer froze a real follower for 32 s with writes waiting in blocks (one begun before the freeze), behind tickets, behind a miss or a blocking `XREAD`, in a paused pipeline, in a half-received command,
+and on HTTP connections that were kept alive. None was made. Each RESP connection got the replies to its earlier commands, and was then closed. The HTTP connections were reset with no response.

@@ -30,3 +30,6 @@ of an older release does not ask. If every disk takes over 3.5 s to read, an idl
 
 **Still open.** A node on which no write has needed a read does not find out, so the writes that reach it in the 4 s or so after its first may fail (`hung_reads_fail_first_write_of_idle_node`). A periodic read
 through the engine was considered and not built: a cache would answer it, so it would pass in the simulator and test no real disk. The probe must bypass RocksDB's cache and the kernel's.
+
+**Review.** In the simulator, a reviewer slowed the reads of all three disks, sent 40 bursts of writes to one shard, and counted the terms of an idle one. It kept its primary with reads of 4 s, and of a random 3 to 6 s.
+With 15 s between the bursts, it had 2 new terms with random reads of 0.1 to 6 s, 4 with reads of 8 s, and 24 with reads of 20 s. So equally slow disks can move an idle primary back and forth. It was at home and took a write once the disks were fast again.

@@ -11,3 +11,5 @@
 **Test.** The story `a_follower_that_has_learned_of_its_removal_refuses_reads_that_its_cache_could_answer`.
 
 **Cost.** A removed follower that takes more than 1.5 s to stop refuses reads for the rest of that time. No format changes.
+
+**Review.** An independent reviewer read the change and found no fault. The script held again, with the last old value 0.07 s after the heal.

@@ -8,3 +8,5 @@
 - **Test.** `a_link_in_an_intact_head_outweighs_its_stale_rows`.
 - **Cost.** One more lookup for each link in the head of a list that is mended. No format changes.
 - **What remains.** A link that is not in its head, and whose link time alone is lost, has no version, so a purge that comes back deletes it. That is known only from reading the code.
+
+**Review.** An independent reviewer read the change, and found no fault: a row is dropped only for a link that the head holds at a higher version, and the same batch writes it again.

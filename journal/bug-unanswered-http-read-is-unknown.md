@@ -9,3 +9,5 @@
 **Test.** `an_unanswered_read_is_unavailable_and_only_an_unanswered_write_is_unknown`.
 
 **Cost.** None.
+
+**Review.** An independent reviewer checked that each caller of `Follower::read` only reads, so no write can be told `UNAVAILABLE` by this change.

@@ -151,7 +151,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 
 ## Bugs
 
-Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../README.md#known-issues) list what is still open, and
+Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../README.md#known-issues) list what is still open, [another page](open-suspicions.md) what is only suspected, and
 [the list of promises](../testing/promises/PROMISES.md) says which promises are still broken.
 
 ### Open, or fixed in part (27)

@@ -1,0 +1,32 @@
+# Suspected bugs that have no script yet
+
+The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../README.md#known-issues) or a fix.
+
+## Lost data
+
+- Read errors that last over 30 s, on the same rows of every voter, make each give those rows up. Nothing reads the kept files again.
+- One power cut that damages the end of the log on every voter that had a write loses it silently. Only a sole voter [syncs its position first](bug-last-second-lost-silently.md).
+- A damaged copy without a position can still be [deleted](bug-copy-without-position-deleted.md), if the clocks are behind and its last write was not applied, or was the catalog's.
+- After a recovery, a purge that had finished can run again, and delete a link whose time row alone was lost.
+- A recovery does not replay a complete log if only part of the copy is unreadable.
+- A leader whose disk takes no write at all [forgets the evidence of a loss](bug-read-only-leader-forgets-evidence.md) when it restarts.
+- A backup misses one-sided links that a wrong `--trust-disk`, or a recovery during the backup, has left.
+
+## Wrong answers
+
+- A follower's key can send a restarted replica a low position, and so let an old disk answer.
+- In a large cluster, reads can stay stale after a partition of under about 4 s, until the bounded search reaches their shard.
+- A consumer whose positions are all 0 crosses into a restored cluster without `TRIMMED`.
+- Deleting a one-sided link answers 0, although it changes a list.
+- A node remembers the gaps of only 256 failovers, so the token of a write that was lost before those passes.
+
+## Refusals and delays
+
+- With slow disks, reads were once [shed for 39 s](bug-long-shedding-on-slow-disks.md). An attempt to reproduce that failed.
+- A wrong clock, or a rebooted old machine in a partial partition, can get a healthy leader [marked as replaced](bug-two-processes-one-voter.md).
+- If every disk takes over 3.5 s to read, the primaries of idle shards [move back and forth](bug-hung-disk-keeps-primaries.md).
+- A recovery scans its shard with all workers locked, which can outlast the liveness probe.
+- `liana changes` stays in a region that is cut off, if that region's own shards are busy.
+- A reader can fill the memory that is kept for metrics, and so get `/metrics` refused.
+- A follower that has just started refuses commands for a moment, and the end of an HTTP connection's 300 s can race with a request.
+- `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400, and `endless_deep_pages_fail_none_of_a_neighbours_commands` fails on cores that are shared with heavy work.

@@ -18,7 +18,7 @@ Each such connection also made the leader send its list of followers to that who
 
 **The tests.** The stories of `large_clusters.rs` have 96 leaders. Without the bound, a follower asks 32 remote leaders when a region is lost, and 64 after a power cut. The other two stories fail if the search is too narrow:
 they cut the follower's own leaders off, and stall all of its region's disks. The unit tests of `search.rs` cover the turns and the held reads.
-The scripts of `testing/defects/scale` show it on 200 processes, one run each. With a region cut off for 20 s, writes resumed within 3.0 s, no read was over 0.3 s stale, and no packet was dropped.
+The scripts of `testing/defects/scale` show it on 200 processes. Each held in three runs of three at ca567888. With a region cut off for 20 s, writes resumed within 3.0 s, no read was over 0.3 s stale, and no packet was dropped.
 After a cold start all replicas were current in 2 s. A follower connected to 6, 8 and 10 remote leaders at 50, 100 and 200 nodes, where it had connected to 12, 24 and 48.
 A run of 400 processes on eight shared cores timed out while it prepared its reads, before any fault, and gave no verdict. **Real machines have not confirmed the fix.**
 

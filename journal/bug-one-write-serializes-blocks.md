@@ -8,6 +8,6 @@
 
 **Test.** `blocks_that_have_waited_for_one_write_start_together`.
 
-**Cost.** None. A write that follows a block, and blocks with different coordinators, still wait for each other.
+**Cost.** None. A write that follows a block, and blocks with different coordinators, needed [a fix of their own](bug-writes-behind-blocks-refused.md).
 
 **Review.** An independent reviewer read how chains are extended, and [attacked the order of writes](bug-pipelined-writes-reordered.md) with pipelines of blocks, single writes and purges. It held.

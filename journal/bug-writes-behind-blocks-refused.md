@@ -1,7 +1,30 @@
-# Writes and blocks that follow a block fail in a healthy cluster
+# Writes and blocks that followed a block failed in a healthy cluster
 
-**How it shows.** `writes_behind_a_block_are_refused.py` had 12 of 20 writes refused, and `pipeline_of_blocks_fails_with_no_fault.py` 5 of 12 blocks.
+**It is fixed**, from format 10 on. A long chain of writes that must still take turns is shed, which is a known issue.
 
-**The cause.** A write to one of a block's items waits in its session for that block's reply, while its own five seconds run.
+**How it showed.** `writes_behind_a_block_are_refused.py` had 12 of 20 writes refused, and `pipeline_of_blocks_fails_with_no_fault.py` 5 of 12 blocks. In seeds 30219313, 30904940 and 71023009 a write
+that had waited for one block met a handover.
 
-**It is open.** No fix has been tried. Such a write could go through the block's coordinator, whose outbox keeps the order. A chain that still cannot finish should get `OVERLOADED`, and not `UNAVAILABLE`.
+**Cause.** A write to one of a block's items waited in its session for that block's reply, while its own five seconds ran.
+
+**Fix.** The later write takes the earlier block's path, whose log and outbox keep the order ([pipeline.rs](../core/model/src/replication/pipeline.rs)).
+
+- A single write is relayed through the coordinator's outbox. Its own shard still checks its condition, its key and its expiry.
+- A block without conditions is delegated to that coordinator. If it has a `ONCE` key, its own coordinator first records the delegate, so every retry finds the shard that decides it. All the blocks of a pipeline ask at once.
+- A write that has had to wait is sent only if its round trips, by the cluster config, fit into the time that is left. Otherwise it gets `OVERLOADED`. The old fixed allowance of 1.8 s ended in `UNKNOWN` between distant regions.
+
+**What still waits.** A merge is not relayed, because a shard must be free to turn it away for its cost, and cannot turn away the parts behind it. A block with conditions must be decided on their shard. A purge's deletes
+take yet another path. A block behind plain writes, or behind two chains, waits once, and all that follows it starts with it. `chain_of_merges_and_blocks_is_shed.py` shows the refusal. It comes with at least 1.4 s left, so a chain
+that needs between 2.8 and 4.2 s can be shed although it might have finished.
+
+| Option that we did not build | Why not |
+|---|---|
+| Delegate a keyed block without asking, and let each participant recognize its own writes | A part can wait in an outbox for longer than a key lasts. |
+| Relay a whole block to its own coordinator | Its parts then leave from another outbox, and can overtake. Only a retry goes this way, and it flies alone. |
+| Restart the deadline of a write that has waited | The contract allows five seconds. |
+
+**Tests.** The stories in `pipelines.rs`, with and without keys, and `keyed_writes_behind_blocks_are_refused.py`. The seeds no longer reach their handovers, so a story stages one. The planted defect is `delegate-ignored`.
+The simulator excuses a refusal only behind two writes that really must take turns, or behind one that a fault has hit. It lets a write fail if a shard by way of which it may go cannot take writes.
+
+**Cost.** A relayed write takes one more commit, and so does a keyed block that is delegated. Both depend on the earlier block's coordinator, and so do that block's retries for as long as its key lasts.
+Format 10 gains a command, a kind of outbox row and two outcomes.

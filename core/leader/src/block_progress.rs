@@ -3,6 +3,7 @@
 use liana_model::ShardId;
 use liana_model::block::{BlockReceipt, WriteIndex};
 use liana_model::command::Outcome;
+use liana_model::pipeline::Rejection;
 
 /// Names a collection within one worker. The numbers rise with time.
 pub type CollectionId = u64;
@@ -16,4 +17,6 @@ pub enum BlockProgress {
     Write(CollectionId, WriteIndex, Outcome),
     /// A participant has finished its part. It has no receipt if some write's reply is unknown.
     Part(PartId, Option<BlockReceipt>),
+    /// A relayed write has changed nothing.
+    Rejected(PartId, Rejection),
 }

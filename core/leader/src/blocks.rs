@@ -9,6 +9,8 @@
 //! - The coordinator waits for its own inverse writes and for every part, and then sends [`Outcome::BlockDone`] to the
 //!   follower.
 //!
+//! A [relayed](liana_model::pipeline) write is collected like a block with one part, except that it may be rejected.
+//!
 //! A collection is only in memory, and only the reply depends on it. If a leader fails or a receipt is lost, the
 //! outbox still completes the block, and the client gets `UNKNOWN`.
 
@@ -16,6 +18,7 @@ use std::collections::BTreeMap;
 
 use liana_model::block::BlockReceipt;
 use liana_model::command::{Outcome, Receipt};
+use liana_model::pipeline::Rejection;
 use liana_model::{Map, Millis, Now, ShardId};
 use liana_store::{CommandResult, PendingBlock, ReplyAddress};
 
@@ -45,6 +48,12 @@ struct Collection {
     /// How many receipts of writes and of parts have yet to come.
     missing: usize,
     since: Millis,
+}
+
+enum End {
+    Complete,
+    Rejected(Rejection),
+    Unknown,
 }
 
 impl BlockCollector {
@@ -92,7 +101,7 @@ impl BlockCollector {
         while let Some((&id, oldest)) = self.collections.first_key_value()
             && now.since(oldest.since) > OUTBOX_REPLY_EXPIRY
         {
-            self.finish(id, false, router);
+            self.finish(id, End::Unknown, router);
         }
     }
 
@@ -100,14 +109,16 @@ impl BlockCollector {
     pub fn abandon(&mut self, shard: ShardId, router: &mut Router) {
         let of_shard = self.collections.iter().filter(|(_, collection)| collection.shard == shard);
         for id in of_shard.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.finish(id, false, router);
+            self.finish(id, End::Unknown, router);
         }
     }
 
     fn note(&mut self, progress: BlockProgress, router: &mut Router) {
         let id = match &progress {
             BlockProgress::Write(id, ..) => Some(*id),
-            BlockProgress::Part(part, _) => self.awaited_parts.remove(part),
+            BlockProgress::Part(part, _) | BlockProgress::Rejected(part, _) => {
+                self.awaited_parts.remove(part)
+            }
         };
         let Some(id) = id else { return };
         let Some(collection) = self.collections.get_mut(&id) else { return };
@@ -116,26 +127,34 @@ impl BlockCollector {
                 collection.receipt.add(index, collection.shard, receipt)
             }
             BlockProgress::Part(_, Some(receipt)) => collection.receipt.merge(receipt),
-            BlockProgress::Write(..) | BlockProgress::Part(_, None) => return self.finish(id, false, router),
+            // A block's writes are never rejected one by one, so this is a relayed write.
+            BlockProgress::Write(.., outcome) => {
+                return self.finish(id, Rejection::of(outcome).map_or(End::Unknown, End::Rejected), router);
+            }
+            BlockProgress::Rejected(_, rejection) => {
+                return self.finish(id, End::Rejected(rejection), router);
+            }
+            BlockProgress::Part(_, None) => return self.finish(id, End::Unknown, router),
         }
         collection.missing -= 1;
         if collection.missing == 0 {
-            self.finish(id, true, router);
+            self.finish(id, End::Complete, router);
         }
     }
 
-    fn finish(&mut self, id: CollectionId, is_complete: bool, router: &mut Router) {
+    fn finish(&mut self, id: CollectionId, end: End, router: &mut Router) {
         let Collection { shard, reply_to, part_sequence, receipt, reply, parts, .. } =
             self.collections.remove(&id).expect("the caller has found the collection");
         for (participant, sequence) in parts {
             self.awaited_parts.remove(&(shard, participant, sequence));
         }
-        let receipt = if is_complete { Some(receipt) } else { None };
-        let outcome = match part_sequence {
-            Some(sequence) => Outcome::PartApplied { sequence, receipt },
-            None => {
-                receipt.map_or(Outcome::Unknown, |all| reply.map_or(Outcome::BlockDone(all), Outcome::Done))
-            }
+        let outcome = match (part_sequence, end) {
+            (Some(sequence), End::Complete) => Outcome::PartApplied { sequence, receipt: Some(receipt) },
+            (Some(sequence), End::Rejected(rejection)) => Outcome::PartRejected { sequence, rejection },
+            (Some(sequence), End::Unknown) => Outcome::PartApplied { sequence, receipt: None },
+            (None, End::Complete) => reply.map_or(Outcome::BlockDone(receipt), Outcome::Done),
+            (None, End::Rejected(rejection)) => rejection.into(),
+            (None, End::Unknown) => Outcome::Unknown,
         };
         router.reply(shard, reply_to, outcome);
     }

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
 use liana_model::command::{Command, Operation, Outcome, Refusal};
+use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Health, Message, Primary, Proposal};
 use liana_store::{ReplyAddress, Store};
@@ -113,7 +114,7 @@ impl Router {
         }
 
         let was_forwarded = reply_to.via != proposal.origin;
-        if was_forwarded || (self.draining && matches!(proposal.command, Command::Write(_))) {
+        if was_forwarded || (self.draining && proposal.command.as_write().is_some()) {
             return Err(Refusal::NoPrimary);
         }
         if self.connections.is_congested(primary.node) {
@@ -176,7 +177,7 @@ impl Router {
         let ReplyAddress { via, origin, request } = reply_to;
         if via != self.me {
             // A part's outcome is an extra one, which follows the outcome of its proposal.
-            if !matches!(outcome, Outcome::PartApplied { .. }) {
+            if !matches!(outcome, Outcome::PartApplied { .. } | Outcome::PartRejected { .. }) {
                 self.unanswered = self.unanswered.saturating_sub(1);
             }
             if self.connections.is_up(via) {
@@ -210,9 +211,14 @@ impl Router {
 
     /// Whether the proposal is a write whose inverse, or a block whose part, would join too long a backlog.
     fn is_outbox_full(&self, proposal: &Proposal) -> bool {
-        let Command::Write(write) = &proposal.command else { return false };
+        let Some(write) = proposal.command.as_write() else { return false };
         let Some(replica) = self.store.replica(proposal.shard) else { return false };
         let is_full = |destination| replica.outbox_backlog(destination).count() > MAX_OUTBOX_BACKLOG;
+        if let Command::Pipelined(_, Pipelining { handling: Handling::Relayed { to, .. }, .. }) =
+            proposal.command
+        {
+            return is_full(to);
+        }
         if let Operation::Block(block) = &write.operation {
             return block.shards(&self.topology).into_iter().any(is_full);
         }

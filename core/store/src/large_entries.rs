@@ -19,10 +19,10 @@ const SINGLE_MERGE_BYTES: usize = 16 << 10;
 
 /// Whether the commands may write much data. How much they really write depends on the rows that they find.
 pub(crate) fn are_large(commands: &[Command]) -> bool {
-    let most_bytes = |command: &Command| match command {
-        Command::Write(Write {
-            operation: Operation::Object { edit: ObjectEdit::Merge(patch), .. }, ..
-        }) => patch.len() + SINGLE_MERGE_BYTES,
+    let most_bytes = |command: &Command| match command.as_write() {
+        Some(Write { operation: Operation::Object { edit: ObjectEdit::Merge(patch), .. }, .. }) => {
+            patch.len() + SINGLE_MERGE_BYTES
+        }
         _ => command.size() + command.retypes() * Link::MAX_DATA + command.merges_in_block() * MAX_DATA,
     };
     commands.iter().map(most_bytes).sum::<usize>() > LARGE_BYTES

@@ -4,15 +4,17 @@ use std::collections::VecDeque;
 
 use liana_health::Stage;
 use liana_model::command::Operation;
+use liana_model::format::Format;
 use liana_protocol::resp::{Code, WriteRequest};
 
+use super::block_order::{Cluster, Released};
 use super::new_ids::NewIds;
 use super::state::Session;
 use super::thread_state::ThreadState;
-use crate::job::{JobKind, PartitionJob, ReplyId, WriteJob, error_reply};
+use crate::job::{JobKind, PartitionJob, Path, ReplyId, WriteJob, error_reply};
 use crate::monitoring::Trace;
 use crate::shared::{Gauge, NodeView};
-use crate::timeouts::{HANDOVER_PAUSE, TIME_TO_COMMIT, TIME_TO_COMMIT_BLOCK, WRITE_TIMEOUT};
+use crate::timeouts::{HANDOVER_PAUSE, TIME_TO_COMMIT, WRITE_TIMEOUT};
 
 /// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
 const FEW_PENDING_BYTES: usize = 16 << 10;
@@ -74,14 +76,22 @@ impl Session {
             shard,
             inverse_shard,
             block_shards,
-            chain: reply_id,
+            chain: None,
+            path: Path::Direct,
             placing,
             has_few_pending_writes,
             has_waited_long: false,
             admin_password,
             deadline: self.arrived_at + WRITE_TIMEOUT,
         };
-        if let Some(job) = self.block_order.admit(job, &view.shared.held_writes) {
+        let has_no_outage = |shard| view.shared.route_status(shard).outage.is_none();
+        let may_reroute = view.topology().format() >= Format::SAFEGUARDS;
+        let cluster = Cluster {
+            topology: view.topology(),
+            me: view.me(),
+            may_reroute: &|shard| may_reroute && has_no_outage(shard),
+        };
+        if let Some(job) = self.block_order.admit(job, &cluster, &view.shared.held_writes) {
             thread.jobs.push(PartitionJob(JobKind::Write(job)));
         }
     }
@@ -94,19 +104,29 @@ impl Session {
         trace: &Trace,
         thread: &mut ThreadState,
     ) {
-        let mut released = VecDeque::from(self.fill_write_reply(reply_id, reply, trace, thread));
-        while let Some(mut job) = released.pop_front() {
-            let time_needed = if job.block_shards.len() > 1 { TIME_TO_COMMIT_BLOCK } else { TIME_TO_COMMIT };
+        let released = self.fill_write_reply(reply_id, reply, trace, thread);
+        self.start_released(released, thread);
+    }
+
+    /// Takes back a block that now knows which shard decides it.
+    pub(super) fn resume_block(&mut self, job: WriteJob, thread: &mut ThreadState) {
+        let released = self.block_order.resume(job);
+        self.start_released(released, thread);
+    }
+
+    fn start_released(&mut self, released: Vec<Released>, thread: &mut ThreadState) {
+        let mut released = VecDeque::from(released);
+        while let Some(Released { mut job, time_needed }) = released.pop_front() {
             if job.deadline > thread.now.steady + time_needed {
                 job.has_waited_long = job.deadline < thread.now.steady + HANDOVER_PAUSE + TIME_TO_COMMIT;
                 thread.jobs.push(PartitionJob(JobKind::Write(job)));
                 continue;
             }
             // A partition would refuse this write only on its next tick, so a long chain of them would be answered late.
-            thread.activity.wrote(0, Some(Code::Unavailable));
+            thread.activity.wrote(0, Some(Code::Overloaded));
             let mut trace = Trace { shard: Some(job.shard), ..Trace::default() };
             trace.waits.enter(Stage::WriteQueue, 0);
-            let reply = error_reply(&WriteJob::waited_too_long());
+            let reply = error_reply(&WriteJob::waited_too_long(Code::Overloaded));
             released.extend(self.fill_write_reply(job.reply_id, reply, &trace, thread));
         }
         self.release_blocked_reads(thread);
@@ -119,7 +139,7 @@ impl Session {
         reply: Vec<u8>,
         trace: &Trace,
         thread: &mut ThreadState,
-    ) -> Vec<WriteJob> {
+    ) -> Vec<Released> {
         self.fill_reply(reply_id, reply.into(), trace, thread);
         self.defines.remove(&reply_id);
         self.own_writes.remove(&reply_id);

@@ -2,8 +2,10 @@
 //!
 //! Those shards may belong to any partitions. The block visits each such partition in turn, and waits there for that
 //! partition's shards. The last partition sends the reply.
+//!
+//! A relayed write is treated as a block of one write, because it too may lie in any partitions.
 
-use liana_model::block::BlockReceipt;
+use liana_model::block::{BlockReceipt, BlockWrite};
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
 use liana_model::{Key, ShardId, Version};
@@ -22,13 +24,13 @@ impl CommittedBlock {
         receipt: BlockReceipt,
         context: &mut PartitionContext,
     ) -> Option<CommittedBlock> {
-        let fits = match &write.write.request.operation {
-            Operation::Block(block) => {
-                receipt.replies.keys().map(|&index| usize::from(index)).eq(0..block.0.len())
-                    && receipt.watermarks.keys().eq(&write.write.block_shards)
-            }
-            _ => false,
+        let writes = match &write.write.request.operation {
+            Operation::Block(block) => block.0.len(),
+            _ => 1,
         };
+        let fits = receipt.replies.keys().map(|&index| usize::from(index)).eq(0..writes)
+            && !receipt.watermarks.is_empty()
+            && receipt.watermarks.keys().eq(&write.write.block_shards);
         if !fits {
             write.fail_as_unknown(context);
             return None;
@@ -63,16 +65,16 @@ impl CommittedBlock {
 
     /// Records the versions of this partition's items. Then acknowledges the block, or passes it to the next partition.
     pub fn note_visible(mut self, topology: &Topology, context: &mut PartitionContext) {
-        let Operation::Block(block) = &self.write.write.request.operation else {
-            unreachable!("`new` has checked that the write is a block")
+        let operations = match &self.write.write.request.operation {
+            Operation::Block(block) => block.0.iter().map(BlockWrite::to_operation).collect(),
+            single => vec![single.clone()],
         };
         let covering = |key: Key| {
             let shard = topology.shard_of(key.id);
             Some((shard, *self.receipt.watermarks.get(&shard)?))
         };
-        let writes = block.0.iter().zip(self.receipt.replies.values());
-        let items =
-            writes.flat_map(|(write, &reply)| versions_written(&write.to_operation(), reply, covering));
+        let writes = operations.iter().zip(self.receipt.replies.values());
+        let items = writes.flat_map(|(write, &reply)| versions_written(write, reply, covering));
         for (key, seen) in Vec::from_iter(items) {
             self.write.note_written(key, seen, context);
         }
@@ -87,10 +89,9 @@ impl CommittedBlock {
 
     /// Each write's token covers the whole block.
     fn watermarks_for_token(&self) -> Vec<(ShardId, Version)> {
-        fail::fail_point!("token-covers-part-of-block", |_| vec![(
-            self.write.shard,
-            self.receipt.watermarks[&self.write.shard]
-        )]);
+        fail::fail_point!("token-covers-part-of-block", |_| Vec::from_iter(
+            self.receipt.watermarks.get(&self.write.shard).map(|&version| (self.write.shard, version))
+        ));
         self.receipt.watermarks.iter().map(|(&shard, &version)| (shard, version)).collect()
     }
 
@@ -102,7 +103,9 @@ impl CommittedBlock {
         let token = context.shared.sign(token, topology);
         let mut bytes = Vec::new();
         let mut reply = Reply::new(&mut bytes, Protocol::Resp2);
-        reply.array(self.receipt.replies.len());
+        if matches!(self.write.write.request.operation, Operation::Block(_)) {
+            reply.array(self.receipt.replies.len());
+        }
         for &(result, version) in self.receipt.replies.values() {
             reply.array(3).integer(result).integer(version).bulk(&token);
         }

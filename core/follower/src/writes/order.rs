@@ -15,8 +15,10 @@
 //! 1. The follower sends A and then B.
 //! 2. The leader refuses A because it is overloaded, and the follower holds A for a retry.
 //! 3. The leader accepts B, which was already on its way.
-//! 4. Resending A would now overwrite B. So A fails with `UNAVAILABLE`, which truthfully says that it was not
-//!    written.
+//! 4. Resending A would now overwrite B. So A fails, with an error which truthfully says that it was not written.
+//!
+//! That needs a leader that refuses A before its log. If the log turns A away, it turns B away too, since the two are of
+//! one [run](liana_model::pipeline).
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
@@ -24,6 +26,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use std::ops::RangeInclusive;
 
 use liana_model::Map;
+use liana_model::pipeline::Run;
 
 use super::pending::OrderingKey;
 use crate::job::{ClientId, PendingWrite, ReplyId};
@@ -36,9 +39,17 @@ const MAX_MERGES: usize = 1024;
 /// The held writes of one shard, and the routes of its writes in flight.
 #[derive(Default)]
 pub struct WriteOrder {
-    /// For each key that has writes in flight, their route and their number.
-    in_flight: Map<OrderingKey, (Route, usize)>,
+    in_flight: Map<OrderingKey, Flight>,
     held: BTreeMap<(OrderingKey, ReplyId), PendingWrite>,
+}
+
+/// One key's writes in flight.
+struct Flight {
+    route: Route,
+    run: u64,
+    count: usize,
+    /// No other write may join.
+    is_closed: bool,
 }
 
 impl WriteOrder {
@@ -50,25 +61,30 @@ impl WriteOrder {
         self.held.insert((write.ordering_key(), write.sequence()), write);
     }
 
-    /// Returns whether the write may be sent by `route` now. If so, it counts as in flight until
-    /// [`WriteOrder::finish`].
-    pub fn try_start(&mut self, write: &PendingWrite, route: Route) -> bool {
+    /// Returns the write's run, if the write may be sent by `route` now. It then counts as in flight until
+    /// [`WriteOrder::finish`]. A new run gets the id `new_run`.
+    pub fn try_start(&mut self, write: &PendingWrite, route: Route, new_run: u64) -> Option<Run> {
         if self.held.range(up_to(write)).next().is_some() {
-            return false;
+            return None;
         }
-        let (taken, count) = self.in_flight.entry(write.ordering_key()).or_insert((route, 0));
-        let may_go = *taken == route && (*count < MAX_MERGES || !write.is_merge());
-        if may_go {
-            *count += 1;
-        }
-        may_go
+        let is_closed = write.must_fly_alone();
+        let first = Flight { route, run: new_run, count: 0, is_closed };
+        let flight = self.in_flight.entry(write.ordering_key()).or_insert(first);
+        let is_first = flight.count == 0;
+        let may_join = flight.route == route
+            && !(flight.is_closed || is_closed)
+            && (flight.count < MAX_MERGES || !write.is_merge());
+        (is_first || may_join).then(|| {
+            flight.count += 1;
+            Run { id: flight.run, is_first }
+        })
     }
 
     /// Notes that the write is no longer in flight.
     pub fn finish(&mut self, write: &PendingWrite) {
         if let Entry::Occupied(mut flight) = self.in_flight.entry(write.ordering_key()) {
-            flight.get_mut().1 -= 1;
-            if flight.get().1 == 0 {
+            flight.get_mut().count -= 1;
+            if flight.get().count == 0 {
                 flight.remove();
             }
         }

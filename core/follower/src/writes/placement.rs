@@ -6,20 +6,19 @@ use liana_model::cluster::Topology;
 use liana_model::command::Operation;
 use liana_model::once::{Placement, strong_digest};
 
-use crate::job::{Placing, WriteJob};
+use crate::job::{Path, Placing, WriteJob};
 
 impl WriteJob {
     /// The operation to propose next: the write itself, or else the question of where it goes.
     pub(super) fn next_operation(&self) -> Operation {
         let operation = &self.request.operation;
-        match (&self.placing, self.request.once) {
-            (Placing::Proposed(shards), Some(digest)) => Operation::Place(Placement {
-                key_shard: self.shard,
-                key: strong_digest(digest, operation),
-                shards: shards.to_vec(),
-            }),
-            _ => operation.clone(),
-        }
+        let (digest, shards, delegate) = match (self.request.once, &self.placing, self.path) {
+            (Some(digest), Placing::Proposed(shards), _) => (digest, shards.to_vec(), None),
+            (Some(digest), _, Path::Delegating(delegate)) => (digest, Vec::new(), Some(delegate)),
+            _ => return operation.clone(),
+        };
+        let key = strong_digest(digest, operation);
+        Operation::Place(Placement { key_shard: self.shard, key, shards, delegate })
     }
 
     /// Moves the new ids to these shards, or leaves them if there are none. Returns false if that makes no sense.

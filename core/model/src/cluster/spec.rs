@@ -32,7 +32,8 @@ pub struct ClusterSpec {
     /// cluster's life. See [`Topology::key_shards`](super::Topology::key_shards).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub planned_regions: Option<usize>,
-    /// The round-trip times between regions, in the order of `regions`. They serve only to rank regions by distance.
+    /// The round-trip times between regions, in the order of `regions`. They rank regions by distance, and
+    /// tell how much time a write that has waited still needs.
     pub rtt_ms: Vec<Vec<f64>>,
     /// Every node that the cluster has ever had. A [`NodeId`] is an index into this list.
     #[serde(rename = "node")]

@@ -94,6 +94,12 @@ pub fn digest_of_write(block: Digest, index: WriteIndex) -> Digest {
     u128::from_le_bytes(block).wrapping_add(u128::from(index) + 1).to_le_bytes()
 }
 
+/// The digest under which a [delegate](crate::pipeline) remembers the block. The block's own digest leads to the delegate,
+/// which may be the same shard.
+pub fn digest_at_delegate(block: Digest) -> Digest {
+    digest_of_write(block, MAX_WRITES as WriteIndex)
+}
+
 impl Block {
     /// The shard that decides the block: that of its conditions, or else that of its first write. The choice depends on
     /// the writes alone, so a retry meets its first attempt. An empty block has no coordinator.

@@ -13,6 +13,7 @@ use crate::block::{Block, BlockReceipt, BlockWrite};
 use crate::catalog::LinkType;
 use crate::history::ShardPosition;
 use crate::once::Placement;
+use crate::pipeline::{Pipelining, Rejection};
 use crate::purge::{PurgeStep, PurgeTarget};
 use crate::{Id, Millis, NodeId, ShardId, TypeId, Version};
 
@@ -62,6 +63,8 @@ pub enum Command {
     /// [`Format::SAFEGUARDS`](crate::format::Format::SAFEGUARDS) on.
     #[expect(missing_docs, reason = "the other fields are those of `OutboxWrites`")]
     Delivery { from: ShardId, confirmed: u64, first: u64, writes: Vec<OutboxWrite>, lineage: Box<Lineage> },
+    /// A client's write that must [keep its place](crate::pipeline) among its connection's other writes.
+    Pipelined(Write, Pipelining),
 }
 
 /// A client's write, with what makes it safe to retry.
@@ -249,6 +252,15 @@ pub enum Outcome {
     /// The write was not made, because its new ids belong on these shards. If there are none, they belong on their key
     /// shards. See [`crate::once`].
     Placed(Vec<ShardId>),
+    /// The block was not made, because this shard is its [delegate](crate::pipeline).
+    Delegated(ShardId),
+    /// Takes the place of [`Outcome::PartApplied`] for a relayed write that has changed nothing.
+    PartRejected {
+        /// The write's sequence number.
+        sequence: u64,
+        /// What its client must be told.
+        rejection: Rejection,
+    },
 }
 
 /// What a client is told of a committed write, and what its token must cover.
@@ -278,6 +290,8 @@ pub enum Refusal {
     Costly,
     /// The write would add data, and too few of the shard's voters have room for it. The node is one of the voters that lack room.
     DiskFull(NodeId),
+    /// The shard has turned away an earlier write of the same [run](crate::pipeline).
+    OutOfTurn,
 }
 
 impl AdminCommand {
@@ -311,6 +325,15 @@ impl Operation {
         }
     }
 
+    /// See [`Command::retypes`].
+    pub fn retypes(&self) -> usize {
+        match self {
+            Operation::Link { edit: LinkEdit::Retype(_), .. } => 1,
+            Operation::Block(block) => block.0.iter().filter(|write| write.is_retype()).count(),
+            _ => 0,
+        }
+    }
+
     /// About how much memory a node needs for the write until it is answered.
     pub fn footprint(&self) -> usize {
         self.size() + OVERHEAD
@@ -335,15 +358,18 @@ impl Operation {
 }
 
 impl Command {
+    /// The client's write, if the command is one.
+    pub fn as_write(&self) -> Option<&Write> {
+        match self {
+            Command::Write(write) | Command::Pipelined(write, _) => Some(write),
+            _ => None,
+        }
+    }
+
     /// How many `LINK.RETYPE`s the command has. Each is small in the log, but moves up to 64 KiB of stored data.
     pub fn retypes(&self) -> usize {
         match self {
-            Command::Write(Write {
-                operation: Operation::Link { edit: LinkEdit::Retype(_), .. }, ..
-            }) => 1,
-            Command::Write(Write { operation: Operation::Block(block), .. }) => {
-                block.0.iter().filter(|write| write.is_retype()).count()
-            }
+            Command::Write(write) | Command::Pipelined(write, _) => write.operation.retypes(),
             Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => {
                 writes.iter().map(OutboxWrite::retypes).sum()
             }
@@ -353,7 +379,7 @@ impl Command {
 
     /// How many `OBJ.MERGE`s the command has inside a block. Each may parse and rewrite a megabyte.
     pub fn merges_in_block(&self) -> usize {
-        let Command::Write(Write { operation: Operation::Block(block), .. }) = self else { return 0 };
+        let Some(Write { operation: Operation::Block(block), .. }) = self.as_write() else { return 0 };
         block.0.iter().filter(|write| write.is_merge()).count()
     }
 
@@ -365,7 +391,7 @@ impl Command {
     /// About how many bytes the command takes in a message or a log.
     pub fn size(&self) -> usize {
         match self {
-            Command::Write(write) => write.operation.size(),
+            Command::Write(write) | Command::Pipelined(write, _) => write.operation.size(),
             Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => {
                 COMMAND_HEADER_BYTES + writes.iter().map(OutboxWrite::size).sum::<usize>()
             }

@@ -7,6 +7,7 @@ pub mod gaps;
 pub mod history;
 pub mod incarnation;
 pub mod once;
+pub mod pipeline;
 pub mod purge;
 pub mod recovery;
 pub mod scan;

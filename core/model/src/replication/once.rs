@@ -22,7 +22,7 @@ use crate::ShardId;
 use crate::block::BlockWrite;
 use crate::command::{Digest, Operation};
 
-/// Asks a key shard where a write's new ids go.
+/// Asks a key shard where a write's new ids go, or which shard decides a block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
     /// The shard that would get the write if no key shard had moved.
@@ -31,6 +31,8 @@ pub struct Placement {
     pub key: Digest,
     /// The shard that is proposed for each new id, in order.
     pub shards: Vec<ShardId>,
+    /// If set, the ids stay where they are, and this shard is proposed as the block's [delegate](crate::pipeline).
+    pub delegate: Option<ShardId>,
 }
 
 /// The digest under which a shard files a write's key.

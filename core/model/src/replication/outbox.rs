@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::block::BlockPart;
-use crate::command::{Digest, WRITE_HEADER_BYTES};
+use crate::command::{Digest, WRITE_HEADER_BYTES, Write};
 use crate::history::ShardPosition;
 use crate::purge::PurgeDelete;
 use crate::{Id, Key, TypeId, Version};
@@ -13,7 +13,7 @@ use crate::{Id, Key, TypeId, Version};
 /// One row of an outbox. The destination applies a source's rows in order, and each exactly once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OutboxWrite {
-    /// What the destination must do. It cannot refuse.
+    /// What the destination must do.
     pub payload: OutboxPayload,
     /// The row's original sequence number, if a recovery has since renumbered it.
     pub first_number: Option<u64>,
@@ -40,6 +40,8 @@ pub enum OutboxPayload {
     BlockPart(BlockPart),
     /// A link that a purge has found, and that the destination orders.
     PurgeDelete(PurgeDelete),
+    /// A client's write that the source has only [relayed](crate::pipeline). It is the one kind that may be rejected.
+    Relayed(Box<Write>),
 }
 
 /// Sets or removes one link, whatever the list held before.
@@ -89,14 +91,20 @@ impl OutboxWrite {
 
     /// See [`Command::retypes`](crate::command::Command::retypes).
     pub fn retypes(&self) -> usize {
-        let OutboxPayload::BlockPart(part) = &self.payload else { return 0 };
-        part.writes.iter().filter(|(_, write)| write.is_retype()).count()
+        match &self.payload {
+            OutboxPayload::BlockPart(part) => {
+                part.writes.iter().filter(|(_, write)| write.is_retype()).count()
+            }
+            OutboxPayload::Relayed(write) => write.operation.retypes(),
+            _ => 0,
+        }
     }
 
     /// About how many bytes the row takes in a message or a log.
     pub fn size(&self) -> usize {
         match &self.payload {
             OutboxPayload::Inverse(inverse) => inverse.size(),
+            OutboxPayload::Relayed(write) => write.operation.size(),
             OutboxPayload::PurgeDelete(_) => WRITE_HEADER_BYTES,
             OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.size()).sum(),
         }

@@ -4,7 +4,7 @@ use crate::catalog::LinkType;
 use crate::cluster::Topology;
 use crate::command::{AdminCommand, Operation};
 use crate::graph::hash::mix64;
-use crate::{Id, ShardId};
+use crate::{Id, Millis, NodeId, ShardId};
 
 impl Topology {
     /// Returns the shard that orders a write, and the other shard that gets its inverse write, if there is one.
@@ -56,5 +56,38 @@ impl Topology {
         } else {
             (ordering_shard, Some(other_shard))
         }
+    }
+}
+
+/// Estimates from the round trips in the cluster config, for shards whose primaries are at home.
+impl Topology {
+    /// How long the write takes with no load, from `follower` and back. It goes through the logs of `path` in turn, of
+    /// which the last decides it.
+    pub fn time_to_commit(&self, operation: &Operation, follower: NodeId, path: &[ShardId]) -> Millis {
+        let (mut time, mut from) = (0, follower);
+        for &shard in path {
+            time += self.time_to_log(from, shard);
+            from = self.first_voter(shard);
+        }
+        let remainder = |(shard, inverse_shard): (ShardId, Option<ShardId>)| {
+            let part = if path.last() == Some(&shard) { 0 } else { self.time_to_log(from, shard) };
+            part + inverse_shard.map_or(0, |other| self.time_to_log(self.first_voter(shard), other))
+        };
+        let longest = match operation {
+            Operation::Block(block) => block.0.iter().map(|write| remainder(write.shards(self))).max(),
+            Operation::Link { .. } => self.shards_for(operation).map(remainder),
+            _ => None,
+        };
+        time + longest.unwrap_or(0)
+    }
+
+    /// A round trip to the shard's primary, and one from there to a majority of its voters.
+    fn time_to_log(&self, from: NodeId, shard: ShardId) -> Millis {
+        let (primary, voters) = (self.first_voter(shard), &self.group(shard).voters);
+        self.distance(from, primary) + self.distance(primary, voters[voters.len() / 2])
+    }
+
+    fn first_voter(&self, shard: ShardId) -> NodeId {
+        self.group(shard).voters[0]
     }
 }

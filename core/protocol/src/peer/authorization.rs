@@ -79,8 +79,12 @@ fn authorize_proposal(
     match &proposal.command {
         // The outcome goes to the origin, which would mistake it for that of its own request.
         _ if proposal.origin != from => Err(Forbidden::LeadersOnly),
-        Command::Write(write) if needs_admin(&write.operation) && !is_admin() => Err(Forbidden::NeedsAdmin),
-        Command::Write(_) | Command::Barrier => Ok(()),
+        Command::Write(write) | Command::Pipelined(write, _)
+            if needs_admin(&write.operation) && !is_admin() =>
+        {
+            Err(Forbidden::NeedsAdmin)
+        }
+        Command::Write(_) | Command::Pipelined(..) | Command::Barrier => Ok(()),
         Command::OutboxWrites { .. }
         | Command::Delivery { .. }
         | Command::TrimOutbox { .. }

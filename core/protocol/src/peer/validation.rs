@@ -38,7 +38,9 @@ pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
 /// Whether the proposal needs a format that this leader has not seen finalised. A replica of the previous release could
 /// not decode it. A working follower may have heard of the format first, so it must be allowed to try again.
 pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
-    let Command::Write(write) = &proposal.command else { return false };
+    let Command::Write(write) = &proposal.command else {
+        return matches!(proposal.command, Command::Pipelined(..)) && topology.format() < Format::SAFEGUARDS;
+    };
     topology.format() < Format::SAFEGUARDS
         && matches!(
             write.operation,
@@ -61,16 +63,23 @@ fn are_valid_queries(queries: &[Query]) -> bool {
 }
 
 fn is_valid_proposal(proposal: &Proposal, topology: &Topology) -> bool {
-    let Command::Write(write) = &proposal.command else { return true };
-    is_valid_operation(&write.operation, topology)
+    match &proposal.command {
+        Command::Write(write) => is_valid_operation(&write.operation, topology),
+        Command::Pipelined(write, pipelining) => {
+            is_valid_operation(&write.operation, topology)
+                && pipelining.handling.fits(&write.operation, proposal.shard, topology)
+        }
+        _ => true,
+    }
 }
 
 fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
     match operation {
         Operation::Add { kind, data } => is_valid_object(kind, data),
         Operation::Object { id, edit, .. } => is_valid_object_edit(*id, edit),
-        Operation::Place(Placement { shards, .. }) => {
-            shards.len() <= block::MAX_WRITES && shards.iter().all(|&shard| shard < topology.catalog_shard())
+        Operation::Place(Placement { shards, delegate, .. }) => {
+            shards.len() <= block::MAX_WRITES
+                && shards.iter().chain(delegate).all(|&shard| shard < topology.catalog_shard())
         }
         Operation::Link { id1, kind, id2, edit } => is_valid_link_edit(*id1, *kind, *id2, edit),
         Operation::Block(block) => is_valid_block(block, topology),

@@ -51,6 +51,7 @@ impl Applier<'_> {
     pub fn execute(&mut self, command: Command) -> Result<CommandResult> {
         match command {
             Command::Write(write) => self.write(write),
+            Command::Pipelined(write, pipelining) => self.write_in_turn(write, pipelining),
             Command::OutboxWrites { from, confirmed, first, writes } => {
                 self.receive_outbox_writes(from, confirmed, first, writes, None)
             }
@@ -69,7 +70,7 @@ impl Applier<'_> {
         }
     }
 
-    fn write(&mut self, Write { operation, once, expires }: Write) -> Result<CommandResult> {
+    pub fn write(&mut self, Write { operation, once, expires }: Write) -> Result<CommandResult> {
         if self.applied.watermark.age > expires {
             return Ok(Outcome::Refused(Refusal::Expired).into());
         }

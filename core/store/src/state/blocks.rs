@@ -11,20 +11,36 @@ use super::entry::{CommandResult, PendingBlock};
 use crate::engine::Result;
 
 impl Applier<'_> {
-    /// Refuses the whole block, or else makes this shard's writes and puts the other shards' parts in the outbox.
+    /// Executes a block on its own coordinator.
     pub fn decide_block(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
+        fail::fail_point!("delegate-ignored", |_| self.decide(block.clone(), once, once));
+        if let Some(digest) = once
+            && let Some(delegate) = self.renew_delegation(digest)?
+        {
+            return Ok(Outcome::Delegated(delegate).into());
+        }
+        self.decide(block, once, once)
+    }
+
+    pub fn decide_delegated_block(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
+        self.decide(block, once, once.map(block::digest_at_delegate))
+    }
+
+    /// Refuses the whole block, or else makes this shard's writes and puts the other shards' parts in the outbox. The
+    /// decision is remembered under `key`.
+    fn decide(&mut self, block: Block, once: Option<Digest>, key: Option<Digest>) -> Result<CommandResult> {
         if !self.is_well_formed(&block) {
             return Ok(Outcome::Invalid("the block is malformed".into()).into());
         }
-        if block.shards(self.topology).len() > 1 && !self.admit_multi_shard_write() {
+        if block.shards(self.topology) != [self.prefix.shard] && !self.admit_multi_shard_write() {
             return Ok(Outcome::Refused(Refusal::Overloaded).into());
         }
-        let is_retry = match once {
+        let is_retry = match key {
             Some(digest) => self.find_once_key(digest)?.is_some(),
             None => false,
         };
         let mut parts = block.into_parts(self.topology);
-        let own_writes = parts.remove(&self.prefix.shard).expect("a coordinator has one of the writes");
+        let own_writes = parts.remove(&self.prefix.shard).unwrap_or_default();
 
         let mut pending = PendingBlock::default();
         if is_retry {
@@ -38,7 +54,7 @@ impl Applier<'_> {
             for (index, write) in checked {
                 pending.writes.push((index, self.apply_block_write(write, digest_of(once, index), &avoid)?));
             }
-            self.save_once_key(once, 0, 0);
+            self.save_once_key(key, 0, 0);
         }
         for (to, writes) in parts {
             pending.parts.push((to, self.send_part(to, BlockPart { writes, once, is_retry })));

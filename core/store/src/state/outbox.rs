@@ -163,6 +163,9 @@ impl Applier<'_> {
                             versions.push((cursor.received, version));
                         }
                     }
+                    OutboxPayload::Relayed(write) => {
+                        parts.push((cursor.received, self.apply_relayed(*write)?))
+                    }
                     OutboxPayload::BlockPart(part) => {
                         parts.push((cursor.received, self.apply_block_part(part)?))
                     }

@@ -78,7 +78,7 @@ impl Store {
     /// A voter that cannot be reached counts as having no room, since the others would have to store the write.
     pub(super) fn check_disk_space(&mut self, shard: ShardId, command: &Command) -> Result<(), Refusal> {
         fail::fail_point!("disk-filled-to-the-last-byte", |_| Ok(()));
-        let (Command::Write(write), Some(replica)) = (command, self.replicas.get(&shard)) else {
+        let (Some(write), Some(replica)) = (command.as_write(), self.replicas.get(&shard)) else {
             return Ok(());
         };
         if !replica.is_primary() || !write.operation.adds_data() {
@@ -99,7 +99,8 @@ impl Store {
         match &write.operation {
             Operation::Block(block) => block.shards(&topology).into_iter().try_for_each(check),
             operation => {
-                topology.shards_for(operation).and_then(|(_, other)| other).map_or(Ok(()), &mut check)
+                let shards = topology.shards_for(operation).into_iter();
+                shards.flat_map(|(own, other)| other.into_iter().chain([own])).try_for_each(&mut check)
             }
         }
     }

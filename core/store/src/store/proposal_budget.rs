@@ -48,7 +48,7 @@ impl Store {
         }
         let own = || self.replicas.get(&shard).map_or(0, |replica| replica.proposal_footprint());
         let has_room = budget.used < budget.limit
-            || !matches!(command, Command::Write(_))
+            || command.as_write().is_none()
             || own() < budget.limit / (budget.replicas_with_proposals + 1);
         if has_room {
             budget.used += command.footprint();

@@ -1,14 +1,16 @@
 //! Checks the reply to a write against the model.
 
+use std::collections::BTreeSet;
+
 use liana_model::cluster::Topology;
-use liana_model::command::{LinkEdit, Operation};
+use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::format::Format;
-use liana_model::{Id, Key, Map, ShardId};
+use liana_model::{Id, Key, Map, NodeId, ShardId};
 use liana_protocol::resp::Value as Reply;
 
 use super::observations::{MinVersions, Observations, User};
 use crate::history::{Effect, Model, RegisteredWrite, WriteId, WriteRegistry};
-use crate::time::Micros;
+use crate::time::{MS, Micros};
 use crate::violation::{Checked, Promise, check, violated};
 
 /// The protocol promises that no token in a reply is longer.
@@ -18,10 +20,13 @@ const MAX_TOKEN_BYTES: usize = 1024;
 pub struct SentWrite {
     pub id: WriteId,
     pub is_block: bool,
-    pub may_span_shards: bool,
-    /// The length of the longest chain of its connection's writes that it may have to wait for, of which each waits for
-    /// the one before. See [`must_wait_for`].
+    /// The most writes of its connection that it may have to wait for, of which each waits for the one before.
+    /// See [`can_share_path`].
     pub writes_ahead: u64,
+    /// The shards by way of which it may be sent, in order to follow earlier blocks.
+    pub may_pass: BTreeSet<ShardId>,
+    /// How long it takes by the slowest of its possible paths.
+    pub time_to_commit: Micros,
     /// Whether it may have to wait for a write that a fault allows to fail, and so to use up all of its time.
     pub follows_unpromised_write: bool,
     /// The user whose token went with the write, and the serial number of the newest token that was joined
@@ -50,6 +55,44 @@ pub fn must_wait_for(earlier: &Operation, later: &Operation) -> bool {
     let earlier_subjects = subjects(earlier);
     [earlier, later].iter().any(|operation| matches!(operation, Operation::Block(_)))
         && subjects(later).iter().any(|subject| earlier_subjects.contains(subject))
+}
+
+/// Whether a write that must follow `earlier` can do so by the same log and outbox, and so has no cause to wait for it.
+pub fn can_share_path(earlier: &Operation, later: &Operation, topology: &Topology) -> bool {
+    let can_follow = match later {
+        Operation::Block(block) => !block.0.iter().any(|write| write.is_conditional() || write.is_new_id()),
+        Operation::Object { edit: ObjectEdit::Merge(_), .. } | Operation::Purge(_) => false,
+        _ => true,
+    };
+    let can_lead = matches!(earlier, Operation::Block(block) if !block.0[0].is_new_id());
+    can_lead && can_follow && topology.format() >= Format::SAFEGUARDS
+}
+
+/// The shards that may be a block's own coordinator. The follower chooses the shard of a new id.
+pub fn coordinators_of(operation: &Operation, topology: &Topology) -> Vec<ShardId> {
+    match operation {
+        Operation::Block(block) if block.0[0].is_new_id() => (0..topology.catalog_shard()).collect(),
+        Operation::Block(block) => block.coordinator(topology).into_iter().collect(),
+        _ => Vec::new(),
+    }
+}
+
+/// How long the write takes by the slowest of its paths, of which it may have to take one by way of `may_pass`.
+pub fn longest_time_to_commit(
+    operation: &Operation,
+    follower: NodeId,
+    may_pass: &BTreeSet<ShardId>,
+    topology: &Topology,
+) -> Micros {
+    let mut paths = Vec::new();
+    if matches!(operation, Operation::Block(_)) {
+        let coordinators = coordinators_of(operation, topology);
+        paths.extend(coordinators.iter().chain(may_pass).map(|&shard| vec![shard]));
+    } else if let Some((own, _)) = topology.shards_for(operation) {
+        paths.push(vec![own]);
+        paths.extend(may_pass.iter().filter(|&&via| via != own).map(|&via| vec![via, own]));
+    }
+    paths.iter().map(|path| topology.time_to_commit(operation, follower, path)).max().unwrap_or(0) * MS
 }
 
 fn is_purge_of(purge: &Operation, other: &Operation) -> bool {

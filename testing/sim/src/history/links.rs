@@ -133,7 +133,7 @@ impl Model {
                 {
                     self.track_once_keys(to, part, writes);
                 }
-                self.apply_pending((from, to), pending);
+                self.apply_pending((from, to), pending)?;
             } else {
                 self.apply_logged_row((from, to), logged.payload)?;
             }
@@ -152,11 +152,12 @@ impl Model {
                 self.apply_logged(inverse, version)?;
             }
             OutboxPayload::BlockPart(part) => self.apply_logged_part(to, part),
+            OutboxPayload::Relayed(write) => self.write_passed_on(to, *write, true)?,
         }
         Ok(())
     }
 
-    fn apply_pending(&mut self, (from, shard): (ShardId, ShardId), pending: Pending) {
+    fn apply_pending(&mut self, (from, shard): (ShardId, ShardId), pending: Pending) -> Checked {
         match pending {
             Pending::PurgeDelete(delete) => self.apply_purge_delete(shard, delete),
             Pending::PurgeInverse(edits, source_version) => {
@@ -174,7 +175,9 @@ impl Model {
             }
             Pending::Retry => _ = self.next_version(shard),
             Pending::BlockPart { writes, is_retry } => self.apply_part(shard, &writes, is_retry),
+            Pending::Relayed(write) => self.write_passed_on(shard, write, false)?,
         }
+        Ok(())
     }
 
     /// Executes an inverse write as the log gives it, because the model never saw it issued.

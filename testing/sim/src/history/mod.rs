@@ -17,6 +17,7 @@ mod items;
 mod links;
 mod model;
 mod outbox;
+mod pipeline;
 mod placement;
 mod purge_state;
 mod purges;

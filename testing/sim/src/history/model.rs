@@ -60,7 +60,9 @@ pub struct Model {
     pub(super) keys_since_recovery: BTreeMap<ShardId, BTreeSet<Digest>>,
     /// For each `ONCE` key that a block's part has brought to a shard, the period of the shard's age in which it was saved.
     pub(super) part_key_periods: BTreeMap<(ShardId, Digest), u64>,
-    /// For each key of a write with new ids, whether its key shard has sent it elsewhere.
+    /// The runs of which a shard has turned a write away.
+    pub(super) broken_runs: BTreeSet<(ShardId, u64)>,
+    /// For each key of a block, or of a write with new ids, whether its key shard has sent it elsewhere.
     pub(super) is_placed: BTreeMap<(ShardId, Digest), bool>,
     /// The shard and version of each write that came through an outbox: an inverse write, a block's part, or a purge's delete.
     pub(super) inverse_write_versions: BTreeSet<(ShardId, Version)>,
@@ -87,6 +89,7 @@ impl Model {
             purges: Purges::default(),
             keys_since_recovery: BTreeMap::new(),
             part_key_periods: BTreeMap::new(),
+            broken_runs: BTreeSet::new(),
             is_placed: BTreeMap::new(),
             inverse_write_versions: BTreeSet::new(),
             now: 0,
@@ -117,7 +120,10 @@ impl Model {
                 Command::Write(Write { operation, expires, once })
                     if age <= expires && self.charge(&operation, &mut cost) =>
                 {
-                    self.write_unless_placed(shard, operation, once)?
+                    self.write_unless_placed(shard, operation, once)?;
+                }
+                Command::Pipelined(write, pipelining) => {
+                    self.write_in_turn(shard, write, pipelining, &mut cost)?
                 }
                 Command::OutboxWrites { from, confirmed, first, writes } => {
                     self.apply_inverse_writes((from, shard), (confirmed, first), writes, None)?
@@ -140,7 +146,7 @@ impl Model {
 
     /// Adds the cost of a write to a large object to its entry's. Returns false if the entry has cost too much
     /// already, so that the write must be left for a later one. No workload's other writes come near that limit.
-    fn charge(&self, operation: &Operation, entry_cost: &mut usize) -> bool {
+    pub(super) fn charge(&self, operation: &Operation, entry_cost: &mut usize) -> bool {
         let Operation::Object { id, edit, .. } = operation else { return true };
         let Value::Object { data, .. } = &self.items.latest(Key::object(*id)).value else { return true };
         let cost = if matches!(edit, ObjectEdit::Merge(_)) { data.len() } else { data.len() / 8 };

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use liana_model::command::Write;
 use liana_model::history::ShardPosition;
 use liana_model::purge::PurgeDelete;
 use liana_model::{Id, Key, Version};
@@ -38,6 +39,8 @@ pub enum Pending {
     Retry,
     /// The writes of a block that the destination orders.
     BlockPart { writes: Vec<WriteId>, is_retry: bool },
+    /// A client's write that the source has only passed on.
+    Relayed(Write),
 }
 
 /// The state of the inverse writes from one source to one destination.

@@ -17,21 +17,24 @@ impl Model {
         }
     }
 
+    /// Returns false if the shard turns the write away.
     pub(super) fn write_unless_placed(
         &mut self,
         shard: ShardId,
         operation: Operation,
         once: Option<Digest>,
-    ) -> Checked {
-        let key =
-            once.filter(|_| operation.new_ids() > 0).map(|digest| (shard, strong_digest(digest, &operation)));
+    ) -> Checked<bool> {
+        let may_be_placed = operation.new_ids() > 0 || matches!(operation, Operation::Block(_));
+        let key = once.filter(|_| may_be_placed).map(|digest| (shard, strong_digest(digest, &operation)));
         if key.is_some_and(|key| self.is_placed.get(&key) == Some(&true)) {
-            return Ok(());
+            return Ok(false);
         }
+        let filed = once.map(|digest| strong_digest(digest, &operation));
         let id = self.write(shard, operation)?;
+        self.note_key(shard, id, filed);
         if self.registry.writes[id].effect.is_some() {
             self.is_placed.extend(key.map(|key| (key, false)));
         }
-        Ok(())
+        Ok(true)
     }
 }

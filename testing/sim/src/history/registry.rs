@@ -100,6 +100,15 @@ impl WriteRegistry {
         self.check_attempts(id).map(|()| id)
     }
 
+    /// Allows a log to commit the write's last attempt once more. If its effect `is_lost`, it then takes effect anew.
+    pub(crate) fn expect_again(&mut self, operation: &Operation, is_lost: bool) {
+        if let Some(&id) = self.by_operation.get(&encode(operation)) {
+            let write = &mut self.writes[id];
+            write.logged = write.logged.saturating_sub(1);
+            write.effect.take_if(|_| is_lost);
+        }
+    }
+
     /// Counts an attempt that was refused, and so must never appear in a log.
     pub(crate) fn refused(&mut self, id: WriteId) -> Checked {
         self.writes[id].refused += 1;

@@ -16,7 +16,7 @@ pub fn block(operations: impl IntoIterator<Item = Operation>) -> Operation {
 }
 
 /// One id on the shard of each region, starting with [`HOME`].
-fn ids_in_each_region(cluster: &Cluster) -> [Id; 3] {
+pub fn ids_in_each_region(cluster: &Cluster) -> [Id; 3] {
     [0, 1, 2].map(|shard| cluster.ids_on(shard).next().unwrap())
 }
 
@@ -115,8 +115,7 @@ fn a_pipeline_of_blocks_with_one_coordinator_takes_about_as_long_as_one_block() 
     Ok(())
 }
 
-/// Each block has another coordinator than the one before, so it waits for that block's answer. One of them is released
-/// with little time left, and then meets a handover.
+/// Each block has another coordinator than the one before, and the pipeline meets a handover of both.
 #[test]
 fn a_block_that_used_up_its_time_behind_others_does_not_call_its_shard_overloaded() -> Checked {
     for delay in (2000..2800).step_by(100) {
@@ -140,7 +139,7 @@ fn a_block_that_used_up_its_time_behind_others_does_not_call_its_shard_overloade
 }
 
 /// Three regions that are all 280 ms apart.
-fn far_apart() -> Setup {
+pub fn far_apart() -> Setup {
     let mut setup = three_regions();
     setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = 280.0);
     setup
@@ -157,12 +156,14 @@ fn send_pipeline(cluster: &mut Cluster, follower: NodeId, operations: Vec<Operat
     operations.into_iter().map(send).collect()
 }
 
-/// The put waits over a second for the block, and the change of primary then takes longer than the put has left.
+/// The merge waits over a second for the block, and the change of primary then takes longer than the merge has left.
 #[test]
 fn a_write_that_used_up_its_time_behind_a_block_does_not_report_an_outage() -> Checked {
     let (mut cluster, _) = start_cluster(far_apart())?;
     let [home, near, _] = ids_in_each_region(&cluster);
-    let writes = vec![block([put(near, "block"), put(home, "block")]), put(home, "after")];
+    let merge =
+        Operation::Object { id: home, if_version: None, edit: ObjectEdit::Merge(r#"{"b":1}"#.into()) };
+    let writes = vec![block([put(near, "block"), put(home, r#"{"a":1}"#)]), merge];
     let commands = send_pipeline(&mut cluster, FAR.follower, writes);
     cluster.run_for(920 * MS)?;
     cluster.world.kill(HOME.leader);

@@ -26,6 +26,7 @@ mod membership_changes;
 mod moves;
 mod outbox_numbers;
 mod outdated_configs;
+mod pipelines;
 mod prefetch;
 mod purges;
 mod reconfiguration;

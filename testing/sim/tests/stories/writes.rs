@@ -55,7 +55,7 @@ fn a_refused_write_is_not_sent_again_once_a_later_one_has_gone_ahead() -> Checke
     cluster.world.reconnect_all();
 
     assert_eq!(cluster.reply(third)?.code(), None);
-    assert_eq!(data_or_error(cluster.reply(second)?), "UNAVAILABLE");
+    assert_eq!(data_or_error(cluster.reply(second)?), "OVERLOADED");
     assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "third");
     Ok(())
 }

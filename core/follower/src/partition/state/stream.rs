@@ -152,6 +152,7 @@ impl PartitionState {
         if !is_same_history && shard == view.topology.catalog_shard() {
             view.forget_catalog();
         }
+        self.context.ages[usize::from(shard)] = watermark.age;
         view.advance(shard, watermark, &missed.unwrap_or_default(), now);
         view.sync_with_source(shard, self.context.source(shard));
         if falls_back || !is_same_history || view.shard(shard).reads_held.contains(&now.steady) {
@@ -191,6 +192,7 @@ impl PartitionState {
             now.steady,
             unsubscribe,
         );
+        self.context.ages[usize::from(shard)] = watermark.age;
         view.advance(shard, watermark, changes, now);
         if self.context.source(shard).is_ideal(now)
             && self.context.active_shards.deactivate_if_idle(shard, now)

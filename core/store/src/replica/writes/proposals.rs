@@ -71,7 +71,7 @@ impl Proposals {
 
     pub fn has_room_for(&self, command: &Command) -> bool {
         self.bytes <= MAX_UNDECIDED_BYTES
-            && (self.retypes < MAX_UNDECIDED_RETYPES || !matches!(command, Command::Write(_)))
+            && (self.retypes < MAX_UNDECIDED_RETYPES || command.as_write().is_none())
     }
 
     pub fn is_empty(&self) -> bool {

@@ -24,14 +24,16 @@ impl Replica {
             return Err(Refusal::NoPrimary);
         }
         // A handover turns away only new writes. The other commands finish work that has already begun.
-        if matches!(command, Command::Write(_)) && primary.handover.is_some() {
+        if command.as_write().is_some() && primary.handover.is_some() {
             return Err(Refusal::NoPrimary);
         }
         if self.members().awaits_voters && command != Command::Barrier {
             return Err(Refusal::NoPrimary);
         }
         // The sender has heard of the new format before this node has, and will try again.
-        if matches!(command, Command::Delivery { .. }) && self.format_for_entries() < Format::SAFEGUARDS {
+        if matches!(command, Command::Delivery { .. } | Command::Pipelined(..))
+            && self.format_for_entries() < Format::SAFEGUARDS
+        {
             return Err(Refusal::NoPrimary);
         }
         if !self.proposals.has_room_for(&command) {

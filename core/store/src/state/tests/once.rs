@@ -50,7 +50,12 @@ fn a_retry_meets_its_first_attempt_after_a_recovery_that_has_lost_the_age_of_the
 fn a_placement_lasts_as_long_after_each_attempt_as_a_key_does() {
     let add = Operation::Add { kind: "post".into(), data: "one".into() };
     let place = |shard| {
-        Operation::Place(Placement { key_shard: 0, key: strong_digest([7; 16], &add), shards: vec![shard] })
+        Operation::Place(Placement {
+            key_shard: 0,
+            key: strong_digest([7; 16], &add),
+            shards: vec![shard],
+            delegate: None,
+        })
     };
     for later_attempt in [place(2), add.clone()] {
         let mut shard = Shard::new(0);

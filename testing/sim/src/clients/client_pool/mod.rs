@@ -2,7 +2,7 @@
 
 mod replies;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_follower::ClientId;
 use liana_model::command::Operation;
@@ -14,7 +14,9 @@ use super::connection::{Command, CommandId, Connection, Sent};
 use super::feed::{FeedRead, SentFeedRead};
 use super::observations::{Observations, User};
 use super::reads::{SendTime, SentRead};
-use super::writes::{SentWrite, must_wait_for, shards_needed};
+use super::writes::{
+    SentWrite, can_share_path, coordinators_of, longest_time_to_commit, must_wait_for, shards_needed,
+};
 use crate::history::{Model, WriteId};
 use crate::violation::Promise;
 use crate::world::World;
@@ -58,6 +60,8 @@ pub struct Clients {
     /// The commands whose replies a scenario wants to read, each with its reply once that has arrived.
     pub kept_replies: BTreeMap<CommandId, Option<Reply>>,
     connections: BTreeMap<ClientId, Connection>,
+    /// For each write, the shards by way of which any of its attempts may have been sent.
+    paths: BTreeMap<WriteId, BTreeSet<ShardId>>,
     expectations: Expectations,
     /// The followers that were cut off so soon after a fault that they may still have been streaming from
     /// another region. Their clients may have seen versions that their own region's replica lacks.
@@ -160,16 +164,28 @@ impl Clients {
         model.registry.writes[id].sent += 1;
         let write = &model.registry.writes[id];
         let connection = self.connections.get_mut(&client).expect("the client is connected");
+        let topology = world.topology().clone();
         let mut writes_ahead = 0;
         let mut follows_unpromised_write = false;
+        // A retry goes to the shard that an earlier attempt has chosen.
+        let may_pass = self.paths.entry(id).or_default();
+        let mut blocks_ahead = 0;
+        let follower = connection.follower;
         for sent in connection.unanswered() {
-            if let Command::Write(earlier) = &sent.command
-                && must_wait_for(&model.registry.writes[earlier.id].operation, &write.operation)
-            {
-                writes_ahead = writes_ahead.max(earlier.writes_ahead + 1);
+            let Command::Write(earlier) = &sent.command else { continue };
+            let operation = &model.registry.writes[earlier.id].operation;
+            if must_wait_for(operation, &write.operation) {
+                // A block can follow only one chain.
+                blocks_ahead += u64::from(earlier.is_block);
+                let has_two_chains = blocks_ahead > 1 && matches!(write.operation, Operation::Block(_));
+                let waits = !can_share_path(operation, &write.operation, &topology);
+                writes_ahead = writes_ahead.max(earlier.writes_ahead + u64::from(waits || has_two_chains));
                 follows_unpromised_write |= sent.must_succeed.is_none();
+                may_pass.extend(&earlier.may_pass);
+                may_pass.extend(coordinators_of(operation, &topology));
             }
         }
+        let may_pass = may_pass.clone();
         let (token, covers) = user.map(|user| self.observations.sessions[user].token()).unzip();
         let once = write.once.then_some(id);
         let words = if let Operation::Block(block) = &write.operation {
@@ -193,13 +209,14 @@ impl Clients {
         let writable = if may_need_any {
             self.are_writable(client, world.topology().shards())
         } else {
-            self.are_writable(client, shards.iter().copied())
+            self.are_writable(client, shards.iter().chain(&may_pass).copied())
         };
         let is_block = matches!(write.operation, Operation::Block(_));
         let command = Command::Write(SentWrite {
             id,
             is_block,
-            may_span_shards: may_need_any || shards.iter().any(|&shard| shard != shards[0]),
+            time_to_commit: longest_time_to_commit(&write.operation, follower, &may_pass, &topology),
+            may_pass,
             writes_ahead,
             follows_unpromised_write,
             session: user.zip(covers),

@@ -115,17 +115,17 @@ impl Clients {
     }
 }
 
-/// A write that waits for a connection's earlier blocks must still be answered in five seconds, so a long enough queue of
-/// them ends in a refusal. The refusal must give that reason, and must not come while the write could still be sent.
+/// A write that waits for a connection's earlier writes must still be answered in five seconds, so a long enough queue of
+/// them ends in a refusal. The refusal must give that reason, and must not come while the write could still be served.
 fn is_refused_for_waiting(write: &SentWrite, reply: &Reply, waited: Micros) -> bool {
-    /// The follower's timeout for a write, less the time that it allows for a commit and a millisecond of rounding.
-    const LEAST_WAIT: Micros = 2799 * MS;
-    /// The follower allows more time for the commit of a block of several shards.
-    const LEAST_WAIT_OF_BLOCK: Micros = 2399 * MS;
+    /// The follower's timeout for a write, less a millisecond of rounding.
+    const TIMEOUT: Micros = 4199 * MS;
+    /// The follower allows a write its round trips and some slack, and never less than the minimum.
+    const SLACK: Micros = 300 * MS;
+    const LEAST_TIME_TO_COMMIT: Micros = 1400 * MS;
     /// A single earlier write is no excuse, because it must not take that long, unless a fault allows it to fail.
     const SHORTEST_QUEUE: u64 = 2;
-    let least_wait = if write.is_block && write.may_span_shards { LEAST_WAIT_OF_BLOCK } else { LEAST_WAIT };
     (write.writes_ahead >= SHORTEST_QUEUE || write.follows_unpromised_write)
-        && waited >= least_wait
-        && matches!(reply, Reply::Error(text) if text.starts_with("UNAVAILABLE the write waited too long"))
+        && waited + (write.time_to_commit + SLACK).max(LEAST_TIME_TO_COMMIT) >= TIMEOUT
+        && matches!(reply, Reply::Error(text) if text.contains(" the write waited too long"))
 }

@@ -24,14 +24,14 @@ fn the_types_of_all_records_and_messages_are_frozen() {
     let registry = trace![
         // Commands, which are both stored and sent.
         Command, Operation, AdminCommand, ObjectEdit, LinkEdit, block::BlockWrite,
-        command::OutboxPayload, command::VersionRequest,
+        command::OutboxPayload, command::VersionRequest, liana_model::pipeline::Handling,
         // Records.
         EntryPayload, crate::raft::log::Header, crate::copies::Inventory, recovery::CopyState, state::AppliedState,
         liana_model::history::FailoverLog, state::OutboxCursor, state::once::FirstAttempt, state::list_rows::LinkTime,
         purge::Purge, feed::FeedEntry, feed::FeedChange,
         liana_model::incarnation::Incarnations,
         // Messages.
-        peer::Objection,
+        peer::Objection, liana_model::pipeline::Rejection,
         peer::Message, peer::StreamEvent, peer::Health, Outcome, Refusal, change::Effect, query::Query,
         feed::FeedQuery, scan::ScanError, Result<scan::Page, scan::ScanError>, subscriptions::Subscription, subscriptions::SlotEntry,
         raft::GroupMessage, raft::RaftMessageKind, raft::HeartbeatStep, raft::SnapshotProgress,

@@ -1,0 +1,143 @@
+//! What lets a connection's writes keep their order without waiting for each other's replies. All of it needs
+//! [`Format::SAFEGUARDS`](crate::format::Format::SAFEGUARDS).
+//!
+//! # Runs
+//!
+//! A log keeps the order of the writes that it takes. But a shard may turn one away for the moment, and that write could
+//! not be sent again if the next had been made. So the writes that must keep their order, and that are in flight together,
+//! form a *run*. A shard that turns one away turns the rest of its run away too, and the follower sends them again as a
+//! new run.
+//!
+//! # One path for a chain
+//!
+//! A block reaches an item by way of its coordinator's log and outbox. A later write to that item cannot overtake it if it
+//! takes the same path:
+//!
+//! - A single write is *relayed*. The coordinator only puts it in its outbox. The write's own shard checks its condition,
+//!   its `ONCE` key and its expiry, as if it had come straight from the follower.
+//! - A block without conditions is *delegated*: the earlier block's coordinator decides it in place of its own.
+//!
+//! Every attempt of a block with a `ONCE` key must be decided by one shard. So the follower first asks the block's own
+//! coordinator to [record the delegate](crate::once::Placement) under the key. A retry that comes there is told of the
+//! delegate, and is then relayed to it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::block::Block;
+use crate::cluster::Topology;
+use crate::command::{Digest, ObjectEdit, Operation, Outcome, Refusal};
+use crate::{Millis, ShardId, Version};
+
+/// How a write keeps its place among its connection's other writes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pipelining {
+    /// The write's run.
+    pub run: Run,
+    /// What the shard must do with the write.
+    pub handling: Handling,
+}
+
+/// Names a run. Two runs that had the same id could only cause each other needless refusals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Run {
+    /// A number that the follower has chosen.
+    pub id: u64,
+    /// The write begins the run, so the shard need not look for an earlier refusal.
+    pub is_first: bool,
+}
+
+/// What the shard that gets a write from a follower does with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Handling {
+    /// It is the write's own shard.
+    Own,
+    /// It decides the block in place of the block's own coordinator.
+    Delegated,
+    /// It passes the write on through its outbox.
+    Relayed {
+        /// The write's own shard, or a block's delegate.
+        to: ShardId,
+        /// As [`Write::expires`](crate::command::Write::expires), by the age of that shard.
+        expires: Millis,
+    },
+}
+
+/// The outcomes which say that a relayed write has changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants are those of `Outcome`")]
+pub enum Rejection {
+    Conflict(Version),
+    OtherType(String),
+    Invalid(String),
+    Refused(Refusal),
+}
+
+impl Run {
+    /// The digest under which a shard remembers, among its `ONCE` keys, that it has turned a write of the run away.
+    pub fn digest(self) -> Digest {
+        u128::from(self.id).to_le_bytes()
+    }
+}
+
+impl Operation {
+    /// Whether the operation may go through another shard's outbox. A merge may not: a shard must be free to turn it away
+    /// for its cost, and could not then turn away the parts of blocks that follow it.
+    pub fn can_be_relayed(&self) -> bool {
+        match self {
+            Operation::Object { edit, .. } => !matches!(edit, ObjectEdit::Merge(_)),
+            Operation::Link { .. } => true,
+            Operation::Block(block) => block.can_be_delegated(),
+            _ => false,
+        }
+    }
+}
+
+impl Block {
+    /// Only the shard that holds a block's conditions can decide it.
+    pub fn can_be_delegated(&self) -> bool {
+        !self.0.iter().any(|write| write.is_conditional())
+    }
+}
+
+impl Handling {
+    /// Whether a working follower could have sent the operation to `shard` with this handling.
+    pub fn fits(self, operation: &Operation, shard: ShardId, topology: &Topology) -> bool {
+        let holds_ids = |shard| shard < topology.catalog_shard();
+        let is_block = matches!(operation, Operation::Block(_));
+        match self {
+            Handling::Own => true,
+            Handling::Delegated => is_block && operation.can_be_relayed() && holds_ids(shard),
+            Handling::Relayed { to, .. } => {
+                operation.can_be_relayed()
+                    && to != shard
+                    && holds_ids(shard)
+                    && holds_ids(to)
+                    && (is_block || topology.shards_for(operation).is_some_and(|(own, _)| own == to))
+            }
+        }
+    }
+}
+
+impl Rejection {
+    /// Returns `None` for an outcome after which the write may have taken effect.
+    pub fn of(outcome: Outcome) -> Option<Rejection> {
+        match outcome {
+            Outcome::Conflict(version) => Some(Rejection::Conflict(version)),
+            Outcome::OtherType(kind) => Some(Rejection::OtherType(kind)),
+            Outcome::Invalid(reason) => Some(Rejection::Invalid(reason)),
+            Outcome::Refused(refusal) => Some(Rejection::Refused(refusal)),
+            _ => None,
+        }
+    }
+}
+
+impl From<Rejection> for Outcome {
+    fn from(rejection: Rejection) -> Outcome {
+        match rejection {
+            Rejection::Conflict(version) => Outcome::Conflict(version),
+            Rejection::OtherType(kind) => Outcome::OtherType(kind),
+            Rejection::Invalid(reason) => Outcome::Invalid(reason),
+            Rejection::Refused(refusal) => Outcome::Refused(refusal),
+        }
+    }
+}

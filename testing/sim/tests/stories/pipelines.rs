@@ -1,0 +1,189 @@
+//! One connection's writes to the same items, sent without waiting for replies. The model checks their order, and that no
+//! retry takes effect twice.
+
+use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::{Id, NodeId};
+use liana_sim::clients::{CommandId, FRIEND};
+use liana_sim::{Checked, Cluster, MS, SECOND};
+
+use crate::blocks::{block, far_apart, ids_in_each_region};
+use crate::fixtures::*;
+
+fn register(
+    cluster: &mut Cluster,
+    operations: impl IntoIterator<Item = Operation>,
+    once: bool,
+) -> Vec<usize> {
+    operations
+        .into_iter()
+        .map(|operation| cluster.model.registry.register(operation, once).unwrap())
+        .collect()
+}
+
+fn send(cluster: &mut Cluster, follower: NodeId, writes: &[usize]) -> Vec<CommandId> {
+    let client = cluster.connect(follower);
+    let send_one = |&write: &usize| {
+        let command = cluster.send_write(client, write, None);
+        cluster.keep_reply(command)
+    };
+    writes.iter().map(send_one).collect()
+}
+
+/// The code of each reply, or "ok".
+fn codes(cluster: &mut Cluster, commands: Vec<CommandId>) -> Checked<Vec<String>> {
+    commands.into_iter().map(|command| Ok(cluster.reply(command)?.code().unwrap_or("ok").into())).collect()
+}
+
+fn codes_of_pipeline(cluster: &mut Cluster, operations: Vec<Operation>, once: bool) -> Checked<Vec<String>> {
+    let writes = register(cluster, operations, once);
+    let commands = send(cluster, FAR.follower, &writes);
+    codes(cluster, commands)
+}
+
+fn link(id1: Id, id2: Id, data: impl ToString) -> Operation {
+    Operation::Link {
+        id1,
+        kind: FRIEND,
+        id2,
+        edit: LinkEdit::Add { time: None, data: data.to_string().into() },
+    }
+}
+
+fn merge(id: Id, number: u64) -> Operation {
+    Operation::Object { id, if_version: None, edit: ObjectEdit::Merge(format!(r#"{{"{number}":1}}"#).into()) }
+}
+
+/// Twelve blocks that all write `author`, and that begin on each shard in turn.
+fn posts(cluster: &Cluster, author: Id) -> Vec<Operation> {
+    let post_on = |number: usize| cluster.ids_on(number as u16 % 3).nth(number + 1).unwrap();
+    let post = |post| block([put(post, "post"), link(author, post, post), put(author, post)]);
+    (0..12).map(post_on).map(post).collect()
+}
+
+#[test]
+fn single_writes_between_blocks_do_not_wait_for_them() -> Checked {
+    for once in [false, true] {
+        let (mut cluster, _) = start_cluster(far_apart())?;
+        let [home, near, far] = ids_in_each_region(&cluster);
+        let round = |n| {
+            let shared = [put(home, n), put(near, n), link(near, far, format!("block {n}"))];
+            [block(shared), put(near, n), link(far, near, n), put(home, n)]
+        };
+        assert_eq!(codes_of_pipeline(&mut cluster, (0..10).flat_map(round).collect(), once)?, ["ok"; 40]);
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_condition_behind_a_block_sees_the_block_and_is_rejected_alone() -> Checked {
+    let (mut cluster, _) = start_cluster(far_apart())?;
+    let [home, near, _] = ids_in_each_region(&cluster);
+    let if_absent = Operation::Object { id: near, if_version: Some(0), edit: ObjectEdit::Delete };
+    let writes = vec![block([put(home, 1), put(near, 1)]), if_absent, put(near, 2)];
+    assert_eq!(codes_of_pipeline(&mut cluster, writes, true)?, ["ok", "CONFLICT", "ok"]);
+    Ok(())
+}
+
+#[test]
+fn blocks_with_different_coordinators_do_not_wait_for_each_other() -> Checked {
+    for once in [false, true] {
+        let (mut cluster, author) = start_cluster(far_apart())?;
+        let posts = posts(&cluster, author);
+        assert_eq!(codes_of_pipeline(&mut cluster, posts, once)?, ["ok"; 12]);
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+/// The follower dies at each stage of the first attempts, so the retries find blocks that are unheard of, delegated, or made.
+/// A new write follows each retry, and must not be overtaken by it.
+#[test]
+fn a_delegated_block_takes_effect_once_and_in_order_whichever_way_it_is_retried() -> Checked {
+    for (delay, first_retried) in [200, 450, 750, 3000].into_iter().flat_map(|ms| [(ms, 0), (ms, 1), (ms, 2)])
+    {
+        let (mut cluster, author) = start_cluster(far_apart())?;
+        let posts = posts(&cluster, author);
+        let writes = register(&mut cluster, posts, true);
+        cluster.clients.allow_failures();
+        send(&mut cluster, FAR.follower, &writes);
+        cluster.run_for(delay * MS)?;
+        cluster.world.break_all_connections(FAR.follower);
+        cluster.run_for(6 * SECOND)?;
+
+        for (number, &write) in writes.iter().enumerate().skip(first_retried).take(2) {
+            let after = register(&mut cluster, [put(author, format!("after {number}"))], false);
+            let commands = send(&mut cluster, FAR.follower, &[write, after[0]]);
+            assert_eq!(cluster.reply(commands[0])?.code(), None, "after {delay} ms");
+            let is_last = cluster.reply(commands[1])?.code().is_none();
+            let data = data_or_error(cluster.read(HOME.follower, get_fresh(author))?);
+            assert_eq!(data == format!("after {number}"), is_last, "after {delay} ms");
+        }
+        let commands = send(&mut cluster, FAR.follower, &writes[first_retried + 1..]);
+        codes(&mut cluster, commands)?;
+        for &write in &writes {
+            let commands = send(&mut cluster, FAR.follower, &[write]);
+            assert_eq!(codes(&mut cluster, commands)?, ["ok"]);
+        }
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+/// The block and the write would each fit in their time, but not one after the other with a handover between them.
+#[test]
+fn a_write_behind_a_block_outlasts_a_handover_of_either_shard() -> Checked {
+    for (leader, delay) in
+        [HOME.leader, NEAR.leader].into_iter().flat_map(|node| [(node, 0), (node, 500), (node, 1000)])
+    {
+        let (mut cluster, _) = start_cluster(far_apart())?;
+        let [home, near, far] = ids_in_each_region(&cluster);
+        let both = |n| [put(home, n), put(near, n), link(near, far, n)];
+        let writes = register(&mut cluster, [block(both(1)), link(near, far, 2), block(both(3))], true);
+        let commands = send(&mut cluster, FAR.follower, &writes);
+        cluster.run_for(delay * MS)?;
+        cluster.world.begin_shutdown(leader);
+        assert_eq!(codes(&mut cluster, commands)?, ["ok"; 3], "{leader} after {delay} ms");
+    }
+    Ok(())
+}
+
+/// A merge cannot go through an outbox, so these take turns. A block with a link takes six round trips.
+#[test]
+fn a_chain_that_cannot_finish_in_time_is_shed_and_never_left_unknown() -> Checked {
+    for rtt in [100.0, 280.0, 400.0, 500.0] {
+        let mut setup = far_apart();
+        setup.spec.rtt_ms.iter_mut().flatten().filter(|it| **it > 0.0).for_each(|it| *it = rtt);
+        let (mut cluster, _) = start_cluster(setup)?;
+        let [home, near, far] = ids_in_each_region(&cluster);
+        let is_ordered_near =
+            |&id: &Id| cluster.world.topology().shards_for(&link(near, id, "")).unwrap().0 == 1;
+        let friend = cluster.ids_on(2).find(is_ordered_near).unwrap();
+        let round = |n| [merge(far, n), block([put(home, n), put(far, r#"{"a":1}"#), link(near, friend, n)])];
+        cluster.clients.allow_failures();
+        let mut codes = codes_of_pipeline(&mut cluster, (0..10).flat_map(round).collect(), true)?;
+        codes.sort();
+        codes.dedup();
+        assert_eq!(codes, ["OVERLOADED", "ok"], "at {rtt} ms");
+    }
+    Ok(())
+}
+
+/// An entry takes only the first few merges. The last ones reach the shard in time for the next entry, before the follower
+/// has heard of that.
+#[test]
+fn a_merge_does_not_overtake_one_that_was_turned_away_for_its_cost() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, NEAR.follower, put(id, format!(r#"{{"pad":"{}"}}"#, "x".repeat(150_000))))?;
+    let client = cluster.connect(NEAR.follower);
+    let mut commands = Vec::new();
+    for write in register(&mut cluster, (0..12).map(|n| merge(id, n)), true) {
+        let command = cluster.send_write(client, write, None);
+        commands.push(cluster.keep_reply(command));
+        if commands.len() >= 8 {
+            cluster.run_for(3 * MS)?;
+        }
+    }
+    assert_eq!(codes(&mut cluster, commands)?, ["ok"; 12]);
+    Ok(())
+}

@@ -1,9 +1,12 @@
-# A read error that passed after more than 30 seconds cost a sole voter its rows
+# A read error that passed after more than 30 seconds cost the rows
 
 - **How it showed.** One small table of a standalone server could not be read for 40 seconds. Every shard was lost, and `liana recover` gave up all 200 objects, although the original could be read again (`long_read_error_costs_rows.py`).
-- **Cause.** After [30 seconds](bug-passing-read-errors.md) the error counted as a bad sector. No time is long enough to be sure of that.
-- **Fix.** A leader that is some shard's only voter treats a bad sector in a table, a log or the MANIFEST as a failure of the disk. It changes no file, and serves again once the read works.
-  Other leaders still give the sector up and fetch the rows from their peers. If they waited too, two bad sectors on two leaders would stop every shard that those share.
-- **Test.** `a_sole_voter_gives_up_no_rows_however_long_a_read_fails`.
-- **Cost.** A sector that is really bad keeps a sole voter out of service, for all of its shards, until an operator has replaced the file with a copy from `ddrescue`. The zeros in that copy are repaired like any other damage.
-- **What remains.** If such an error hits the same rows on every voter that has them, nothing reads the originals in `damaged-*` again.
+  A first fix made only sole voters wait. Three voters whose tables failed for 55 seconds then lost all 200 objects in the same way (`long_read_error_on_every_voter.py`).
+- **Cause.** After [30 seconds](bug-passing-read-errors.md) the error counted as a bad sector. No time is long enough to be sure of that, and each voter assumed that the others had the rows.
+- **Fix.** A leader [gives up a sector](../server/node/src/disk/spare_copies.rs) of a table, a log or the MANIFEST only if each of its shards has a majority of intact voters without it. It stops counting as intact before it asks them,
+  so they cannot all give up at once. Otherwise it changes no file, and tries again. The same holds if no copy of the synced position, or of the token keys, can be read.
+- **Tests.** `a_long_read_error_on_every_voter_loses_nothing`, `a_sole_voter_gives_up_no_rows_however_long_a_read_fails`, `a_voter_gives_up_a_bad_sector_and_is_rebuilt_if_the_others_are_intact`, and the unit test of the rule.
+- **Cost.** A sector that is really bad keeps a leader out of service, for all of its shards, while one of those has no intact majority without it. A sole voter, or two voters of three that cannot open their stores, wait until an operator has replaced the file
+  with a copy from `ddrescue`. The zeros in that copy are repaired like any other damage. Leaders must reach each other's HTTP addresses, and the health report has one more field.
+- **Not chosen.** Reading the kept originals again, once every voter has given up. Compactions erase the sequence numbers that say whether such a row is the newest.
+- **What remains.** A leader of an older release gives up without asking.

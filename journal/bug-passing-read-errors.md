@@ -8,6 +8,5 @@
 - **Tests.** `read_errors_that_pass_lose_nothing`, and the unit test in `bad_sectors.rs`.
 - **Cost.** A sector that is really bad delays a start, or stops the node's writes during the repair, for 30 seconds each time that it is read.
   A large file that is unreadable throughout, and for good, keeps its node out of service until an operator moves it away.
-- **What remains.** On a leader whose shards all have other voters ([a sole voter waits](bug-long-read-error.md)), an error that affects a small file, or part of a large one, for over 30 seconds, while the rest can be read, still counts as a bad sector. The original is kept in `damaged-*`.
 
-**Review.** An independent reviewer made a small table fail for 40 seconds, which [lost its rows](bug-long-read-error.md). That is fixed for sole voters.
+**Review.** An independent reviewer made a small table fail for 40 seconds, which [lost its rows](bug-long-read-error.md). That is fixed.

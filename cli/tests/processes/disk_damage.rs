@@ -147,6 +147,50 @@ fn a_sole_voter_gives_up_no_rows_however_long_a_read_fails() {
     writes.verify(&mut Client::connect(&env.address())).unwrap();
 }
 
+/// Starts the stopped leaders while some of their files cannot be read, until each has decided what to do about that.
+fn start_with_unreadable(env: &TestEnv, dev: &DevCluster, part_of_path: &str, leaders: &[&str]) {
+    fs::write(env.path("unreadable"), part_of_path).unwrap();
+    leaders.iter().for_each(|leader| dev.fault(&format!("start {leader}")));
+    // That is for how long the read is repeated.
+    std::thread::sleep(std::time::Duration::from_secs(30));
+    for leader in leaders {
+        let has_decided = |log: String| log.contains("the store is damaged") || log.contains("ddrescue");
+        eventually("the leader stops repeating the read", || has_decided(dev.log(leader)));
+    }
+    fs::remove_file(env.path("unreadable")).unwrap();
+}
+
+#[test]
+fn a_long_read_error_on_every_voter_loses_nothing() {
+    let env = TestEnv::with_read_errors();
+    let mut writes = RecordedWrites::default();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1");
+    let leaders = ["a-leader-1", "a-leader-2", "a-leader-3"];
+    writes.write_objects(&mut dev.client("a"), 10);
+    leaders.iter().for_each(|leader| dev.fault(&format!("kill {leader}")));
+
+    start_with_unreadable(&env, &dev, "MANIFEST", &leaders);
+    for leader in leaders {
+        assert!(quarantine_folders(&dev.data_folder(leader)).is_empty(), "{leader} has given up its rows");
+    }
+    leaders.iter().for_each(|leader| dev.await_ready(leader));
+    eventually("every write is there", || writes.verify(&mut dev.client("a")).is_ok());
+}
+
+#[test]
+fn a_voter_gives_up_a_bad_sector_and_is_rebuilt_if_the_others_are_intact() {
+    let env = TestEnv::with_read_errors();
+    let mut writes = RecordedWrites::default();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1");
+    let victim = "a-leader-1";
+    writes.write_objects(&mut dev.client("a"), 10);
+    dev.fault(&format!("kill {victim}"));
+
+    start_with_unreadable(&env, &dev, "a-leader-1/data/store/MANIFEST", &[victim]);
+    assert!(!quarantine_folders(&dev.data_folder(victim)).is_empty());
+    dev.await_ready(victim);
+}
+
 /// A small new table spans the keys of every shard, and so all the rows of the older tables.
 #[test]
 fn a_recovery_keeps_the_rows_of_intact_tables_that_a_lost_table_spans() {

@@ -81,6 +81,9 @@ pub struct Report {
     pub disk_is_nearly_full: bool,
     /// The damage that a leader has found on its disk.
     pub damage: DamageReport,
+    /// Whether a leader may be giving up rows that it cannot read, which the rest of the report does not show yet.
+    #[serde(default)]
+    pub may_lack_rows: bool,
     /// Present if the node has keys.
     pub keys: Option<KeysReport>,
 }

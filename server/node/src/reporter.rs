@@ -8,6 +8,7 @@ use std::time::Duration;
 use liana_health::{HotItem, Report, Totals};
 
 use crate::clock;
+use crate::disk::spare_copies;
 use crate::metrics::{Metrics, cpu_seconds, lock, resident_bytes};
 
 /// Rates are averaged over about this many seconds.
@@ -30,9 +31,12 @@ impl Reporter {
     /// Returns a report for each tier that has started. The last report also carries the figures for the whole
     /// process.
     pub fn reports(&self) -> Vec<Report> {
+        // This is read first, since it ends only after a report that shows the loss has been published.
+        let may_lack_rows = spare_copies::unreported().is_some();
         let published = self.metrics.reports.latest().map(|(_, report)| Report {
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_seconds: clock::now().steady / 1000,
+            may_lack_rows,
             keys: self.metrics.security.keys_report(),
             has_unfinished_change: report.leads_catalog() && self.metrics.reports.is_cluster_changing(),
             missing_peers: if report.follower.is_none() {

@@ -4,17 +4,18 @@
 //! has lost nothing. So a sector counts as bad only if it has failed for [`PATIENCE`], and the disk can read other files.
 //! A large file of which nothing can be read is never given up, since bad sectors come in short runs.
 //!
-//! No time is long enough to be sure. So a node that is some shard's only voter, and cannot fetch that shard's rows again,
-//! gives up no sector of its store. It waits until the read works, or until an operator has replaced the file.
+//! No time is long enough to be sure. So a leader gives up a sector of its store only if [other voters have the
+//! rows](super::spare_copies). Otherwise it waits until the read works, or until an operator has replaced the file.
 
 use std::fs::{self, File};
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use rustix::io::Errno;
+
+use super::spare_copies;
 
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -22,24 +23,13 @@ const SECTOR: usize = 4096;
 /// A file of at least this many sectors is large, and is tried in this many places.
 const SAMPLES: u64 = 16;
 
-/// A process runs one node, so this holds for every store that the process reads.
-static IS_SOLE_VOTER: AtomicBool = AtomicBool::new(false);
-
-/// Says whether the node's store may have rows that are on no other disk.
-pub fn set_sole_voter(is_sole_voter: bool) {
-    IS_SOLE_VOTER.store(is_sole_voter, Relaxed);
-}
-
-/// Like [`retry`], for a file whose bad sectors cost rows. On a sole voter, a bad sector is an error.
+/// Like [`retry`], for a file whose bad sectors cost rows. A bad sector is an error unless other voters have those rows.
 pub fn retry_rows<T>(path: &Path, read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
-    match retry(path, read)? {
-        None if IS_SOLE_VOTER.load(Relaxed) => Err(io::Error::other(format!(
-            "{} cannot be read, and its rows may be on no other disk. If its sectors are bad for good, stop the node, \
-             and replace the file with a copy that ddrescue has made of it",
-            path.display()
-        ))),
-        outcome => Ok(outcome),
+    let outcome = retry(path, read)?;
+    if outcome.is_none() {
+        spare_copies::check(path)?;
     }
+    Ok(outcome)
 }
 
 /// Repeats a read of the file at `path` while it fails with `EIO`. Returns `None` if the read meets a bad sector.

@@ -29,11 +29,11 @@ mod reader_pool;
 mod rocks;
 mod scratch;
 mod space;
+pub mod spare_copies;
 mod synced_position;
 mod token_keys;
 mod write_queue;
 
-pub use bad_sectors::set_sole_voter;
 pub use config_record::{ConfigRecord, read_cluster_file};
 pub use data_folder::DataFolder;
 pub use evidence_file::EvidenceFile;

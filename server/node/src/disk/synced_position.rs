@@ -43,7 +43,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::bad_sectors;
+use super::{bad_sectors, spare_copies};
 
 pub const FILES: [&str; 2] = ["synced-1", "synced-2"];
 const LATEST_SLOT: u64 = 0;
@@ -67,15 +67,19 @@ impl SyncedPosition {
     /// Returns the highest position in any valid slot. A slot that is missing or lies in a bad sector is skipped.
     pub fn read(data: &Path) -> io::Result<SyncedPosition> {
         let mut highest = SyncedPosition::Unknown;
+        let mut unreadable = None;
         for (name, offset) in FILES.into_iter().flat_map(|name| [(name, LATEST_SLOT), (name, DURABLE_SLOT)]) {
             let mut slot = [0; SLOT_BYTES];
             let path = data.join(name);
             match bad_sectors::retry(&path, || File::open(&path)?.read_exact_at(&mut slot, offset)) {
                 Ok(Some(())) => highest = highest.max(SyncedPosition::decode(slot)),
-                Ok(None) => {}
+                Ok(None) => unreadable = Some(path),
                 Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::UnexpectedEof) => {}
                 Err(error) => return Err(error),
             }
+        }
+        if let (SyncedPosition::Unknown, Some(path)) = (highest, unreadable) {
+            spare_copies::check(&path)?;
         }
         Ok(highest)
     }

@@ -4,13 +4,15 @@
 //! peer to learn them from again, so there are two copies, each with a checksum.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use liana_model::Now;
 use liana_model::token_keys::{TokenKey, TokenKeys};
 use xxhash_rust::xxh3::xxh3_64;
+
+use super::{bad_sectors, spare_copies};
 
 pub(super) const FILES: [&str; 2] = ["token-keys-1", "token-keys-2"];
 
@@ -22,14 +24,27 @@ pub struct TokenKeyFiles {
 }
 
 impl TokenKeyFiles {
-    /// Adds the keys of each intact file to `keys`.
-    pub fn load(folder: &Path, keys: &TokenKeys) -> TokenKeyFiles {
+    /// Adds the keys of each intact file to `keys`. Fails if a read error hides keys that no other leader may have, since
+    /// a new key would then overwrite them.
+    pub fn load(folder: &Path, keys: &TokenKeys) -> io::Result<TokenKeyFiles> {
+        let mut unreadable = None;
         let saved = FILES.map(|name| {
-            let found = read(&folder.join(name)).unwrap_or_default();
+            let path = folder.join(name);
+            let found = match bad_sectors::read(&path) {
+                Ok(Some(bytes)) => decode(&bytes).unwrap_or_default(),
+                Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+                Ok(None) | Err(_) => {
+                    unreadable = Some(path);
+                    Vec::new()
+                }
+            };
             found.iter().for_each(|&key| keys.insert(key));
             found.len()
         });
-        TokenKeyFiles { folder: folder.into(), saved }
+        if let Some(path) = unreadable.filter(|_| keys.is_empty()) {
+            spare_copies::check(&path)?;
+        }
+        Ok(TokenKeyFiles { folder: folder.into(), saved })
     }
 
     /// Rewrites the files that lack some key.
@@ -60,8 +75,7 @@ impl TokenKeyFiles {
     }
 }
 
-fn read(file: &Path) -> Option<Vec<TokenKey>> {
-    let bytes = super::bad_sectors::read(file).ok()??;
+fn decode(bytes: &[u8]) -> Option<Vec<TokenKey>> {
     let (checksum, body) = bytes.split_first_chunk()?;
     if *checksum == xxh3_64(body).to_le_bytes() { postcard::from_bytes(body).ok() } else { None }
 }
@@ -83,11 +97,11 @@ mod tests {
     fn a_damaged_file_is_rewritten_from_the_other() {
         let folder = tempfile::tempdir().unwrap();
         let created = TokenKeys::default();
-        TokenKeyFiles::load(folder.path(), &created).create_key(&created, Now::default()).unwrap();
+        TokenKeyFiles::load(folder.path(), &created).unwrap().create_key(&created, Now::default()).unwrap();
         for name in FILES {
             fs::write(folder.path().join(name), b"not the keys").unwrap();
             let loaded = TokenKeys::default();
-            TokenKeyFiles::load(folder.path(), &loaded).save(&loaded).unwrap();
+            TokenKeyFiles::load(folder.path(), &loaded).unwrap().save(&loaded).unwrap();
             assert!(!loaded.is_empty() && loaded.newest() == created.newest());
         }
     }

@@ -76,7 +76,7 @@ use liana_store::engine::DiskError;
 
 use self::shared::Failure;
 use crate::context::NodeContext;
-use crate::disk::DataFolder;
+use crate::disk::{DataFolder, spare_copies};
 
 /// How often a disk is tested while its store can be opened neither for writing nor for reading.
 const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -87,6 +87,7 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -
     if start == StartMode::Trusted {
         tracing::warn!("this disk is trusted to be up to date; leave out --trust-disk at the next start");
     }
+    spare_copies::ask_peers_of(context);
     let mut above_incarnation = 0;
     while !context.is_stopping() {
         context.metrics.disk_failed.set((start == StartMode::ReadOnly).into());
@@ -113,7 +114,13 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -
             }
             Err(Failure::Network(error)) => return Err(error.into()),
             Err(Failure::Disk(error @ DiskError::Failed(_))) if start == StartMode::ReadOnly => {
-                return Err(error.into());
+                if spare_copies::unreported().is_none() {
+                    return Err(error.into());
+                }
+                // The read may yet work, or the other voters may become intact.
+                tracing::error!("{error}");
+                std::thread::sleep(DISK_RETRY_INTERVAL);
+                StartMode::Recovering
             }
             Err(Failure::Disk(error @ DiskError::Failed(_))) => {
                 tracing::error!(

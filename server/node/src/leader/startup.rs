@@ -3,11 +3,11 @@
 use std::net::TcpListener;
 
 use liana_leader::{Dispatcher, Fence, Settings};
+use liana_store::engine::DiskError;
 use liana_store::{StartMode, WorkerAssignment};
 use mio::Poll;
 
 use super::disk_queues::DiskSenders;
-use super::disk_threads::is_sole_voter;
 use super::network::Network;
 use super::scheduler::Scheduler;
 use super::shared::{Failure, LeaderNode, WorkerInbox};
@@ -16,9 +16,7 @@ use super::worker::Worker;
 use super::worker_set::WorkerSet;
 use crate::clock;
 use crate::context::NodeContext;
-use crate::disk::{
-    DataFolder, DiskUsage, EvidenceFile, RocksEngine, Scrub, TokenKeyFiles, reader_count, set_sole_voter,
-};
+use crate::disk::{DataFolder, DiskUsage, EvidenceFile, RocksEngine, Scrub, TokenKeyFiles, reader_count};
 use crate::memory::{self, LeaderBudget};
 use crate::net::Mesh;
 
@@ -34,7 +32,6 @@ pub fn run(
     let mut budget = LeaderBudget::new(context.options.memory, memory::available());
     DiskUsage::of(folder.path())?.fit(&mut budget.store);
     let read_only = start == StartMode::ReadOnly;
-    set_sole_voter(is_sole_voter(&context.lifecycle.config(), context.me));
     let rocks = RocksEngine::open(folder.path(), budget.store, read_only, context.metrics.disk.clone())?;
     let _scrub = (!read_only).then(|| Scrub::start(rocks.clone(), context.options.scrub_rate));
     let settings = Settings {
@@ -60,7 +57,8 @@ pub fn run(
     let evidence = EvidenceFile::open(folder.path());
     node.leaders.iter().try_for_each(|leader| leader.lock().restore_evidence(evidence.evidence()))?;
     let mesh = Mesh::new(context, poll.registry(), Some(listener.try_clone()?))?;
-    let key_files = TokenKeyFiles::load(folder.path(), &node.token_keys);
+    let key_files = TokenKeyFiles::load(folder.path(), &node.token_keys)
+        .map_err(|error| DiskError::Failed(error.to_string()))?;
     let saved = node.leaders[0].lock().saved_incarnations()?;
     let fence = Fence::new(context.me, saved, rand::random(), above_incarnation, clock::now());
     let dispatcher = Dispatcher::new(context.me, node.topology(), assignment, node.token_keys.clone(), fence);

@@ -16,7 +16,7 @@ use super::disk_queues::{DiskSenders, MaintenanceTask};
 use super::orders::OrderHandler;
 use super::shared::{Failure, LeaderNode};
 use crate::clock::{self, Ticker};
-use crate::disk::{DataFolder, EvidenceFile, SpaceMonitor, TokenKeyFiles};
+use crate::disk::{DataFolder, EvidenceFile, SpaceMonitor, TokenKeyFiles, spare_copies};
 use crate::metrics::REPORT_INTERVAL;
 
 /// How often a read-only leader tests whether its disk accepts writes again.
@@ -148,6 +148,7 @@ impl<'a> Supervisor<'a> {
     /// changed.
     fn report(&mut self, now: Now) {
         let metrics = &self.node.context.metrics;
+        let accounted_for = spare_copies::unreported().filter(|_| self.has_quarantined_all_damage());
         let stats: Stats = self.node.leaders.iter().map(|leader| leader.lock().stats(clock::now())).sum();
         let before = std::mem::replace(&mut self.last_stats, stats);
         metrics.fills.inc_by(stats.fills - before.fills);
@@ -170,7 +171,13 @@ impl<'a> Supervisor<'a> {
             |stats: Stats| (stats.replicas_current, stats.replicas_primary, stats.replicas_lost);
         if self.report_ticker.fires(now) || replica_states(stats) != replica_states(before) {
             self.publish_report(&stats);
+            accounted_for.into_iter().for_each(spare_copies::note_reported);
         }
+    }
+
+    fn has_quarantined_all_damage(&self) -> bool {
+        !self.node.rocks.may_be_repairing()
+            && self.node.leaders.iter().all(|leader| leader.lock().store().has_quarantined_all_damage())
     }
 
     fn publish_report(&self, stats: &Stats) {

@@ -199,6 +199,11 @@ impl RocksEngine {
         self.synced_position.iter().try_for_each(SyncedPositionWriter::save).map_err(io_failure)
     }
 
+    /// If this is false, all that earlier repairs have given up is listed as unreadable.
+    pub fn may_be_repairing(&self) -> bool {
+        self.write_lock.try_read().is_err()
+    }
+
     fn view(&self) -> Arc<StoreView> {
         self.view.read().expect("a panic ends the process").clone()
     }

@@ -4,7 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data
 
-- One power cut that damages the end of the log on every voter that had a write loses it silently. Only a sole voter [syncs its position first](bug-last-second-lost-silently.md).
 - A damaged copy without a position can still be [deleted](bug-copy-without-position-deleted.md), if the clocks are behind and its last write was not applied, or was the catalog's.
 - After a recovery, a purge that had finished can run again, and delete a link whose time row alone was lost.
 - A recovery does not replay a complete log if only part of the copy is unreadable.

@@ -95,6 +95,32 @@ fn a_standalone_server_syncs_its_synced_position_before_each_acknowledgment() {
     }
 }
 
+/// One power cut may damage the end of the log on every voter, so none may count on the others to notice.
+#[test]
+fn a_majority_of_voters_syncs_its_synced_position_before_each_acknowledgment() {
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1");
+    let leaders = ["a-leader-1", "a-leader-2", "a-leader-3"];
+    for leader in leaders {
+        dev.fault(&format!("kill {leader}"));
+        record_syncs(&dev.data_folder(leader));
+        dev.fault(&format!("start {leader}"));
+        dev.await_ready(leader);
+    }
+    let mut db = dev.client("a");
+    let syncs = |leader: &str| {
+        let record = dev.data_folder(leader).with_extension("synced");
+        fs::read_to_string(record).unwrap().matches("/synced-").count()
+    };
+    for id in 0..50 {
+        let before = leaders.map(syncs);
+        db.write_with_retries(&format!("OBJ.PUT {id} item data"));
+        assert!(
+            leaders.into_iter().zip(before).filter(|&(leader, before)| syncs(leader) > before).count() >= 2
+        );
+    }
+}
+
 /// A small file system that is unmounted when dropped.
 struct Volume(PathBuf);
 

@@ -14,13 +14,12 @@
 //!
 //! 1. RocksDB syncs its write-ahead log.
 //! 2. [`SyncedPositionWriter::advance`] writes the new position, without syncing it.
-//! 3. The node acknowledges the writes.
+//! 3. [`SyncedPositionWriter::save`] syncs it in one of the files.
+//! 4. The node acknowledges the writes.
 //!
-//! The position is therefore never ahead of what is durable, and raises no false alarm. A background thread syncs it
-//! once a second and at a clean stop, which keeps a second fsync out of every commit. The position survives a crash
-//! of the process exactly, and after a power cut may be up to a second behind. If the same cut damages the end of
-//! the log, the other voters still have those writes. A shard's only voter has no such help, so it
-//! [saves](SyncedPositionWriter::save) the position before step 3.
+//! The position is therefore never ahead of what is durable, so it raises no false alarm, and never behind what was
+//! acknowledged. The other voters cannot stand in for step 3, since one power cut may damage the end of every log. A
+//! background thread syncs the other file once a second, and at a clean stop.
 //!
 //! There are two files, so that losing one loses nothing. Each file has two checksummed slots in different pages:
 //!

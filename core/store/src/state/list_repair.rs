@@ -32,7 +32,8 @@ struct Tally {
 }
 
 impl ListRepair<'_> {
-    /// Does nothing to a list whose rows agree. Any other list gets this version.
+    /// Does nothing to a list whose rows agree. Any other list gets this version. So does a link whose own version is
+    /// lost, since it may have been added after a purge that is unfinished, or that the damage has brought back.
     pub fn run(mut self, version: Version) -> Result<()> {
         let row = self.batch.get(self.prefix.item(self.list))?.unwrap_or_default();
         let head = Head::decode(&row);
@@ -43,7 +44,7 @@ impl ListRepair<'_> {
         let inverse = first_time.transpose()?.map_or(head.inverse, |first| first.inverse);
         self.restore_rows_from(&head, inverse)?;
         self.for_each_row(self.link_rows(), |repair, key, _| {
-            repair.index_link(keys::position_of_link_row(key), 0, inverse)
+            repair.index_link(keys::position_of_link_row(key), version, inverse)
         })?;
         self.for_each_row(self.link_times(), Self::drop_time_without_link)?;
         self.rewrite_head(version, inverse)?;
@@ -89,7 +90,6 @@ impl ListRepair<'_> {
     }
 
     /// Gives a link row its link time, or deletes the row if the same link survives at the time that its link time names.
-    /// A link whose version is lost has version 0, so any purge deletes it.
     fn index_link(
         &mut self,
         position: LinkPosition,
@@ -123,7 +123,7 @@ impl ListRepair<'_> {
         for (key, data) in &newest {
             let position = keys::position_of_link_row(key);
             let link_version =
-                self.batch.load::<LinkTime>(time_key(position))?.map_or(0, |time| time.version);
+                self.batch.load::<LinkTime>(time_key(position))?.map_or(version, |time| time.version);
             let mut head = Head::decode(&row);
             head.inverse = inverse;
             let state = head.list.patched(version, None, Some(Link { position, data }), HEAD_CAPACITY);

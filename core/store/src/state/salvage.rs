@@ -23,6 +23,7 @@ impl StateMachine {
     pub fn latest_version(&self, rows: &ReadableRows, is_unverified: bool) -> Result<Version> {
         let mut latest = self.watermark().version;
         if is_unverified || latest == 0 {
+            latest = self.purges.unfinished.keys().copied().fold(latest, Version::max);
             let heads = self.prefix.items_from(Key::object(0));
             rows.scan(Space::Graph, keys::borrow(&heads), &mut |row, head| {
                 let version = if keys::item_of_row(row).is_object() {

@@ -7,7 +7,7 @@ use liana_model::purge::PurgeTarget;
 
 use super::writes::receipt;
 use super::*;
-use crate::engine::{Engine, ReadableRows};
+use crate::engine::{Engine, ReadableRows, Space};
 use crate::read::Reader;
 use crate::state::purges::MAX_PURGES;
 
@@ -70,6 +70,23 @@ fn a_purge_goes_on_after_a_restart_and_a_salvage_and_spares_only_the_newer_link(
     assert_eq!(Vec::from_iter(shard.link_versions(list).into_keys()), [150]);
     shard.restart();
     assert!(shard.state.purges.unfinished.is_empty());
+}
+
+#[test]
+fn a_finished_purge_that_damage_has_brought_back_spares_a_later_link_whose_version_is_lost() {
+    let mut shard = Shard::new(0);
+    let (list, prefix) = (Key::list(shard.some_id(), LIKES.id), shard.state.prefix);
+    shard.add_link(list.id, LIKES, 0, 0);
+    shard.purge(list.id);
+    let (&version, &purge) = shard.state.purges.unfinished.first_key_value().unwrap();
+    while shard.step_purge(30) {}
+    (0..200).for_each(|id2| _ = shard.add_link(list.id, LIKES, id2, id2));
+
+    shard.batch.save(Space::Graph, prefix.purge(version), &purge);
+    shard.batch.delete(Space::Graph, prefix.link_time(list, 5));
+    shard.salvage_without_counters();
+    while shard.step_purge(30) {}
+    assert_eq!(shard.link_versions(list).len(), 200);
 }
 
 #[test]

@@ -6,4 +6,5 @@
   so a crash does no harm.
 - **Tests.** `state/tests/list_repair.rs`.
 - **Cost.** None.
-- **What remains.** The scans still run while the leader's workers are paused, for a time that is proportional to the shard's size.
+
+The scans at first ran [while the leader's workers were paused](bug-recovery-pauses-workers.md).

@@ -5,7 +5,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Lost data
 
 - A damaged copy without a position can still be [deleted](bug-copy-without-position-deleted.md), if the clocks are behind and its last write was not applied, or was the catalog's.
-- A recovery does not replay a complete log if only part of the copy is unreadable.
 - A leader whose disk takes no write at all [forgets the evidence of a loss](bug-read-only-leader-forgets-evidence.md) when it restarts.
 - A backup misses one-sided links that a wrong `--trust-disk`, or a recovery during the backup, has left.
 
@@ -22,7 +21,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - With slow disks, reads were once [shed for 39 s](bug-long-shedding-on-slow-disks.md). An attempt to reproduce that failed.
 - A wrong clock, or a rebooted old machine in a partial partition, can get a healthy leader [marked as replaced](bug-two-processes-one-voter.md).
 - If every disk takes over 3.5 s to read, the primaries of idle shards [move back and forth](bug-hung-disk-keeps-primaries.md).
-- A recovery scans its shard with all workers locked, which can outlast the liveness probe.
 - `liana changes` stays in a region that is cut off, if that region's own shards are busy.
 - A reader can fill the memory that is kept for metrics, and so get `/metrics` refused.
 - A follower that has just started refuses commands for a moment, and the end of an HTTP connection's 300 s can race with a request.

@@ -4,10 +4,10 @@
 //! engine's next sync. The store carries the order out, and its events inform the rest of the worker at the next flush.
 
 use liana_model::history::HistoryId;
-use liana_model::recovery::{CopyNumber, CopyReport, Recovery};
+use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery};
 use liana_model::{Now, ShardId};
-use liana_store::OperatorResult;
 use liana_store::engine::Result;
+use liana_store::{OperatorResult, PendingRecovery};
 
 use super::Leader;
 
@@ -30,9 +30,29 @@ pub fn copies(workers: &[&mut Leader]) -> Result<Vec<CopyReport>> {
     Ok(copies)
 }
 
-/// Starts a new history of a shard from one of this node's copies.
+/// Begins to start a new history of a shard from one of this node's copies. The workers may run again until
+/// [`finish_recovery`]. See [`liana_store::Store::begin_recovery`].
+pub fn begin_recovery(
+    workers: &mut [&mut Leader],
+    order: Recovery,
+    now: Now,
+) -> Result<std::result::Result<PendingRecovery, Declined>> {
+    worker_of(workers, order.shard).router.store.begin_recovery(order, now)
+}
+
+/// Starts the new history.
+pub fn finish_recovery(workers: &mut [&mut Leader], recovery: PendingRecovery, now: Now) -> OperatorResult {
+    worker_of(workers, recovery.order().shard).router.store.finish_recovery(recovery, now)
+}
+
+/// Takes all the steps of a recovery at once, for a caller whose workers have no threads.
 pub fn recover(workers: &mut [&mut Leader], order: Recovery, now: Now) -> OperatorResult {
-    worker_of(workers, order.shard).router.store.recover(order, now)
+    let mut recovery = match begin_recovery(workers, order, now)? {
+        Ok(recovery) => recovery,
+        Err(declined) => return Ok(Err(declined)),
+    };
+    recovery.mend_copy(now)?;
+    finish_recovery(workers, recovery, now)
 }
 
 /// Deletes a quarantined copy. If the replica has moved to another node, it is deleted with its last copy.

@@ -22,6 +22,9 @@ pub struct Inventory {
     live: CopyNumber,
     spare: CopyNumber,
     quarantined: Vec<QuarantinedCopy>,
+    /// The copy that a recovery is working on. Its rows must stay, and its number must not be used again.
+    #[serde(skip)]
+    pub pinned: Option<CopyNumber>,
 }
 
 /// A damaged or superseded copy that the node keeps, and does not use.
@@ -45,6 +48,7 @@ impl Inventory {
             live: 0,
             spare: 1,
             quarantined: Vec::new(),
+            pinned: None,
         }
     }
 

@@ -38,5 +38,5 @@ mod report;
 
 pub(crate) use inventory::{Inventory, QuarantinedCopy};
 pub(crate) use last_write::last_write;
-pub(crate) use promote::promote;
+pub(crate) use promote::{Mended, can_replay_whole_log};
 pub(crate) use report::{report, unreadable_parts};

@@ -7,7 +7,7 @@
 //! - [`replicas`]: opens and deletes replicas as the cluster config changes.
 //! - [`mod@format`]: records a new format on the disk before anything of that format is stored.
 //! - [`incarnations`]: saves which processes are fenced.
-//! - [`damage`], [`operator`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
+//! - [`damage`], [`operator`], [`recover`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
 //! - [`disk_space`]: refuses new data when the disks are nearly full.
 //! - [`read_waits`]: how long the node has been waiting for its reads.
 //! - [`prefetch`], [`snapshots`], [`proposal_budget`]: work for other threads, and the limits that all shards share.
@@ -22,6 +22,7 @@ mod operator;
 mod prefetch;
 mod proposal_budget;
 mod read_waits;
+mod recover;
 mod replicas;
 pub(crate) mod snapshots;
 mod tick;
@@ -42,6 +43,7 @@ pub use self::operator::OperatorResult;
 use self::proposal_budget::ProposalBudget;
 pub use self::read_waits::NodeReadWaits;
 use self::read_waits::ReadWait;
+pub use self::recover::PendingRecovery;
 pub use self::unsaved_evidence::UnsavedEvidence;
 use crate::assignment::ShardSet;
 use crate::engine::{DiskError, Engine, Result, WriteBatch};

@@ -1,14 +1,12 @@
 //! The commands that only an operator may give. Each writes to the engine at once, and is durable after the next sync.
 
+use liana_model::ShardId;
 use liana_model::history::HistoryId;
-use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery, Unreadable};
-use liana_model::{Now, ShardId};
-use liana_protocol::peer::Health;
+use liana_model::recovery::{CopyNumber, CopyReport, Declined};
 
 use super::Store;
-use crate::copies::{self, Inventory};
-use crate::engine::{CopyPrefix, Read, ReadableRows, Result, Space, WriteBatch};
-use crate::raft::MAX_COUNTER;
+use crate::copies;
+use crate::engine::{ReadableRows, Result};
 use crate::replica::Replica;
 
 /// The outer error is the disk's, and ends the store. The inner error declines the command, which then loses nothing.
@@ -58,108 +56,6 @@ impl Store {
         })
     }
 
-    /// Starts a new history of a shard from one of this node's copies. Any write that the copy lacks is lost for good,
-    /// so the command is declined while the shard is working.
-    pub fn recover(&mut self, order: Recovery, now: Now) -> OperatorResult {
-        if let Err(declined) = self.check_recovery(&order, now) {
-            return Ok(Err(declined));
-        }
-        self.batch.write()?;
-        let Some(accepted) = self.accept_damage(&order)? else {
-            return Ok(Err(Declined::MoreDamage));
-        };
-        let Some(promotion) = self.prepare_promotion(&order, &accepted, now)? else {
-            return Ok(Err(Declined::MoreDamage));
-        };
-        self.close(order.shard);
-        self.batch = promotion;
-        self.write_and_sync()?;
-        tracing::warn!(
-            order.shard,
-            order.copy,
-            "an operator has started a new history from this node's copy"
-        );
-        let promoted =
-            Inventory::load(&**self.batch.engine(), order.shard)?.expect("the promotion saved an inventory");
-        self.open_replica(promoted).map(Ok)
-    }
-
-    /// Makes the copy's objects, links and unfinished work readable again. The range of a lost table or block can span many rows that lie
-    /// in intact tables, and those must be kept. Returns the damage that remains, or `None` if the scrub has found more
-    /// than the operator has accepted.
-    fn accept_damage(&mut self, order: &Recovery) -> Result<Option<Vec<Unreadable>>> {
-        let engine = self.batch.engine().clone();
-        let inventory = self.replicas[&order.shard].inventory();
-        let (prefix, is_unverified) = (inventory.prefix_of(order.copy), inventory.is_unverified(order.copy));
-        let (mut damage, ranges, is_replayable) = ReadableRows::with(&*engine, |rows| {
-            let ranges = prefix.kept_by_recovery().map(|kept| rows.skipped_in(Space::Graph, &kept));
-            Ok((copies::unreadable_parts(rows, prefix), ranges.concat(), can_replay_whole_log(rows, prefix)?))
-        })?;
-        if Unreadable::digest(&damage) != order.accepted_damage {
-            return Ok(None);
-        }
-        // Any row that was kept would prevent the replay, which restores the lost rows too.
-        if is_replayable && !is_unverified {
-            return Ok(Some(damage));
-        }
-        if !ranges.is_empty() {
-            // If the promotion does not follow, the copy must not pass for an intact one.
-            self.quarantine_reported_damage()?;
-            let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
-            inventory.mark_unverified(order.copy);
-            inventory.save(&mut self.batch);
-            self.write_and_sync()?;
-            ranges.into_iter().try_for_each(|range| engine.accept_loss(Space::Graph, range))?;
-        }
-        damage.retain(|part| !matches!(part, Unreadable::Items { .. } | Unreadable::Links { .. }));
-        Ok(Some(damage))
-    }
-
-    /// Returns `None` if the promotion's own reads find damage that has not been `accepted`.
-    fn prepare_promotion(
-        &self,
-        order: &Recovery,
-        accepted: &[Unreadable],
-        now: Now,
-    ) -> Result<Option<WriteBatch>> {
-        let replica = &self.replicas[&order.shard];
-        let engine = self.batch.engine();
-        let mut inventory = replica.inventory().clone();
-        let is_unverified = inventory.is_unverified(order.copy);
-        if inventory.live().copy != order.copy {
-            inventory.quarantine_live_copy(replica.position_unless_empty())?;
-            inventory.reinstate(order.copy);
-        }
-        ReadableRows::with(&**engine, |rows| {
-            if !copies::unreadable_parts(rows, inventory.live()).iter().all(|part| accepted.contains(part)) {
-                return Ok(None);
-            }
-            let mut batch = WriteBatch::new(engine.clone());
-            let node = (self.node.id, &*self.node.topology);
-            copies::promote(rows, inventory.clone(), is_unverified, order, node, now, &mut batch)?;
-            Ok(Some(batch))
-        })
-    }
-
-    fn check_recovery(&self, order: &Recovery, now: Now) -> std::result::Result<(), Declined> {
-        // The shard may have moved away. A copy that is kept here may still be its best one, or its last.
-        let replica = self.replica(order.shard).ok_or(Declined::NoSuchCopy)?;
-        if replica.prefix().copy != order.copy && !has_quarantined(replica, order.copy) {
-            return Err(Declined::NoSuchCopy);
-        }
-        if order.above_term.max(order.above_version).max(order.above_cursor) >= MAX_COUNTER - 1 {
-            return Err(Declined::OutOfRange);
-        }
-        if order.above_history < replica.history() {
-            return Err(Declined::Outdated);
-        }
-        match replica.health(now) {
-            Health::ReadOnly => Err(Declined::ReadOnly),
-            Health::Current => Err(Declined::ShardIsWorking),
-            _ => Ok(()),
-        }
-    }
-
     /// Deletes a quarantined copy, unless it may be the shard's last.
     pub fn discard(&mut self, shard: ShardId, copy: CopyNumber) -> OperatorResult {
         if !self.is_writable() {
@@ -183,27 +79,35 @@ impl Store {
     }
 }
 
-/// Whether all of the copy's state lies in unreadable ranges, and its log is intact from the first entry on.
-fn can_replay_whole_log(rows: &ReadableRows, prefix: CopyPrefix) -> Result<bool> {
-    Ok(rows.skipped_in(Space::Log, &prefix.all()).is_empty()
-        && rows.get(Space::Log, &prefix.log_entry(1))?.is_some()
-        && !rows.has_rows(Space::Graph, &prefix.all())?)
-}
-
-fn has_quarantined(replica: &Replica, number: CopyNumber) -> bool {
+pub(super) fn has_quarantined(replica: &Replica, number: CopyNumber) -> bool {
     replica.inventory().quarantined().iter().any(|copy| copy.number == number)
 }
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
     use std::sync::Arc;
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-    use liana_model::Key;
+    use bytes::Bytes;
     use liana_model::cluster::{ClusterSpec, Survive, Topology};
+    use liana_model::format::Format;
+    use liana_model::object::Object;
+    use liana_model::recovery::{Recovery, Unreadable};
+    use liana_model::{Key, Now};
 
     use super::*;
-    use crate::engine::MemoryEngine;
+    use crate::engine::{Batch, Engine, MemoryEngine, RawKey, Read, Space, Visit};
     use crate::settings::Settings;
+
+    impl Store {
+        fn recover(&mut self, order: Recovery, now: Now) -> OperatorResult {
+            match self.begin_recovery(order, now)? {
+                Ok(recovery) => self.finish_recovery(recovery, now),
+                Err(declined) => Ok(Err(declined)),
+            }
+        }
+    }
 
     fn one_leader() -> Topology {
         Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap()
@@ -253,6 +157,65 @@ mod tests {
     fn a_cluster_that_has_been_reconfigured_is_not_bootstrapped() {
         let (store, _) = open(one_leader().finalized(one_leader().format()).unwrap());
         assert_eq!(store.may_bootstrap(HistoryId(7)), Err(Declined::Reconfigured));
+    }
+
+    /// Counts the rows that scans visit.
+    #[derive(Default)]
+    struct CountingEngine(MemoryEngine, AtomicUsize);
+
+    impl Read for CountingEngine {
+        fn get(&self, space: Space, key: &[u8]) -> Result<Option<Bytes>> {
+            self.0.get(space, key)
+        }
+
+        fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
+            self.0.scan(space, range, &mut |key, row| {
+                self.1.fetch_add(1, Relaxed);
+                visit(key, row)
+            })
+        }
+    }
+
+    impl Engine for CountingEngine {
+        fn write(&self, batch: Arc<Batch>) -> Result<()> {
+            self.0.write(batch)
+        }
+
+        fn raise_format(&self, format: Format) -> Result<()> {
+            self.0.raise_format(format)
+        }
+
+        fn snapshot(&self) -> Arc<dyn Read> {
+            self.0.snapshot()
+        }
+
+        fn unreadable(&self) -> Vec<(Space, Range<RawKey>)> {
+            self.0.unreadable()
+        }
+    }
+
+    #[test]
+    fn a_recovery_scans_its_copy_without_the_store() {
+        let engine = Arc::new(CountingEngine::default());
+        let worker = (0, crate::ShardSet::all());
+        let mut store =
+            Store::open(engine.clone(), one_leader().into(), worker, 1, Settings::default()).unwrap();
+        let prefix = store.replica(0).unwrap().prefix();
+        let object = Object { version: 1, kind: b"item", data: b"" }.encode();
+        (0..1000).for_each(|id| store.batch.put(Space::Graph, prefix.item(Key::object(id)), object.clone()));
+        store.bootstrap(HistoryId(7)).unwrap();
+        engine.0.damage(Space::Graph, prefix.item(Key::object(1))..prefix.item(Key::object(9)));
+        engine.0.scrub();
+        let (inventory, _) = store.close(0);
+        store.quarantine_damaged(inventory, Some(Default::default()), "a test").unwrap();
+        let order = Recovery { above_history: HistoryId(7), ..order_for(&store.copies().unwrap()[1]) };
+
+        let mut recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
+        assert!(engine.1.swap(0, Relaxed) < 10);
+        recovery.mend_copy(Now::default()).unwrap();
+        assert!(engine.1.swap(0, Relaxed) > 900);
+        assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Ok(()));
+        assert!(engine.1.swap(0, Relaxed) < 10);
     }
 
     #[test]

@@ -1,4 +1,4 @@
-//! Carries an operator's requests from the main thread to the leader's supervisor.
+//! Carries an operator's requests from the main thread to the leader's thread for orders.
 
 use std::sync::Mutex;
 use std::time::Duration;
@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 
 use crate::metrics::lock;
 
-/// The maximum number of requests that wait for the supervisor. Further requests are refused.
+/// The maximum number of requests that wait for that thread. Further requests are refused.
 const CAPACITY: usize = 16;
 
 /// A request, with the channel for its reply.
@@ -43,7 +43,7 @@ impl AdminChannel {
         self.ask(|reply| Request::Order(order, reply)).await
     }
 
-    /// Waits up to `timeout` for a request. Only the leader's supervisor calls this.
+    /// Waits up to `timeout` for a request. Only the leader's thread for orders calls this.
     pub fn next_request(&self, timeout: Duration) -> Option<Request> {
         self.receiver.recv_timeout(timeout).ok()
     }

@@ -4,7 +4,7 @@
 //! leaders: start a history, recover a shard from a copy, or discard a copy.
 //!
 //! ```text
-//! HTTP (admin role) ─► routes ─────────┬─► channel ─► the leader's supervisor, which answers after a sync
+//! HTTP (admin role) ─► routes ─────────┬─► channel ─► the leader, which answers after a sync
 //! a standalone server's auto_bootstrap ┘
 //! ```
 

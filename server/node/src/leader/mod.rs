@@ -14,8 +14,8 @@
 //! ┌────────────┐      ┌───────────┴─▼───────────┐
 //! │ supervisor │─────►│ workers, one thread each│◄───────────────┬────────────────┐
 //! └────────────┘ locks└───┬───────────┬───────┬─┘       "synced" │   read results │
-//!  reports, orders        │ batches   │ syncs │ reads            │                │
-//!  and shutdown           │           │       └──────────────────│──────┐         │
+//!  reports and            │ batches   │ syncs │ reads            │                │
+//!  shutdown               │           │       └──────────────────│──────┐         │
 //!                ┌────────▼──────┐  ┌─▼──────────────────────────┴─┐  ┌─▼─────────┴──┐
 //!                │ write threads,│  │ sync thread: one fsync for   │  │ reader       │
 //!                │ one per worker│  │ all workers (group commit)   │  │ threads      │
@@ -32,6 +32,7 @@
 //! | `sync` | one | [`disk_threads`] |
 //! | `read`, `slow-read`, `page-read`, `snapshot` | a pool for cache misses and prefetches; one for long reads; one for the feed, purges and scans; a few for snapshots | [`disk_threads`] |
 //! | `maintenance`, `scrub` | one each | [`disk_threads`], [`crate::disk::Scrub`] |
+//! | `orders` | one, for an operator's orders | [`orders`] |
 //! | supervisor | the thread that calls [`run`] | [`supervisor`] |
 //!
 //! **A cache miss.** The network thread puts the request in the mailbox of the shard's worker. If the worker's cache

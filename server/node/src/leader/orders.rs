@@ -1,8 +1,12 @@
 //! Carries out an operator's orders, and answers each order only after its effect is durable.
 
+use std::time::Duration;
+
 use liana_health::admin::{Action, Inventory, Order, Outcome};
 use liana_leader::operator;
-use liana_store::engine::Result;
+use liana_model::recovery::Recovery;
+use liana_store::engine::{DiskError, Result};
+use liana_store::{OperatorResult, TICK};
 
 use super::disk_queues::DiskSenders;
 use super::shared::LeaderNode;
@@ -25,7 +29,17 @@ impl<'a> OrderHandler<'a> {
         OrderHandler { node, folder, disk, boot_nonce: rand::random() }
     }
 
-    pub fn serve(&self, request: Request) -> Result<()> {
+    /// Serves one request at a time, until the leader's threads end.
+    pub fn run(self) -> Result<()> {
+        while self.node.is_running() {
+            if let Some(request) = self.node.context.admin.next_request(Duration::from_millis(TICK)) {
+                self.serve(request)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn serve(&self, request: Request) -> Result<()> {
         match request {
             Request::Inventory(reply) => _ = reply.send(self.inventory()?),
             // The operator has stopped waiting, and may have made a different decision since.
@@ -55,13 +69,35 @@ impl<'a> OrderHandler<'a> {
         if order.boot_nonce != self.boot_nonce {
             return Ok(Outcome::Restarted);
         }
-        let result = self.node.with_all_workers(|workers| match order.action {
-            Action::Bootstrap(history) => operator::bootstrap(workers, history),
-            Action::Recover(recovery) => operator::recover(workers, recovery, clock::now()),
-            Action::Discard { shard, copy } => operator::discard(workers, shard, copy),
-        })?;
+        let node = self.node;
+        let result = match order.action {
+            Action::Bootstrap(history) => {
+                node.with_all_workers(|workers| operator::bootstrap(workers, history))
+            }
+            Action::Recover(recovery) => self.recover(recovery),
+            Action::Discard { shard, copy } => {
+                node.with_all_workers(|workers| operator::discard(workers, shard, copy))
+            }
+        }?;
         let outcome = result.map_or_else(Outcome::Declined, |()| Outcome::Done);
         tracing::info!(order = ?order.action, ?outcome, "took an operator's order");
         Ok(outcome)
+    }
+
+    /// Reading the copy may take minutes, so the workers are paused only before and after it.
+    fn recover(&self, order: Recovery) -> OperatorResult {
+        let node = self.node;
+        let begun = node.with_all_workers(|workers| operator::begin_recovery(workers, order, clock::now()));
+        let mut recovery = match begun? {
+            Ok(recovery) => recovery,
+            Err(declined) => return Ok(Err(declined)),
+        };
+        recovery.mend_copy(clock::now())?;
+        node.with_all_workers(|workers| {
+            if node.outcome.get().is_some() {
+                return Err(DiskError::Failed("the store was closed during a recovery".into()));
+            }
+            operator::finish_recovery(workers, recovery, clock::now())
+        })
     }
 }

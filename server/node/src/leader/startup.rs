@@ -9,6 +9,7 @@ use mio::Poll;
 
 use super::disk_queues::DiskSenders;
 use super::network::Network;
+use super::orders::OrderHandler;
 use super::scheduler::Scheduler;
 use super::shared::{Failure, LeaderNode, WorkerInbox};
 use super::supervisor::Supervisor;
@@ -69,7 +70,7 @@ pub fn run(
 
 fn run_threads<'a>(
     node: &'a LeaderNode,
-    folder: &DataFolder,
+    folder: &'a DataFolder,
     (key_files, evidence): (TokenKeyFiles, EvidenceFile),
     inboxes: Vec<WorkerInbox>,
     network: Network<'a>,
@@ -86,6 +87,8 @@ fn run_threads<'a>(
             node.spawn(scope, "worker", move || Ok(scheduler.run_owner(worker, &parker)?));
         }
         node.spawn(scope, "network", move || scheduler.run_network(poll));
+        let orders = OrderHandler::new(node, folder, disk.clone());
+        node.spawn(scope, "orders", move || Ok(orders.run()?));
         node.end(Supervisor::new(node, folder, key_files, evidence, disk).run(read_only));
         scheduler.stop();
     });

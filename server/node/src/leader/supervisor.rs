@@ -1,4 +1,4 @@
-//! The supervisor does what concerns all of a leader's workers at once: reports, an operator's orders, and shutdown.
+//! The supervisor does what concerns all of a leader's workers at once: reports, disk space, and shutdown.
 //!
 //! It locks each worker between two iterations. A stuck worker therefore stops the reports, which is intended: the
 //! node's lag rises, and eventually its liveness probe fails.
@@ -13,7 +13,6 @@ use liana_model::{Millis, Now};
 use liana_store::{Replica, TICK};
 
 use super::disk_queues::{DiskSenders, MaintenanceTask};
-use super::orders::OrderHandler;
 use super::shared::{Failure, LeaderNode};
 use crate::clock::{self, Ticker};
 use crate::disk::{DataFolder, EvidenceFile, SpaceMonitor, TokenKeyFiles, spare_copies};
@@ -58,7 +57,6 @@ impl<'a> Supervisor<'a> {
 
     /// Returns when the node is stopping, or when a disk that had failed works again.
     pub fn run(mut self, read_only: bool) -> Result<(), Failure> {
-        let orders = OrderHandler::new(self.node, self.folder, self.disk.clone());
         let mut disk_probe = Ticker::new(DISK_PROBE_INTERVAL);
         // Skip the first tick, so that the disk is not tested straight after it has failed.
         disk_probe.fires(clock::now());
@@ -72,10 +70,7 @@ impl<'a> Supervisor<'a> {
                 tracing::info!("the disk works again");
                 break;
             }
-            let wait = self.space.time_until_next_check().min(Duration::from_millis(TICK));
-            if let Some(request) = self.node.context.admin.next_request(wait) {
-                orders.serve(request)?;
-            }
+            std::thread::sleep(self.space.time_until_next_check().min(Duration::from_millis(TICK)));
         }
         Ok(())
     }

@@ -52,7 +52,8 @@ impl World {
         self.run_operator_command(node, &what, |workers| operator::discard(workers, shard, copy))
     }
 
-    fn run_operator_command(
+    /// Gives `order` the workers of a running leader. `what` describes it for the trace.
+    pub fn run_operator_command(
         &mut self,
         node: NodeId,
         what: &str,

@@ -20,6 +20,12 @@ pub fn single_server() -> Setup {
     Setup::standard(1, Survive::Nothing)
 }
 
+/// A recovery would restore unreadable rows from a log that is still complete.
+pub fn without_log_tail(mut setup: Setup) -> Setup {
+    setup.leader.store.log_tail_bytes = 0;
+    setup
+}
+
 /// The keys of the node's live copy, in order. The first in the graph space records the copy's progress.
 pub fn rows(cluster: &Cluster, node: NodeId, shard: ShardId, space: Space) -> Vec<RawKey> {
     let prefix = cluster

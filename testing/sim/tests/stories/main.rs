@@ -23,6 +23,7 @@ mod last_copies;
 mod logs;
 mod lost_config;
 mod membership_changes;
+mod mending;
 mod moves;
 mod outbox_numbers;
 mod outdated_configs;

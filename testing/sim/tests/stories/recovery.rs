@@ -152,7 +152,7 @@ fn a_recovery_keeps_an_acknowledged_write_that_the_copy_had_not_applied() -> Che
 
 #[test]
 fn a_single_server_loses_only_the_unreadable_link_and_counts_the_list_again() -> Checked {
-    let (mut cluster, id) = start_cluster(single_server())?;
+    let (mut cluster, id) = start_cluster(without_log_tail(single_server()))?;
     (1..=100).try_for_each(|id2| save(&mut cluster, HOME.follower, link(id, TAG, id2, id2)))?;
 
     // The rows end with the list's 100 links, and then their 100 times.
@@ -257,7 +257,7 @@ fn inverse_writes_arrive_in_both_directions_after_a_shard_has_lost_some() -> Che
 
 #[test]
 fn a_follower_that_is_paused_throughout_a_recovery_does_not_keep_its_cache() -> Checked {
-    let (mut cluster, id) = start_cluster(three_regions())?;
+    let (mut cluster, id) = start_cluster(without_log_tail(three_regions()))?;
     save(&mut cluster, HOME.follower, put(id, "unreadable"))?;
     assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "unreadable");
     cluster.run_for(SECOND)?;

@@ -1,0 +1,195 @@
+//! Carries out `liana recover`, in three steps, so that the node's workers need not wait while a large copy is read.
+//!
+//! 1. [`Store::begin_recovery`] checks the order, and pins the copy.
+//! 2. [`PendingRecovery::mend_copy`] reads and mends the copy, on any thread.
+//! 3. [`Store::finish_recovery`] checks the order again, and [promotes](crate::copies) the copy.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use liana_model::Now;
+use liana_model::cluster::Topology;
+use liana_model::recovery::{Declined, Recovery, Unreadable};
+use liana_protocol::peer::Health;
+
+use super::operator::has_quarantined;
+use super::{OperatorResult, Store};
+use crate::copies::{self, Inventory, Mended};
+use crate::engine::{CopyPrefix, Engine, RawKey, ReadableRows, Result, Space, WriteBatch};
+use crate::raft::MAX_COUNTER;
+
+/// A recovery that has begun. It must be given to [`Store::finish_recovery`], unless the store is dropped.
+pub struct PendingRecovery {
+    order: Recovery,
+    engine: Arc<dyn Engine>,
+    topology: Arc<Topology>,
+    prefix: CopyPrefix,
+    is_quarantined: bool,
+    is_unverified: bool,
+    /// The damage that the operator has accepted, and that the copy still has.
+    accepted: Vec<Unreadable>,
+    /// The mended copy, and the ranges of its graph that were unreadable at the time.
+    mended: Option<(Mended, Vec<Range<RawKey>>)>,
+}
+
+impl PendingRecovery {
+    /// What the operator has ordered.
+    pub fn order(&self) -> &Recovery {
+        &self.order
+    }
+
+    /// Does the work whose time grows with the copy's size. A live copy may still change, so it is left to the last
+    /// step. It is intact, and so needs no scan.
+    pub fn mend_copy(&mut self, now: Now) -> Result<()> {
+        if self.is_quarantined {
+            self.mended = ReadableRows::with(&*self.engine, |rows| {
+                if self.has_more_damage(rows) {
+                    return Ok(None);
+                }
+                Ok(Some((self.mend(rows, now)?, self.skipped(rows))))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn mend(&self, rows: &ReadableRows, now: Now) -> Result<Mended> {
+        Mended::new((&self.engine, rows), self.prefix, self.is_unverified, &self.order, &self.topology, now)
+    }
+
+    fn skipped(&self, rows: &ReadableRows) -> Vec<Range<RawKey>> {
+        rows.skipped_in(Space::Graph, &self.prefix.all())
+    }
+
+    fn has_more_damage(&self, rows: &ReadableRows) -> bool {
+        !copies::unreadable_parts(rows, self.prefix).iter().all(|part| self.accepted.contains(part))
+    }
+}
+
+impl Store {
+    /// Begins to start a new history of a shard from one of this node's copies. Any write that the copy lacks is lost for
+    /// good, so the command is declined while the shard is working. No other command of an operator may come before
+    /// the recovery has been finished.
+    pub fn begin_recovery(
+        &mut self,
+        order: Recovery,
+        now: Now,
+    ) -> Result<std::result::Result<PendingRecovery, Declined>> {
+        if let Err(declined) = self.check_recovery(&order, now) {
+            return Ok(Err(declined));
+        }
+        self.batch.write()?;
+        let Some(accepted) = self.accept_damage(&order)? else {
+            return Ok(Err(Declined::MoreDamage));
+        };
+        let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
+        inventory.pinned = Some(order.copy);
+        Ok(Ok(PendingRecovery {
+            order,
+            engine: self.batch.engine().clone(),
+            topology: self.node.topology.clone(),
+            prefix: inventory.prefix_of(order.copy),
+            is_quarantined: inventory.live().copy != order.copy,
+            is_unverified: inventory.is_unverified(order.copy),
+            accepted,
+            mended: None,
+        }))
+    }
+
+    /// Starts the new history, unless the shard has begun to work meanwhile, or more damage has been found.
+    pub fn finish_recovery(&mut self, recovery: PendingRecovery, now: Now) -> OperatorResult {
+        let order = recovery.order;
+        if let Some(replica) = self.replicas.get_mut(&order.shard) {
+            replica.inventory_mut().pinned = None;
+        }
+        if let Err(declined) = self.check_recovery(&order, now) {
+            return Ok(Err(declined));
+        }
+        self.batch.write()?;
+        let Some(promotion) = self.prepare_promotion(recovery, now)? else {
+            return Ok(Err(Declined::MoreDamage));
+        };
+        self.close(order.shard);
+        self.batch = promotion;
+        self.write_and_sync()?;
+        tracing::warn!(
+            order.shard,
+            order.copy,
+            "an operator has started a new history from this node's copy"
+        );
+        let promoted =
+            Inventory::load(&**self.batch.engine(), order.shard)?.expect("the promotion saved an inventory");
+        self.open_replica(promoted).map(Ok)
+    }
+
+    /// Makes the copy's objects, links and unfinished work readable again. The range of a lost table or block can span many rows that lie
+    /// in intact tables, and those must be kept. Returns the damage that remains, or `None` if the scrub has found more
+    /// than the operator has accepted.
+    fn accept_damage(&mut self, order: &Recovery) -> Result<Option<Vec<Unreadable>>> {
+        let engine = self.batch.engine().clone();
+        let inventory = self.replicas[&order.shard].inventory();
+        let (prefix, is_unverified) = (inventory.prefix_of(order.copy), inventory.is_unverified(order.copy));
+        let (mut damage, ranges, is_replayable) = ReadableRows::with(&*engine, |rows| {
+            let ranges = prefix.kept_by_recovery().map(|kept| rows.skipped_in(Space::Graph, &kept));
+            let is_replayable = copies::can_replay_whole_log(rows, prefix, is_unverified)?;
+            Ok((copies::unreadable_parts(rows, prefix), ranges.concat(), is_replayable))
+        })?;
+        if Unreadable::digest(&damage) != order.accepted_damage {
+            return Ok(None);
+        }
+        // A damaged copy must stop changing. And if the promotion does not follow, it must not pass for an intact one.
+        self.quarantine_reported_damage()?;
+        // The replay restores every row, so no stale one need be kept.
+        if is_replayable {
+            return Ok(Some(damage));
+        }
+        if !ranges.is_empty() {
+            let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
+            inventory.mark_unverified(order.copy);
+            inventory.save(&mut self.batch);
+            self.write_and_sync()?;
+            ranges.into_iter().try_for_each(|range| engine.accept_loss(Space::Graph, range))?;
+        }
+        damage.retain(|part| !matches!(part, Unreadable::Items { .. } | Unreadable::Links { .. }));
+        Ok(Some(damage))
+    }
+
+    /// Returns `None` if the promotion's own reads find damage that has not been accepted.
+    fn prepare_promotion(&self, mut recovery: PendingRecovery, now: Now) -> Result<Option<WriteBatch>> {
+        let order = recovery.order;
+        let replica = &self.replicas[&order.shard];
+        let mut inventory = replica.inventory().clone();
+        if inventory.live().copy != order.copy {
+            inventory.quarantine_live_copy(replica.position_unless_empty())?;
+            inventory.reinstate(order.copy);
+        }
+        ReadableRows::with(&**self.batch.engine(), |rows| {
+            if recovery.has_more_damage(rows) {
+                return Ok(None);
+            }
+            let mended = match recovery.mended.take() {
+                Some((mended, skipped)) if skipped == recovery.skipped(rows) => mended,
+                _ => recovery.mend(rows, now)?,
+            };
+            mended.promote(rows, inventory.clone(), &order, (self.node.id, self.topology()), now).map(Some)
+        })
+    }
+
+    fn check_recovery(&self, order: &Recovery, now: Now) -> std::result::Result<(), Declined> {
+        // The shard may have moved away. A copy that is kept here may still be its best one, or its last.
+        let replica = self.replica(order.shard).ok_or(Declined::NoSuchCopy)?;
+        if replica.prefix().copy != order.copy && !has_quarantined(replica, order.copy) {
+            return Err(Declined::NoSuchCopy);
+        }
+        if order.above_term.max(order.above_version).max(order.above_cursor) >= MAX_COUNTER - 1 {
+            return Err(Declined::OutOfRange);
+        }
+        if order.above_history < replica.history() {
+            return Err(Declined::Outdated);
+        }
+        match replica.health(now) {
+            Health::ReadOnly => Err(Declined::ReadOnly),
+            Health::Current => Err(Declined::ShardIsWorking),
+            _ => Ok(()),
+        }
+    }
+}

@@ -16,8 +16,7 @@ has lately taken, which left 1 of 300.
 
 **Tests.** The stories in `slow_disks.rs`, the planted defect `stalled-primary-stays`, and the watchdog's unit test.
 
-**Cost.** An idle store syncs every 1.2 s, and not every 2.4 s. No format changes. The writes that were in progress on the hung primary end in `UNKNOWN`. Hung reads show only when a write needs one, so on an idle
-node the first write ends in `UNKNOWN`.
+**Cost.** An idle store syncs every 1.2 s, and not every 2.4 s. No format changes. The writes that were in progress on the hung primary end in `UNKNOWN`.
 
 **Review.** On real processes, a reviewer hung one leader's reads alone (in one region and in three), and its writes and syncs (with and without a bulk load), with writes to every shard. The last write
 that failed was sent 1.6 s after the fault, and writes succeeded again within 2.8 s. `/health` failed after 30 s for reads and for syncs, and passed again after the heal. With every disk slow by a random 0.1 to 4 s,
@@ -26,10 +25,13 @@ when only reads hung, however long ago they had begun to (`hung_reads_fail_first
 
 **Idle shards.** A hung read is a fact about the node, so its workers now [share how long they have waited](../core/store/src/store/read_waits.rs) for their prefetches. After 3.5 s every primary of the node
 sends its status, and a voter that is level with it asks for the role, unless its own node's reads have lately stalled too. The stories of idle primaries in `slow_disks.rs` show it. No format changes, but a voter
-of an older release does not ask. If every disk takes over 3.5 s to read, an idle shard may move to a voter whose node has read nothing.
-
-**Still open.** A node on which no write has needed a read does not find out, so the writes that reach it in the 4 s or so after its first may fail (`hung_reads_fail_first_write_of_idle_node`). A periodic read
-through the engine was considered and not built: a cache would answer it, so it would pass in the simulator and test no real disk. The probe must bypass RocksDB's cache and the kernel's.
+of an older release does not ask.
 
 **Review.** In the simulator, a reviewer slowed the reads of all three disks, sent 40 bursts of writes to one shard, and counted the terms of an idle one. It kept its primary with reads of 4 s, and of a random 3 to 6 s.
 With 15 s between the bursts, it had 2 new terms with random reads of 0.1 to 6 s, 4 with reads of 8 s, and 24 with reads of 20 s. So equally slow disks can move an idle primary back and forth. It was at home and took a write once the disks were fast again.
+
+**Idle nodes.** Both that and the first write to a node that had read nothing (`hung_reads_fail_first_write_of_idle_node`) had one cause: a node knew nothing of its reads until a write needed one. Each leader now
+[probes its disk](../server/node/src/disk/rocks/probe_file.rs) on every heartbeat tick, by dropping a small file from the page cache and reading it. So a hung node finds out within 3.8 s, and a slow voter knows that it is slow.
+A replica also no longer forgets a long wait while the next is under way, which had made a disk with waits of 20 s seem fast at the start of each. The tests are `a_node_that_takes_no_writes_finds_out_that_its_reads_hang`,
+`the_first_write_to_an_idle_node_succeeds_five_seconds_after_its_reads_hung` and `no_primary_moves_between_bursts_of_writes_however_slow_all_disks_are`. The cost is three small reads a second. A cache below the page cache, such as that of ZFS or of a
+storage controller, can answer the probe, and then a hang shows only when a write needs a read.

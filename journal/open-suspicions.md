@@ -20,7 +20,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 - With slow disks, reads were once [shed for 39 s](bug-long-shedding-on-slow-disks.md). An attempt to reproduce that failed.
 - A wrong clock, or a rebooted old machine in a partial partition, can get a healthy leader [marked as replaced](bug-two-processes-one-voter.md).
-- If every disk takes over 3.5 s to read, the primaries of idle shards [move back and forth](bug-hung-disk-keeps-primaries.md).
 - `liana changes` stays in a region that is cut off, if that region's own shards are busy.
 - A reader can fill the memory that is kept for metrics, and so get `/metrics` refused.
 - A follower that has just started refuses commands for a moment, and the end of an HTTP connection's 300 s can race with a request.

@@ -75,5 +75,5 @@ pub use state::{
     CommandResult, EntryPayload, Members, OutboxBacklog, OutboxCursor, PendingBlock, PendingInverse, Purges,
 };
 pub use store::UnsavedEvidence;
-pub use store::{DamageCount, NodeReadWaits, OperatorResult, PendingRecovery, Store};
+pub use store::{DamageCount, NodeReadWaits, OperatorResult, PendingRecovery, ReadProbe, Store};
 pub use timeouts::TICK;

@@ -80,6 +80,9 @@ pub trait Engine: Read {
         (0..count).for_each(read);
     }
 
+    /// Reads something from the disk itself, past every cache, and returns when that has succeeded or failed.
+    fn probe_read(&self) {}
+
     /// A view that later writes do not change.
     fn snapshot(&self) -> Arc<dyn Read>;
 

@@ -1,11 +1,14 @@
 //! How long a node has been waiting for its reads. Its workers use one disk, so a read that hangs concerns them all.
+//!
+//! Caches may answer every read for a long time, and an idle node makes none. So the first worker also *probes* the disk.
 
 use std::sync::{Arc, Mutex};
 
 use super::Store;
+use crate::engine::Engine;
 use crate::replica::election::slow_disk::Wait;
 
-/// For each worker of a node, how many ticks it has waited for its prefetches.
+/// For each worker of a node, how many ticks it has waited for its prefetches or its probe.
 #[derive(Clone, Default)]
 pub struct NodeReadWaits(Arc<Mutex<Vec<u64>>>);
 
@@ -13,25 +16,67 @@ pub struct NodeReadWaits(Arc<Mutex<Vec<u64>>>);
 #[derive(Default)]
 pub(super) struct ReadWait {
     own: Wait,
+    probe: Probe,
     node: NodeReadWaits,
     worker: usize,
+}
+
+#[derive(Default)]
+enum Probe {
+    #[default]
+    Finished,
+    Due,
+    Running {
+        ticks: u64,
+    },
+}
+
+/// A read that only tests the disk, to be run on any thread.
+pub struct ReadProbe(Arc<dyn Engine>);
+
+impl ReadProbe {
+    /// Blocks until the disk has answered.
+    pub fn run(self) {
+        self.0.probe_read();
+    }
 }
 
 impl Store {
     /// Each worker of a node must be given a clone of the same `waits`, and its own number.
     pub fn share_read_waits(&mut self, waits: NodeReadWaits, worker: usize) {
-        self.read_wait = ReadWait { own: Wait::default(), node: waits, worker };
+        self.read_wait = ReadWait { node: waits, worker, ..ReadWait::default() };
+    }
+
+    /// Must be called after each flush. Call [`Store::finish_read_probe`] when the probe has run.
+    pub fn start_read_probe(&mut self) -> Option<ReadProbe> {
+        let Probe::Due = self.read_wait.probe else { return None };
+        self.read_wait.probe = Probe::Running { ticks: 0 };
+        Some(ReadProbe(self.batch.engine().clone()))
+    }
+
+    /// Tells the store that the disk has answered its probe.
+    pub fn finish_read_probe(&mut self) {
+        self.read_wait.probe = Probe::Finished;
     }
 
     /// Must be called on each tick. Returns the longest wait of any worker.
-    pub(super) fn count_read_wait(&mut self) -> u64 {
-        let ReadWait { own, node, worker } = &mut self.read_wait;
+    pub(super) fn count_read_wait(&mut self, is_heartbeat: bool) -> u64 {
+        let ReadWait { own, probe, node, worker } = &mut self.read_wait;
         let reads = self.prefetches.unfinished_reads();
+        let mut wait = own.tick(reads.start, reads.end);
+        match probe {
+            Probe::Finished if is_heartbeat && *worker == 0 => *probe = Probe::Due,
+            Probe::Running { ticks } => {
+                *ticks += 1;
+                wait = wait.max(*ticks);
+            }
+            Probe::Finished | Probe::Due => {}
+        }
         let mut waits = node.0.lock().expect("nothing panics while it holds the lock");
         if waits.len() <= *worker {
             waits.resize(*worker + 1, 0);
         }
-        waits[*worker] = own.tick(reads.start, reads.end);
+        waits[*worker] = wait;
         waits.iter().copied().max().unwrap_or(0)
     }
 }

@@ -100,6 +100,7 @@ impl Store {
         let order = recovery.order;
         if let Some(replica) = self.replicas.get_mut(&order.shard) {
             replica.inventory_mut().pinned = None;
+            self.needs_flush.insert(order.shard);
         }
         if let Err(declined) = self.check_recovery(&order, now) {
             return Ok(Err(declined));

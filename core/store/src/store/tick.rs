@@ -27,7 +27,7 @@ impl Store {
             connections.want(peer);
         }
         let sync_wait = self.sync_wait.tick(self.synced, self.sync);
-        let read_wait = self.count_read_wait();
+        let read_wait = self.count_read_wait(is_heartbeat);
         let mut context = Context { now, connections, batch: &mut self.batch, events: &mut self.events };
         for (&shard, replica) in &mut self.replicas {
             replica.count_disk_waits(sync_wait, read_wait);

@@ -133,7 +133,6 @@ fn an_idle_primary_stays_when_the_reads_of_all_disks_are_slow() -> Checked {
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_node_that_takes_no_writes_finds_out_that_its_reads_hang() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     cluster.clients.allow_failures();
@@ -141,5 +140,35 @@ fn a_node_that_takes_no_writes_finds_out_that_its_reads_hang() -> Checked {
     cluster.run_for(10 * SECOND)?;
     let reply = cluster.write(NEAR.follower, put(id, "the first in a while"))?;
     assert_eq!(reply.code(), None, "the defect: a write fails ten seconds after the reads hung");
+    Ok(())
+}
+
+#[test]
+fn the_first_write_to_an_idle_node_succeeds_five_seconds_after_its_reads_hung() -> Checked {
+    for workers in [1, 3] {
+        let (mut cluster, id, _) = start_with_idle_shard(workers)?;
+        cluster.world.set_latencies(HOME.leader, Latencies { read: FOR_EVER, ..usual() });
+        cluster.run_for(4500 * MS)?;
+        save(&mut cluster, NEAR.follower, put(id, "the first in a while"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn no_primary_moves_between_bursts_of_writes_however_slow_all_disks_are() -> Checked {
+    let waits = [4, 8, 20, 60].map(|seconds| seconds * SECOND);
+    let reads = waits.map(|read| Latencies { read, ..usual() });
+    for slow in reads.into_iter().chain(waits.map(|sync| Latencies { sync, ..usual() })) {
+        let (mut cluster, id, _) = start_with_idle_shard(1)?;
+        let first_terms = (term(&cluster), idle_term(&cluster));
+        for region in [HOME, NEAR, FAR] {
+            cluster.world.set_latencies(region.leader, slow);
+        }
+        for _ in 0..12 {
+            keep_writing(&mut cluster, id, 1)?;
+            cluster.run_for(15 * SECOND)?;
+        }
+        assert_eq!((term(&cluster), idle_term(&cluster)), first_terms, "{slow:?}");
+    }
     Ok(())
 }

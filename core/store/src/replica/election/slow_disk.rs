@@ -9,8 +9,8 @@
 //! 2. A voter that has applied more, and whose own disk has lately been several times faster, asks for a handover.
 //! 3. The primary hands over at once, and does not ask for the role again until its disk has been fast for a while.
 //!
-//! An idle primary reads nothing, so it never falls behind when only reads hang. It goes by the reads of the other shards
-//! instead. While one of those hangs it sends its status too, and a voter that is merely level with it asks.
+//! An idle primary reads nothing, so it never falls behind when only reads hang. It goes by the node's reads, which
+//! include a probe. While one of those hangs it sends its status too, and a voter that is merely level with it asks.
 //!
 //! Waits are counted in ticks, so that a pause of the process is not blamed on its disk.
 
@@ -54,6 +54,7 @@ pub struct DiskWaits {
     read: u64,
     /// The longest wait of the present period of [`DISK_WAIT_MEMORY_TICKS`], and that of the period before.
     longest: [u64; 2],
+    period_began: u64,
     /// The first and the latest tick of an unbroken run of statuses that showed the primary to need relief.
     primary_behind: Option<(u64, u64)>,
     /// The replica gave up the primary's role because of its disk, which has not been fast since.
@@ -71,7 +72,10 @@ impl DiskWaits {
 
     fn note_wait(&mut self, ticks: u64) {
         self.ticks += 1;
-        if self.ticks.is_multiple_of(DISK_WAIT_MEMORY_TICKS) {
+        // A period does not end during a stall, or a disk whose waits are far longer than a period would seem fast at
+        // the start of each.
+        if self.ticks - self.period_began >= DISK_WAIT_MEMORY_TICKS && ticks < STALLED_AFTER_TICKS {
+            self.period_began = self.ticks;
             self.longest = [0, self.longest[0]];
         }
         self.longest[0] = self.longest[0].max(ticks);

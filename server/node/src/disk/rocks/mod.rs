@@ -32,6 +32,7 @@ mod full_compaction;
 mod ingest;
 mod keys;
 mod online_repair;
+mod probe_file;
 mod recovery;
 mod scrub;
 mod snapshot;
@@ -58,6 +59,7 @@ use self::errors::io_failure;
 use self::ingest::{MIN_FILE_BYTES, RocksTableWriter};
 use self::keys::just_after;
 use self::online_repair::{MAX_REPAIRS, too_much_damage};
+use self::probe_file::ProbeFile;
 use self::recovery::open;
 use self::snapshot::RocksSnapshot;
 use super::identity::Identity;
@@ -91,6 +93,7 @@ pub struct RocksEngine {
     /// The reports of damage to the whole store that were pending when it was opened. Only opening makes such
     /// reports, so no others can be pending.
     reports_at_start: Vec<StoreDamage>,
+    probe_file: ProbeFile,
     data: PathBuf,
     memory: StoreMemory,
     metrics: DiskMetrics,
@@ -122,6 +125,7 @@ impl RocksEngine {
         metrics.unreadable_ranges.set(view.unreadable.ranges().len() as i64);
         Ok(Arc::new_cyclic(|weak_self| RocksEngine {
             reports_at_start: view.pending_reports(),
+            probe_file: ProbeFile::open(view.instance.path()),
             view: RwLock::new(view.into()),
             write_lock: RwLock::new(Ok(())),
             synced_position,
@@ -333,6 +337,10 @@ impl Engine for RocksEngine {
                 scope.spawn(|| jobs().for_each(read));
             }
         });
+    }
+
+    fn probe_read(&self) {
+        liana_table_io::waiting(|| self.probe_file.read());
     }
 
     fn accept_loss(&self, space: Space, range: Range<RawKey>) -> Result<()> {

@@ -238,6 +238,10 @@ impl Engine for WriteQueue {
         self.shared.engine.read_concurrently(count, read);
     }
 
+    fn probe_read(&self) {
+        self.shared.engine.probe_read();
+    }
+
     fn accept_loss(&self, space: Space, range: Range<RawKey>) -> Result<()> {
         self.catch_up()?;
         self.shared.engine.accept_loss(space, range)

@@ -15,4 +15,4 @@ the reports must show.
 
 **Cost.** None. A thief can still stop shards until it is revoked, and the recovery begins a new feed.
 
-**Review.** The script held again, and the unit test fails once the witness is no longer filtered. A forged reminder [still misleads a restarted replica](bug-reminder-commits-entry.md).
+**Review.** The script held again, and the unit test fails once the witness is no longer filtered. A forged reminder [misled a restarted replica](bug-reminder-commits-entry.md).

@@ -12,6 +12,6 @@ before, a follower could make any secondary apply an uncommitted entry.
 **Test.** `security::hostile_follower::a_leader_refuses_values_that_no_client_could_have_given`, `a_follower_cannot_make_a_running_secondary_commit_an_entry`,
 and the new fuzzer `liana-fuzz followers`.
 
-**Cost.** A few comparisons for each write. A false reminder to a replica that has just restarted is still believed.
+**Cost.** A few comparisons for each write.
 
 **Review.** The scripts held again, and `liana-fuzz followers` fails once the validation is turned off. The refusal of a format that is not finalised had no test. `a_followers_proposal_of_a_format_that_is_not_finalised_reaches_no_worker` now fails without it.

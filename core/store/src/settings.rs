@@ -3,6 +3,7 @@
 use liana_model::Millis;
 use liana_model::feed::FeedRetention;
 use liana_model::format::Formats;
+use liana_model::seal::SealKey;
 
 /// The limits of one node's stores. A limit for the whole node is divided equally among its workers.
 #[derive(Clone, Copy, Debug)]
@@ -35,6 +36,8 @@ pub struct Settings {
     pub start: StartMode,
     /// The formats that the node knows. The simulator narrows them, to imitate an older release.
     pub formats: Formats,
+    /// The key to use if the disk has none. It must be random, and the same for all of the node's workers.
+    pub seal_key: SealKey,
 }
 
 /// What a store assumes about its disk when it opens.
@@ -66,6 +69,7 @@ impl Default for Settings {
             feed: FeedRetention::default(),
             start: StartMode::Recovering,
             formats: Formats::KNOWN,
+            seal_key: SealKey::default(),
         }
     }
 }

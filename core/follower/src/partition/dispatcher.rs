@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use liana_model::{Millis, NodeId, ShardId};
-use liana_protocol::peer::{ConnectionEvent, HeartbeatEntry, Message, Multiplexer};
+use liana_protocol::peer::{ConnectionEvent, HeartbeatEntry, Message, Multiplexer, StreamEvent};
 
 use super::{Input, Output};
 use crate::shared::directory::FollowerDirectory;
@@ -49,6 +49,12 @@ impl Dispatcher {
             ) => self.pass(self.layout.partition_of_request(request), peer, message),
             ConnectionEvent::Message(Message::Heartbeat { stamp, replicas }) => {
                 self.divide_heartbeat(peer, stamp, replicas)
+            }
+            ConnectionEvent::Message(Message::Seals(seals)) => {
+                for (shard, sealed) in seals {
+                    let event = StreamEvent::Sealed(sealed);
+                    self.pass(self.partition_of(shard), peer, Message::Stream { shard, event });
+                }
             }
             ConnectionEvent::Message(Message::ForwardingFailed { leader }) => self.mux.tell_all(|| {
                 Input::Connection(peer, ConnectionEvent::Message(Message::ForwardingFailed { leader }))

@@ -2,6 +2,7 @@
 
 use liana_model::cluster::Topology;
 use liana_model::history::ShardPosition;
+use liana_model::seal::SealedPosition;
 use liana_model::{Millis, NodeId, Now, RegionId, ShardId, Version};
 use liana_protocol::peer::{Health, HeartbeatEntry};
 
@@ -26,6 +27,8 @@ pub struct Replica {
     pub heartbeat: Option<Heartbeat>,
     /// The furthest position that the replica has reported while it was allowed to answer.
     pub reported: ShardPosition,
+    /// The furthest position that the replica has sealed. Each seal comes first, so it is not behind `reported`.
+    pub sealed: Option<SealedPosition>,
     /// The number of the period in which the replica was last asked for a heartbeat.
     pub asked_in: Option<u64>,
 }
@@ -60,6 +63,7 @@ impl Replica {
                 is_paired: Some(node) == paired,
                 heartbeat: known.and_then(|known| known.heartbeat),
                 reported: known.map(|known| known.reported).unwrap_or_default(),
+                sealed: known.and_then(|known| known.sealed),
                 asked_in: None,
             }
         };

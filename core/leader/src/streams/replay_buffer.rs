@@ -10,6 +10,7 @@ use liana_cache::Cache;
 use liana_model::change::{Change, Effect};
 use liana_model::history::ShardPosition;
 use liana_model::list::{Capacity, FIRST_PAGE, List};
+use liana_model::seal::SealedPosition;
 use liana_model::subscriptions::Subscriptions;
 use liana_model::{Key, Map, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::{Connections, Health, Message, StreamEvent};
@@ -24,6 +25,7 @@ pub struct ReplayBuffer {
     pub watermark: Watermark,
     pub applied: ShardPosition,
     pub health: Health,
+    sealed: Option<SealedPosition>,
     /// Every change after `start`, in the order of their versions.
     changes: VecDeque<Change>,
     start: Version,
@@ -47,6 +49,7 @@ impl ReplayBuffer {
             watermark: replica.watermark(),
             applied: replica.position(),
             health: Health::Behind,
+            sealed: replica.sealed_position(),
             changes: VecDeque::new(),
             start: replica.watermark().version,
             bytes: 0,
@@ -68,6 +71,7 @@ impl ReplayBuffer {
         self.watermark = replica.watermark();
         self.applied = replica.position();
         self.health = replica.health(now);
+        self.sealed = replica.sealed_position();
     }
 
     pub fn push(&mut self, change: Change) {
@@ -87,6 +91,13 @@ impl ReplayBuffer {
     /// Sends an event on this shard's stream.
     pub fn send(&self, follower: NodeId, event: StreamEvent, connections: &mut Connections) {
         connections.send(follower, &Message::Stream { shard: self.shard, event });
+    }
+
+    /// Must come before each event that tells the follower of a new position.
+    pub fn send_seal(&self, follower: NodeId, connections: &mut Connections) {
+        if let Some(sealed) = self.sealed {
+            self.send(follower, StreamEvent::Sealed(sealed), connections);
+        }
     }
 
     /// Returns the changes after `version` to the subscribed items, with long runs merged.

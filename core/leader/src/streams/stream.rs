@@ -127,6 +127,7 @@ impl Stream {
             if let Some(gaps) = gaps_for(&from, replica) {
                 self.buffer.send(follower, gaps, context.connections);
             }
+            self.buffer.send_seal(follower, context.connections);
             let opened = StreamEvent::Opened { stream, watermark, applied, missed, health };
             self.buffer.send(follower, opened, context.connections);
             self.buffer.send(follower, StreamEvent::Primary(primary), context.connections);

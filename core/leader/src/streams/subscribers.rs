@@ -207,6 +207,9 @@ impl Subscriber {
                 None => Vec::new(),
             };
             invalidate_excess(&mut changes);
+            if self.sent_version < watermark.version {
+                buffer.send_seal(follower, context.connections);
+            }
             let advance =
                 StreamEvent::Advance { follows: self.sent_version, watermark, applied, changes, health };
             buffer.send(follower, advance, context.connections);

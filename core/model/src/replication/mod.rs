@@ -11,6 +11,7 @@ pub mod pipeline;
 pub mod purge;
 pub mod recovery;
 pub mod scan;
+pub mod seal;
 pub mod subscriptions;
 pub mod token;
 pub mod token_keys;

@@ -45,7 +45,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
     use Message::*;
     match message {
         Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
-        ClockRequest { .. } | ClockReading { .. } => Ok(()),
+        SealedReminder { .. } | ClockRequest { .. } | ClockReading { .. } => Ok(()),
         Subscribe { .. } | Unsubscribe { .. } | AwaitWatermark { .. } | DropSubscription { .. } => Ok(()),
         Fetch { .. } | Query { .. } | Hedge(_) | ReadFeed { .. } => Ok(()),
         // A scan needs a read view, which only an admin can open.
@@ -57,7 +57,9 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Group { .. } | SharedHeartbeat(_) | DiskSpace { .. } | Outcome { .. } | ForwardingFailed { .. } => {
             Err(Forbidden::LeadersOnly)
         }
-        Heartbeat { .. } | Followers(_) | TokenKeys(_) | Stream { .. } => Err(Forbidden::LeadersOnly),
+        Heartbeat { .. } | Seals(_) | Followers(_) | TokenKeys(_) | Stream { .. } => {
+            Err(Forbidden::LeadersOnly)
+        }
         HedgeAnswer(_) | Scanned { .. } | FeedPage { .. } | Introduction(_) => Err(Forbidden::LeadersOnly),
     }
 }

@@ -9,7 +9,7 @@
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
-//! | Detecting old disks | `LastReported`, `FurthestSeen` | |
+//! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen` | `Seals` |
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage` |
 //!
@@ -23,6 +23,7 @@ use liana_model::feed::{FeedPage, FeedQuery};
 use liana_model::history::ShardPosition;
 use liana_model::query::Query;
 use liana_model::scan::{Page, Scan, ScanError};
+use liana_model::seal::SealedPosition;
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::token_keys::TokenKey;
 use liana_model::{Key, Millis, NodeId, ShardId, Version};
@@ -237,6 +238,17 @@ pub enum Message {
 
     /// A leader tells another which process it is, so that an earlier process of the same name is fenced.
     Introduction(Box<Introduction>),
+
+    /// Comes before a `Heartbeat` to a follower of the leader's region, and seals the positions of the replicas that may
+    /// answer.
+    Seals(Vec<(ShardId, SealedPosition)>),
+    /// `LastReported` with a proof, which replaces it from [`Format::SAFEGUARDS`](liana_model::format::Format::SAFEGUARDS) on.
+    SealedReminder {
+        /// The replica's shard.
+        shard: ShardId,
+        /// The furthest position that this same replica sealed for the follower.
+        reported: SealedPosition,
+    },
 }
 
 impl Message {

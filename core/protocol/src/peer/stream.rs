@@ -4,6 +4,7 @@ use bytes::Bytes;
 use liana_model::change::Change;
 use liana_model::gaps::VersionGaps;
 use liana_model::history::ShardPosition;
+use liana_model::seal::SealedPosition;
 use liana_model::subscriptions::Subscription;
 use liana_model::{Key, NodeId, Version, Watermark};
 use serde::{Deserialize, Serialize};
@@ -80,6 +81,9 @@ pub enum StreamEvent {
         /// The gaps that end after that version.
         gaps: VersionGaps,
     },
+    /// Comes before the `Opened` or `Advance` that reports this position, so that the follower can prove all that it
+    /// has been told.
+    Sealed(SealedPosition),
 }
 
 /// How good a source a replica is, from worst to best.

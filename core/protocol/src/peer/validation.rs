@@ -31,6 +31,7 @@ pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
         Message::FurthestSeen { position, .. } | Message::LastReported { reported: position, .. } => {
             position.is_possible()
         }
+        Message::SealedReminder { reported, .. } => reported.position.is_possible(),
         _ => true,
     }
 }

@@ -81,21 +81,6 @@ impl Store {
         self.replicas.get_mut(&shard).is_some_and(|replica| replica.check_cursor(received))
     }
 
-    /// Takes a follower's reminder that the replica had reported this position before it restarted. A replica that
-    /// still has the position's entry may then answer reads, even if it cannot reach its primary.
-    pub fn receive_reminder(&mut self, shard: ShardId, reported: ShardPosition) {
-        let is_writable = self.is_writable();
-        let Some(replica) = self.replicas.get_mut(&shard) else { return };
-        if replica.history() != reported.history {
-            return;
-        }
-        replica.note_reported(reported);
-        if is_writable {
-            replica.commit_reported(reported.entry);
-            self.needs_flush.insert(shard);
-        }
-    }
-
     /// Tells the store that the connection to a peer has come up or gone down. Either way, messages may have been lost.
     pub fn connection_changed(&mut self, peer: NodeId, is_up: bool, connections: &mut Connections) {
         if self.node.topology.node(peer).role == Role::Leader {

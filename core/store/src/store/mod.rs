@@ -8,6 +8,7 @@
 //! - [`mod@format`]: records a new format on the disk before anything of that format is stored.
 //! - [`incarnations`]: saves which processes are fenced.
 //! - [`damage`], [`operator`], [`recover`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
+//! - [`reminders`]: what followers tell a restarted replica, and the key that shows it to be true.
 //! - [`disk_space`]: refuses new data when the disks are nearly full.
 //! - [`read_waits`]: how long the node has been waiting for its reads.
 //! - [`prefetch`], [`snapshots`], [`proposal_budget`]: work for other threads, and the limits that all shards share.
@@ -23,6 +24,7 @@ mod prefetch;
 mod proposal_budget;
 mod read_waits;
 mod recover;
+mod reminders;
 mod replicas;
 pub(crate) mod snapshots;
 mod tick;
@@ -79,6 +81,7 @@ pub struct Store {
     batch: WriteBatch,
     /// The engine is known to record this format, or a newer one.
     recorded_format: Format,
+    is_seal_key_saved: bool,
     prefetches: PrefetchQueue,
     proposal_budget: ProposalBudget,
     large_entry_turn: LargeEntryTurn,
@@ -130,6 +133,7 @@ impl Store {
             opened: 0,
             batch: WriteBatch::new(engine),
             recorded_format: Format::FIRST,
+            is_seal_key_saved: false,
             large_entry_turn: LargeEntryTurn::default(),
             events: Vec::new(),
             needs_flush: BTreeSet::new(),

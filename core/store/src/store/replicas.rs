@@ -47,6 +47,7 @@ impl Store {
     pub fn adopt_config(&mut self, topology: Arc<Topology>) -> Result<()> {
         self.require_format(topology.format(), "the cluster")?;
         self.set_node(LocalNode { topology: topology.clone(), ..(*self.node).clone() });
+        self.save_seal_key();
         if topology.epoch() > 0 && self.is_writable() {
             let unwanted = self.replicas.values().filter(|replica| replica.should_be_deleted());
             for shard in unwanted.map(Replica::shard).collect::<Vec<_>>() {
@@ -107,7 +108,12 @@ impl Store {
             Some(saved) if saved.epoch() > given.epoch() => Arc::new(saved),
             _ => given,
         };
-        self.set_node(LocalNode { topology: topology.clone(), ..(*self.node).clone() });
+        let mut node = LocalNode { topology: topology.clone(), ..(*self.node).clone() };
+        if let Some(key) = self.saved_seal_key()? {
+            node.settings.seal_key = key;
+            self.is_seal_key_saved = true;
+        }
+        self.set_node(node);
         self.open_saved_replicas()?;
         self.adopt_config(topology)
     }

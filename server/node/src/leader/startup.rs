@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 
 use liana_leader::{Dispatcher, Fence, Settings};
+use liana_model::seal::SealKey;
 use liana_store::engine::DiskError;
 use liana_store::{StartMode, WorkerAssignment};
 use mio::Poll;
@@ -42,6 +43,7 @@ pub fn run(
         hot_threshold: Settings::HOT_THRESHOLD,
         purge_links_per_tick: Settings::PURGE_LINKS_PER_TICK,
         store: liana_store::Settings {
+            seal_key: SealKey(rand::random()),
             start,
             log_age: context.options.log_age.as_millis() as u64,
             log_bytes: context.options.log_bytes.map_or_else(|| folder.default_raft_log_bytes(), Ok)?,

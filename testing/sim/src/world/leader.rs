@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use liana_leader::{Dispatcher, Fence, Input, Leader, Output, ReadResults, Settings};
 use liana_model::cluster::Topology;
+use liana_model::seal::SealKey;
 use liana_model::token_keys::TokenKey;
 use liana_model::{NodeId, Now, ShardId};
 use liana_store::engine::{MemoryEngine, Result};
@@ -61,9 +62,10 @@ impl LeaderProcess {
         topology: Arc<Topology>,
         (me, workers): (NodeId, u64),
         nonce: u64,
-        settings: Settings,
+        mut settings: Settings,
         (above_incarnation, now): (u64, Now),
     ) -> Result<LeaderProcess> {
+        settings.store.seal_key = SealKey(u128::from(nonce).to_le_bytes());
         let mut random = Random::new(nonce);
         let table: Vec<_> = topology.shards().map(|_| random.in_range(..workers) as u16).collect();
         let assignment = WorkerAssignment::from_table(&table);

@@ -254,7 +254,9 @@ fn may_precede_waiting_fills(input: &Input) -> bool {
     let Input::Connection(_, ConnectionEvent::Message(message)) = input else { return false };
     matches!(
         message,
-        Message::Stream { event: StreamEvent::Fill { .. } | StreamEvent::Advance { .. }, .. }
-            | Message::Outcome { .. }
+        Message::Stream {
+            event: StreamEvent::Fill { .. } | StreamEvent::Advance { .. } | StreamEvent::Sealed(_),
+            ..
+        } | Message::Outcome { .. }
     )
 }

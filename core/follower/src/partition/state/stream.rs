@@ -45,6 +45,7 @@ impl PartitionState {
                 view.replace_gaps_after(shard, after, gaps)
             }
             StreamEvent::Gaps { .. } => {}
+            StreamEvent::Sealed(sealed) => source.note_sealed(from, sealed),
             // Events from a stream that the follower has left are ignored.
             _ if source.node() != Some(from) => {}
             StreamEvent::Advance { follows, watermark, applied, changes, health }

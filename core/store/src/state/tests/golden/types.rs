@@ -29,7 +29,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         EntryPayload, crate::raft::log::Header, crate::copies::Inventory, recovery::CopyState, state::AppliedState,
         liana_model::history::FailoverLog, state::OutboxCursor, state::once::FirstAttempt, state::list_rows::LinkTime,
         purge::Purge, feed::FeedEntry, feed::FeedChange,
-        liana_model::incarnation::Incarnations,
+        liana_model::incarnation::Incarnations, liana_model::seal::SealKey,
         // Messages.
         peer::Objection, liana_model::pipeline::Rejection,
         peer::Message, peer::StreamEvent, peer::Health, Outcome, Refusal, change::Effect, query::Query,

@@ -4,10 +4,15 @@
 
 **Cause.** Both tools read a link, and then wrote it with no condition.
 
-**Fix.** `LINK.ADD` takes `IFLINK`, with a digest of each side as the tool saw it, and the ordering shard compares the sides that it holds. A condition on the list's version was rejected, since a busy list could never be repaired, and each repair would conflict with the next of its list. The digest misses only writes that end with the ordering side as it was: a link that lacks that side, and is both added and deleted between the last reading and the repair, comes back.
+**Fix.** `LINK.ADD` takes `IFLINK`, with a digest of each side as the tool saw it, and the ordering shard compares the sides that it holds. A condition on the list's version was rejected, since a busy list could never be repaired, and each repair would conflict with the next of its list.
 
-**Test.** `a_repair_keeps_what_a_client_writes_after_the_check_has_looked` and `an_import_that_keeps_what_exists_keeps_a_link_that_is_added_after_it_has_looked`.
+**A gap in the first fix.** If a link lacked its ordering side, a delete changed nothing that the digest saw, so the repair brought the link back (`repair_brings_back_deleted_link.py`).
+A condition on the list's version would not help, since a delete that finds nothing leaves that unchanged too. So the repair now sets a *watch* on each side, drains the outboxes,
+reads the link again, and names the watches in `IFLINK`. A watch is a row that any write to that side deletes, even a write that changes nothing. It lasts 30 seconds, and a
+repair that has lost its watch looks again. Tombstones for all deletes were rejected, since every cluster would pay for them all the time.
 
-**Cost.** A new kind of write in format 10. In earlier formats both commands refuse to write links, unless `--no-other-writers` is given.
+**Tests.** `a_repair_keeps_what_a_client_writes_after_the_check_has_looked`, `a_repair_does_not_bring_back_a_deleted_link_whichever_side_it_lacked`,
+`a_watch_ends_with_any_write_to_its_link_and_with_no_other` and `an_import_that_keeps_what_exists_keeps_a_link_that_is_added_after_it_has_looked`.
 
-**Review.** An independent reviewer reproduced a gap that is still open, in `testing/defects/tools/repair_brings_back_deleted_link.py`. If a link lacks its ordering side, a delete between the check's last reading and the repair changes nothing that the condition sees, so the link comes back. A condition on the list's version would not help, since a delete that finds nothing leaves that unchanged too.
+**Cost.** A new kind of write, an admin command and two kinds of row in format 10. In earlier formats both commands refuse to write links, unless `--no-other-writers` is given.
+A repair takes three commits instead of one. While a shard has a watch, each write to one of its links makes two more deletions.

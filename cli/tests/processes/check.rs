@@ -118,3 +118,28 @@ fn a_repair_keeps_what_a_client_writes_after_the_check_has_looked() {
         assert_eq!(dev.client("a").call::<(u64, u64)>(&format!("LINK.COUNT {list} FRESH")).1, 0);
     }
 }
+
+#[test]
+fn a_repair_does_not_bring_back_a_deleted_link_whichever_side_it_lacked() {
+    let env = TestEnv::new();
+    let start = || DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
+    let mut dev = start();
+    let mut db = dev.client("a");
+    db.call::<()>("LINK.DEFINE likes INVERSE fans");
+    let mut shard_of = |id: u64| db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).0;
+    let other = (906..).find(|&id| shard_of(id) != shard_of(905)).unwrap();
+    for lost_id2 in [905, other] {
+        dev.client("a").write(&format!("LINK.ADD 905 likes {other} TIME 5"));
+        dev.process.stop(Signal::TERM);
+        tamper(&env, "a", |row| {
+            edit_head(row, lost_id2, |list, _| List { version: list.version, ..List::default() }.encode())
+        });
+        dev = start();
+
+        let address = overtaking_each_add(env.address(), format!("LINK.DEL 905 likes {other}").leak());
+        env.run(&format!("check --repair --connect {address}"));
+        for list in ["905 likes".to_owned(), format!("{other} fans")] {
+            assert_eq!(dev.client("a").call::<(u64, u64)>(&format!("LINK.COUNT {list} FRESH")).1, 0);
+        }
+    }
+}

@@ -26,3 +26,4 @@ mod progress;
 mod row;
 
 pub use cluster::{Cluster, Page, ReadView, Scan, ScannedList, Shard};
+pub use liana_model::command::Fence;

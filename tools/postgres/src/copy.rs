@@ -11,10 +11,10 @@ use crate::mapping::Mapping;
 use crate::projection::Projection;
 use crate::retry::Temporary;
 use crate::source::Postgres;
-use crate::target::{Checkpoint, CheckpointStore, Progress, Target, Writer};
+use crate::target::{Checkpoint, CheckpointStore, Progress, Step, Target, Writer};
 
-/// Liana answers every write within 5 seconds. A new copy has other values than the run before it, so `ONCE` cannot
-/// stop that run's last writes from overtaking the copy's. The copy waits for them instead.
+/// A run that began before format 10 was finalised may have sent writes with no fence. The copy can only wait for those,
+/// and Liana answers each within 5 seconds of its arrival.
 const EARLIER_WRITES_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Makes Liana equal to a new snapshot, and returns the progress from which the stream continues.
@@ -33,6 +33,7 @@ pub async fn copy(
     target.define_link_types().await?;
     checkpoints.save(&Checkpoint::Copying).await?;
     postgres.drop_slot(name)?;
+    checkpoints.raise_fence(&target.cluster).await?;
     if is_repeat {
         println!("Starting the copy again, once the writes of the last run have ended");
         tokio::time::sleep(EARLIER_WRITES_TIMEOUT).await;
@@ -49,12 +50,12 @@ pub async fn copy(
     );
 
     let copy_id = rand::random();
-    let mut writer = Writer::new(target, format!("{copy_id:x}"));
+    let writer_for = |step| Writer::new(target, format!("{copy_id:x}"), checkpoints.fence(step));
     if is_repeat {
-        delete_items_without_rows(postgres, target, &mut writer).await?;
+        delete_items_without_rows(postgres, target, &mut writer_for(Step::Clear)).await?;
     }
     for projection in &target.schema.projections {
-        copy_table(postgres, projection, &mut writer).await?;
+        copy_table(postgres, projection, &mut writer_for(Step::Write)).await?;
     }
     postgres.end_snapshot()?;
 

@@ -27,6 +27,9 @@
 //! - **No late write overtakes a newer one.** The dead process's writes may still be on their way. The repeated batch
 //!   consists of the same commands with the same `ONCE` key, so each takes effect once, before the next batch begins.
 //!
+//! A key lasts only minutes, and a new copy has other commands. So each write also carries a *fencing token*, which
+//! rises with the checkpoint's version, and a shard refuses a write whose token is lower than one that it has seen.
+//!
 //! Every temporary failure, of either side, is handled as a crash is: the command reconnects and starts from the
 //! checkpoint. The checkpoint is written with `IFVERSION`, so a process that another has replaced cannot continue.
 //!

@@ -16,7 +16,7 @@ use crate::continuity::Commits;
 use crate::lag::LagMeter;
 use crate::projection::{Key, Projection};
 use crate::source::{ChangeStream, Event};
-use crate::target::{CheckpointStore, Freshness, Progress, Target, Writer};
+use crate::target::{CheckpointStore, Freshness, Progress, Step, Target, Writer};
 
 /// How often the position is confirmed, which also tells PostgreSQL that this process is alive. While no mapped table
 /// changes, the checkpoint follows the log at the same pace.
@@ -98,7 +98,8 @@ impl<'r> Replicator<'r> {
                 saved = batch.end;
                 self.note_saved(&batch);
             }
-            if (saved, batch.end) != (progress.saved, progress.writing) {
+            // A batch that is repeated needs a new version too, from which its fence's numbers come.
+            if has_changes || (saved, batch.end) != (progress.saved, progress.writing) {
                 assert!(batch.end >= progress.writing, "a batch ends before one that was already sent");
                 progress.saved = saved;
                 progress.writing = batch.end;
@@ -108,7 +109,11 @@ impl<'r> Replicator<'r> {
             }
             if has_changes {
                 let once = format!("{:x}-{:x}-{:x}", progress.copy_id, batch.end.lsn, batch.end.changes);
-                self.write_batch(&batch, &mut Writer::new(self.target, once)).await?;
+                if !checkpoints.has_fence() {
+                    checkpoints.raise_fence(&self.target.cluster).await?;
+                }
+                let writer_for = |step| Writer::new(self.target, once.clone(), checkpoints.fence(step));
+                self.write_batch(&batch, &mut writer_for(Step::Clear), &mut writer_for(Step::Write)).await?;
                 saved = batch.end;
                 self.note_saved(&batch);
             } else if !self.batcher.borrow().has_changes() {
@@ -126,9 +131,14 @@ impl<'r> Replicator<'r> {
         _ = timeout(CONFIRM_INTERVAL, self.has_changes.notified()).await;
     }
 
-    async fn write_batch(&self, batch: &Batch, writer: &mut Writer<'_>) -> Result<()> {
+    async fn write_batch(
+        &self,
+        batch: &Batch,
+        clearer: &mut Writer<'_>,
+        writer: &mut Writer<'_>,
+    ) -> Result<()> {
         if !batch.truncated.is_empty() {
-            self.truncate(&batch.truncated, writer).await?;
+            self.truncate(&batch.truncated, clearer).await?;
         }
         let schema = self.target.schema;
         let sources: Vec<Key> = batch.sources.iter().copied().collect();
@@ -137,7 +147,7 @@ impl<'r> Replicator<'r> {
         let (shared, others): (Vec<_>, Vec<_>) = batch.writes.iter().partition(|(key, value)| {
             value.is_none() && schema.projections[key.projection].rule.may_share_ids()
         });
-        self.delete_if_of_their_type(shared.into_iter().map(|(&key, _)| key).collect(), writer).await?;
+        self.delete_if_of_their_type(shared.into_iter().map(|(&key, _)| key).collect(), clearer).await?;
         // A link with an inverse takes two commits, so those go first, and the batch ends with the quicker writes.
         let (slow, quick): (Vec<_>, Vec<_>) = others
             .into_iter()

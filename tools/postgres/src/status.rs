@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
+use liana_data::Cluster;
 use pg_walstream::format_lsn;
 
 use crate::changes::Lsn;
@@ -83,13 +84,18 @@ impl Migration {
         let name = &self.mapping.name;
         let mut postgres = Postgres::connect(&self.connection_string)?;
         postgres.lock(name)?;
-        let (checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
+        let (mut checkpoints, checkpoint) = CheckpointStore::open(&self.client, name).await?;
         ensure!(
             checkpoint.is_some() || postgres.read_slot(name)?.is_none(),
             "this cluster has no checkpoint for the slot '{name}', which may feed another cluster. To remove the slot \
              anyway, run in PostgreSQL: SELECT pg_drop_replication_slot('{name}')"
         );
         postgres.drop_slot(name)?;
+        // A late write must not overwrite what the application writes from now on.
+        if let Some(checkpoint) = checkpoint {
+            checkpoints.save(&checkpoint).await?;
+            checkpoints.raise_fence(&Cluster::new(self.client.clone()).await?).await?;
+        }
         checkpoints.delete().await?;
         postgres.drop_publication(name)?;
         println!("Removed the replication slot, the publication and the checkpoint '{name}'");

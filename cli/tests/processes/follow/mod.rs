@@ -2,6 +2,7 @@
 
 mod changes;
 mod faults;
+mod late_writes;
 mod refusals;
 mod silent_changes;
 

@@ -61,6 +61,13 @@ impl<'a, V> Write<'a, V> {
         self.option("PRIORITY", priority)
     }
 
+    /// Fails with [`Error::Invalid`] if the shard has seen a higher number of the named fence. Liana's tools use this.
+    #[doc(hidden)]
+    pub fn fence(mut self, name_and_number: Option<(u64, u64)>) -> Self {
+        self.pending.command.arg(name_and_number.map(|fence| ("FENCE", fence)));
+        self
+    }
+
     /// Hands the write over to a block or a batch. A block or batch updates only the session that it is sent with, so a
     /// write that has its own session is refused.
     fn into_pending(self) -> Result<PendingWrite> {

@@ -12,6 +12,10 @@ impl WriteJob {
     /// The operation to propose next: the write itself, or else the question of where it goes.
     pub(super) fn next_operation(&self) -> Operation {
         let operation = &self.request.operation;
+        if let Some(fence) = self.request.fence {
+            let write = BlockWrite::new(operation.clone()).expect("only a plain write takes a fence");
+            return Operation::Fenced { fence, write: Box::new(write) };
+        }
         let (digest, shards, delegate) = match (self.request.once, &self.placing, self.path) {
             (Some(digest), Placing::Proposed(shards), _) => (digest, shards.to_vec(), None),
             (Some(digest), _, Path::Delegating(delegate)) => (digest, Vec::new(), Some(delegate)),

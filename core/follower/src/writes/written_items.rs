@@ -88,6 +88,7 @@ fn items_of(operation: &Operation, result: Option<u64>) -> SmallVec<[Key; 4]> {
         | Operation::Define { .. }
         | Operation::DefineLost { .. }
         | Operation::AdminCommand { .. }
+        | Operation::Fenced { .. }
         | Operation::Reconfigure { .. } => SmallVec::new(),
     }
 }

@@ -15,7 +15,7 @@ use crate::history::ShardPosition;
 use crate::once::Placement;
 use crate::pipeline::{Pipelining, Rejection};
 use crate::purge::{PurgeStep, PurgeTarget};
-use crate::{Id, Millis, NodeId, ShardId, TypeId, Version};
+use crate::{Id, Key, Millis, NodeId, ShardId, TypeId, Version};
 
 /// A hash of a `ONCE` key together with the command that carried it. A shard remembers it to recognise a retry.
 pub type Digest = [u8; 16];
@@ -139,6 +139,23 @@ pub enum Operation {
     /// [`Operation::Define`] for a type that a recovery has lost, which gets its lists back with its number.
     #[expect(missing_docs, reason = "the other fields are those of `Define`")]
     DefineLost { name: String, inverse: Option<String>, number: TypeId },
+    /// A write to an object or a link, which is refused if the ordering shard has seen a higher number of the fence.
+    #[expect(missing_docs, reason = "the variant's comment says it")]
+    Fenced { fence: Fence, write: Box<BlockWrite> },
+}
+
+/// A fencing token, by which shards refuse a tool's write that arrives after a later one. It needs format 10.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fence {
+    /// Tells the fences of different tools apart.
+    pub name: u64,
+    /// Rises with each group of writes that must follow the earlier ones.
+    pub number: u64,
+}
+
+impl Fence {
+    /// How the error for a write that is too late begins.
+    pub const REFUSAL: &str = "the write is too late, since the fence";
 }
 
 /// What the tools that copy, check and reconfigure a cluster ask of one shard.
@@ -159,6 +176,12 @@ pub enum AdminCommand {
     /// result counts the writes of those kinds that the shard has ever made, and the version is the number of its
     /// unfinished purges. A duration of 0 ends the pause, and is answered at once.
     Pause(Millis),
+    /// Sets the fence up, or raises it, and is answered once all that the outbox holds has been delivered. The result is
+    /// the fence's number. The number 0 removes the fence.
+    RaiseFence(Fence),
+    /// Starts to watch the link to this id in this list. The result is an odd number, which [`LinkEdit::AddIf`] takes in
+    /// place of that side's digest, and which is good for half a minute or until that side is next written.
+    WatchLink(Key, Id),
 }
 
 /// What a write does to an object.
@@ -202,7 +225,8 @@ pub enum LinkEdit {
         /// As for `Add`.
         data: Bytes,
         /// The [digests](link_digest) of the link and of its inverse. The ordering shard compares those that it holds,
-        /// which is enough, since every write to the link passes through them.
+        /// which is enough, since every write to the link passes through them. An odd number names a
+        /// [watch](AdminCommand::WatchLink) instead.
         expected: [u64; 2],
     },
 }
@@ -302,12 +326,33 @@ impl AdminCommand {
 }
 
 impl Operation {
+    /// Whether a write of this kind can be [fenced](Operation::Fenced). Merges and retypes cannot, because the limits on
+    /// their cost would have to know of fences.
+    pub fn takes_fence(&self) -> bool {
+        matches!(
+            self,
+            Operation::Object { edit: ObjectEdit::Put { .. } | ObjectEdit::Delete, .. }
+                | Operation::Link { edit: LinkEdit::Add { .. } | LinkEdit::Delete, .. }
+        )
+    }
+
+    /// Whether the operation has been added in [`Format::SAFEGUARDS`](crate::format::Format::SAFEGUARDS) for the tools.
+    pub fn is_fence_or_watch(&self) -> bool {
+        use AdminCommand::{RaiseFence, WatchLink};
+        matches!(
+            self,
+            Operation::Fenced { .. }
+                | Operation::AdminCommand { admin_command: RaiseFence(_) | WatchLink(..), .. }
+        )
+    }
+
     /// Whether the operation may make the graph larger. The others are taken even when the disks are nearly full.
     pub fn adds_data(&self) -> bool {
         match self {
             Operation::Add { .. } => true,
             Operation::Object { edit, .. } => *edit != ObjectEdit::Delete,
             Operation::Link { edit, .. } => *edit != LinkEdit::Delete,
+            Operation::Fenced { write, .. } => write.to_operation().adds_data(),
             Operation::Block(block) => !block.0.iter().all(|write| {
                 matches!(
                     write,
@@ -351,6 +396,7 @@ impl Operation {
                     edit: LinkEdit::Add { data, .. } | LinkEdit::AddIf { data, .. }, ..
                 } => data.len(),
                 Operation::Block(block) => block.0.iter().map(BlockWrite::size).sum(),
+                Operation::Fenced { write, .. } => write.size(),
                 Operation::Place(placement) => size_of_val(&placement.shards[..]),
                 _ => 0,
             }

@@ -21,6 +21,7 @@ impl Topology {
                 (shard, Some(to))
             }
             Operation::AdminCommand { shard, .. } => (shard, None),
+            Operation::Fenced { ref write, .. } => write.shards(self),
             Operation::Place(ref placement) => (placement.key_shard, None),
             Operation::Object { id, .. } => (self.shard_of(id), None),
             Operation::Purge(target) => (self.shard_of(target.id), None),

@@ -69,6 +69,7 @@ pub fn needs_admin(operation: &Operation) -> bool {
     use Operation::*;
     match operation {
         Add { .. } | NewId | Place(_) | Object { .. } | Link { .. } | Block(_) | Purge(_) => false,
+        Fenced { .. } => false,
         Define { .. } | DefineLost { .. } | AdminCommand { .. } | Reconfigure { .. } => true,
     }
 }

@@ -43,12 +43,13 @@ pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
         return matches!(proposal.command, Command::Pipelined(..)) && topology.format() < Format::SAFEGUARDS;
     };
     topology.format() < Format::SAFEGUARDS
-        && matches!(
-            write.operation,
-            Operation::Place(_)
-                | Operation::DefineLost { .. }
-                | Operation::Link { edit: LinkEdit::AddIf { .. }, .. }
-        )
+        && (write.operation.is_fence_or_watch()
+            || matches!(
+                write.operation,
+                Operation::Place(_)
+                    | Operation::DefineLost { .. }
+                    | Operation::Link { edit: LinkEdit::AddIf { .. }, .. }
+            ))
 }
 
 fn is_slot_of(slot: Slot, shard: ShardId, topology: &Topology) -> bool {
@@ -84,6 +85,10 @@ fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
         }
         Operation::Link { id1, kind, id2, edit } => is_valid_link_edit(*id1, *kind, *id2, edit),
         Operation::Block(block) => is_valid_block(block, topology),
+        Operation::Fenced { fence, write } => {
+            let write = write.to_operation();
+            fence.number <= MAX_NUMBER && write.takes_fence() && is_valid_operation(&write, topology)
+        }
         Operation::Purge(target) => target.id <= MAX_NUMBER && target.kind != Some(0),
         Operation::Define { name, inverse } | Operation::DefineLost { name, inverse, .. } => {
             is_name(name) && inverse.as_deref().is_none_or(is_name)

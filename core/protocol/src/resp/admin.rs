@@ -1,10 +1,10 @@
 //! The grammar of the commands with which an operator's tools copy, check and reconfigure a cluster.
 
 use liana_model::cluster::Topology;
-use liana_model::command::{AdminCommand, Operation};
-use liana_model::format::Formats;
+use liana_model::command::{AdminCommand, Fence, Operation};
+use liana_model::format::{Format, Formats};
 use liana_model::scan::{Cursor, Scan};
-use liana_model::{NodeId, ShardId};
+use liana_model::{Key, NodeId, ShardId};
 
 use super::arguments::{Arguments, Keyword, Parsed, set_once, unexpected};
 use super::error::{Code, ParseError, invalid, quoted};
@@ -34,9 +34,27 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
         b"OUTBOX.DRAIN" => AdminCommand::DrainOutbox(shard(arguments)?),
         b"SHARD.ARRIVED" => AdminCommand::CheckArrived(arguments.number("the epoch")?),
         b"SHARD.PAUSE" => AdminCommand::Pause(arguments.number("the milliseconds")?),
+        b"SHARD.FENCE" => AdminCommand::RaiseFence(fence(arguments)?),
+        b"SHARD.WATCH" => {
+            require_safeguards("SHARD.WATCH", arguments)?;
+            let list = Key::list(arguments.number("id1")?, arguments.link_type()?.id);
+            AdminCommand::WatchLink(list, arguments.number("id2")?)
+        }
         _ => AdminCommand::ReserveIds(arguments.number("the id")?),
     };
     arguments.end().map(|()| Operation::AdminCommand { shard: target, admin_command })
+}
+
+pub(super) fn fence(arguments: &mut Arguments) -> Parsed<Fence> {
+    require_safeguards("a fence", arguments)?;
+    Ok(Fence { name: arguments.number("the fence's name")?, number: arguments.number("the fence's number")? })
+}
+
+pub(super) fn require_safeguards(subject: &str, arguments: &Arguments) -> Parsed<()> {
+    if arguments.topology.format() < Format::SAFEGUARDS {
+        return Err(invalid(format!("{subject} needs format 10; see liana upgrade finalize")));
+    }
+    Ok(())
 }
 
 pub(super) fn reconfigure(arguments: &mut Arguments) -> Parsed<Operation> {

@@ -82,8 +82,9 @@ impl BlockBuilder {
 
     /// Adds a write. After an error, the block must be dropped.
     pub fn push(&mut self, request: WriteRequest) -> Result<(), InvalidBlock> {
-        let WriteRequest { operation, place, once, session, priority } = request;
-        let write = BlockWrite::new(operation).ok_or(InvalidBlock::ForbiddenCommand)?;
+        let WriteRequest { operation, place, once, session, priority, fence } = request;
+        let write =
+            BlockWrite::new(operation).filter(|_| fence.is_none()).ok_or(InvalidBlock::ForbiddenCommand)?;
         self.data_bytes += write.data_len();
         if self.writes.len() == block::MAX_WRITES || self.data_bytes > block::MAX_BYTES {
             return Err(InvalidBlock::TooLarge);
@@ -121,6 +122,7 @@ impl BlockBuilder {
             once,
             session: Some(self.session),
             priority: self.priority,
+            fence: None,
         })
     }
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
-use liana_model::command::{Digest, LinkEdit, ObjectEdit, Operation};
+use liana_model::command::{Digest, Fence, LinkEdit, ObjectEdit, Operation};
 use liana_model::format::Format;
 use liana_model::list::Link;
 use liana_model::purge::PurgeTarget;
@@ -30,6 +30,8 @@ pub struct WriteRequest {
     pub session: Option<Token>,
     /// The `PRIORITY` option.
     pub priority: Option<Priority>,
+    /// The `FENCE` option.
+    pub fence: Option<Fence>,
 }
 
 /// Where `OBJ.ADD` should put the object.
@@ -56,9 +58,8 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Wri
             kind: Some(arguments.link_type()?.id),
         }),
         b"LINK.DEFINE" => definition(arguments)?,
-        b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" | b"SHARD.PAUSE" => {
-            admin::admin_command(name, arguments)?
-        }
+        b"SHARD.READVIEW" | b"OUTBOX.DRAIN" | b"SHARD.RESERVE" | b"SHARD.ARRIVED" | b"SHARD.PAUSE"
+        | b"SHARD.FENCE" | b"SHARD.WATCH" => admin::admin_command(name, arguments)?,
         b"CONFIG.SET" => admin::reconfigure(arguments)?,
         _ => return Ok(None),
     };
@@ -141,11 +142,13 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     let mut data_given = None;
     let mut priority = None;
     let mut expected = None;
+    let mut fence = None;
     while let Some(word) = arguments.next() {
         match (Keyword::new(word).as_bytes(), &mut operation) {
             (b"SESSION", _) => set_once(&mut session, arguments.token()?, word)?,
             (b"PRIORITY", _) => set_once(&mut priority, arguments.priority()?, word)?,
             (b"ONCE", _) => set_once(&mut key, arguments.word("the key")?, word)?,
+            (b"FENCE", _) => set_once(&mut fence, admin::fence(arguments)?, word)?,
             (b"HOME" | b"NEAR", Operation::Add { .. } | Operation::NewId) if place.is_some() => {
                 return Err(invalid("give one of HOME and NEAR, once"));
             }
@@ -181,14 +184,15 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     {
         *edit = LinkEdit::AddIf { time: *time, data: data.clone(), expected };
     }
+    if fence.is_some() && !operation.takes_fence() {
+        return Err(invalid("FENCE goes only with OBJ.PUT, OBJ.DEL, LINK.DEL, or LINK.ADD without IFLINK"));
+    }
     let once = key.map(|key| digest(key, &operation, place)).transpose()?;
-    Ok(WriteRequest { operation, place, once, session, priority })
+    Ok(WriteRequest { operation, place, once, session, priority, fence })
 }
 
 fn link_digests(arguments: &mut Arguments) -> Parsed<[u64; 2]> {
-    if arguments.topology.format() < Format::SAFEGUARDS {
-        return Err(invalid("IFLINK needs format 10; see liana upgrade finalize"));
-    }
+    admin::require_safeguards("IFLINK", arguments)?;
     Ok([arguments.number("the link's digest")?, arguments.number("the inverse's digest")?])
 }
 

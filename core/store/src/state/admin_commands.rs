@@ -6,6 +6,7 @@ use liana_model::command::{AdminCommand, InverseWrite, Outcome};
 
 use super::applier::Applier;
 use super::entry::CommandResult;
+use crate::engine::Result;
 
 impl Applier<'_> {
     /// On the catalog's shard, commits the next cluster config. Its epoch must follow the last, so that of two
@@ -28,13 +29,15 @@ impl Applier<'_> {
     }
 
     /// The documentation of [`AdminCommand`] says what each receipt's two numbers mean.
-    pub fn admin_command(&mut self, admin_command: AdminCommand) -> CommandResult {
+    pub fn admin_command(&mut self, admin_command: AdminCommand) -> Result<CommandResult> {
         let version = self.applied.watermark.version;
-        match admin_command {
+        Ok(match admin_command {
             AdminCommand::OpenReadView => {
                 self.receipt(self.applied.index, self.applied.feed.info.last.version).into()
             }
             AdminCommand::Pause(duration) => self.pause(duration),
+            AdminCommand::RaiseFence(fence) => self.raise_fence(fence)?,
+            AdminCommand::WatchLink(list, id2) => self.watch_link(list, id2).into(),
             AdminCommand::CheckArrived(epoch) if self.has_arrived(epoch) => {
                 self.receipt(self.applied.index, self.applied.term).into()
             }
@@ -54,7 +57,7 @@ impl Applier<'_> {
                 self.applied.last_id = self.applied.last_id.max(id);
                 self.receipt(self.applied.last_id, version).into()
             }
-        }
+        })
     }
 
     /// Whether the group has reached the target of the cluster config with this epoch.

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use liana_model::change::Change;
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, Digest, Operation, Outcome, Receipt, Refusal, Write};
-use liana_model::{Id, ShardId, TypeId, Version, Watermark};
+use liana_model::format::Format;
+use liana_model::{Id, Millis, ShardId, TypeId, Version, Watermark};
 
 use super::AppliedState;
 use super::entry::{CommandResult, EntryPayload, PendingInverse};
@@ -24,6 +25,7 @@ pub(super) struct Applier<'a> {
     pub members: &'a Members,
     pub backlogs: &'a mut BTreeMap<ShardId, OutboxBacklog>,
     pub highest_type: &'a mut Option<TypeId>,
+    pub watches_until: &'a mut Millis,
     pub purges: &'a mut Purges,
     pub topology: &'a Topology,
     pub rows: Rows<'a>,
@@ -87,6 +89,17 @@ impl Applier<'_> {
         if shard != self.prefix.shard || (shard == self.topology.catalog_shard() && !fits_catalog) {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
         }
+        // The follower has the new format, so this shard will have it in a moment.
+        if self.applied.format < Format::SAFEGUARDS && operation.is_fence_or_watch() {
+            return Ok(Outcome::Refused(Refusal::Overloaded).into());
+        }
+        let operation = match operation {
+            Operation::Fenced { fence, write } => match self.pass_fence(fence)? {
+                Some(refusal) => return Ok(refusal.into()),
+                None => write.to_operation(),
+            },
+            operation => operation,
+        };
         let once = self.once_key_of(once, &operation)?;
         if let Some(digest) = once.filter(|_| operation.new_ids() > 0)
             && let Some(shards) = self.renew_placement(digest)?
@@ -119,7 +132,9 @@ impl Applier<'_> {
         let result = match operation {
             Operation::Add { kind, data } => self.add_object(&kind, &data, &[])?.into(),
             Operation::NewId => self.new_id()?.into(),
-            Operation::Block(_) | Operation::Place(_) => unreachable!("the caller handles these"),
+            Operation::Block(_) | Operation::Place(_) | Operation::Fenced { .. } => {
+                unreachable!("the caller handles these")
+            }
             Operation::Object { id, if_version, edit } => self.edit_object(id, if_version, edit)?.into(),
             Operation::Purge(target) => self.start_purge(target)?.into(),
             Operation::Define { name, inverse } => self.define(&name, inverse.as_deref(), None)?.into(),
@@ -127,7 +142,7 @@ impl Applier<'_> {
                 self.define(&name, inverse.as_deref(), Some(number))?.into()
             }
             Operation::Reconfigure { config } => self.reconfigure(config).into(),
-            Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command),
+            Operation::AdminCommand { admin_command, .. } => self.admin_command(admin_command)?,
             Operation::Link { id1, kind, id2, edit } => match self.link_conflict((id1, kind, id2), &edit)? {
                 Some(conflict) => conflict.into(),
                 None => self.edit_link((id1, kind, id2), edit, inverse_shard, once)?,

@@ -8,7 +8,7 @@ use liana_model::command::{
     Digest, InverseWrite, LinkEdit, Operation, Outcome, Receipt, VersionRequest, link_digest,
 };
 use liana_model::format::Format;
-use liana_model::{Key, ShardId};
+use liana_model::{Id, Key, ShardId};
 
 use super::applier::Applier;
 use super::assignments::{Assignments, LinkId, both_directions};
@@ -73,14 +73,19 @@ impl Applier<'_> {
     pub fn link_conflict(&self, link: LinkId, edit: &LinkEdit) -> Result<Option<Outcome>> {
         let LinkEdit::AddIf { expected, .. } = *edit else { return Ok(None) };
         for (side, expected) in both_directions(link, None).iter().zip(expected) {
-            if self.is_local(side.list.id) {
-                let found = self.find_link(side.list, side.id2)?;
-                if link_digest(found.as_ref().map(|(time, data)| (*time, &data[..]))) != expected {
-                    return Ok(Some(Outcome::Conflict(self.list_version(side.list)?)));
-                }
+            if self.is_local(side.list.id) && !self.is_as_expected(side.list, side.id2, expected)? {
+                return Ok(Some(Outcome::Conflict(self.list_version(side.list)?)));
             }
         }
         Ok(None)
+    }
+
+    fn is_as_expected(&self, list: Key, id2: Id, expected: u64) -> Result<bool> {
+        if expected % 2 == 1 {
+            return self.is_watched(list, id2, expected);
+        }
+        let found = self.find_link(list, id2)?;
+        Ok(link_digest(found.as_ref().map(|(time, data)| (*time, &data[..]))) == expected)
     }
 
     /// Answers the retry of a write that has been applied. The first attempt's inverse write may not have arrived yet,

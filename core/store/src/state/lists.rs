@@ -54,6 +54,7 @@ impl Applier<'_> {
     /// nothing.
     pub fn set_or_remove_link(&mut self, assignment: LinkAssignment, version: Version) -> Result<bool> {
         let LinkAssignment { list: key, inverse, id2, value } = assignment;
+        self.end_watch(key, id2);
         let row = self.head(key)?;
         let mut old = Head::decode(&row);
         old.inverse = inverse;

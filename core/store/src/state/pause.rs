@@ -8,7 +8,7 @@
 //! such writes before and after it has opened the views.
 
 use liana_model::Millis;
-use liana_model::command::{AdminCommand, InverseWrite, Outcome};
+use liana_model::command::{AdminCommand, InverseWrite, Outcome, Receipt};
 use serde::{Deserialize, Serialize};
 
 use super::applier::Applier;
@@ -33,6 +33,11 @@ impl Applier<'_> {
         if duration == 0 {
             return receipt.into();
         }
+        self.after_outbox_has_drained(receipt)
+    }
+
+    /// Holds the receipt back until every other shard has applied what the outbox now has for it.
+    pub fn after_outbox_has_drained(&mut self, receipt: Receipt) -> CommandResult {
         // An empty inverse write is confirmed only after all that lies before it in the outbox.
         let destinations: Vec<_> = self.backlogs.keys().copied().collect();
         let drains =

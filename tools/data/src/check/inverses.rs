@@ -14,9 +14,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::Result;
-use futures_util::future::try_join_all;
+use futures_util::future::{try_join, try_join_all};
 use liana_client::{Count, Error, Link, item};
-use liana_model::command::link_digest;
 
 use super::findings::Findings;
 use super::matcher::LinkPair;
@@ -26,6 +25,7 @@ const BATCH_SIZE: usize = 4000;
 /// This many pairs fit in one `READ`, which answers a list's count and its link from the same version.
 const PAIRS_PER_READ: usize = 250;
 const MAX_READINGS: usize = 12;
+const MAX_REPAIRS: usize = 4;
 
 /// For each side of a pair, the list's version and count, and the link if it exists.
 type Reading = [(Count, Option<Link>); 2];
@@ -58,17 +58,17 @@ pub async fn confirm_suspects(
                 undecided.extract_if(.., |(_, readings)| verdict(readings) != Verdict::Undecided)
             {
                 if verdict(&readings) == Verdict::Inconsistent {
-                    inconsistent.push((pair, readings[0].clone()));
+                    inconsistent.push((pair, readings));
                 } else {
                     findings.count_false_alarm();
                 }
             }
-            try_join_all(
-                inconsistent
-                    .iter()
-                    .map(|(pair, reading)| report_or_repair(cluster, pair, reading, repairs, findings)),
-            )
-            .await?;
+            match repairs {
+                Some(conditions) => repair_all(cluster, inconsistent, conditions, findings).await?,
+                None => inconsistent.iter().for_each(|(pair, readings)| {
+                    findings.report_difference(format!("inverse differs: {}", describe(pair, &readings[0])))
+                }),
+            }
             drain_outboxes(cluster, &undecided).await?;
         }
         for (pair, readings) in undecided {
@@ -80,44 +80,85 @@ pub async fn confirm_suspects(
     }
 }
 
-/// Reports a link whose sides differ, or repairs it by adding it again, which writes both sides.
+/// Repairs each link that no client writes meanwhile. A client's write sets both sides, and so is itself a repair.
+///
+/// The watches come first, and the reading follows a drain. So a write either shows in the reading, or ends a watch.
+async fn repair_all(
+    cluster: &Cluster,
+    mut links: Vec<(LinkPair, Vec<Reading>)>,
+    conditions: ConditionArgs,
+    findings: &Findings<'_>,
+) -> Result<()> {
+    for _ in 0..MAX_REPAIRS {
+        let watches = try_join_all(links.iter().map(|(pair, _)| watch(cluster, pair, conditions))).await?;
+        drain_outboxes(cluster, &links).await?;
+        try_join_all(links.chunks_mut(PAIRS_PER_READ).map(|chunk| read_both_sides(cluster, chunk))).await?;
+        let repairs = links.iter().zip(watches).map(|((pair, readings), watches)| {
+            repair(cluster, pair, &readings[readings.len() - 1], watches, findings)
+        });
+        let mut are_settled = try_join_all(repairs).await?.into_iter();
+        links.retain(|_| are_settled.next() == Some(false));
+    }
+    for (pair, readings) in links {
+        findings.report_difference(format!(
+            "inverse differs, and was not repaired: {}",
+            describe(&pair, &readings[0])
+        ));
+    }
+    Ok(())
+}
+
+async fn watch(cluster: &Cluster, pair: &LinkPair, conditions: ConditionArgs) -> Result<Option<[u64; 2]>> {
+    if !conditions.are_needed() {
+        return Ok(None);
+    }
+    let LinkPair([(low, kind), (high, inverse)]) = pair;
+    let watches =
+        try_join(cluster.watch_link(*low, kind, *high), cluster.watch_link(*high, inverse, *low)).await;
+    if watches.is_err() {
+        conditions.check_cluster(&cluster.client, kind).await?;
+    }
+    Ok(Some(watches?.into()))
+}
+
+/// Adds the link again, which writes both sides. Returns false if a watch has ended, so that it needs another look.
 ///
 /// It is unknown whether the missing side lost an add or the other side lost a delete. Keeping the link is the choice
 /// that destroys nothing. If both sides exist, the side with the later time is kept.
-async fn report_or_repair(
+async fn repair(
     cluster: &Cluster,
     pair: &LinkPair,
     reading: &Reading,
-    repairs: Option<ConditionArgs>,
+    watches: Option<[u64; 2]>,
     findings: &Findings<'_>,
-) -> Result<()> {
-    let Some(conditions) = repairs else {
-        findings.report_difference(format!("inverse differs: {}", describe(pair, reading)));
-        return Ok(());
-    };
+) -> Result<bool> {
+    let [first, second] = values(reading);
+    if first == second {
+        findings.count_false_alarm();
+        return Ok(true);
+    }
     let sides = (0..2).filter_map(|side| Some((side, reading[side].1.as_ref()?)));
     let (kept, link) =
         sides.max_by_key(|(_, link)| link.time).expect("sides that differ are not both missing");
     let (id1, kind) = &pair.0[kept];
     let mut add = cluster.client.add_link(*id1, kind, link.id2).time(link.time).data(&link.data);
-    if conditions.are_needed() {
-        let value = |side: usize| reading[side].1.as_ref().map(|link| (link.time, &link.data[..]));
-        add = add.if_link([kept, 1 - kept].map(|side| link_digest(value(side))));
+    if let Some(watches) = watches {
+        add = add.if_link([watches[kept], watches[1 - kept]]);
     }
     match add.await {
         Ok(_) => findings.report_repair(format!("inverse repaired: {}", describe(pair, reading))),
-        // A client has written the link meanwhile, and its write has set both sides.
-        Err(Error::Conflict(_)) => findings.count_false_alarm(),
-        Err(error) => {
-            conditions.check_cluster(&cluster.client, kind).await?;
-            return Err(error.into());
-        }
+        Err(Error::Conflict(_)) => return Ok(false),
+        Err(error) => return Err(error.into()),
     }
-    Ok(())
+    Ok(true)
+}
+
+/// The time and the data of each side that exists.
+fn values(reading: &Reading) -> [Option<(u64, &[u8])>; 2] {
+    reading.each_ref().map(|(_, link)| link.as_ref().map(|link| (link.time, &link.data[..])))
 }
 
 fn verdict(readings: &[Reading]) -> Verdict {
-    let values = |reading: &Reading| reading.clone().map(|(_, link)| link.map(|link| (link.time, link.data)));
     let first = values(&readings[0]);
     let last = values(&readings[readings.len() - 1]);
     // A write sets both sides, so a write that has changed this link has also fixed it.

@@ -22,7 +22,7 @@ impl ConditionArgs {
         if !self.are_needed() {
             return Ok(());
         }
-        // No link has an odd digest, so this writes nothing.
+        // No digest or watch has the number 1, so this writes nothing.
         match client.add_link(0, kind, 0).if_link([1, 1]).await {
             Err(Error::Invalid(_)) => bail!(
                 "this could overwrite a client's write, since the cluster is not yet in format 10; run liana upgrade \

@@ -14,6 +14,8 @@ pub type Shard = u16;
 
 /// How many shards are processed at once. Each of them has one page in flight at a time.
 const CONCURRENT_SHARDS: usize = 8;
+/// A fence takes no memory, only round trips.
+const CONCURRENT_FENCES: usize = 128;
 
 /// A client, with the facts that the commands need about its cluster.
 pub struct Cluster {
@@ -118,6 +120,32 @@ impl Cluster {
     /// Stops the shard from allocating any id up to `id`. Returns the highest id that is now allocated or reserved.
     pub async fn reserve_ids(&self, shard: Shard, id: Id) -> Result<Id> {
         self.admin_command(cmd("SHARD.RESERVE").arg(shard).arg(id)).await
+    }
+
+    /// Makes every shard refuse the writes that have a lower number of this fence, and waits until those that they have
+    /// taken are complete. Returns false if the cluster's format has no fences.
+    pub async fn raise_fence(&self, name: u64, number: u64) -> Result<bool> {
+        let raise = async |shard| match self
+            .client
+            .call::<Value>(cmd("SHARD.FENCE").arg(shard).arg(name).arg(number))
+            .await
+        {
+            Err(liana_client::Error::Invalid(_)) => Ok(false),
+            raised => raised.map(|_| true).with_context(|| format!("shard {shard}")),
+        };
+        let mut answers = stream::iter(self.shards.clone()).map(&raise).buffer_unordered(CONCURRENT_FENCES);
+        while let Some(is_raised) = answers.try_next().await? {
+            if !is_raised {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Starts to watch one side of a link. The result goes with `IFLINK`, which then fails if that side has been written.
+    pub async fn watch_link(&self, id1: Id, kind: &str, id2: Id) -> Result<u64> {
+        let shard = self.shard_of(id1).await?;
+        self.admin_command(cmd("SHARD.WATCH").arg(shard).arg(id1).arg(kind).arg(id2)).await
     }
 
     /// The shard's version, which follows the cluster's clock in microseconds.

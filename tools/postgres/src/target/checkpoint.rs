@@ -3,6 +3,7 @@
 
 use anyhow::{Context, Result, bail};
 use liana_client::{Client, Error, Id, Version, item};
+use liana_data::Cluster;
 use liana_data::sql::IdSpace;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -44,12 +45,22 @@ pub struct Progress {
     pub writing: StreamPosition,
 }
 
+/// The two parts of a copy or a batch. An item may be written in both.
+#[derive(Clone, Copy)]
+pub enum Step {
+    /// The deletes that make room.
+    Clear,
+    Write,
+}
+
 /// Reads and writes the checkpoint of one name.
 pub struct CheckpointStore {
     client: Client,
     id: Id,
     /// The version that was last read or written. A write fails if another process has written since.
     version: Version,
+    /// Every shard is known to have the fence.
+    has_fence: bool,
 }
 
 impl CheckpointStore {
@@ -57,7 +68,7 @@ impl CheckpointStore {
         let id = IdSpace::TOOLS
             .id(u64::from(xxh3_64(name.as_bytes()) as u32))
             .expect("32 bits fit in an id space");
-        let mut store = CheckpointStore { client: client.clone(), id, version: 0 };
+        let mut store = CheckpointStore { client: client.clone(), id, version: 0, has_fence: false };
         let Some(object) = client.read(item::object(id)).fresh().await.context("Liana")? else {
             return Ok((store, None));
         };
@@ -82,6 +93,26 @@ impl CheckpointStore {
             Err(error) => return Err(error).context("Liana did not save the checkpoint"),
         }
         Ok(())
+    }
+
+    /// Makes every shard refuse the writes that were sent before the checkpoint was last saved, if the cluster's format
+    /// has fences. Each write also raises the fence on its own shard.
+    pub async fn raise_fence(&mut self, cluster: &Cluster) -> Result<()> {
+        self.has_fence = cluster.raise_fence(self.id, self.fence_number(Step::Clear)).await?;
+        Ok(())
+    }
+
+    pub fn has_fence(&self) -> bool {
+        self.has_fence
+    }
+
+    /// The name and the number of the fence for the writes that follow the last save.
+    pub fn fence(&self, step: Step) -> Option<(u64, u64)> {
+        self.has_fence.then(|| (self.id, self.fence_number(step)))
+    }
+
+    fn fence_number(&self, step: Step) -> u64 {
+        2 * self.version + step as u64
     }
 
     pub async fn delete(self) -> Result<()> {

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::{Batch, Client, item};
 use liana_data::{Cluster, Page};
 
-pub use checkpoint::{Checkpoint, CheckpointStore, Progress};
+pub use checkpoint::{Checkpoint, CheckpointStore, Progress, Step};
 pub use writer::Writer;
 
 use crate::projection::{Key, Projection, Schema, Value};

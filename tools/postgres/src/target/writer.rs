@@ -2,10 +2,12 @@
 
 use anyhow::{Context, Result, bail};
 use liana_client::{Client, Error};
+use liana_data::Fence;
 use tokio::task::JoinSet;
 
 use super::Target;
 use crate::projection::{Key, Value};
+use crate::retry::Temporary;
 
 const MAX_BYTES: usize = 32 << 20;
 
@@ -15,6 +17,7 @@ pub struct Writer<'t> {
     target: &'t Target<'t>,
     /// The `ONCE` key of every write. Different commands may share a key.
     once: String,
+    fence: Option<(u64, u64)>,
     in_flight: JoinSet<Answer>,
     bytes_in_flight: usize,
 }
@@ -26,8 +29,8 @@ struct Answer {
 }
 
 impl<'t> Writer<'t> {
-    pub fn new(target: &'t Target<'t>, once: String) -> Self {
-        Writer { target, once, in_flight: JoinSet::new(), bytes_in_flight: 0 }
+    pub fn new(target: &'t Target<'t>, once: String, fence: Option<(u64, u64)>) -> Self {
+        Writer { target, once, fence, in_flight: JoinSet::new(), bytes_in_flight: 0 }
     }
 
     /// Sends a write as soon as there is room for it. A value of `None` deletes the item.
@@ -37,11 +40,11 @@ impl<'t> Writer<'t> {
         }
         let client = self.target.cluster.client.clone();
         let kind = self.target.schema.projections[key.projection].rule.kind.clone();
-        let once = self.once.clone();
+        let (once, fence) = (self.once.clone(), self.fence);
         let bytes = value.as_ref().map_or(0, |value| value.data.len());
         self.bytes_in_flight += bytes;
         self.in_flight.spawn(async move {
-            Answer { key, bytes, result: write(&client, &kind, key, value, once).await }
+            Answer { key, bytes, result: write(&client, &kind, key, value, once, fence).await }
         });
         Ok(())
     }
@@ -64,6 +67,9 @@ impl<'t> Writer<'t> {
                  --copy-again",
                 item()
             ),
+            Err(Error::Invalid(reason)) if reason.contains(Fence::REFUSAL) => {
+                bail!(Temporary(format!("another process has taken over: {reason}")))
+            }
             Err(Error::Invalid(reason)) => bail!(
                 "Liana refuses {}: {reason}. Fix the row or the mapping, and run again with --copy-again",
                 item()
@@ -79,14 +85,23 @@ async fn write(
     key: Key,
     value: Option<Value>,
     once: String,
+    fence: Option<(u64, u64)>,
 ) -> liana_client::Result<()> {
     let written = match (key.id2, value) {
-        (None, Some(value)) => client.put_object_keeping_type(key.id1, kind, value.data).once(once).await,
-        (None, None) => client.delete_object(key.id1).once(once).await,
-        (Some(id2), Some(value)) => {
-            client.add_link(key.id1, kind, id2).time(value.time).data(value.data).once(once).await
+        (None, Some(value)) => {
+            client.put_object_keeping_type(key.id1, kind, value.data).once(once).fence(fence).await
         }
-        (Some(id2), None) => client.delete_link(key.id1, kind, id2).once(once).await,
+        (None, None) => client.delete_object(key.id1).once(once).fence(fence).await,
+        (Some(id2), Some(value)) => {
+            client
+                .add_link(key.id1, kind, id2)
+                .time(value.time)
+                .data(value.data)
+                .once(once)
+                .fence(fence)
+                .await
+        }
+        (Some(id2), None) => client.delete_link(key.id1, kind, id2).once(once).fence(fence).await,
     };
     written.map(drop)
 }

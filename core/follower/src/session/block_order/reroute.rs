@@ -20,6 +20,7 @@ pub fn reroute(job: &mut WriteJob, via: ShardId, cluster: &Cluster) {
     if is_on_path
         || matches!(job.placing, Placing::Proposed(_))
         || !job.request.operation.can_be_relayed()
+        || job.request.fence.is_some()
         || !(cluster.may_reroute)(via)
     {
         return;

@@ -23,8 +23,14 @@ fn block(ids: &[Id]) -> Operation {
 
 /// Admits the write in a cluster of an old format, in which no write takes another path.
 fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bool {
-    let request =
-        Box::new(WriteRequest { operation, place: None, once: None, session: None, priority: None });
+    let request = Box::new(WriteRequest {
+        operation,
+        place: None,
+        once: None,
+        session: None,
+        priority: None,
+        fence: None,
+    });
     // Here each id has a shard of its own.
     let shard = match &request.operation {
         Operation::Block(block) => match block.0[0] {

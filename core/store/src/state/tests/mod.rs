@@ -2,6 +2,7 @@
 
 mod blocks;
 mod golden;
+mod late_writes;
 mod list_repair;
 mod once;
 mod outbox;

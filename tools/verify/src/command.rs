@@ -55,6 +55,10 @@ struct CheckOptions {
     /// another fault is timed, but need not meet promise 6.
     #[arg(long, default_value_t = 6000)]
     catch_up_ms: u32,
+    /// The round trip to the most distant follower, if the followers are on other machines. An answer may take
+    /// that much longer than five seconds.
+    #[arg(long, default_value_t = 0)]
+    round_trip_ms: u32,
     /// Also fail if the run did not test some promise.
     #[arg(long)]
     require_all: bool,
@@ -86,6 +90,7 @@ fn check_and_report(mut history: History, check_options: &CheckOptions) -> anyho
     let tolerances = Tolerances {
         clock_skew: micros(check_options.clock_skew_ms),
         catch_up: micros(check_options.catch_up_ms),
+        round_trip: micros(check_options.round_trip_ms),
     };
     let report = checkers::check(&history, tolerances);
     println!("{report}");

@@ -3,19 +3,16 @@
 use std::collections::HashSet;
 
 use super::{FIVE_SECONDS, Verdict};
-use crate::history::{
-    Exchange, FailureCode, FaultKind, History, MILLISECOND, Micros, Operation, Purpose, Write, seconds,
-};
+use crate::history::{Exchange, FailureCode, FaultKind, History, Micros, Operation, Purpose, Write, seconds};
 
-/// The allowance for the round trip to a follower on another continent, which is not the follower's fault.
-const ROUND_TRIP_ALLOWANCE: Micros = 500 * MILLISECOND;
 const LONGEST_TOKEN: usize = 1024;
 
 /// Checks the time of every command, and reports each node that crashed by itself.
-pub fn on_time(history: &History) -> Verdict {
+pub fn on_time(history: &History, round_trip: Micros) -> Verdict {
     // The Rust client may send several commands for one operation, so its operations are not timed.
     let commands = history.operations.iter().filter(|op| op.purpose != Purpose::Hedged);
-    let mut verdict = check_times(history, Verdict::new("every command answered in 5 s"), commands);
+    let mut verdict =
+        check_times(history, round_trip, Verdict::new("every command answered in 5 s"), commands);
     let crashes = history.faults.iter().filter(|fault| fault.kind == FaultKind::Crash);
     verdict
         .extend(crashes.map(|crash| format!("{crash}: no fault was injected into this node; see its log")));
@@ -23,15 +20,17 @@ pub fn on_time(history: &History) -> Verdict {
 }
 
 /// Times only the commands that got tickets. This separate verdict is "untested" if no command got a ticket.
-pub fn tickets(history: &History) -> Verdict {
+pub fn tickets(history: &History, round_trip: Micros) -> Verdict {
     let operations = history.operations.iter().filter(|op| op.tickets > 0);
-    let mut verdict = check_times(history, Verdict::new("every ticket answered in 5 s"), operations.clone());
+    let mut verdict =
+        check_times(history, round_trip, Verdict::new("every ticket answered in 5 s"), operations.clone());
     verdict.measurements.push(format!("tickets given: {}", operations.map(|op| op.tickets).sum::<usize>()));
     verdict
 }
 
 fn check_times<'h>(
     history: &History,
+    round_trip: Micros,
     mut verdict: Verdict,
     operations: impl Iterator<Item = &'h Operation>,
 ) -> Verdict {
@@ -42,9 +41,7 @@ fn check_times<'h>(
         if let Some(failure) = op.unanswered() {
             verdict.fail(format!("{op} got no answer: {}", failure.text));
         } else {
-            verdict.require(wait <= FIVE_SECONDS + ROUND_TRIP_ALLOWANCE, || {
-                format!("{op} took {}", seconds(wait))
-            });
+            verdict.require(wait <= FIVE_SECONDS + round_trip, || format!("{op} took {}", seconds(wait)));
         }
     }
     verdict.measurements.push(format!("slowest: {}", seconds(slowest)));

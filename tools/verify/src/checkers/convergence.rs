@@ -4,10 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use super::{FIVE_SECONDS, Verdict};
 use crate::analysis::{Analysis, Observation};
-use crate::history::{FailureCode, Item, Micros, Operation, OperationId, Purpose, SECOND, seconds};
-
-/// The time after a heal by which a follower must serve every read again.
-const FULL_SERVICE_LIMIT: Micros = 30 * SECOND;
+use crate::history::{Item, Micros, Operation, OperationId, Purpose, SECOND, seconds};
 
 /// Checks that, with no fault, 99% of writes are visible everywhere within a second. The probes' writes are
 /// the sample, because every follower is polled for their objects. The probes that only cover a leader are left out.
@@ -62,36 +59,24 @@ fn probe_lags<'h>(analysis: &Analysis<'h>) -> HashMap<OperationId, (Micros, &'h 
 /// old.
 ///
 /// A follower that has not caught up by then must answer `OVERLOADED`. The contract counts each such answer
-/// as a miss of the five seconds, so it is a violation too.
+/// as a miss of the five seconds, so it is a violation too. The workload is light, so that also holds if nothing
+/// has failed.
 pub fn after_faults(analysis: &Analysis) -> Verdict {
     let mut verdict = Verdict::new("4 convergence: all within 5 s");
-    let mut last_attempts = BTreeMap::new();
     for read in
         analysis.observations.iter().filter(|read| follows_fault_free_period(analysis, read, FIVE_SECONDS))
     {
         let bound = analysis.timeline(read).acked.before(read.op.sent.saturating_sub(FIVE_SECONDS));
         match (read.answer, bound) {
             (Ok(_), Some(bound)) => verdict.case(analysis.staleness(read, bound)),
-            (Err(failure), _) if failure.code == FailureCode::Unavailable && read.is_plain() => {
-                verdict.fail(format!("{read}, after five seconds without a fault"));
-            }
-            (Err(failure), _) if failure.code == FailureCode::Overloaded && read.is_plain() => {
-                let heals = analysis.history.faults.iter().map(|fault| fault.healed);
-                if let Some(healed) = heals.filter(|&healed| healed < read.op.sent).max() {
-                    verdict.fail(format!("{read}, {} after a fault healed", seconds(read.op.sent - healed)));
+            (Err(failure), _) if read.is_plain() && !analysis.history.is_leaving(read.op) => {
+                if failure.code.is_refusal() || read.op.purpose == Purpose::ReadBack {
+                    verdict.fail(format!("{read}, after five seconds without a fault"));
                 }
             }
             _ => {}
         }
-        if read.op.purpose == Purpose::ReadBack && read.is_plain() {
-            last_attempts.insert((&read.op.follower, read.query.item), read);
-        }
     }
-    // A follower may shed load even with no fault, so only a read-back whose last attempt failed is a
-    // violation.
-    let unserved = last_attempts.values().filter(|read| read.answer.is_err());
-    let unserved = unserved.filter(|read| follows_fault_free_period(analysis, read, FULL_SERVICE_LIMIT));
-    verdict.extend(unserved.map(|read| format!("{read}, after 30 seconds without a fault")));
     verdict
 }
 

@@ -43,6 +43,8 @@ pub struct Tolerances {
     /// How long nodes need to catch up after a fault heals. A failover that starts sooner need not meet
     /// promise 6, because the cluster may then be missing two voters.
     pub catch_up: Micros,
+    /// The round trip between the checker and its most distant follower, which does not count against an answer.
+    pub round_trip: Micros,
 }
 
 /// Runs every checker on the history.
@@ -72,12 +74,12 @@ pub fn check(history: &History, tolerances: Tolerances) -> Report {
         pipelines::check(analysis),
         blocks::check(analysis),
         purges::check(history),
-        answers::on_time(history),
+        answers::on_time(history, tolerances.round_trip),
         answers::well_formed(history),
     ];
     verdicts.extend(feed::check(analysis));
     if history.setup.uses_tickets {
-        verdicts.push(answers::tickets(history));
+        verdicts.push(answers::tickets(history, tolerances.round_trip));
     }
     Report { summary: summary(analysis), verdicts, timings: timing::of_faults(analysis) }
 }

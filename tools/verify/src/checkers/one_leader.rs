@@ -5,10 +5,7 @@ use std::collections::HashMap;
 
 use super::{FIVE_SECONDS, Verdict};
 use crate::analysis::{Analysis, ProbeWrites};
-use crate::history::{Fault, FaultKind, Micros, Operation, Probe, SECOND, Survive, seconds};
-
-/// The allowance for the wait until a probe's next write, and for that write's round trip across the world.
-const PROBE_ALLOWANCE: Micros = SECOND;
+use crate::history::{Fault, FaultKind, Micros, Operation, Probe, Survive, seconds};
 
 /// Two primaries for one shard either give two writes the same version, which is checked here, or fork the
 /// write order, which violates promise 3.
@@ -50,22 +47,26 @@ impl ProbeWrites<'_> {
         let deadline = fault.injected.saturating_add(FIVE_SECONDS);
         let Some(last) = self.operations.last() else { return };
         let end = fault.heal_started.min(last.sent);
-        if end < deadline.saturating_add(PROBE_ALLOWANCE) || self.operations[0].sent > fault.injected {
+        // Once writes are taken again, the probe has yet to send one, and that takes as long as any other.
+        let acknowledged = self.operations.iter().filter(|op| op.ack().is_some());
+        let fastest = acknowledged.clone().map(|op| op.answered.saturating_sub(op.sent)).min().unwrap_or(0);
+        let allowance = Probe::WRITE_INTERVAL + fastest;
+        if end < deadline.saturating_add(allowance) || self.operations[0].sent > fault.injected {
             return;
         }
-        let acks = self.operations.iter().filter(|op| op.ack().is_some()).map(|op| op.answered);
+        let acks = acknowledged.map(|op| op.answered);
         let mut acks: Vec<Micros> = acks.filter(|time| (fault.inject_started..end).contains(time)).collect();
         acks.extend([fault.inject_started, end]);
         acks.sort_unstable();
         let stall = acks
             .windows(2)
             .map(|pair| (pair[0], pair[1]))
-            .find(|&(from, to)| to.saturating_sub(from.max(fault.injected)) > FIVE_SECONDS + PROBE_ALLOWANCE);
+            .find(|&(from, to)| to.saturating_sub(from.max(fault.injected)) > FIVE_SECONDS + allowance);
 
         // A write that was sent after the deadline and failed is a violation, with no allowance for the round
         // trip.
-        let during = self.operations.iter().filter(|op| fault.is_active_throughout(op.sent, op.answered));
-        let late_failure = during.take_while(|op| op.ack().is_none()).find(|op| op.sent > deadline);
+        let mut during = self.operations.iter().filter(|op| fault.is_active_throughout(op.sent, op.answered));
+        let late_failure = during.find(|op| op.sent > deadline && op.ack().is_none());
 
         let Probe { shard, follower, .. } = self.probe;
         if let Some((from, to)) = stall {
@@ -74,17 +75,11 @@ impl ProbeWrites<'_> {
                 seconds(from),
                 seconds(to)
             ));
-        } else if let Some(op) = late_failure
-            && !self.has_ack_between(fault.injected, op.sent)
-        {
+        } else if let Some(op) = late_failure {
             verdict.fail(format!("{fault}: shard {shard} still failed {}", outcome(op)));
         } else {
             verdict.pass();
         }
-    }
-
-    fn has_ack_between(&self, from: Micros, to: Micros) -> bool {
-        self.operations.iter().any(|op| op.ack().is_some() && (from..to).contains(&op.sent))
     }
 
     /// Checks that writes are refused while their shard's home region is lost. In the first five seconds a

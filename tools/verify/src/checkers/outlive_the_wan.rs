@@ -5,7 +5,7 @@ use std::collections::HashSet;
 
 use super::Verdict;
 use crate::analysis::{Analysis, Observation};
-use crate::history::{Exchange, FailureCode, Fault, FaultKind, History, Micros, Operation, Survive};
+use crate::history::{Exchange, Fault, FaultKind, History, Micros, Operation, Survive};
 
 pub fn check(analysis: &Analysis, catch_up: Micros) -> Verdict {
     let mut verdict = Verdict::new("7 reads outlive the WAN");
@@ -15,14 +15,8 @@ pub fn check(analysis: &Analysis, catch_up: Micros) -> Verdict {
                 format!("during {fault}, {read}, before any replica had caught up")
             });
         }
-        let required = must_answer(analysis, fault, region, catch_up);
-        let is_shed = |read: &Observation| matches!(read.answer, Err(failure) if failure.code == FailureCode::Overloaded);
-        // Any read may be shed under load, but a region that sheds more than 1% of its reads is not
-        // answering.
-        let sheds_few = required.iter().filter(|read| is_shed(read)).count() * 100 <= required.len();
-        for read in &required {
-            let is_acceptable = read.answer.is_ok() || (sheds_few && is_shed(read));
-            verdict.require(is_acceptable, || format!("during {fault}, {read}"));
+        for read in must_answer(analysis, fault, region, catch_up) {
+            verdict.require(read.answer.is_ok(), || format!("during {fault}, {read}"));
         }
     }
     verdict

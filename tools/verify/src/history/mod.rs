@@ -115,6 +115,11 @@ pub struct Probe {
     pub is_for_leader: bool,
 }
 
+impl Probe {
+    /// The time from one of a probe's writes to the next.
+    pub const WRITE_INTERVAL: Micros = 250 * MILLISECOND;
+}
+
 impl Setup {
     /// Every node of the cluster, whether or not it received load.
     pub fn all_nodes(&self) -> impl Iterator<Item = &Node> {
@@ -154,7 +159,19 @@ impl Setup {
 impl History {
     /// Whether no fault can have been in force at any moment between the two times.
     pub fn is_fault_free(&self, from: Micros, to: Micros) -> bool {
-        !self.faults.iter().any(|fault| fault.may_overlap(from, to))
+        !self.failures().any(|fault| fault.may_overlap(from, to))
+    }
+
+    /// Whether the operation's follower had been removed, and was stopping. It need not answer then, but what it does
+    /// answer must be right.
+    pub fn is_leaving(&self, op: &Operation) -> bool {
+        let mut removals = self.faults.iter().filter(|fault| fault.kind == FaultKind::Removal);
+        removals.any(|fault| self.setup.affects(fault, &op.follower) && fault.inject_started <= op.answered)
+    }
+
+    /// The faults other than removals, during which every promise holds as usual.
+    fn failures(&self) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(|fault| fault.kind != FaultKind::Removal)
     }
 
     /// The faults that had one target and overlapped no other fault, and before which the cluster had been
@@ -163,7 +180,7 @@ impl History {
         self.faults.iter().filter_map(move |fault| {
             let from = fault.inject_started.saturating_sub(quiet_period);
             let overlapping =
-                self.faults.iter().filter(|other| other.may_overlap(from, fault.heal_started)).count();
+                self.failures().filter(|other| other.may_overlap(from, fault.heal_started)).count();
             match &fault.targets[..] {
                 [target] if overlapping == 1 => Some((fault, target.as_str())),
                 _ => None,

@@ -9,9 +9,9 @@ use tokio::time::{MissedTickBehavior, interval, sleep};
 
 use super::connection::{Connection, Request, Token};
 use super::recorder::Recorder;
-use crate::history::{Change, Item, Purpose, Query};
+use crate::history::{Change, Item, Probe, Purpose, Query};
 
-const WRITE_INTERVAL: Duration = Duration::from_millis(250);
+const WRITE_INTERVAL: Duration = Duration::from_micros(Probe::WRITE_INTERVAL);
 const READ_INTERVAL: Duration = Duration::from_millis(100);
 /// How many of the probes that cover leaders are polled in one read. This bounds the history's size in a large cluster.
 const LEADER_PROBES_IN_A_READ: usize = 50;

@@ -34,10 +34,21 @@ fn a_failover_may_take_five_seconds_and_no_more() {
 
 #[test]
 fn a_failover_in_which_writes_hang_is_slow_too() {
-    let mut story = failover(FaultKind::Kill, "east", 4 * SECOND, FailureCode::Unavailable);
-    for operation in story.history.operations.iter_mut().filter(|operation| operation.sent > 11 * SECOND) {
-        operation.answered += 3 * SECOND;
+    for delay in [1500 * MILLISECOND, 3 * SECOND] {
+        let mut story = failover(FaultKind::Kill, "east", 4 * SECOND, FailureCode::Unavailable);
+        for operation in story.history.operations.iter_mut().filter(|operation| operation.sent > 11 * SECOND)
+        {
+            operation.answered += delay;
+        }
+        story.assert_violates("writes resume");
     }
+}
+
+#[test]
+fn writes_that_have_resumed_may_not_fail_again() {
+    let mut story = failover(FaultKind::Kill, "east", 3 * SECOND, FailureCode::Unavailable);
+    story.now = story.history.faults[0].injected + 6 * SECOND;
+    story.write(100, Change::Put(ALICE), fail(FailureCode::Unavailable)).purpose(Purpose::Probe);
     story.assert_violates("writes resume");
 }
 
@@ -97,13 +108,43 @@ fn a_follower_has_five_seconds_after_a_heal_and_a_refusal_after_that_is_a_miss()
 }
 
 #[test]
-fn with_no_fault_load_may_be_shed_but_not_forever() {
+fn with_no_fault_no_read_may_be_shed() {
     let mut story = profile_written_twice();
     story.now += 40 * SECOND;
     story.read(PROFILE, fail(FailureCode::Overloaded));
-    story.assert_valid();
-    story.read(PROFILE, fail(FailureCode::Overloaded)).purpose(Purpose::ReadBack);
     story.assert_violates("all within 5 s");
+}
+
+#[test]
+fn a_follower_that_was_removed_may_refuse_but_may_not_be_stale() {
+    let mut story = profile_written_twice();
+    story.now += 10 * SECOND;
+    story.fault(FaultKind::Removal, "west-follower", 5 * SECOND);
+    story.read(PROFILE, fail(FailureCode::Unavailable));
+    story.assert_valid();
+    story.read(PROFILE, object(7, 1));
+    story.assert_violates("all within 5 s");
+}
+
+#[test]
+fn a_region_that_is_cut_off_may_not_shed_one_read_in_two_hundred() {
+    let mut story = profile_written_twice();
+    story.fault(FaultKind::Isolate, "west", 5 * SECOND);
+    for _ in 0..200 {
+        story.read(PROFILE, object(8, 2));
+    }
+    story.assert_valid();
+    story.read(PROFILE, fail(FailureCode::Overloaded));
+    story.assert_violates("outlive the WAN");
+}
+
+#[test]
+fn an_answer_may_take_five_seconds_and_no_more() {
+    let mut story = profile_written_twice();
+    story.read(PROFILE, object(8, 2)).taking(5 * SECOND);
+    story.assert_valid();
+    story.read(PROFILE, object(8, 2)).taking(5060 * MILLISECOND);
+    story.assert_violates("answered in 5 s");
 }
 
 #[test]

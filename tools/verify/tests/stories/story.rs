@@ -127,7 +127,7 @@ impl Story {
     }
 
     pub fn report(&self) -> Report {
-        check(&self.history, Tolerances { clock_skew: 0, catch_up: 6 * SECOND })
+        check(&self.history, Tolerances { clock_skew: 0, catch_up: 6 * SECOND, round_trip: 0 })
     }
 
     #[track_caller]

@@ -43,7 +43,7 @@ async fn report_on_one_read(reply_bytes: &str) -> Report {
         consumers: Vec::new(),
         purges: Vec::new(),
     };
-    check(&history, Tolerances { clock_skew: 0, catch_up: 0 })
+    check(&history, Tolerances { clock_skew: 0, catch_up: 0, round_trip: 0 })
 }
 
 #[tokio::test]

@@ -73,7 +73,10 @@ fn a_heartbeat_does_not_commit_the_entries_of_a_deposed_primary_on_a_replica_tha
     assert!(cluster.run_until(5 * SECOND, |cluster| cluster.world.primary_of(SHARD) == Some(NEAR.leader))?);
     cluster.run_for(300 * MS)?;
 
+    // An idle primary would send no heartbeat to a replica that it believes to have the whole log.
     cluster.world.block_packets(&[NEAR.leader], &[FAR.leader]);
+    let near_client = cluster.connect(NEAR.follower);
+    send(&mut cluster, near_client, id);
     flip_bit_in_object(&mut cluster, FAR.leader, id);
     cluster.run_for(200 * MS)?;
     cluster.world.reconnect(&[HOME.leader], &[FAR.leader]);

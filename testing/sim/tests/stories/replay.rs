@@ -34,16 +34,9 @@ fn seeds_that_once_failed_pass() -> Checked {
 #[test]
 fn damage_seeds_that_once_failed_pass() -> Checked {
     [
-        170_133, 178_300, 306_706, 402_359, 415_411, 415_933, 416_739, 600_917, 611_162, 616_526, 619_968,
-        623_971, 703_180,
+        1301, 170_133, 178_300, 306_706, 402_359, 415_411, 415_933, 416_739, 600_917, 611_162, 616_526,
+        619_968, 623_971, 703_180,
     ]
     .into_iter()
     .try_for_each(|seed| simulate_damage(seed, false).map(drop))
-}
-
-/// Only about one damage seed in several hundred catches the planted defect `heartbeat-commits-rebuilt-log`. When
-/// `make planted-defects` misses it, search for another seed with that defect turned on.
-#[test]
-fn a_seed_in_which_a_rebuilding_replica_must_ignore_a_heartbeats_commit_passes() -> Checked {
-    simulate_damage(1301, false).map(drop)
 }

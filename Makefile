@@ -10,6 +10,10 @@ SLOW_TESTS += no_miss_leaves_its_region_or_waits no_miss_waits_while_each_leader
 SLOW_TESTS += all_of_its_many_local_replicas_lag none_of_its_many_shards_has_a_primary a_thousand_nodes_in_zones one_leader_grows_to_five_regions
 SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests::
 
+# These tests mount file systems, and fail without root. Outside CI, another user's run leaves them out, and says so.
+ROOT_TESTS := a_real_file_system_that_fills_up deletes_make_room_on_a_disk a_compaction_that_has_run_out_of_space
+LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
+
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
 .PHONY: build demo help lint check test test-cluster-clients planted-defects upgrade-trial audit promises defects fuzz disk-trials model-check
@@ -45,20 +49,20 @@ lint: ## Check formatting, lints and the code's documentation
 	@scripts/dist/versions.sh
 
 check: lint ## Run the lints and the fast tests, which take under a minute once built
-	cargo test $(CARGO_FLAGS) --lib --test stories -- $(addprefix --skip ,$(SLOW_TESTS))
+	cargo test $(CARGO_FLAGS) --lib --test stories -- $(addprefix --skip ,$(SLOW_TESTS) $(LEFT_OUT))
 
 test: build lint ## Run the lints and every test, as CI does
 	@scripts/install.sh postgres
-	cargo test $(CARGO_FLAGS)
+	cargo test $(CARGO_FLAGS) -- $(addprefix --skip ,$(LEFT_OUT))
 	target/release/liana-sim --seeds 0..2000
 	target/release/liana-sim --damage --seeds 0..500
 	target/release/liana-disk-trials damage --trials 20 --jobs 6
-	target/release/liana-disk-trials power --trials 6 --jobs 3
+	$(if $(LEFT_OUT),,target/release/liana-disk-trials power --trials 6 --jobs 3)
 	@scripts/test/dependencies.sh
 	@scripts/test/conformance.sh
 	@scripts/test/http.sh
 	@scripts/test/clients.sh
-	@scripts/test/known-issues.sh
+	$(if $(LEFT_OUT),@echo "NOT RUN without root: the tests of full disks and power cuts and of the known issues.",@scripts/test/known-issues.sh)
 
 ##@ Longer tests
 

@@ -15,5 +15,5 @@ elif unshare --net --mount true 2>/dev/null; then
     echo "Running the tests of the known issues, each of which is expected to say DEFECT:"
     scripts/test/defects.sh --expected-failures
 else
-    echo "The tests of the known issues were not run, because they need root for their network namespaces."
+    echo "error: the tests of the known issues need root for their network namespaces" >&2 && exit 1
 fi

@@ -125,11 +125,11 @@ fn a_majority_of_voters_syncs_its_synced_position_before_each_acknowledgment() {
 struct Volume(PathBuf);
 
 impl Volume {
-    fn mount(&self, options: &str) -> bool {
+    #[track_caller]
+    fn mount(&self, options: &str) {
         let mount = Command::new("mount").args(["-t", "tmpfs", "-o", options, "tmpfs"]).arg(&self.0).output();
         let is_mounted = mount.is_ok_and(|mount| mount.status.success());
-        assert!(is_mounted || std::env::var_os("CI").is_none(), "CI must be able to mount a tmpfs");
-        is_mounted
+        assert!(is_mounted, "cannot mount a tmpfs: this test needs root");
     }
 
     /// Takes whatever a compaction has freed since the volume was filled, because a server with room is right to accept
@@ -157,9 +157,7 @@ fn a_real_file_system_that_fills_up_loses_nothing_and_is_used_again_once_it_has_
     let mut writes = RecordedWrites::default();
     let volume = Volume(env.path(DevCluster::DIR).join("a-leader-1"));
     fs::create_dir_all(&volume.0).unwrap();
-    if !volume.mount("size=8m") {
-        return eprintln!("skipped: this user may not mount a tmpfs");
-    }
+    volume.mount("size=8m");
     let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
     let mut db = dev.client("a");
     // The next line of the log will need a new page.
@@ -180,11 +178,11 @@ fn a_real_file_system_that_fills_up_loses_nothing_and_is_used_again_once_it_has_
     });
 
     dev.fault("kill a");
-    assert!(volume.mount("remount,size=9m"));
+    volume.mount("remount,size=9m");
     dev.fault("start a");
     let mut db = dev.client("a");
     wait_for("reads go on", || writes.verify(&mut db).ok());
-    assert!(volume.mount("remount,size=400m"));
+    volume.mount("remount,size=400m");
     writes.write_objects(&mut db, 500);
     writes.verify(&mut db).unwrap();
 }
@@ -194,9 +192,7 @@ fn a_backup_and_deletes_work_on_a_full_disk(is_filled_by_another_file: bool) {
     let env = TestEnv::new();
     let volume = Volume(env.path("volume"));
     fs::create_dir(&volume.0).unwrap();
-    if !volume.mount("size=64m") {
-        return eprintln!("skipped: this user may not mount a tmpfs");
-    }
+    volume.mount("size=64m");
     let feed = if is_filled_by_another_file { "--feed-size 0" } else { "" };
     let _server = env.spawn(&format!("serve --data volume/data --port {} {feed}", env.port)).await_ready();
     let mut db = Client::connect(&env.address());

@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import os
 import re
+import shutil
 import subprocess
 import threading
 import time
@@ -17,6 +18,11 @@ import requests
 LIANA = os.environ["LIANA"]
 PORT = int(os.environ["PORT"])
 NUMBERS = itertools.count(1_000_000)
+
+
+def is_missing(program):
+    """CI skips nothing, so there a test fails for lack of its program."""
+    return not shutil.which(program) and "CI" not in os.environ
 
 
 @dataclass

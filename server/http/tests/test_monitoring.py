@@ -2,16 +2,15 @@
 
 import json
 import re
-import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 import requests
-from conftest import LIANA, PORT, eventually, liana, repeating
+from conftest import LIANA, PORT, eventually, is_missing, liana, repeating
 
 HERE = Path(__file__).parent
-needs_promtool = pytest.mark.skipif(not shutil.which("promtool"), reason="promtool is not installed")
+needs_promtool = pytest.mark.skipif(is_missing("promtool"), reason="promtool is not installed")
 
 
 def status(cluster, *flags):

@@ -4,16 +4,15 @@ import contextlib
 import json
 import math
 import re
-import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
 import redis
 import requests
-from conftest import PORT, eventually, repeating
+from conftest import PORT, eventually, is_missing, repeating
 
-pytestmark = pytest.mark.skipif(not shutil.which("prometheus"), reason="Prometheus is not installed")
+pytestmark = pytest.mark.skipif(is_missing("prometheus"), reason="Prometheus is not installed")
 
 DEPLOY = Path(__file__).parents[3] / "deploy"
 DASHBOARD = json.loads((DEPLOY / "grafana/liana.json").read_text())

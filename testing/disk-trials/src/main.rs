@@ -28,7 +28,7 @@ use std::num::NonZero;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{Parser, ValueEnum};
 
 /// Damages the files of real Liana nodes or cuts their power, and checks that no write is silently lost
@@ -77,15 +77,9 @@ fn main() -> ExitCode {
 fn run(arguments: &Arguments) -> Result<()> {
     match arguments.kind {
         Kind::Damage => runner::run(arguments, damage::run),
-        Kind::Power => match power::check_support() {
-            Ok(()) => runner::run(arguments, power::run),
-            Err(reason) if std::env::var_os("CI").is_some() => {
-                Err(reason.context("CI must be able to cut power"))
-            }
-            Err(reason) => {
-                println!("SKIPPED: power cuts, which need root, a loop device and mkfs.ext4: {reason:#}");
-                Ok(())
-            }
-        },
+        Kind::Power => {
+            power::check_support().context("power cuts need root, a loop device and mkfs.ext4")?;
+            runner::run(arguments, power::run)
+        }
     }
 }

@@ -96,10 +96,7 @@ fn a_compaction_that_has_run_out_of_space_does_not_stop_the_one_that_would_make_
     let folder = TempDir::new().unwrap();
     let path = folder.path().to_owned();
     let mount = Command::new("mount").args(["-t", "tmpfs", "-o", "size=64m", "tmpfs"]).arg(&path).output();
-    if !mount.is_ok_and(|mount| mount.status.success()) {
-        assert!(std::env::var_os("CI").is_none(), "CI must be able to mount a tmpfs");
-        return eprintln!("skipped: this user may not mount a tmpfs");
-    }
+    assert!(mount.is_ok_and(|mount| mount.status.success()), "cannot mount a tmpfs: this test needs root");
     let mut disk = TestDisk { folder, expected: Rows::new() };
     let _volume = Volume(&path);
     SyncedPosition::NoStore.reset(&path).unwrap();

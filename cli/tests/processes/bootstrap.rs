@@ -72,7 +72,11 @@ fn a_follower_that_remembers_a_history_stops_a_second_bootstrap() {
 
 /// Posts an order to bootstrap to the leader, and returns the whole response.
 fn order_bootstrap(env: &TestEnv, credentials: &Credentials, boot_nonce: u64) -> String {
-    let body = format!(r#"{{"boot_nonce":{boot_nonce},"action":{{"bootstrap":7}}}}"#);
+    post_order(env, credentials, boot_nonce, r#"{"bootstrap":7}"#)
+}
+
+fn post_order(env: &TestEnv, credentials: &Credentials, boot_nonce: u64, action: &str) -> String {
+    let body = format!(r#"{{"boot_nonce":{boot_nonce},"action":{action}}}"#);
     let login = credentials.bearer().map_or(String::new(), |bearer| format!("Authorization: {bearer}\r\n"));
     let head = format!("{login}Content-Type: application/json\r\nContent-Length: {}\r\n", body.len());
     let mut stream = credentials.wrap(TcpStream::connect(("127.0.0.1", env.port + 3)).unwrap()).unwrap();
@@ -113,6 +117,9 @@ fn an_order_needs_the_admin_role_and_the_nonce_of_the_running_process() {
     let _nodes = [LEADER, FOLLOWER].map(|node| serve(&env, node, "--keys cluster.keys"));
     eventually("the leader has restarted", || boot_nonce(&env, &admin).is_some());
     assert!(order_bootstrap(&env, &admin, nonce).ends_with("\"restarted\""));
+    assert!(
+        post_order(&env, &admin, nonce, r#"{"discard":{"shard":0,"copy":1}}"#).ends_with("\"restarted\"")
+    );
     // No order has taken effect, so the cluster is still new.
     env.run("bootstrap");
 }

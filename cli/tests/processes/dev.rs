@@ -1,5 +1,6 @@
 //! A healthy `liana dev` cluster, and how it shuts down.
 
+use std::collections::BTreeSet;
 use std::net::TcpStream;
 use std::time::Duration;
 
@@ -156,4 +157,14 @@ fn no_node_outlives_a_dev_that_is_killed() {
     eventually("every node is gone", || {
         dev.cluster.nodes.iter().all(|n| TcpStream::connect(&n.http).is_err())
     });
+}
+
+#[test]
+fn every_shard_takes_a_write_the_moment_that_the_cluster_is_ready() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, THREE_REGIONS, 100, "--followers 1");
+    let mut db = dev.client("c");
+    db.write_all((0..200).map(|id| format!("OBJ.PUT {id} item data")));
+    let places: Vec<(usize, String, Option<String>)> = db.pipeline((0..200).map(|id| format!("LOCATE {id}")));
+    assert_eq!(BTreeSet::from_iter(places.iter().map(|place| place.0)).len(), 12);
 }

@@ -179,3 +179,24 @@ fn a_miss_that_waits_for_a_slow_disk_holds_up_no_other_miss() {
         assert!(took < Duration::from_secs(2), "other misses waited for the disk");
     });
 }
+
+#[test]
+fn status_fails_while_a_replica_is_behind_or_a_shard_has_no_primary_although_every_node_answers() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 20, "--followers 1");
+    let await_status = |is_healthy: bool, test: &dyn Fn(&str) -> bool| {
+        eventually("the status", || {
+            let mut status = env.spawn(&format!("status --connect {}", env.address()));
+            let (is_success, output) = (status.wait().success(), status.output());
+            assert!(!is_success || output.contains(" 0 without a primary, 0 under-replicated"), "{output}");
+            is_success == is_healthy && !output.contains("no answer") && test(&output)
+        })
+    };
+    await_status(true, &|_| true);
+    dev.fault("isolate c-leader-1");
+    await_status(false, &|it| it.contains(" 0 without a primary") && !it.contains(" 0 under-replicated"));
+    dev.fault("isolate b-leader-1");
+    await_status(false, &|it| it.contains(" 13 without a primary"));
+    dev.fault("heal");
+    await_status(true, &|_| true);
+}

@@ -5,7 +5,7 @@ use std::fs;
 use liana_client::item;
 use rustix::process::Signal;
 
-use crate::harness::{Client, List, TestEnv, eventually};
+use crate::harness::{Client, DevCluster, List, TestEnv, eventually};
 
 #[test]
 fn invalid_rows_are_reported_and_the_valid_ones_are_loaded() {
@@ -151,4 +151,18 @@ fn a_backfill_that_keeps_what_exists_overwrites_nothing() {
     assert_eq!([db.data(1).unwrap(), db.data(2).unwrap()], ["newer", "older"]);
     let (_, _, likes): List = db.call("LINK.RANGE 1 likes 0 10");
     assert_eq!(likes, [(1, 9, "newer".into()), (2, 5, "older".into())]);
+}
+
+#[test]
+fn an_export_from_a_region_that_is_behind_includes_every_write_that_was_acknowledged_before_it() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 600, "--followers 1");
+    let follower = dev.node("c-follower-1").client.as_ref().unwrap();
+    let mut db = dev.client("a");
+    dev.fault("isolate c");
+    let ids: Vec<_> = (0..5).map(|_| db.write_with_retries("OBJ.ADD post recent").0).collect();
+    dev.fault("heal");
+    env.run(&format!("export --connect {follower} --objects post posts.csv"));
+    let file = fs::read_to_string(env.path("posts.csv")).unwrap();
+    assert!(ids.iter().all(|id| file.contains(&id.to_string())), "{file}");
 }

@@ -1,7 +1,10 @@
 //! The signatures of session tokens, and the key that makes them.
 
 use std::fs;
+use std::process::Command;
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_NO_PAD;
 use rustix::process::Signal;
 
 use crate::harness::{Client, DevCluster, TestEnv, eventually};
@@ -48,4 +51,42 @@ fn a_wiped_leader_learns_the_key_and_gives_it_to_a_follower_that_restarts_while_
             answer => answer.is_ok(),
         }
     });
+}
+
+#[test]
+fn no_tool_shows_the_key_and_the_slow_log_hides_tokens() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 10, "--followers 1");
+    let mut db = dev.client("a");
+    let (_, _, token) = db.write("OBJ.PUT 1 post hello");
+
+    let mut shown = format!("{:?}", ["INFO", "TOPOLOGY"].map(|it| db.call::<redis::Value>(it))).into_bytes();
+    for command in ["status --json", "reconfigure file", "recover --json", "upgrade status", "backup backup"]
+    {
+        let mut tool = env.spawn(&format!("{command} --connect {}", env.address()));
+        // On a busy machine, `liana status` fails because reads are late.
+        assert!(tool.wait().success() || tool.output().contains("\"problems\""));
+        shown.extend(tool.output().bytes());
+    }
+    let backup = Command::new("gzip").arg("-dcfr").arg(env.path("backup")).output().unwrap().stdout;
+    assert!(String::from_utf8_lossy(&backup).contains("hello"));
+    shown.extend(backup);
+    shown.extend(env.contents("backup").into_values().flatten());
+    shown.extend(fs::read(env.path(DevCluster::DIR).join("cluster.toml")).unwrap());
+    shown.extend(dev.log("a-leader-1").bytes());
+    shown.retain(|byte| !byte.is_ascii_whitespace());
+
+    let file = fs::read(dev.data_folder("a-leader-1").join("token-keys-1")).unwrap();
+    let key = &file[file.len() - 16..];
+    let hex: String = key.iter().map(|byte| format!("{byte:02x}")).collect();
+    let texts = [hex.to_uppercase(), hex, format!("{key:?}"), STANDARD_NO_PAD.encode(key)];
+    for mut spelling in texts.map(String::into_bytes).into_iter().chain([key.to_vec()]) {
+        spelling.retain(|byte| !byte.is_ascii_whitespace());
+        assert!(!shown.windows(spelling.len()).any(|window| window == spelling));
+    }
+
+    dev.fault("isolate a-follower-1");
+    db.error_code(&format!("OBJ.PUT 2 post unanswered SESSION {token}"));
+    let slow_log = format!("{:?}", db.call::<redis::Value>("SLOWLOG GET"));
+    assert!(slow_log.contains("unanswered") && !slow_log.contains(&token[..16]), "{slow_log}");
 }

@@ -2,9 +2,15 @@
 # Runs testing/promises in each profile that is named, or in all of them, one after another and each with a new seed.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
+. scripts/lib/venv.sh
 
-status=0
-for profile in ${*:-wide far copies node shards crowd slow disks changing big heavy returns clocks}; do
-    python3 -B testing/promises/run.py "${CARGO_TARGET_DIR:-target}/release/liana" "$profile" || status=1
+use_venv promises testing/promises/requirements.txt
+scripts/install.sh node
+(cd clients/typescript && npm ci --no-audit --no-fund)
+cargo build --quiet --release --workspace --locked --example recorded
+
+failed=()
+for profile in ${*:-$(cd testing/promises && python3 -B -c 'import run; print(*run.PROFILES)')}; do
+    "$venv/bin/python" -B testing/promises/run.py "${CARGO_TARGET_DIR:-target}/release/liana" "$profile" || failed+=("$profile")
 done
-exit $status
+[ ${#failed[@]} = 0 ] || { echo "error: a promise was broken in: ${failed[*]}" >&2 && exit 1; }

@@ -15,11 +15,11 @@ RETURNS = ["two_processes_of_one_name", "removed_leader_returns", "removed_follo
 CLOCKS = ["wrong_leader_clock", "wrong_follower_clock", "wrong_clock_and_loss", "wrong_clock_in_long_cut"]
 
 
-def clock_environment(folder):
-    """What the nodes need so that an episode can set their clocks. It takes a C compiler."""
-    (folder / "clocks").mkdir()
-    subprocess.run(["cc", "-O2", "-shared", "-fPIC", Path(__file__).with_name("clock.c"), "-ldl", "-o", folder / "clock.so"], check=True)
-    return {"LD_PRELOAD": str(folder / "clock.so"), "CLOCKS": str(folder / "clocks")}
+def preloading(name, folder):
+    """The environment in which an episode can control each node's `clock` or `disk`. It takes a C compiler."""
+    (controls := folder / f"{name}s").mkdir()
+    subprocess.run(["cc", "-O2", "-shared", "-fPIC", Path(__file__).with_name(f"{name}.c"), "-ldl", "-o", folder / f"{name}.so"], check=True)
+    return {"LD_PRELOAD": str(folder / f"{name}.so"), controls.name.upper(): str(controls)}
 
 
 class Machines(Faults):

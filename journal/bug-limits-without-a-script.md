@@ -1,0 +1,16 @@
+# Limits that broke a promise and had no script
+
+**They are open.** The documents listed these as limits. Each contradicts a promise, so each now has a script and a row in [the known issues](../README.md#known-issues).
+
+| Script | How it shows | The cause |
+|---|---|---|
+| `cut_region_refuses_items_after_many_reads.py` | After 700,000 lookups, a connection in a region that was cut off was refused 86 of 200 objects that it had never named. | A connection's record of what it has seen is bounded, and becomes coarser than the items. |
+| `failover_on_slow_disks_is_late.py` | With syncs of 1.4 s, a write that was sent 6.8 s after the loss of its primary failed. With syncs of 1 s, the last to fail was sent after 3.8 s. | The votes, the new term's first entry and the write each wait for a sync, one after another. |
+| `backlogs_delay_a_waiting_consumer.py` | Beside 64 consumers of a backlog, ten of ten changes took over a second to reach a consumer that had caught up, and the slowest 1.7 s. | A leader's worker sends a limited amount of feed each second, in the order of the requests. |
+
+No fix has been tried for those three. For the next two, a node sees the same in both executions.
+
+**`lone_wrong_clock_dates_links.py`.** A standalone server starts, and its clock says Tuesday. In one execution it is Monday, and in the other it is Tuesday. It has no other source of time, and in the second it must date a link Tuesday.
+
+**`old_majority_serves_until_a_witness_is_reached.py`.** A shard's three voters start in a region that is cut off. In one execution they were stopped just after their disks were copied, and in the other they acknowledged
+a write, which only the other region still has, and were then given the copies. Every byte that they can read or receive is the same. In the first, `survive = "node"` lets the region take writes while another is away.

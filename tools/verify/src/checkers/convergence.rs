@@ -69,10 +69,9 @@ pub fn after_faults(analysis: &Analysis) -> Verdict {
         let bound = analysis.timeline(read).acked.before(read.op.sent.saturating_sub(FIVE_SECONDS));
         match (read.answer, bound) {
             (Ok(_), Some(bound)) => verdict.case(analysis.staleness(read, bound)),
-            (Err(failure), _) if read.is_plain() && !analysis.history.is_leaving(read.op) => {
-                if failure.code.is_refusal() || read.op.purpose == Purpose::ReadBack {
-                    verdict.fail(format!("{read}, after five seconds without a fault"));
-                }
+            (Err(_), _) if !read.is_plain() || analysis.history.is_leaving(read.op) => {}
+            (Err(failure), _) if failure.code.is_refusal() || read.op.purpose == Purpose::ReadBack => {
+                verdict.fail(format!("{read}, after five seconds without a fault"));
             }
             _ => {}
         }

@@ -1,14 +1,16 @@
 # Limits that broke a promise and had no script
 
-**They are open.** The documents listed these as limits. Each contradicts a promise, so each now has a script and a row in [the known issues](../README.md#known-issues).
+**They are open.** The documents listed most of these as limits. Each contradicts a promise, so each now has a script and a row in [the known issues](../README.md#known-issues).
 
 | Script | How it shows | The cause |
 |---|---|---|
 | `cut_region_refuses_items_after_many_reads.py` | After 700,000 lookups, a connection in a region that was cut off was refused 86 of 200 objects that it had never named. | A connection's record of what it has seen is bounded, and becomes coarser than the items. |
 | `failover_on_slow_disks_is_late.py` | With syncs of 1.4 s, a write that was sent 6.8 s after the loss of its primary failed. With syncs of 1 s, the last to fail was sent after 3.8 s. | The votes, the new term's first entry and the write each wait for a sync, one after another. |
 | `backlogs_delay_a_waiting_consumer.py` | Beside 64 consumers of a backlog, ten of ten changes took over a second to reach a consumer that had caught up, and the slowest 1.7 s. | A leader's worker sends a limited amount of feed each second, in the order of the requests. |
+| `misses_that_outlast_a_fault_say_overloaded.py` | In an idle cluster, 56 of 1,492 misses were told that their leader was too busy. | A read that expires after it has been sent is taken for shed, even if it spent nearly all of its time waiting for a stream. |
+| `http_lifetime_breaks_a_request.py` | Ten of ten busy connections were closed with no notice. [The check of the promises](../testing/promises) lost a request to this in two runs. | A connection that is between two requests at the end of its lifetime is closed at once, and not after a response that says so. |
 
-No fix has been tried for those three. For the next two, a node sees the same in both executions.
+No fix has been tried for those. For the next two, a node sees the same in both executions.
 
 **`lone_wrong_clock_dates_links.py`.** A standalone server starts, and its clock says Tuesday. In one execution it is Monday, and in the other it is Tuesday. It has no other source of time, and in the second it must date a link Tuesday.
 

@@ -21,5 +21,4 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - A wrong clock, or a rebooted old machine in a partial partition, can get a healthy leader [marked as replaced](bug-two-processes-one-voter.md).
 - `liana changes` stays in a region that is cut off, if that region's own shards are busy.
 - A reader can fill the memory that is kept for metrics, and so get `/metrics` refused.
-- A follower that has just started refuses commands for a moment.
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400, and `endless_deep_pages_fail_none_of_a_neighbours_commands` fails on cores that are shared with heavy work.

@@ -4,12 +4,31 @@
 
 **Cause.** An unreadable position counted as the start of the shard, which every replica has passed.
 
-**Fix.** [The last write in the copy's log](../core/store/src/copies/last_write.rs) takes the position's place. If the log is damaged too, or the rebuilt replica never passes through that write, the copy stays until an
-operator discards it. The log does not say what was committed, so that write is no proof of a loss, and the shard still serves.
+**Fix.** The last write in the copy's log takes the position's place. If the log is damaged too, or the rebuilt replica never passes through that write, the copy stays until an
+operator discards it.
 
 **Tests.** `a_damaged_copy_without_a_position_is_deleted_only_if_the_others_have_its_last_write`, and the planted defect `copy-without-position-deleted`. The simulator's operator now discards such copies.
 
 **Cost.** Some damage to a minority leaves a copy for the operator to discard. No format changes.
 
 **Review.** A reviewer found that [the copy was still deleted while the clocks were behind](bug-copy-deleted-while-clocks-are-behind.md). The simulator's operator discarded every copy without a position, which hid
-any that was kept needlessly. It now reads the copy's log itself, and leaves the copy to the node if that log shows it to be redundant. That the shard serves on is shown by `copy_without_position_exposes_no_loss`.
+any that was kept needlessly. It now reads the copy's log itself, and leaves the copy to the node if that log shows it to be redundant.
+
+## The copy showed no loss, and could still be deleted
+
+**How it showed.** The shard served on, although the copy had an acknowledged write that the voters lacked (`copy_without_position_exposes_no_loss`). And a story showed that a copy was deleted with a write that it had acknowledged but not applied.
+That happened without a position if the clocks were behind, and always if the position was readable, since the log was then not looked at.
+
+**Fix.** [The copy's other rows](../core/store/src/copies/traces.rs) are read when it is opened, and are [judged once](../core/store/src/replica/recovery/quarantined.rs), when the rebuilt replica has caught up.
+
+- From format 10 on, the position is saved a second time beside the log, in another key space. It is evidence like any other position.
+- In any format, the last version in the change feed was committed, by one of the primaries in the copy's log. If the history has none of those at that version, the shard is lost.
+- Any copy, with a position or without, is deleted only if the history has the very entry of its last write. That is judged by term, index and nonce, from [the rows of ended terms](../core/store/src/state/ended_terms.rs), and no longer by a time.
+
+**Tests.** `a_damaged_copy_without_a_position_exposes_old_disks`, `a_damaged_copy_is_kept_if_it_alone_has_a_write_that_it_had_not_applied`, and the planted defects *damaged-feed-not-evidence* and *unapplied-write-deleted*.
+The simulator's operator now discards a copy only if the true history lacks its last write, or nothing readable says how far it has come, or the write is of an older format and its term has ended.
+
+**Cost.** One more small row in each batch that applies entries, in format 10. A damaged copy whose log ends in a write that was never committed stays until an operator discards it. Before format 10, so may one whose last write lies in an ended term.
+
+**Why an unapplied write stops nothing.** In one execution a voter logs a write, the primary dies before the commit, and the voter's disk is damaged. In the other the write is committed, and the other voters go back to disks from just before it. All disks are
+the same in both, and promise 1 demands that the first serves on.

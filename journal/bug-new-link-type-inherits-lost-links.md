@@ -8,7 +8,14 @@
   A damage seed that loses the link types now defines a new type, gives the lost ones back, and goes on. It still ends if that happens twice, or in an older format.
 - **Cost.** A new operation and a new row in format 10. A recovered catalog is 20 KB larger. Defining the lost types again in their old order no longer brings their lists back: the operator must name their numbers.
 - **Not chosen.** Numbers from a hash of the name would come back in any order, but 16 bits collide too often.
-- **Left.** Formats 8 and 9 reserve nothing, because an older release cannot read such a catalog. If the catalog is lost a second time, and every copy that has stored a type from after the first recovery is out of reach, that type's number is used again.
-  The followers' cached catalogs could supply the lost names, but the recovery does not ask for them.
+- **Left.** The followers' cached catalogs could supply the lost names, but the recovery does not ask for them.
 
-**Review.** The script was run again, and held. Both cases under "Left" show on real processes, in `testing/defects/known`: `old_format_reuses_type_numbers.py` and `second_loss_of_catalog_reuses_type_number.py`.
+**Review.** The script was run again, and held. Two further cases showed on real processes, and are now fixed too.
+
+## A second loss, and the older formats
+
+- **Symptom.** A number was used again if a second recovery could not reach the shard that had stored it (`second_loss_of_catalog_reuses_type_number.py`), and after any recovery before format 10 (`old_format_reuses_type_numbers.py`).
+- **Fix.** One rule covers both: a recovered catalog defines no new type until its primary has asked every shard for its highest type, and has committed the answer. Only format 10 can ask, so in an older format `LINK.DEFINE` tells the
+  operator to finalise. The refusal is made before the proposal, so no entry of an older format is applied differently. A type that exists can be defined again as always.
+- **Tests.** `a_catalog_that_is_lost_again_waits_for_the_shard_that_has_stored_a_later_type`, `a_catalog_that_was_recovered_in_an_older_format_defines_no_new_type`, and the planted defect *type-defined-before-shards-report*.
+- **Cost.** Two commands, an outcome, a refusal and a row in format 10. After a recovery of the catalog, a shard that is away holds up new types. A cluster whose catalog has ever been recovered, even from a complete copy, gets no new type before it has finalised format 10.

@@ -10,10 +10,36 @@
 - **Tests.** The stories in `outbox_numbers.rs`, and the planted defect *delivery-ignores-lineage*. The simulator now counts a cursor as evidence once a fork has delivered to it, and checks that a link which a fork acknowledges has its other side.
 - **Cost.** A new command, a new outcome and a longer cursor row, all in format 10. A delivery is about 40 to 100 bytes longer. After over four elections, the first delivery to a shard takes a tick and one more round trip.
   A former primary that lags the cursor can confirm nothing until it has caught up.
-- **Not chosen.** A new primary could ask every shard for its cursor, and so find a loss before its first delivery. That is a message for each pair of shards at every cold start.
-- **Left.** A cursor is consulted only by a delivery. In formats 8 and 9, a fork whose numbers have passed the cursor goes unnoticed.
-  If the clock passes the replaced history's id before the first delivery to its cursor, the shard is reported as lost, and must be recovered once more.
 
 **Review.** Links were added while leaders of two releases were killed and wiped, format 10 was finalised, all leaders were killed at once, and a region was drained. No shard was reported lost, and all 9,231 acknowledged links had both sides.
-A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-outbox.md), which is now fixed. The three cases under "Left" all show on real processes, in `testing/defects/known`:
-`fork_serves_until_its_first_delivery.py`, `old_format_reuses_outbox_numbers.py` and `replaced_history_makes_recovered_shard_lost.py`.
+A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-outbox.md), which is now fixed.
+
+## A cursor was consulted only by a delivery
+
+- **Symptom.** A fork that sent nothing to the only shard that had seen its lost writes served on, and `liana status` passed (`fork_serves_until_its_first_delivery.py`).
+- **Fix.** A replica that was opened, or has met a restarted voter in an election, [probes every other shard](../core/leader/src/outbox/probes.rs) once it is the primary. A probe is a delivery of no writes with an impossible number, so it needs no
+  format, changes nothing, and is answered from the destination's log. It is repeated until it is answered. A cursor is now also compared with the numbers for its own destination, and not with the highest for any.
+- **Tests.** `a_cursor_shows_the_loss_although_nothing_is_delivered_to_it`, and the planted defect *cursors-not-probed*.
+- **Cost.** After a cold start, one small command for each pair of shards, at 640 a second for each worker. After a restart of one leader, the same for its own primaries. A single server sends none.
+- **Not chosen.** The shard could refuse until every shard has answered. One shard that is away would then keep all others from starting.
+- **Left.** A probe asks a shard's present voters. If they have gone back in time too, and that shard is later recovered from a learner, its cursor is judged at the next delivery or the next restart.
+
+## Before format 10
+
+- **Symptom.** A fork's first delivery passed the cursor, and 20 of its links had one side (`old_format_reuses_outbox_numbers.py`).
+- **Fix.** The probes work in the older formats too. There a restarted primary also [numbers nothing for a destination](../core/store/src/store/probes.rs) until that one has answered, so no write can pass for a duplicate.
+- **Test.** `in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_checked`, and the planted defect *numbers-used-before-probe*.
+- **Cost.** In those formats, the first link to each shard after a restart waits for a tick or two and a round trip. Purges wait until every shard has answered.
+- **Still open.** If the fork's numbers for other shards pass the cursor before it can be reached, no write is dropped, but the loss goes unnoticed (`old_format_fork_passes_unreachable_cursor.py`). These formats store only the cursor's number,
+  and the source's highest number for any destination. In one execution, the source delivers 1 to 3 to D, and 4 to 10 to E. In the other it delivers 1 to 3 to D, goes back to an old disk, and delivers 1 to 10 to E. After a further restart, it has the number 10 and D has 3 in
+  both. Before that restart, a primary could compare the cursor with the number at which its term began. That was not done, since a former primary may deliver the new term's rows, and a false loss stops a healthy shard.
+
+## A replaced history with a higher id
+
+- **Symptom.** A shard was recovered with a clock that was ahead, and again after the correction, without the leader of a cursor. Once the clock had passed the first history's id, the next link made the shard lost (`replaced_history_makes_recovered_shard_lost.py`).
+- **Fix.** The probes reach the cursor as soon as it returns, and move it to the present history while its id still lies in the future. The replica from which the history began needs no clock for that, until it meets a restarted voter or the voters change:
+  a history now delivers nothing before most of its voters have joined it, so a later one cannot exist without their knowledge.
+- **Test.** `a_replaced_history_does_not_stop_the_shard_once_the_clock_has_passed_its_id`.
+- **Cost.** A recovered shard delivers the rows that it has inherited only once its voters are back.
+- **What remains is a refusal.** Suppose that the cursor returns only after the clock has passed its id, and that replica has restarted or is not the primary. In one execution, history A begins at 12:00 with a clock that says 12:30, delivers, and is replaced from an empty disk by B at 12:10.
+  In the other, B begins at 12:10, is replaced from an empty disk by A at 12:30, which delivers, and then B's disk is put back. In both, the voter has B, and the cursor has A with the id 12:30. The second has lost writes, so the shard stops, and one more recovery ends that.

@@ -4,8 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data
 
-- A damaged copy without a position can still be [deleted](bug-copy-without-position-deleted.md), if the clocks are behind and its last write was not applied, or was the catalog's.
-- A leader whose disk takes no write at all [forgets the evidence of a loss](bug-read-only-leader-forgets-evidence.md) when it restarts.
 - A backup misses one-sided links that a wrong `--trust-disk`, or a recovery during the backup, has left.
 
 ## Wrong answers

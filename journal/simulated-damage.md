@@ -95,5 +95,4 @@ Of the 14 planted defects for promise 9, the first 500 seeds catch 11, and stori
 
 - [The promises](../docs/promises.md#known-limits) name two limits: the evidence of a loss may not be reachable yet, and it may not exist.
 - While the other voters rejoin a recovered shard, the chosen node is the only old voter of a joint configuration. If it loses its disk in that fraction of a second, the shard is lost again, and needs a second recovery.
-- If a damaged copy's progress row is unreadable when its node starts, that copy cannot serve as evidence.
 - A run ends early if the catalog loses its link types. No seed sends a write again with its `ONCE` key after a loss, and no seed puts old disks on a majority during a membership change.

@@ -17,6 +17,7 @@ use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
 use liana_model::command::{Command, Operation, Outcome, Refusal};
+use liana_model::format::Format;
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Health, Message, Primary, Proposal};
@@ -34,15 +35,20 @@ pub struct OutboxRequest {
     pub source: ShardId,
     /// How many times the sender has started again.
     pub attempt: u16,
+    /// The batch is empty, and only asks about the destination's cursor.
+    pub is_probe: bool,
 }
 
 impl OutboxRequest {
     pub fn encode(self) -> u64 {
-        u64::from(self.attempt) << ShardId::BITS | u64::from(self.source)
+        u64::from(self.is_probe) << u32::BITS
+            | u64::from(self.attempt) << ShardId::BITS
+            | u64::from(self.source)
     }
 
     pub fn decode(request: u64) -> OutboxRequest {
-        OutboxRequest { source: request as ShardId, attempt: (request >> ShardId::BITS) as u16 }
+        let (source, attempt) = (request as ShardId, (request >> ShardId::BITS) as u16);
+        OutboxRequest { source, attempt, is_probe: request >> u32::BITS & 1 == 1 }
     }
 }
 
@@ -96,9 +102,25 @@ impl Router {
         if via != self.me {
             self.unanswered += 1;
         }
-        if let Err(refusal) = self.try_propose(reply_to, proposal) {
+        if let Some(outcome) = self.refuse_new_type(&proposal) {
+            self.reply(shard, reply_to, outcome);
+        } else if let Err(refusal) = self.try_propose(reply_to, proposal) {
             self.reply(shard, reply_to, Outcome::Refused(refusal));
         }
+    }
+
+    /// A recovered catalog defines no new type until every shard has said which numbers it has stored, and only format 10
+    /// can ask that. A replica that is not the primary refuses too, since the primary may run an older release.
+    fn refuse_new_type(&self, proposal: &Proposal) -> Option<Outcome> {
+        let write = proposal.command.as_write()?;
+        self.store.may_reuse_type_number(proposal.shard, &write.operation).then(|| {
+            if self.topology.format() >= Format::SAFEGUARDS {
+                return Outcome::Refused(Refusal::TypesUnknown);
+            }
+            let reason =
+                "the catalog has been recovered, so a new link type could get the lists of a lost one";
+            Outcome::Invalid(format!("{reason}; run `liana upgrade finalize` first"))
+        })
     }
 
     fn try_propose(&mut self, reply_to: ReplyAddress, proposal: Proposal) -> Result<(), Refusal> {
@@ -123,6 +145,12 @@ impl Router {
         self.forwarded_to.insert(primary.node);
         self.connections.send(primary.node, &Message::Propose(proposal));
         Ok(())
+    }
+
+    /// Sends a command to another shard, for one of this worker's outboxes.
+    pub fn send_from_outbox(&mut self, shard: ShardId, request: OutboxRequest, command: Command, now: Now) {
+        let proposal = Proposal { shard, origin: self.me, request: request.encode(), term: None, command };
+        self.propose_outbox_writes(proposal, now);
     }
 
     /// Sends a batch of inverse writes towards its destination shard.

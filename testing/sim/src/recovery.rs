@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use liana_health::ShardState;
+use liana_model::catalog::Catalog;
 use liana_model::command::Operation;
 use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery, Unreadable};
-use liana_model::{NodeId, ShardId};
+use liana_model::{Key, NodeId, ShardId};
 use liana_store::Replica;
 use liana_store::Store;
 
@@ -91,7 +92,7 @@ impl Cluster {
             above_history: positions.iter().map(|it| it.history).max().unwrap_or_default(),
             above_term: terms.max().unwrap_or(0),
             above_version: positions.iter().map(|it| it.version).max().unwrap_or(0),
-            // No simulated client writes to a type that was defined after a recovery.
+            // The catalog must find this out for itself, as it does if the shard with the highest type is out of reach.
             above_type: 0,
             above_cursor: cursors.max().unwrap_or(0),
             accepted_damage: 0,
@@ -127,6 +128,15 @@ impl Cluster {
             }
         }
         self.run_for(SECOND).map(|()| true)
+    }
+
+    /// The link types that the catalog's primary has, if there is one.
+    pub fn catalog(&self) -> Option<Catalog> {
+        let shard = self.world.topology().catalog_shard();
+        let store = self.world.store(self.world.primary_of(shard)?)?.of(shard)?;
+        let reader = store.reader();
+        let mut rows = reader.items(std::iter::once((store.replica(shard)?.prefix(), Key::CATALOG))).ok()?;
+        Some(Catalog::decode(&rows.pop()?.fill(0).ok()?))
     }
 
     fn find_copy(&self, node: NodeId, shard: ShardId, number: CopyNumber) -> Checked<CopyReport> {

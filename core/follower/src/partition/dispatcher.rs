@@ -39,7 +39,9 @@ impl Dispatcher {
     pub fn handle(&mut self, peer: NodeId, event: ConnectionEvent) {
         match event {
             ConnectionEvent::Message(
-                message @ (Message::Stream { shard, .. } | Message::Outcome { shard, .. }),
+                message @ (Message::Stream { shard, .. }
+                | Message::Outcome { shard, .. }
+                | Message::FurthestSeen { shard, .. }),
             ) => self.pass(self.partition_of(shard), peer, message),
             ConnectionEvent::Message(Message::HedgeAnswer(answer)) => {
                 self.pass(self.partition_of(answer.shard), peer, Message::HedgeAnswer(answer))

@@ -29,6 +29,8 @@ pub struct Replica {
     pub reported: ShardPosition,
     /// The furthest position that the replica has sealed. Each seal comes first, so it is not behind `reported`.
     pub sealed: Option<SealedPosition>,
+    /// A position that may show a loss, which the replica could not save because its disk took no writes.
+    pub unsaved_evidence: Option<ShardPosition>,
     /// The number of the period in which the replica was last asked for a heartbeat.
     pub asked_in: Option<u64>,
 }
@@ -64,6 +66,7 @@ impl Replica {
                 heartbeat: known.and_then(|known| known.heartbeat),
                 reported: known.map(|known| known.reported).unwrap_or_default(),
                 sealed: known.and_then(|known| known.sealed),
+                unsaved_evidence: known.and_then(|known| known.unsaved_evidence),
                 asked_in: None,
             }
         };

@@ -108,12 +108,17 @@ impl Catalog {
     /// Reserves the numbers that a lost history may have used. `highest_stored` is the highest that any shard is known
     /// to have stored, if that is above [`MAX_TYPES`]. The next type's number is one above a multiple of a thousand.
     pub fn reserve_lost_numbers(&mut self, highest_stored: TypeId) {
-        let highest = highest_stored.max(self.types.len() as TypeId);
+        self.reserve_through(highest_stored.max(self.types.len() as TypeId));
+    }
+
+    /// Reserves the numbers up to `highest` and a margin above it, unless that has been done.
+    pub fn reserve_through(&mut self, highest: TypeId) {
+        fail::fail_point!("type-numbers-used-again", |_| ());
         let last = match highest {
             ..MAX_TYPES => MAX_TYPES,
             _ => (highest.div_ceil(NUMBERS_SKIPPED) + 1).saturating_mul(NUMBERS_SKIPPED),
         };
-        self.types.resize(last.into(), Default::default());
+        self.types.resize(self.types.len().max(last.into()), Default::default());
     }
 
     /// The name of the type with this number.

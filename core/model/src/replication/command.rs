@@ -65,6 +65,10 @@ pub enum Command {
     Delivery { from: ShardId, confirmed: u64, first: u64, writes: Vec<OutboxWrite>, lineage: Box<Lineage> },
     /// A client's write that must [keep its place](crate::pipeline) among its connection's other writes.
     Pipelined(Write, Pipelining),
+    /// Changes nothing, and is answered with [`Outcome::HighestType`]. It is new in format 10, as is the next command.
+    HighestType,
+    /// Tells a recovered catalog the highest link type that any shard has stored, so that it may define types again.
+    ReserveTypes(TypeId),
 }
 
 /// A client's write, with what makes it safe to retry.
@@ -285,6 +289,8 @@ pub enum Outcome {
         /// What its client must be told.
         rejection: Rejection,
     },
+    /// The highest link type that the shard has stored, if only a recovered catalog can have given out that number, or 0.
+    HighestType(TypeId),
 }
 
 /// What a client is told of a committed write, and what its token must cover.
@@ -316,6 +322,9 @@ pub enum Refusal {
     DiskFull(NodeId),
     /// The shard has turned away an earlier write of the same [run](crate::pipeline).
     OutOfTurn,
+    /// The write would define a new link type in a recovered catalog that has not heard from every shard. It is new in
+    /// format 10.
+    TypesUnknown,
 }
 
 impl AdminCommand {
@@ -429,6 +438,15 @@ impl Command {
         block.0.iter().filter(|write| write.is_merge()).count()
     }
 
+    /// Whether the command can change anything that a client or an operator has written.
+    pub fn may_change_data(&self) -> bool {
+        match self {
+            Command::Barrier | Command::TrimOutbox { .. } | Command::HighestType => false,
+            Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => !writes.is_empty(),
+            _ => true,
+        }
+    }
+
     /// About how much memory a primary needs for the command until it is committed.
     pub fn footprint(&self) -> usize {
         self.size() + OVERHEAD
@@ -444,7 +462,10 @@ impl Command {
             Command::PurgeSteps(steps) => {
                 COMMAND_HEADER_BYTES + steps.iter().map(PurgeStep::size).sum::<usize>()
             }
-            Command::Barrier | Command::TrimOutbox { .. } => COMMAND_HEADER_BYTES,
+            Command::Barrier
+            | Command::TrimOutbox { .. }
+            | Command::HighestType
+            | Command::ReserveTypes(_) => COMMAND_HEADER_BYTES,
         }
     }
 }

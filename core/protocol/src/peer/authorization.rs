@@ -91,6 +91,8 @@ fn authorize_proposal(
         Command::OutboxWrites { .. }
         | Command::Delivery { .. }
         | Command::TrimOutbox { .. }
+        | Command::HighestType
+        | Command::ReserveTypes(_)
         | Command::PurgeSteps(_) => Err(Forbidden::LeadersOnly),
     }
 }

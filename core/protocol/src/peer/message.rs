@@ -9,7 +9,7 @@
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
-//! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen` | `Seals` |
+//! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen` | `Seals`, `FurthestSeen` |
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage` |
 //!
@@ -172,6 +172,7 @@ pub enum Message {
         reported: ShardPosition,
     },
     /// A follower tells a replica how far it has seen the shard, so that the replica notices if writes were lost.
+    /// From format 10 on, a read-only leader also sends one to its followers, who keep the evidence that it cannot save.
     FurthestSeen {
         /// The replica's shard.
         shard: ShardId,

@@ -7,7 +7,6 @@ use liana_model::recovery::CopyNumber;
 use serde::{Deserialize, Serialize};
 
 use crate::engine::{CopyPrefix, DiskError, Read, ReadableRows, Result, Space, WriteBatch, decode, keys};
-use crate::state::StateMachine;
 
 /// What a node knows about its copies of one shard. It is saved as one row, outside all of the copies.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,7 +67,7 @@ impl Inventory {
         for number in 0..=CopyNumber::MAX {
             let prefix = inventory.prefix_of(number);
             if rows.has_rows(Space::Graph, &prefix.all())? || rows.has_rows(Space::Log, &prefix.all())? {
-                let mut position = StateMachine::open(rows, prefix, topology)?.position();
+                let mut position = super::read_position(rows, prefix, topology)?;
                 inventory.history = inventory.history.max(position.history);
                 position.history = position.history.max(HistoryId::UNKNOWN);
                 // A snapshot that has only partly arrived has no log header.

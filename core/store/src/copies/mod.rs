@@ -13,8 +13,8 @@
 //!
 //! A quarantined copy is deleted once the rebuilt replica has passed the copy's position. If the replica never does,
 //! its peers have lost writes that the copy has, and the copy is [evidence of that loss](crate::replica::recovery).
-//! If the position cannot be read, [the copy's log](mod@last_write) stands in for it. Without either, the copy stays until
-//! an operator discards it.
+//! The replica must also have the last write in the copy's log. If the position cannot be read, [other rows](traces) stand
+//! in for it. A copy that is neither redundant nor evidence stays until an operator discards it.
 //!
 //! # Histories
 //!
@@ -32,11 +32,11 @@
 //! A superseded copy may hold writes that the new history lacks, so only the operator deletes it.
 
 mod inventory;
-mod last_write;
 mod promote;
 mod report;
+mod traces;
 
 pub(crate) use inventory::{Inventory, QuarantinedCopy};
-pub(crate) use last_write::last_write;
 pub(crate) use promote::{Mended, can_replay_whole_log};
 pub(crate) use report::{report, unreadable_parts};
+pub(crate) use traces::{CommittedChange, LoggedWrite, Traces, read_position, save_second_position};

@@ -6,6 +6,7 @@ use liana_model::change::Change;
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, Digest, Operation, Outcome, Receipt, Refusal, Write};
 use liana_model::format::Format;
+use liana_model::history::HistoryId;
 use liana_model::{Id, Millis, ShardId, TypeId, Version, Watermark};
 
 use super::AppliedState;
@@ -26,6 +27,7 @@ pub(super) struct Applier<'a> {
     pub backlogs: &'a mut BTreeMap<ShardId, OutboxBacklog>,
     pub highest_type: &'a mut Option<TypeId>,
     pub watches_until: &'a mut Millis,
+    pub types_reserved_in: &'a mut HistoryId,
     pub purges: &'a mut Purges,
     pub topology: &'a Topology,
     pub rows: Rows<'a>,
@@ -62,6 +64,11 @@ impl Applier<'_> {
             }
             Command::PurgeSteps(steps) => {
                 self.apply_purge_steps(steps)?;
+                Ok(self.receipt(0, 0).into())
+            }
+            Command::HighestType => Ok(Outcome::HighestType(self.highest_type()?).into()),
+            Command::ReserveTypes(highest_stored) => {
+                self.reserve_types(highest_stored)?;
                 Ok(self.receipt(0, 0).into())
             }
             Command::Barrier => Ok(self.receipt(0, 0).into()),

@@ -73,6 +73,7 @@ impl StateMachine {
             }
         }
         self.failover_log = FailoverLog::default();
+        batch.clear(Space::Graph, self.prefix.ended_terms_from(0));
         self.gaps = Default::default();
         batch.delete(Space::Graph, self.prefix.version_gaps());
         self.members = Members::sole_voter(new.voter, topology.epoch());

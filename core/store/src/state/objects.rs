@@ -107,7 +107,7 @@ impl Applier<'_> {
     }
 
     /// Writes an object, and returns its new version.
-    fn set_object(&mut self, key: Key, kind: &[u8], data: &[u8]) -> Version {
+    pub(super) fn set_object(&mut self, key: Key, kind: &[u8], data: &[u8]) -> Version {
         let version = self.next_version();
         let state = Bytes::from(Object { version, kind, data }.encode());
         self.rows.put(self.prefix.item(key), state.clone());

@@ -34,6 +34,9 @@ impl Store {
             self.needs_flush.insert(shard);
             let context = &mut Context { now, connections, batch: &mut self.batch, events: &mut self.events };
             replica.receive(from, message, context);
+        } else if let (GroupMessage::Status(status), Some(replica)) = (message, self.replicas.get_mut(&shard))
+        {
+            replica.judge_status(&status);
         }
         Ok(())
     }
@@ -77,8 +80,8 @@ impl Store {
 
     /// Takes a destination's report that it has applied the shard's outbox through this number. Returns whether the
     /// report can be about this replica's writes. If it cannot, it may show a loss.
-    pub fn check_cursor(&mut self, shard: ShardId, received: u64) -> bool {
-        self.replicas.get_mut(&shard).is_some_and(|replica| replica.check_cursor(received))
+    pub fn check_cursor(&mut self, shard: ShardId, destination: ShardId, received: u64) -> bool {
+        self.replicas.get_mut(&shard).is_some_and(|replica| replica.check_cursor(destination, received))
     }
 
     /// Tells the store that the connection to a peer has come up or gone down. Either way, messages may have been lost.

@@ -10,6 +10,7 @@
 //! - [`damage`], [`operator`], [`recover`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
 //! - [`reminders`]: what followers tell a restarted replica, and the key that shows it to be true.
 //! - [`disk_space`]: refuses new data when the disks are nearly full.
+//! - [`probes`]: holds writes back until another shard's cursor has been checked.
 //! - [`read_waits`]: how long the node has been waiting for its reads.
 //! - [`prefetch`], [`snapshots`], [`proposal_budget`]: work for other threads, and the limits that all shards share.
 
@@ -21,6 +22,7 @@ mod inbound;
 mod incarnations;
 mod operator;
 mod prefetch;
+mod probes;
 mod proposal_budget;
 mod read_waits;
 mod recover;
@@ -33,10 +35,11 @@ mod unsaved_evidence;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
-use liana_model::command::{Command, OutboxWrite, Refusal};
+use liana_model::command::{Command, Operation, OutboxWrite, Refusal};
 use liana_model::format::Format;
-use liana_model::{NodeId, Now, ShardId};
+use liana_model::{Key, NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
 
 pub use self::damage::DamageCount;
@@ -74,6 +77,7 @@ pub struct Store {
     peers: BTreeSet<NodeId>,
     /// The replicas that have been deleted since the store's caller last asked.
     deleted: Vec<ShardId>,
+    awaited_probes: BTreeSet<(ShardId, ShardId)>,
     damage: DamageCount,
     disk_space: DiskSpace,
     /// How many times a replica has been opened, which makes each replica's boot nonce different.
@@ -128,6 +132,7 @@ impl Store {
             replicas: BTreeMap::new(),
             peers: BTreeSet::new(),
             deleted: Vec::new(),
+            awaited_probes: BTreeSet::new(),
             damage: DamageCount::default(),
             disk_space: DiskSpace::default(),
             opened: 0,
@@ -185,6 +190,17 @@ impl Store {
         })
     }
 
+    /// Whether the operation would define a new link type whose number may be that of a lost one. To define a type again
+    /// changes nothing, and applications do so whenever they start.
+    pub fn may_reuse_type_number(&self, shard: ShardId, operation: &Operation) -> bool {
+        let Operation::Define { name, .. } = operation else { return false };
+        self.replica(shard).filter(|replica| replica.may_reuse_type_numbers()).is_some_and(|replica| {
+            let state =
+                self.batch.get(replica.prefix().item(Key::CATALOG)).ok().flatten().unwrap_or_default();
+            Catalog::decode(&state).find(name.as_bytes()).is_none()
+        })
+    }
+
     /// Accepts a command if this node has the shard's primary, and in `term` if that is given. The command's result
     /// comes later, as an [`Event::Decided`] if it has a reply address. A refusal means that the command has had no
     /// effect.
@@ -196,6 +212,7 @@ impl Store {
         command: Command,
     ) -> std::result::Result<(), Refusal> {
         self.check_disk_space(shard, &command)?;
+        self.check_cursors_probed(shard, &command)?;
         if !self.reserve_for_proposal(shard, &command) {
             return Err(Refusal::Overloaded);
         }

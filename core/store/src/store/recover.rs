@@ -17,6 +17,7 @@ use super::{OperatorResult, Store};
 use crate::copies::{self, Inventory, Mended};
 use crate::engine::{CopyPrefix, Engine, RawKey, ReadableRows, Result, Space, WriteBatch};
 use crate::raft::MAX_COUNTER;
+use crate::replica::Replica;
 
 /// A recovery that has begun. It must be given to [`Store::finish_recovery`], unless the store is dropped.
 pub struct PendingRecovery {
@@ -119,7 +120,9 @@ impl Store {
         );
         let promoted =
             Inventory::load(&**self.batch.engine(), order.shard)?.expect("the promotion saved an inventory");
-        self.open_replica(promoted).map(Ok)
+        self.open_replica(promoted)?;
+        self.replicas.entry(order.shard).and_modify(Replica::note_history_begun);
+        Ok(Ok(()))
     }
 
     /// Makes the copy's objects, links and unfinished work readable again. The range of a lost table or block can span many rows that lie

@@ -8,11 +8,9 @@ use liana_model::cluster::Topology;
 use liana_model::history::{HistoryId, ShardPosition};
 
 use super::Store;
-use crate::copies::Inventory;
+use crate::copies::{self, Inventory};
 use crate::engine::{DiskError, ReadableRows, Result, Space, keys, read_each};
 use crate::replica::{LocalNode, Replica};
-
-use crate::state::StateMachine;
 
 impl Store {
     /// The cluster config that the store has adopted.
@@ -140,10 +138,10 @@ impl Store {
         match Replica::open(inventory.clone(), self.node.clone(), boot_nonce, self.batch.engine()) {
             Ok(replica) => self.insert(replica),
             Err(DiskError::Damaged(reason)) => {
-                let state = ReadableRows::with(&**self.batch.engine(), |rows| {
-                    StateMachine::open(rows, inventory.live(), self.topology())
+                let position = ReadableRows::with(&**self.batch.engine(), |rows| {
+                    copies::read_position(rows, inventory.live(), self.topology())
                 })?;
-                let position = ShardPosition { history: inventory.history, ..state.position() };
+                let position = ShardPosition { history: inventory.history, ..position };
                 let has_history = inventory.history != HistoryId::NONE;
                 self.quarantine_damaged(inventory, has_history.then_some(position), &reason)
             }

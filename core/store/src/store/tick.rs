@@ -16,11 +16,14 @@ impl Store {
     /// on which idle shards show that they are current.
     pub fn tick(&mut self, connections: &mut Connections, now: Now) -> bool {
         self.checks_for_damage = true;
-        if !self.is_writable() {
-            return false;
-        }
         self.ticks += 1;
         let is_heartbeat = self.ticks.is_multiple_of(TICKS_PER_HEARTBEAT);
+        if !self.is_writable() {
+            if is_heartbeat {
+                self.pass_on_unsaved_evidence(connections);
+            }
+            return false;
+        }
         self.renew_snapshot_allowance();
         self.dial_other_voters(connections);
         for &peer in &self.peers {

@@ -1,10 +1,12 @@
 //! The [evidence of a loss](crate::replica) that a store has only in memory.
 //!
 //! A store that can write soon turns its evidence into a saved verdict. A read-only one cannot, so its caller keeps the
-//! evidence outside the engine, and gives it back when the store is opened again.
+//! evidence outside the engine, and gives it back when the store is opened again. The disk may take no write at all, so the
+//! store also tells its peers, and [its followers](crate::Replica::unsaved_witness).
 
 use liana_model::ShardId;
 use liana_model::history::ShardPosition;
+use liana_protocol::peer::Connections;
 use serde::{Deserialize, Serialize};
 
 use super::Store;
@@ -39,6 +41,12 @@ impl Store {
             }
         }
         evidence
+    }
+
+    pub(super) fn pass_on_unsaved_evidence(&self, connections: &mut Connections) {
+        for replica in self.replicas().filter(|replica| replica.unsaved_witness().is_some()) {
+            replica.send_status(|_| true, connections);
+        }
     }
 
     /// Takes back what an earlier store on this disk has returned. A verdict is durable after the next sync.

@@ -1,6 +1,6 @@
 //! The commands that clients can send, and their encoding in RESP.
 
-use liana_model::catalog::LinkType;
+use liana_model::catalog::{LinkType, MAX_TYPES};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::purge::PurgeTarget;
 use liana_model::{Id, Key, Millis, TypeId};
@@ -20,6 +20,8 @@ pub const FRIEND: LinkType = LinkType { id: 3, inverse: Some(3) };
 pub const TAG: LinkType = LinkType { id: 4, inverse: None };
 /// A second link type with no inverse, so that a [`TAG`] link can be retyped.
 pub const PIN: LinkType = LinkType { id: 5, inverse: None };
+/// The first link type that is defined after a recovery of the catalog.
+pub const NEW: LinkType = LinkType { id: MAX_TYPES + 1, inverse: None };
 
 /// What a read asks about one item. The fields are the arguments of the RESP command.
 #[derive(Clone, Debug)]
@@ -78,7 +80,7 @@ pub fn definitions() -> impl Iterator<Item = Operation> {
 }
 
 pub(super) fn name(kind: TypeId) -> &'static str {
-    NAMES[usize::from(kind) - 1]
+    if kind == NEW.id { "new" } else { NAMES[usize::from(kind) - 1] }
 }
 
 impl Read {

@@ -22,7 +22,7 @@ mod writes;
 
 pub use client_pool::{Clients, Counts, Expectations};
 pub use command::{
-    FRIEND, LIKED_BY, LIKES, Options, PIN, Read, ReadQuery, TAG, definitions, lost_definitions,
+    FRIEND, LIKED_BY, LIKES, NEW, Options, PIN, Read, ReadQuery, TAG, definitions, lost_definitions,
 };
 pub use connection::CommandId;
 pub use feed::FeedRead;

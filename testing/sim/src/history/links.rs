@@ -102,11 +102,16 @@ impl Model {
         }
         let base = outbox.base;
         check!(
-            (first..).take(sent.len()).all(|number| number <= base || outbox.issued.contains_key(&number)),
+            (first..=u64::MAX)
+                .take(sent.len())
+                .all(|number| number <= base || outbox.issued.contains_key(&number)),
             Promise::Inverses,
             "shard {to} was sent an inverse write that shard {from} never committed"
         );
-        let done = if goes_back { confirmed } else { outbox.done.max(confirmed.min(outbox.skippable())) };
+        // A delivery of no writes may come from an empty outbox, whose numbers have moved on with those of the others.
+        let is_all_applied = sent.is_empty() && outbox.done.max(outbox.excused) >= outbox.last;
+        let skippable = if is_all_applied { confirmed } else { outbox.skippable() };
+        let done = if goes_back { confirmed } else { outbox.done.max(confirmed.min(skippable)) };
         // An earlier batch is missing, so the destination must ignore this one.
         if first > done + 1 {
             return Ok(());

@@ -134,6 +134,7 @@ impl Model {
                 Command::PurgeSteps(steps) => {
                     steps.into_iter().for_each(|step| self.apply_purge_step(shard, step))
                 }
+                Command::ReserveTypes(_) => _ = self.next_version(shard),
                 Command::TrimOutbox { to, through } => {
                     self.outboxes.entry((shard, to)).or_default().trim(through)
                 }

@@ -54,7 +54,9 @@ impl ReplicaChecker {
         let shard = report.shard;
         let topology = model.topology.clone();
         let replica = store.replica(shard).expect("the node has recovered the shard");
-        let is_checkable = self.is_on_true_history(shard, &position);
+        // A salvage may have dropped the progress row altogether, and left the rows that it had counted.
+        let is_position_gone = position.version == 0 && report.unreadable.contains(&Unreadable::Unverified);
+        let is_checkable = self.is_on_true_history(shard, &position) && !is_position_gone;
 
         let ShardPosition { entry, version, nonce, .. } = replica.position();
         let mut log = vec![CommittedEntry { at: now, ..CommittedEntry::default() }; entry.index as usize];

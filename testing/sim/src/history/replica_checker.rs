@@ -68,6 +68,11 @@ impl ReplicaChecker {
         next.is_none_or(|next| next.at >= time)
     }
 
+    /// The term and the nonce of an entry of the shard's present history.
+    pub fn committed_term(&self, shard: ShardId, index: u64) -> Option<(u64, u32)> {
+        self.logs[usize::from(shard)].get(index as usize).map(|entry| (entry.term, entry.nonce))
+    }
+
     /// Checks each replica in one worker's store. Call this after every iteration of a leader.
     pub fn check_store(&mut self, node: NodeId, store: &Store, model: &mut Model, now: Micros) -> Checked {
         for replica in store.replicas() {

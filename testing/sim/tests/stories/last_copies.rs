@@ -2,6 +2,7 @@
 
 use liana_model::Id;
 use liana_model::cluster::{Edit, Role};
+use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_protocol::peer::Health;
 use liana_sim::world::Latencies;
@@ -55,8 +56,9 @@ fn a_leader_that_was_down_through_a_move_deletes_its_replica_only_if_the_new_hol
 }
 
 /// The voter goes back to an old disk while the learner with a later write is down, and then has this many terms.
-fn witness_returns_after(terms: usize) -> Checked<(Cluster, Id)> {
+fn witness_returns_after(terms: usize, format: Format) -> Checked<(Cluster, Id)> {
     let mut setup = voter_and_learner();
+    setup.spec.format = format;
     setup.leader.store.log_entries = 2;
     setup.leader.store.log_tail_bytes = 0;
     setup.leader.store.log_summary_entries = 1;
@@ -85,21 +87,28 @@ fn witness_returns_after(terms: usize) -> Checked<(Cluster, Id)> {
 
 #[test]
 fn a_learner_exposes_an_old_disk_after_hundreds_of_terms() -> Checked {
-    let (mut cluster, id) = witness_returns_after(300)?;
+    let (mut cluster, id) = witness_returns_after(300, Format::SAFEGUARDS)?;
     assert_refuses(&mut cluster, id)
 }
 
 #[test]
 fn a_copy_whose_term_the_voters_have_forgotten_is_kept_when_a_snapshot_replaces_it() -> Checked {
-    let (cluster, _) = witness_returns_after(1100)?;
+    let (cluster, _) = witness_returns_after(1100, Format::COMPACT_FEED)?;
     assert!(find_copy(&cluster, NEAR.leader, SHARD, CopyState::Damaged).is_some());
     Ok(())
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_learner_exposes_an_old_disk_after_more_terms_than_are_remembered() -> Checked {
-    let (cluster, _) = witness_returns_after(1100)?;
+    let (cluster, _) = witness_returns_after(1100, Format::SAFEGUARDS)?;
+    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_learner_exposes_an_old_disk_after_more_terms_than_an_older_format_remembers() -> Checked {
+    let (cluster, _) = witness_returns_after(300, Format::COMPACT_FEED)?;
     assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
     Ok(())
 }
@@ -154,11 +163,100 @@ fn a_damaged_copy_without_a_position_or_a_feed_is_kept() -> Checked {
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_damaged_copy_without_a_position_exposes_old_disks() -> Checked {
-    let (mut cluster, id) = start_cluster(three_regions())?;
-    lose_position(&mut cluster, id, false)?;
-    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
+    // The older format has no second copy of the position, and the newer one needs no feed.
+    for (format, skew) in [Format::COMPACT_FEED, Format::SAFEGUARDS].map(|it| [(it, 0), (it, -100)]).concat()
+    {
+        let mut setup = three_regions();
+        setup.spec.format = format;
+        if format == Format::SAFEGUARDS {
+            setup.leader.store.feed.age = 0;
+        }
+        let (mut cluster, id) = start_cluster(setup)?;
+        set_clocks(&mut cluster, skew)?;
+        lose_position(&mut cluster, id, false)?;
+        assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
+    }
+    Ok(())
+}
+
+/// The voter acknowledges the write, and stops before it hears of the commit. The others then go back to old disks.
+#[test]
+fn a_damaged_copy_is_kept_if_it_alone_has_a_write_that_it_had_not_applied() -> Checked {
+    for (format, loses_position) in
+        [Format::COMPACT_FEED, Format::SAFEGUARDS].map(|it| [(it, false), (it, true)]).concat()
+    {
+        let mut setup = three_regions();
+        setup.spec.format = format;
+        let (mut cluster, id) = start_cluster(setup)?;
+        save(&mut cluster, HOME.follower, put(id, "on every disk"))?;
+        set_clocks(&mut cluster, -100)?;
+        let old_disks = back_up(&cluster, &[HOME.leader, FAR.leader]);
+        let graph = rows(&cluster, NEAR.leader, SHARD, Space::Graph);
+        let log_end =
+            |cluster: &Cluster| Some(cluster.world.store(NEAR.leader)?.replica(SHARD)?.log_span().end);
+        let before = log_end(&cluster);
+
+        let write = cluster.model.registry.register(put(id, "never applied"), false).unwrap();
+        let client = cluster.connect(HOME.follower);
+        cluster.send_write(client, write, None);
+        while log_end(&cluster) == before {
+            cluster.run_for(MS)?;
+        }
+        cluster.world.block_packets(&[HOME.leader], &[NEAR.leader]);
+        cluster.run_for(500 * MS)?;
+        cluster.world.kill(NEAR.leader);
+        let row = if loses_position { graph.first() } else { graph.last() };
+        flip_bit(&mut cluster, NEAR.leader, Space::Graph, row.unwrap());
+
+        restore_old_disks(&mut cluster, old_disks)?;
+        restart_followers(&mut cluster)?;
+        cluster.world.reconnect_all();
+        cluster.world.start(NEAR.leader)?;
+        cluster.run_for(20 * SECOND)?;
+        assert!(find_copy(&cluster, NEAR.leader, SHARD, CopyState::Damaged).is_some());
+    }
+    Ok(())
+}
+
+/// The follower that has seen the lost write restarts, and then the leader does.
+#[test]
+fn the_evidence_that_a_read_only_leader_cannot_save_outlives_its_restart() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    let old_disk = back_up(&cluster, &[HOME.leader]);
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+    cluster.world.isolate(&[HOME.follower]);
+    restore_old_disks(&mut cluster, old_disk)?;
+    cluster.run_for(5 * SECOND)?;
+    cluster.world.fill_disk(HOME.leader);
+    cluster.run_for(5 * SECOND)?;
+    cluster.world.reconnect_all();
+    cluster.run_for(5 * SECOND)?;
+
+    restart_followers(&mut cluster)?;
+    cluster.run_for(5 * SECOND)?;
+    cluster.world.kill(HOME.leader);
+    cluster.world.free_disk(HOME.leader)?;
+    cluster.world.start(HOME.leader)?;
+    assert_refuses(&mut cluster, id)
+}
+
+#[test]
+fn a_learner_exposes_an_old_disk_that_has_become_read_only() -> Checked {
+    for has_forked in [false, true] {
+        let (mut cluster, id) = start_cluster(voter_and_learner())?;
+        let old_disk = back_up(&cluster, &[HOME.leader]);
+        save(&mut cluster, HOME.follower, put(id, "lost"))?;
+        cluster.run_for(SECOND)?;
+        cluster.world.kill(NEAR.leader);
+        restore_old_disks(&mut cluster, old_disk)?;
+        restart_followers(&mut cluster)?;
+        cluster.run_for(if has_forked { 10 * SECOND } else { 0 })?;
+        cluster.world.fill_disk(HOME.leader);
+        cluster.run_for(5 * SECOND)?;
+        cluster.world.start(NEAR.leader)?;
+        assert_refuses(&mut cluster, id)?;
+    }
     Ok(())
 }
 

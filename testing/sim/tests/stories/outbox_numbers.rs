@@ -7,7 +7,7 @@ use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId, ShardId};
 use liana_protocol::peer::Health;
-use liana_sim::clients::FRIEND;
+use liana_sim::clients::{FRIEND, NEW};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, SECOND};
 
@@ -99,6 +99,25 @@ impl Story {
         self.cluster.run_for(5 * SECOND)
     }
 
+    /// Empties the leader that has the catalog, and recovers its shards without the other leader.
+    fn lose_catalog(&mut self) -> Checked {
+        let Story { cluster, other_leader, .. } = self;
+        wipe(cluster, &[*other_leader])?;
+        cluster.run_for(5 * SECOND)?;
+        for shard in cluster.lost_shards(&[*other_leader]) {
+            if let Some(copy) = find_copy(cluster, *other_leader, shard, CopyState::Rebuilding) {
+                cluster.recover(shard, (*other_leader, copy), &[*other_leader])?;
+            }
+        }
+        cluster.run_for(5 * SECOND)
+    }
+
+    /// Returns the error's code.
+    fn define(&mut self, name: &str) -> Checked<Option<String>> {
+        let reply = self.cluster.write(FOLLOWER, Operation::Define { name: name.into(), inverse: None })?;
+        Ok(reply.code().map(String::from))
+    }
+
     fn assert_next_link_shows_the_loss(&mut self) -> Checked {
         assert!(!self.link_to(self.destination)?);
         let id = self.id();
@@ -121,12 +140,70 @@ fn a_cursor_shows_that_its_source_has_gone_back_to_an_old_disk_and_links_work_af
     Ok(())
 }
 
+/// The fork uses its numbers for another shard, while it cannot reach the cursor.
+fn pass_the_cursor(format: Format) -> Checked<Story> {
+    let mut story = Story::new(format)?;
+    story.roll_back(|story| {
+        story.save_links(story.destination, 3)?;
+        story.cluster.world.block_packets(&[story.source_leader], &[story.other_leader]);
+        Ok(())
+    })?;
+    story.save_links(story.neighbour, 10)?;
+    story.cluster.world.reconnect_all();
+    Ok(story)
+}
+
 #[test]
 fn a_cursor_shows_the_loss_even_if_the_forks_numbers_have_passed_it() -> Checked {
-    let mut story = Story::new(Format::SAFEGUARDS)?;
-    story.roll_back(|story| story.save_links(story.destination, 3))?;
-    story.save_links(story.neighbour, 10)?;
-    story.assert_next_link_shows_the_loss()
+    pass_the_cursor(Format::SAFEGUARDS)?.assert_next_link_shows_the_loss()
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_cursor_of_an_older_format_shows_the_loss_even_if_the_forks_numbers_have_passed_it() -> Checked {
+    let Story { mut cluster, source, .. } = pass_the_cursor(Format::COMPACT_FEED)?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&source), "the defect: the shard serves");
+    Ok(())
+}
+
+#[test]
+fn a_cursor_shows_the_loss_although_nothing_is_delivered_to_it() -> Checked {
+    for (format, is_away) in
+        [Format::COMPACT_FEED, Format::SAFEGUARDS].map(|it| [(it, false), (it, true)]).concat()
+    {
+        let mut story = Story::new(format)?;
+        story.roll_back(|story| {
+            story.save_links(story.destination, 3)?;
+            if is_away {
+                story.cluster.world.kill(story.other_leader);
+            }
+            Ok(())
+        })?;
+        if is_away {
+            story.cluster.world.start(story.other_leader)?;
+        }
+        let id = story.id();
+        assert_refuses(&mut story.cluster, id)?;
+    }
+    Ok(())
+}
+
+/// The follower reaches both shards, so it sends the links, which the source could number but not deliver.
+#[test]
+fn in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_checked() -> Checked {
+    let mut story = Story::new(Format::COMPACT_FEED)?;
+    story.roll_back(|story| {
+        story.save_links(story.destination, 2)?;
+        story.cluster.world.block_packets(&[story.source_leader], &[story.other_leader]);
+        Ok(())
+    })?;
+    for _ in 0..3 {
+        assert!(!story.link_to(story.destination)?);
+    }
+    story.cluster.world.reconnect_all();
+    let id = story.id();
+    assert_refuses(&mut story.cluster, id)
 }
 
 #[test]
@@ -171,6 +248,32 @@ fn a_recovery_that_could_not_reach_a_cursor_from_the_future_still_delivers_its_l
     story.save_links(story.destination, 3)
 }
 
+/// The cursor's leader returns either before the clock has passed the replaced history's id, or afterwards. Only in the
+/// first case may the source restart meanwhile.
+#[test]
+fn a_replaced_history_does_not_stop_the_shard_once_the_clock_has_passed_its_id() -> Checked {
+    for returns_early in [true, false] {
+        let mut story = Story::new(Format::SAFEGUARDS)?;
+        set_all_clocks(&mut story.cluster, 200 * SECOND as i64)?;
+        story.wipe_and_recover(&[story.source_leader, story.other_leader])?;
+        story.save_links(story.destination, 3)?;
+        set_all_clocks(&mut story.cluster, 0)?;
+
+        story.cluster.world.kill(story.other_leader);
+        story.wipe_and_recover(&[story.source_leader])?;
+        if returns_early {
+            story.cluster.world.kill(story.source_leader);
+            story.cluster.world.start(story.source_leader)?;
+        } else {
+            story.cluster.run_for(200 * SECOND)?;
+        }
+        story.cluster.world.start(story.other_leader)?;
+        story.cluster.run_for(200 * SECOND)?;
+        story.save_links(story.destination, 3)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_catalog_that_has_lost_its_link_types_gives_their_numbers_only_to_those_who_ask() -> Checked {
     let mut story = Story::new(Format::SAFEGUARDS)?;
@@ -183,4 +286,23 @@ fn a_catalog_that_has_lost_its_link_types_gives_their_numbers_only_to_those_who_
     assert!(cluster.define_lost_types(FOLLOWER)?);
     story.save_links(story.neighbour, 1)?;
     story.cluster.audit()
+}
+
+#[test]
+fn a_catalog_that_is_lost_again_waits_for_the_shard_that_has_stored_a_later_type() -> Checked {
+    let mut story = Story::new(Format::SAFEGUARDS)?;
+    story.lose_catalog()?;
+    assert_eq!(story.define("new")?, None);
+    let edit = LinkEdit::Add { time: None, data: "of the lost type".into() };
+    let link = Operation::Link { id1: story.id(), kind: NEW, id2: 1, edit };
+    assert_eq!(story.cluster.write(FOLLOWER, link)?.code(), None);
+
+    story.cluster.world.kill(story.source_leader);
+    story.lose_catalog()?;
+    assert_eq!(story.define("too-early")?.as_deref(), Some("UNAVAILABLE"));
+    story.cluster.world.start(story.source_leader)?;
+    story.cluster.run_for(5 * SECOND)?;
+    assert_eq!(story.define("newer")?, None);
+    assert!(story.cluster.catalog().unwrap().find(b"newer").unwrap().id > NEW.id);
+    Ok(())
 }

@@ -41,6 +41,9 @@ impl PartitionState {
             Message::ForwardingFailed { leader } => self
                 .writes
                 .abandon_routes(|route| (route.via, route.primary.node) == (from, leader), &mut self.context),
+            Message::FurthestSeen { shard, position } => {
+                self.context.sources[usize::from(shard)].keep_evidence(from, position)
+            }
             Message::FeedPage { request, page } => {
                 self.feed_reads.page_arrived(request, page, &mut self.context)
             }

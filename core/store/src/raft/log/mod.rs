@@ -102,6 +102,10 @@ impl Log {
         self.prefix.shard
     }
 
+    pub fn engine(&self) -> &dyn Engine {
+        &*self.engine
+    }
+
     /// The last entry that has a payload, unless it has been applied.
     pub fn last_unapplied_with_payload(&self) -> Option<&Entry> {
         self.unapplied.iter().rev().find(|entry| !entry.data.is_empty())

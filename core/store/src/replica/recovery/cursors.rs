@@ -1,10 +1,12 @@
 //! Judges what another shard's [outbox cursor](crate::state::OutboxCursor) says of this shard, which may show a
 //! [loss](super::loss).
 
-use liana_model::Now;
+use std::collections::BTreeSet;
+
 use liana_model::cluster::LogPosition;
 use liana_model::command::Lineage;
 use liana_model::history::{Relation, ShardPosition};
+use liana_model::{Now, ShardId};
 use liana_protocol::peer::Health;
 
 use crate::replica::Replica;
@@ -17,13 +19,70 @@ const MAX_HISTORY_LEAD_US: u64 = 10_000_000;
 pub enum CursorVerdict {
     /// The position shows no loss, so the next delivery may say so.
     Accept,
+    /// The position is of a history that this one has replaced, although its id is higher.
+    Replace,
     /// The position must be [observed](crate::Store::observe_position) like any other node's report.
     Observe,
     /// Only a current primary can tell.
     Wait,
 }
 
+/// What a replica knows, since it was opened, of whether its voters may have gone back to old disks. They can have done so
+/// only if they have restarted, and have then held an election.
+#[derive(Default)]
+pub struct Continuity {
+    /// No such election is known since every cursor was found to show no loss.
+    is_probed: bool,
+    /// Until then, the shards whose cursors have been found so.
+    probed: BTreeSet<ShardId>,
+    /// An operator began the history from this replica, and there has been no such election since, nor a change of voters.
+    is_unbroken: bool,
+}
+
 impl Replica {
+    /// Whether the other shards' cursors must be asked if they show a loss, once this replica is the primary.
+    pub fn must_probe_cursors(&self) -> bool {
+        fail::fail_point!("cursors-not-probed", |_| false);
+        !self.continuity.is_probed
+    }
+
+    /// Whether the destination has answered, while [`Replica::must_probe_cursors`].
+    pub(crate) fn has_probed(&self, destination: ShardId) -> bool {
+        self.continuity.probed.contains(&destination)
+    }
+
+    pub(crate) fn note_cursor_probed(&mut self, destination: ShardId) {
+        self.continuity.probed.insert(destination);
+    }
+
+    pub(crate) fn note_cursors_probed(&mut self, term: u64) {
+        self.continuity.is_probed |= self.raft.term() == term;
+        self.continuity.probed.clear();
+    }
+
+    /// The cluster is new, so no cursor exists.
+    pub(crate) fn note_bootstrapped(&mut self) {
+        self.continuity.is_probed = true;
+    }
+
+    /// An operator has just begun a history from this replica.
+    pub(crate) fn note_history_begun(&mut self) {
+        self.continuity.is_unbroken = true;
+    }
+
+    /// The config names other voters, with which a later history could begin without this replica.
+    pub(crate) fn note_other_voters(&mut self) {
+        self.continuity.is_unbroken = false;
+    }
+
+    /// A voter that has restarted is a candidate, or has voted for this replica. All voters of a new cluster count as
+    /// restarted, so an election before the first entry is left out.
+    pub(crate) fn note_election_with_restarted_voter(&mut self) {
+        if self.applied().index > 0 {
+            self.continuity = Continuity::default();
+        }
+    }
+
     /// What a delivery from this replica says of its history. `accepted` is the last position that it has accepted.
     pub fn lineage(&self, accepted: Option<ShardPosition>) -> Lineage {
         self.state.lineage(accepted)
@@ -35,21 +94,25 @@ impl Replica {
         if matches!(self.relation(position), Relation::Reached | Relation::Obsolete | Relation::Forgotten) {
             return CursorVerdict::Accept;
         }
-        // A recovery that cannot reach the cursor, after the clocks were corrected, starts a history with a lower id.
-        let may_have_replaced_it = position.history > self.history()
-            && position.history.0 > now.wall_us.saturating_add(MAX_HISTORY_LEAD_US)
-            && self.state.has_had_earlier_history();
+        // A recovery that cannot reach the cursor, after the clocks were corrected, starts a history with a lower id. A
+        // history delivers nothing until most of its voters have joined it, so a later one cannot have passed them by.
+        let is_earlier = self.continuity.is_unbroken
+            || position.history.0 > now.wall_us.saturating_add(MAX_HISTORY_LEAD_US);
+        let may_have_replaced_it =
+            position.history > self.history() && is_earlier && self.state.has_had_earlier_history();
+        let is_current_primary =
+            self.is_primary() && self.health(now) == Health::Current && !self.members().awaits_voters;
         match may_have_replaced_it {
             false => CursorVerdict::Observe,
-            true if self.is_primary() && self.health(now) == Health::Current => CursorVerdict::Accept,
+            true if is_current_primary => CursorVerdict::Replace,
             true => CursorVerdict::Wait,
         }
     }
 
     /// Returns whether a destination's cursor can count this replica's writes, which is all that can be told of a cursor
-    /// without a position. A cursor above every number that the primary has used is evidence of a loss.
-    pub(crate) fn check_cursor(&mut self, received: u64) -> bool {
-        let is_possible = received <= self.last_sequence();
+    /// without a position. A cursor above every number that the primary can have used for it is evidence of a loss.
+    pub(crate) fn check_cursor(&mut self, destination: ShardId, received: u64) -> bool {
+        let is_possible = received <= self.outbox_backlog(destination).issued;
         if !is_possible && self.is_primary() && self.applied().term == self.raft.term() {
             let next = LogPosition { term: self.raft.term(), index: self.raft.last_index() + 1 };
             self.evidence.note_cursor_ahead(next);

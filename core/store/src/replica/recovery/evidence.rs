@@ -23,6 +23,8 @@ pub struct LossEvidence {
     /// Another shard's outbox cursor was above every number that this primary had used, and this was to be its next entry.
     /// Either a later primary has used those numbers, and the entry will never be committed, or they have been lost.
     cursor_ahead_at: Option<LogPosition>,
+    /// A reported position that the replica had already gone past without passing through it.
+    pub proof: Option<ShardPosition>,
 }
 
 struct UnreachedPosition {

@@ -15,7 +15,7 @@
 //! - [`quorum`]: when the votes and acknowledgments of recovering voters count. [`acknowledgments`] applies that on a
 //!   primary.
 //! - [`restart`]: when a restarted replica stops recovering, and when it may answer reads.
-//! - [`loss`], [`evidence`] and [`cursors`]: how replicas find out that their shard is lost.
+//! - [`loss`], [`evidence`], [`cursors`] and [`quarantined`]: how replicas find out that their shard is lost.
 //!
 //! [`crate::copies`] explains how a damaged copy is quarantined, and how an operator starts a new history from one.
 
@@ -23,5 +23,6 @@ mod acknowledgments;
 pub mod cursors;
 pub mod evidence;
 mod loss;
+pub mod quarantined;
 pub mod quorum;
 mod restart;

@@ -206,9 +206,12 @@ impl Replica {
         self.raft.role() == Role::Secondary && self.raft.primary() == Some(primary)
     }
 
-    /// Only an entry lets a replica stop recovering, or decides whether its evidence shows a loss.
+    /// Only an entry lets a replica stop recovering, or decides whether its evidence or a quarantined copy shows a loss.
     fn needs_entry(&self) -> bool {
-        self.recovering || self.inventory.diverged || !self.evidence.is_empty()
+        self.recovering
+            || self.inventory.diverged
+            || !self.evidence.is_empty()
+            || !self.unreviewed_copies.is_empty()
     }
 }
 

@@ -31,7 +31,7 @@ impl Replica {
             return Err(Refusal::NoPrimary);
         }
         // The sender has heard of the new format before this node has, and will try again.
-        if matches!(command, Command::Delivery { .. } | Command::Pipelined(..))
+        if matches!(command, Command::Delivery { .. } | Command::Pipelined(..) | Command::HighestType)
             && self.format_for_entries() < Format::SAFEGUARDS
         {
             return Err(Refusal::NoPrimary);

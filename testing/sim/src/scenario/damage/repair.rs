@@ -1,9 +1,10 @@
 //! The trials with damage that the cluster must repair without an operator.
 
-use liana_model::cluster::Role;
+use liana_model::cluster::{LogPosition, Role};
 use liana_model::command::Command;
-use liana_model::history::{HistoryId, Relation, ShardPosition};
-use liana_model::recovery::{CopyReport, CopyState, Unreadable};
+use liana_model::format::Format;
+use liana_model::history::{HistoryId, ShardPosition};
+use liana_model::recovery::{CopyReport, CopyState};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::Health;
 use liana_store::EntryPayload;
@@ -18,7 +19,6 @@ use crate::scenario::state::Scenario;
 use crate::scenario::{random_faults, reconfiguration};
 use crate::time::{MS, Micros, SECOND};
 use crate::violation::{Checked, Promise, check};
-use crate::world::World;
 
 const POLL_INTERVAL: Micros = 100 * MS;
 /// How long the other shards are watched after one replica is damaged.
@@ -95,15 +95,18 @@ pub fn among_faults(scenario: &mut Scenario) -> Checked {
 
 /// Discards the damaged copies that a node must keep because it cannot tell whether they are the last ones.
 /// These are copies of a shard that has moved away, copies of an unknown history if the shard has had
-/// several, and copies without a position whose log does not show them to be redundant.
+/// several, and copies that [may have a write of their own](may_have_own_write).
 pub fn discard_left_behind(cluster: &mut Cluster) -> Checked {
     let topology = cluster.world.topology().clone();
     for shard in topology.shards() {
         let was_recovered = cluster.model.former.keys().any(|(of, _)| *of == shard);
         for (node, copy) in cluster.list_copies(shard, &cluster.world.tier(Role::Leader))? {
-            let is_unidentified = (was_recovered && copy.position.history == HistoryId::UNKNOWN)
-                || (copy.position.version == 0 && !log_shows_redundancy(&cluster.world, node, &copy));
-            if copy.state == CopyState::Damaged && (is_unidentified || !topology.group(shard).has(node)) {
+            let is_unidentified = was_recovered && copy.position.history == HistoryId::UNKNOWN;
+            if copy.state == CopyState::Damaged
+                && (is_unidentified
+                    || !topology.group(shard).has(node)
+                    || may_have_own_write(cluster, node, &copy))
+            {
                 cluster.discard(node, &copy)?;
             }
         }
@@ -111,30 +114,34 @@ pub fn discard_left_behind(cluster: &mut Cluster) -> Checked {
     Ok(())
 }
 
-/// Whether the copy's log and feed are intact, and the node's replica has passed through the last write in that log, or
-/// through its last entry if it has no write.
-fn log_shows_redundancy(world: &World, node: NodeId, copy: &CopyReport) -> bool {
-    let Some(replica) = world.store(node).and_then(|store| store.replica(copy.shard)) else { return false };
-    let disk = world.disk(node);
+/// Whether the last write in the copy's log was never committed, or nothing that can be read says how far the copy has
+/// come. A format that does not record where terms ended may also be unable to tell that the write was committed.
+fn may_have_own_write(cluster: &Cluster, node: NodeId, copy: &CopyReport) -> bool {
+    let disk = cluster.world.disk(node);
     let prefix = [&copy.shard.to_be_bytes()[..], &[copy.number]].concat();
-    let rows = RawKey::from_slice(&prefix)..RawKey::from_slice(&[&prefix[..], &[0xff]].concat());
-    let may_lack_rows = copy.unreadable.contains(&Unreadable::Unverified);
-    if may_lack_rows || disk.is_damaged(Space::Log, &rows) || disk.is_damaged(Space::Feed, &rows) {
-        return false;
-    }
-    let is_entry = |key: &RawKey| rows.contains(key) && key.len() > prefix.len();
-    let payload = |key: RawKey| {
-        let row = disk.get(Space::Log, &key).ok()??;
-        EntryPayload::decode(&row[size_of::<u64>()..]).ok()?
+    let key = |rest: &[u8]| RawKey::from_slice(&[&prefix[..], rest].concat());
+    let read = |key: &RawKey| disk.get(Space::Log, key).ok().flatten();
+    let second_position = read(&key(&[0])).and_then(|row| postcard::from_bytes(&row).ok());
+    let position: Option<ShardPosition> = Some(copy.position).filter(|it| it.version > 0).or(second_position);
+
+    let entry = |key: RawKey| {
+        let index = u64::from_be_bytes(key.strip_prefix(&prefix[..])?.try_into().ok()?);
+        let row = read(&key)?;
+        let (term, data) = row.split_first_chunk()?;
+        Some((LogPosition { term: u64::from_le_bytes(*term), index }, EntryPayload::decode(data).ok()??))
     };
-    let log: Vec<_> = disk.keys(Space::Log).into_iter().filter(is_entry).filter_map(payload).collect();
-    if log.iter().any(|entry| !entry.feed_retention.keeps_entries()) {
-        return false;
+    let mut log: Vec<_> = disk.keys(Space::Log).into_iter().filter_map(entry).collect();
+    log.retain(|(entry, _)| position.is_none_or(|position| entry.index > position.entry.index));
+    if position.is_none() && (log.is_empty() || disk.is_damaged(Space::Log, &(key(&[])..key(&[0xff])))) {
+        return true;
     }
-    let last_write = log.iter().rfind(|entry| entry.commands.iter().any(|it| *it != Command::Barrier));
-    last_write.or(log.last()).is_some_and(|entry| {
-        let position = ShardPosition { nonce: entry.nonce, version: entry.wall_us, ..replica.position() };
-        replica.relation(&position) == Relation::Reached
+    let last_write = log.iter().rfind(|(_, entry)| entry.commands.iter().any(Command::may_change_data));
+    last_write.or(log.last().filter(|_| position.is_none())).is_some_and(|(entry, payload)| {
+        let true_term = |index| cluster.replica_checker.committed_term(copy.shard, index);
+        let replica = cluster.world.store(node).and_then(|store| store.replica(copy.shard));
+        let has_term_ended = replica.is_some_and(|replica| replica.applied().term > entry.term);
+        true_term(entry.index) != Some((entry.term, payload.nonce))
+            || (payload.format < Format::SAFEGUARDS && has_term_ended)
     })
 }
 

@@ -1,0 +1,162 @@
+//! Asks every other shard what its outbox cursor has seen of a shard whose voters may have gone back to old disks.
+//!
+//! A cursor may be the only witness of lost writes, and no delivery may come its way for a long time. So a primary that
+//! [has reason to doubt](liana_store::Replica::must_probe_cursors) its history sends each shard a *probe*: a delivery of
+//! no writes, with a number that no cursor expects. The destination changes nothing, and answers as it would any delivery.
+//!
+//! There is a probe for each pair of shards, so they are paced. The shard serves meanwhile, since it could otherwise not
+//! start while any other shard is away.
+//!
+//! The catalog's shard has no outbox. What the other shards know of its lost history is the link types that they have
+//! stored, so after a recovery its probes ask for the highest of those.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::command::Command;
+use liana_model::format::Format;
+use liana_model::history::ShardPosition;
+use liana_model::{Millis, Now, ShardId, TypeId};
+use liana_protocol::peer::Health;
+use liana_store::{Replica, TICK};
+
+use super::channel::{ShardPair, delivery};
+use crate::forwarding::{OutboxRequest, Router};
+use crate::timeouts::OUTBOX_RESEND;
+
+const PROBES_PER_TICK: usize = 64;
+
+/// The probes of all of a worker's primaries.
+#[derive(Default)]
+pub struct Probes {
+    sources: BTreeMap<ShardId, Progress>,
+    /// Each destination comes before its source, so that its probes are sent together and share a log entry.
+    unanswered: BTreeSet<(ShardId, ShardId)>,
+    /// Where the present pass over `unanswered` goes on.
+    next: (ShardId, ShardId),
+    next_pass_at: Millis,
+    /// The wait after the last pass. It starts short, since the first probes often find no connection yet.
+    pause: Millis,
+    /// Counts the passes, each of which goes through another replica.
+    attempt: u16,
+}
+
+/// How far one primary has come.
+#[derive(Clone, Copy)]
+struct Progress {
+    term: u64,
+    unanswered: usize,
+    highest_type: TypeId,
+}
+
+impl Probes {
+    pub fn tick(&mut self, router: &mut Router, now: Now) {
+        self.follow_primaries(router, now);
+        for (source, destination) in router.store.take_awaited_probes() {
+            // An answer counts only for a pair that is listed, which one that shares a disk is not at first.
+            let Some(progress) = self.sources.get_mut(&source) else { continue };
+            progress.unanswered += usize::from(self.unanswered.insert((destination, source)));
+            self.send((source, destination), None, router, now);
+        }
+        if now.steady < self.next_pass_at || self.unanswered.is_empty() {
+            return;
+        }
+        let due: Vec<_> = self.unanswered.range(self.next..).take(PROBES_PER_TICK + 1).copied().collect();
+        for &(destination, source) in due.iter().take(PROBES_PER_TICK) {
+            self.send((source, destination), None, router, now);
+        }
+        self.next = due.get(PROBES_PER_TICK).copied().unwrap_or_default();
+        if due.len() <= PROBES_PER_TICK {
+            self.pause = (2 * self.pause).clamp(2 * TICK, OUTBOX_RESEND);
+            self.next_pass_at = now.steady + self.pause;
+            self.attempt = self.attempt.wrapping_add(1);
+        }
+    }
+
+    /// The destination has answered, and shows no loss. `highest_type` is 0 unless the catalog has asked.
+    pub fn settle(&mut self, (source, destination): ShardPair, highest_type: TypeId, router: &mut Router) {
+        if !self.unanswered.remove(&(destination, source)) {
+            return;
+        }
+        let progress = self.sources.get_mut(&source).expect("every probe has its source");
+        router.store.note_cursor_probed(source, destination);
+        progress.unanswered -= 1;
+        progress.highest_type = progress.highest_type.max(highest_type);
+        if progress.unanswered == 0 {
+            progress.finish(source, router);
+            self.sources.remove(&source);
+        }
+    }
+
+    /// Forgets the probes of a replica that is no longer the same primary.
+    pub fn abandon(&mut self, source: ShardId) {
+        if self.sources.remove(&source).is_some() {
+            self.unanswered.retain(|&(_, other)| other != source);
+        }
+    }
+
+    /// Sends a probe. If it names a `replaced` history, its number is the next, so that it moves the cursor to the present
+    /// history while the source can still tell which of the two came first.
+    pub fn send(&self, pair: ShardPair, replaced: Option<ShardPosition>, router: &mut Router, now: Now) {
+        let (source, destination) = pair;
+        let Some(replica) = router.store.replica(source) else { return };
+        let settled = replica.outbox_backlog(destination).settled;
+        let numbers = if replaced.is_some() { (settled, settled + 1) } else { (0, u64::MAX) };
+        let command = match source == router.topology.catalog_shard() {
+            true => Command::HighestType,
+            false => delivery(replica, router.topology.format(), numbers, Vec::new(), replaced),
+        };
+        let request = OutboxRequest { source, attempt: self.attempt, is_probe: true };
+        router.send_from_outbox(destination, request, command, now);
+    }
+
+    fn follow_primaries(&mut self, router: &mut Router, now: Now) {
+        let term_of = |replica: &Replica| Some(replica.primary().filter(|_| replica.is_primary())?.term);
+        for (source, Progress { term, .. }) in self.sources.clone() {
+            if router.store.replica(source).and_then(term_of) != Some(term) {
+                self.abandon(source);
+            }
+        }
+        let is_ready = |replica: &&Replica| {
+            let must_probe = match replica.shard() == router.topology.catalog_shard() {
+                true => replica.may_reuse_type_numbers() && replica.format() >= Format::SAFEGUARDS,
+                false => replica.must_probe_cursors(),
+            };
+            must_probe && !replica.members().awaits_voters && replica.health(now) == Health::Current
+        };
+        let ready =
+            router.store.replicas().filter(is_ready).filter_map(|it| Some((it.shard(), term_of(it)?)));
+        let new: Vec<_> = ready.filter(|(source, _)| !self.sources.contains_key(source)).collect();
+        for (source, term) in new {
+            self.begin(source, term, router);
+        }
+    }
+
+    fn begin(&mut self, source: ShardId, term: u64, router: &mut Router) {
+        let topology = &router.topology;
+        // Two shards whose only copies share a disk go back in time together.
+        let is_only_here = |shard| topology.placement(shard).holders().all(|node| node == router.me);
+        let catalog = topology.catalog_shard();
+        let shares_fate = |other| source != catalog && is_only_here(source) && is_only_here(other);
+        let destinations =
+            topology.shards().filter(|&other| ![source, catalog].contains(&other) && !shares_fate(other));
+        let before = self.unanswered.len();
+        self.unanswered.extend(destinations.map(|destination| (destination, source)));
+        let progress = Progress { term, unanswered: self.unanswered.len() - before, highest_type: 0 };
+        if progress.unanswered == 0 {
+            return progress.finish(source, router);
+        }
+        self.sources.insert(source, progress);
+        (self.next_pass_at, self.pause) = (0, 0);
+    }
+}
+
+impl Progress {
+    fn finish(self, source: ShardId, router: &mut Router) {
+        if source == router.topology.catalog_shard() {
+            // If this is refused or lost, the probes begin again.
+            _ = router.store.propose(source, Some(self.term), None, Command::ReserveTypes(self.highest_type));
+        } else {
+            router.store.note_cursors_probed(source, self.term);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! What a damaged copy's other rows say of how far it has come.
+//!
+//! The row that records a copy's position may itself be unreadable, and even a position says nothing of the writes that
+//! the copy had acknowledged and not yet applied. So three more things are read:
+//!
+//! - A second copy of the position, which lies beside the log from [`Format::SAFEGUARDS`] on.
+//! - The change feed, whose versions were all committed. It shows a loss if neither position can be read.
+//! - The last write in the log. It may never have been committed, so it shows no loss, but the copy is deleted only if the
+//!   rebuilt replica has that very entry.
+
+use liana_model::Version;
+use liana_model::cluster::{LogPosition, Topology};
+use liana_model::feed::FeedId;
+use liana_model::format::Format;
+use liana_model::history::ShardPosition;
+
+use super::QuarantinedCopy;
+use crate::engine::{CopyPrefix, Engine, Read, ReadableRows, Result, Space, WriteBatch, decode};
+use crate::raft::{LogEntry, log};
+use crate::state::{EntryPayload, StateMachine};
+
+/// What a quarantined copy shows besides its position.
+pub struct Traces {
+    /// The last write that the position does not cover. A copy without a position or a write has its first entry here.
+    pub last_write: Option<LoggedWrite>,
+    /// Every write of the copy lies at or before its position or `last_write`.
+    pub is_complete: bool,
+    /// It is set only for a copy without a position.
+    pub last_change: Option<CommittedChange>,
+}
+
+/// An entry of the copy's log.
+#[derive(Clone, Copy)]
+pub struct LoggedWrite {
+    pub entry: LogPosition,
+    pub nonce: u32,
+    pub wall_us: u64,
+    /// The shard's version before the entry was at most this.
+    pub follows_version: Option<Version>,
+}
+
+/// The last change in the copy's feed.
+pub struct CommittedChange {
+    pub version: Version,
+    /// One of these primaries committed that version or a later one. It is `None` if the log cannot be trusted.
+    pub nonces: Option<Vec<u32>>,
+}
+
+/// Must be in the same batch as the entries that the state machine has applied.
+pub fn save_second_position(state: &StateMachine, batch: &mut WriteBatch) {
+    if state.format() >= Format::SAFEGUARDS {
+        batch.save(Space::Log, state.prefix().second_position(), &state.position());
+    }
+}
+
+/// How far a damaged copy has applied its log. The version is 0 if that cannot be read.
+pub fn read_position(rows: &ReadableRows, prefix: CopyPrefix, topology: &Topology) -> Result<ShardPosition> {
+    let position = StateMachine::open(rows, prefix, topology)?.position();
+    match rows.get(Space::Log, &prefix.second_position())? {
+        Some(row) if position.version == 0 => decode(&row),
+        _ => Ok(position),
+    }
+}
+
+impl Traces {
+    pub fn read(engine: &dyn Engine, prefix: CopyPrefix, copy: &QuarantinedCopy) -> Result<Traces> {
+        ReadableRows::with(engine, |rows| {
+            let has_position = copy.position.version > 0;
+            let log = log::read_recent(rows, prefix)?;
+            let is_log_whole = rows.skipped_in(Space::Log, &prefix.all()).is_empty();
+            let last_write = last_write(&log, has_position.then_some(copy.position))?;
+            let mut last_change = None;
+            if !has_position && let Some(version) = last_version_in_feed(rows, prefix)? {
+                let nonces =
+                    Some(nonces(&log)?).filter(|it| is_log_whole && !copy.unverified && !it.is_empty());
+                last_change = Some(CommittedChange { version, nonces });
+            }
+            let is_complete = has_position || (is_log_whole && last_write.is_some());
+            Ok(Traces { last_write, is_complete, last_change })
+        })
+    }
+}
+
+fn last_write(log: &[LogEntry], position: Option<ShardPosition>) -> Result<Option<LoggedWrite>> {
+    let mut last = None;
+    let mut index = position.map_or(0, |it| it.entry.index);
+    let mut highest_version = position.map(|it| it.version);
+    for logged in &log[log.partition_point(|logged| logged.index <= index)..] {
+        let follows_version = highest_version.filter(|_| logged.index == index + 1);
+        (index, highest_version) = (logged.index, follows_version);
+        let Some(payload) = EntryPayload::decode(&logged.data)? else { continue };
+        // The entry takes one version, and each of its writes, which is longer than a byte, takes one more.
+        let most_versions = logged.data.len() as Version;
+        highest_version = follows_version.map(|it| it.max(payload.wall_us).saturating_add(most_versions));
+        if payload.commands.iter().any(|it| it.may_change_data()) || (position.is_none() && last.is_none()) {
+            let entry = LogPosition { term: logged.term, index };
+            last =
+                Some(LoggedWrite { entry, nonce: payload.nonce, wall_us: payload.wall_us, follows_version });
+        }
+    }
+    Ok(last)
+}
+
+/// The entry before the recent log was applied. So a committed version is that of an entry in this log, or else is no
+/// higher than the one that the log follows.
+fn nonces(recent_log: &[LogEntry]) -> Result<Vec<u32>> {
+    let mut nonces = Vec::new();
+    for logged in recent_log {
+        nonces
+            .extend(EntryPayload::decode(&logged.data)?.iter().flat_map(|it| [it.previous_nonce, it.nonce]));
+    }
+    nonces.dedup();
+    Ok(nonces)
+}
+
+/// The engine cannot scan backwards, and the feed may be long, so this is a binary search.
+fn last_version_in_feed(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Option<Version>> {
+    let (mut low, mut high) = (0, Version::MAX >> 1);
+    while low < high {
+        let middle = low.midpoint(high);
+        if rows.has_rows(Space::Feed, &prefix.feed_rows(FeedId::end_of(middle), FeedId::END))? {
+            low = middle + 1;
+        } else {
+            high = middle;
+        }
+    }
+    Ok(Some(low).filter(|&version| version > 0))
+}

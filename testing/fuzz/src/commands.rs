@@ -84,6 +84,8 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "SHARD.FENCE n 1 n",
     "OBJ.DEL id FENCE 1 n",
     "SHARD.WATCH n id type id",
+    "SHARD.OPENCUT n",
+    "SHARD.CLOSECUT n n",
     "SHARD.SCAN n n 0 PURGED",
     "SHARD.RESERVE n id",
     "SHARD.REPLICAS n",

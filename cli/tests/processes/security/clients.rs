@@ -163,6 +163,8 @@ async fn the_rust_client_logs_in_over_tls_and_tells_each_refusal_apart() {
         "OUTBOX.DRAIN 0 1",
         "SHARD.PAUSE 0 0",
         "SHARD.FENCE 0 1 0",
+        "SHARD.OPENCUT 0",
+        "SHARD.CLOSECUT 0 0",
         "SHARD.REPLICAS 0",
         "SLOWLOG GET",
         "SLOWLOG RESET",

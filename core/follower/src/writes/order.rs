@@ -8,7 +8,7 @@
 //!    they have ended.
 //! 2. While a write is held, for this reason or because it was refused, the key's later writes are held too.
 //! 3. A held write fails if a later write of its key may have taken effect.
-//! 4. Held writes return to the front of the queue only when those that returned before them have left it.
+//! 4. Held writes return to the front of their connection's line only when those that returned before them have left it.
 //!
 //! The third rule covers this interleaving:
 //!

@@ -186,6 +186,12 @@ pub enum AdminCommand {
     /// Starts to watch the link to this id in this list. The result is an odd number, which [`LinkEdit::AddIf`] takes in
     /// place of that side's digest, and which is good for half a minute or until that side is next written.
     WatchLink(Key, Id),
+    /// As `OpenReadView`. The shard then watches for writes that show the view to be no part of a consistent cut.
+    OpenCut,
+    /// Reports on the cut with this read view. The result is that of `Pause`, and the version is 1 if the cut is still
+    /// sound. The first such command ends the pause, and is answered once the outbox has been delivered. The second ends the
+    /// watch. For any other view it changes nothing, and the version is 0.
+    CloseCut(u64),
 }
 
 /// What a write does to an object.

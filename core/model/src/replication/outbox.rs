@@ -42,6 +42,16 @@ pub enum OutboxPayload {
     PurgeDelete(PurgeDelete),
     /// A client's write that the source has only [relayed](crate::pipeline). It is the one kind that may be rejected.
     Relayed(Box<Write>),
+    /// The other side of a `LINK.RETYPE` of a large link, without the data, which the destination has already.
+    Move {
+        /// It removes the link from one list, and sets it in another with empty data.
+        inverse: InverseWrite,
+        /// The [digest](crate::command::link_digest) of the link's time and data.
+        digest: u64,
+    },
+    /// Asks for an inverse write that repeats this assignment with the link's present value. The sender could not make a
+    /// move, because a recovery had left it with another value or with none.
+    LinkWanted(LinkAssignment),
 }
 
 /// Sets or removes one link, whatever the list held before.
@@ -96,6 +106,7 @@ impl OutboxWrite {
                 part.writes.iter().filter(|(_, write)| write.is_retype()).count()
             }
             OutboxPayload::Relayed(write) => write.operation.retypes(),
+            OutboxPayload::Move { .. } => 1,
             _ => 0,
         }
     }
@@ -103,9 +114,9 @@ impl OutboxWrite {
     /// About how many bytes the row takes in a message or a log.
     pub fn size(&self) -> usize {
         match &self.payload {
-            OutboxPayload::Inverse(inverse) => inverse.size(),
+            OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } => inverse.size(),
             OutboxPayload::Relayed(write) => write.operation.size(),
-            OutboxPayload::PurgeDelete(_) => WRITE_HEADER_BYTES,
+            OutboxPayload::PurgeDelete(_) | OutboxPayload::LinkWanted(_) => WRITE_HEADER_BYTES,
             OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.size()).sum(),
         }
     }

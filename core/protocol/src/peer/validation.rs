@@ -47,6 +47,10 @@ pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
             || matches!(
                 write.operation,
                 Operation::Place(_)
+                    | Operation::AdminCommand {
+                        admin_command: AdminCommand::OpenCut | AdminCommand::CloseCut(_),
+                        ..
+                    }
                     | Operation::DefineLost { .. }
                     | Operation::Link { edit: LinkEdit::AddIf { .. }, .. }
             ))

@@ -40,6 +40,14 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
             let list = Key::list(arguments.number("id1")?, arguments.link_type()?.id);
             AdminCommand::WatchLink(list, arguments.number("id2")?)
         }
+        b"SHARD.OPENCUT" => {
+            require_safeguards("SHARD.OPENCUT", arguments)?;
+            AdminCommand::OpenCut
+        }
+        b"SHARD.CLOSECUT" => {
+            require_safeguards("SHARD.CLOSECUT", arguments)?;
+            AdminCommand::CloseCut(arguments.number("the read view")?)
+        }
         _ => AdminCommand::ReserveIds(arguments.number("the id")?),
     };
     arguments.end().map(|()| Operation::AdminCommand { shard: target, admin_command })

@@ -10,6 +10,7 @@ use liana_model::history::HistoryId;
 use liana_model::{Id, Millis, ShardId, TypeId, Version, Watermark};
 
 use super::AppliedState;
+use super::cut::Cut;
 use super::entry::{CommandResult, EntryPayload, PendingInverse};
 use super::feed_state::FeedWriter;
 use super::members::Members;
@@ -29,6 +30,7 @@ pub(super) struct Applier<'a> {
     pub watches_until: &'a mut Millis,
     pub types_reserved_in: &'a mut HistoryId,
     pub purges: &'a mut Purges,
+    pub cut: &'a mut Option<Cut>,
     pub topology: &'a Topology,
     pub rows: Rows<'a>,
     pub ids: &'a mut UpcomingIds,

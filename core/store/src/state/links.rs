@@ -28,6 +28,7 @@ impl Applier<'_> {
         let (id1, kind, _) = link;
         let named_list = Key::list(id1, kind.id);
         let is_add = matches!(edit, LinkEdit::Add { .. } | LinkEdit::AddIf { .. });
+        let is_retype = matches!(edit, LinkEdit::Retype(_));
         // A recovery may have left the link on the other shard alone, where a delete must still remove it.
         let needs_link_here = match edit {
             LinkEdit::Delete => self.applied.format < Format::SAFEGUARDS,
@@ -66,6 +67,9 @@ impl Applier<'_> {
             version_request,
             source_version: write_version,
         };
+        if is_retype {
+            return Ok(self.add_retype_to_outbox(inverse_shard, inverse, receipt));
+        }
         Ok(self.add_to_outbox(inverse_shard, inverse, receipt))
     }
 

@@ -98,7 +98,7 @@ impl Applier<'_> {
     /// that shard has applied the inverse write.
     pub fn add_to_outbox(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
         let sequence = self.push_to_outbox(to, OutboxPayload::Inverse(write.clone()));
-        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write })
+        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_move: false })
     }
 
     /// Saves a row for the shard `to`, and returns its sequence number.
@@ -163,10 +163,17 @@ impl Applier<'_> {
                             versions.push((cursor.received, version));
                         }
                     }
+                    OutboxPayload::Move { inverse, digest } => {
+                        cursor.source_version = cursor.source_version.max(inverse.source_version);
+                        versions
+                            .extend(self.apply_move(from, inverse, digest)?.map(|it| (cursor.received, it)));
+                    }
+                    OutboxPayload::LinkWanted(wanted) => self.send_wanted_link(from, wanted)?,
                     OutboxPayload::Relayed(write) => {
                         parts.push((cursor.received, self.apply_relayed(*write)?))
                     }
                     OutboxPayload::BlockPart(part) => {
+                        self.note_multi_shard_write();
                         parts.push((cursor.received, self.apply_block_part(part)?))
                     }
                 }
@@ -185,9 +192,12 @@ impl Applier<'_> {
     /// Makes the inverse write's assignments, each of which sets or removes one link. Returns a version if the write
     /// asks for one. It does when the list that the client named is on this shard, because the client's reply carries
     /// that list's version.
-    fn apply_inverse_write(&mut self, write: InverseWrite) -> Result<Option<Version>> {
+    pub fn apply_inverse_write(&mut self, write: InverseWrite) -> Result<Option<Version>> {
         let version = self.next_version();
         for assignment in write.assignments {
+            if assignment.value.is_some() {
+                self.note_inverse_added(assignment.list.id);
+            }
             self.set_or_remove_link(assignment, version)?;
         }
         match write.version_request {

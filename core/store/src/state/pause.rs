@@ -5,7 +5,7 @@
 //! outboxes to drain. All other writes go on, and followers send the refused ones again.
 //!
 //! A pause ends by itself, in case the tool dies. The tool does not rely on its length. It compares each shard's count of
-//! such writes before and after it has opened the views.
+//! such writes before and after it has opened the views. [`cut`](super::cut) lets it open them before the outboxes have drained.
 
 use liana_model::Millis;
 use liana_model::command::{AdminCommand, InverseWrite, Outcome, Receipt};
@@ -17,8 +17,8 @@ use super::entry::{CommandResult, PendingBlock};
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Pause {
     /// The shard's age at which the pause ends.
-    until: Millis,
-    multi_shard_writes: u64,
+    pub until: Millis,
+    pub multi_shard_writes: u64,
 }
 
 impl Applier<'_> {
@@ -50,6 +50,9 @@ impl Applier<'_> {
     pub fn admit_multi_shard_write(&mut self) -> bool {
         let is_admitted = self.applied.watermark.age >= self.applied.pause.until;
         self.applied.pause.multi_shard_writes += u64::from(is_admitted);
+        if is_admitted {
+            self.note_multi_shard_write();
+        }
         is_admitted
     }
 }

@@ -16,6 +16,7 @@ mod feed;
 mod items;
 mod links;
 mod model;
+mod moves;
 mod outbox;
 mod pipeline;
 mod placement;

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::command::Write;
+use liana_model::command::{LinkAssignment, Write};
 use liana_model::history::ShardPosition;
 use liana_model::purge::PurgeDelete;
 use liana_model::{Id, Key, Version};
@@ -31,7 +31,7 @@ pub enum Pending {
     /// An inverse write: the client's write, the list that it named, its edits on the destination, and its version
     /// on the source.
     Inverse(WriteId, Key, Vec<ListEdit>, Version),
-    /// The same for a delete that a purge has made, or has not made because the link was newer.
+    /// The same for a delete that a purge has made, or has not made because the link was newer, and for a wanted link.
     PurgeInverse(Vec<ListEdit>, Version),
     /// A doomed link that the destination orders.
     PurgeDelete(PurgeDelete),
@@ -41,6 +41,8 @@ pub enum Pending {
     BlockPart { writes: Vec<WriteId>, is_retry: bool },
     /// A client's write that the source has only passed on.
     Relayed(Write),
+    /// The destination must send the present value of this link of the source's.
+    LinkWanted(LinkAssignment),
 }
 
 /// The state of the inverse writes from one source to one destination.

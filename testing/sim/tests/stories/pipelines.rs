@@ -3,7 +3,7 @@
 
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, NodeId};
-use liana_sim::clients::{CommandId, FRIEND};
+use liana_sim::clients::{CommandId, FRIEND, LIKES};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::blocks::{block, far_apart, ids_in_each_region};
@@ -186,4 +186,31 @@ fn a_merge_does_not_overtake_one_that_was_turned_away_for_its_cost() -> Checked 
     }
     assert_eq!(codes(&mut cluster, commands)?, ["ok"; 12]);
     Ok(())
+}
+
+#[test]
+fn a_small_write_does_not_wait_behind_other_connections_bulk_loads() -> Checked {
+    let (mut cluster, id) = start_cluster(far_apart())?;
+    cluster.clients.allow_failures();
+    let ids: Vec<Id> = cluster.ids_on(SHARD).skip(1).take(45).collect();
+    for ids in ids.chunks(15) {
+        let load = register(&mut cluster, ids.iter().map(|&id| put(id, "x".repeat(400_000))), false);
+        send(&mut cluster, FAR.follower, &load);
+    }
+    cluster.run_for(10 * MS)?;
+    assert_eq!(codes_of_pipeline(&mut cluster, vec![put(id, "small")], false)?, ["ok"]);
+    Ok(())
+}
+
+#[test]
+fn a_retype_of_a_large_link_is_acknowledged_from_either_end() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    let [home, near, _] = ids_in_each_region(&cluster);
+    let mut writes = Vec::new();
+    for (id1, id2) in [(home, near), (near, home)] {
+        writes.push(link(id1, id2, format!("{id1:60000}")));
+        writes.push(Operation::Link { id1, kind: FRIEND, id2, edit: LinkEdit::Retype(LIKES) });
+    }
+    assert_eq!(codes_of_pipeline(&mut cluster, writes, true)?, ["ok"; 4]);
+    cluster.audit()
 }

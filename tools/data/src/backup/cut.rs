@@ -6,20 +6,28 @@
 //! 2. Open the views.
 //! 3. End the pause, and check that no shard has made such a write since step 1.
 //!
+//! Blocks cannot wait that long between distant regions. So the first attempt opens the views while the outboxes drain, and
+//! the shards say afterwards whether that was too early.
+//!
 //! A purge may go on for minutes, so it is not awaited. The cut lists the links that it has yet to delete instead.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures_util::future::{join_all, try_join_all};
+use futures_util::future::{join_all, try_join, try_join_all};
 use futures_util::{StreamExt, stream};
 use liana_client::Id;
 
 use crate::cluster::{Cluster, ReadView, ScannedList, Shard};
 
-/// How long each attempt may pause a shard. An attempt fails if a pause has run out, and a write has then been made.
-const PAUSES: [Duration; 3] = [Duration::from_secs(4), Duration::from_secs(10), Duration::from_secs(30)];
+/// A pause is short, and is renewed, so that it ends soon if this command is killed.
+const PAUSE: Duration = Duration::from_secs(3);
+const RENEW_PAUSE_EVERY: Duration = Duration::from_secs(1);
+/// An attempt fails if a pause has run out, and a write has then been made.
+const ATTEMPTS: usize = 3;
+/// The writes that an attempt has held back get this long to commit before the next.
+const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(2);
 const KEEP_OPEN_EVERY: Duration = Duration::from_millis(liana_model::scan::KEEP_OPEN_INTERVAL);
 const CONCURRENT_KEEP_OPENS: usize = 32;
 /// The cursor of an empty last page.
@@ -37,10 +45,20 @@ pub struct PurgedLinks(HashMap<String, HashMap<Id, Vec<Id>>>);
 
 impl Cut {
     pub async fn open(cluster: &Cluster) -> Result<Cut> {
-        for pause in PAUSES {
-            let opened = open_while_paused(cluster, pause).await;
-            let after =
-                on_every_shard(cluster, async |shard| cluster.pause(shard, Duration::ZERO).await).await;
+        let mut is_first_pause = true;
+        // An older release does not know the command, and an older format refuses it.
+        if cluster.close_cut(0, 0).await.is_ok() {
+            if let Some(cut) = open_early(cluster).await? {
+                return Ok(cut);
+            }
+            is_first_pause = false;
+        }
+        for _ in 0..ATTEMPTS {
+            if !std::mem::take(&mut is_first_pause) {
+                tokio::time::sleep(BETWEEN_ATTEMPTS).await;
+            }
+            let opened = renewing_pause(cluster, open_when_drained(cluster)).await;
+            let after = pause_all(cluster, Duration::ZERO).await;
             let (cut, writes_before) = opened?;
             if after?.into_iter().map(|(writes, _)| writes).eq(writes_before) {
                 return Ok(cut);
@@ -105,17 +123,49 @@ impl PurgedLinks {
     }
 }
 
+/// Returns `None` if the views are no consistent cut.
+async fn open_early(cluster: &Cluster) -> Result<Option<Cut>> {
+    let open = async {
+        // Once every shard has committed something, the parts that were issued before the pause are well on their way.
+        on_every_shard(cluster, async |shard| cluster.close_cut(shard, 0).await).await?;
+        on_every_shard(cluster, async |shard| cluster.open_cut(shard).await).await
+    };
+    let (paused, views) = renewing_pause(cluster, try_join(pause_all(cluster, PAUSE), open)).await?;
+    let close = async |shard| cluster.close_cut(shard, views[usize::from(shard)].index).await;
+    let counts = on_every_shard(cluster, close).await?;
+    if !counts.into_iter().eq(paused.iter().map(|&(writes, _)| Some(writes))) {
+        pause_all(cluster, Duration::ZERO).await?;
+        return Ok(None);
+    }
+    // The inverses of the blocks' links have all arrived by now.
+    let is_sound = on_every_shard(cluster, close).await?.iter().all(Option::is_some);
+    Ok(is_sound.then_some(Cut { views, has_unfinished_purges: paused.iter().any(|&(_, purges)| purges > 0) }))
+}
+
 /// Also returns how many writes of the paused kinds each shard had made.
-async fn open_while_paused(cluster: &Cluster, pause: Duration) -> Result<(Cut, Vec<u64>)> {
-    let pause_all = async || on_every_shard(cluster, async |shard| cluster.pause(shard, pause).await).await;
-    let paused = pause_all().await?;
+async fn open_when_drained(cluster: &Cluster) -> Result<(Cut, Vec<u64>)> {
+    let paused = pause_all(cluster, PAUSE).await?;
     let has_unfinished_purges = paused.iter().any(|&(_, purges)| purges > 0);
     if has_unfinished_purges {
         // A block's part may have added a link again, and a purged list must have had the inverse of that write.
-        pause_all().await?;
+        pause_all(cluster, PAUSE).await?;
     }
     let views = on_every_shard(cluster, async |shard| cluster.open_read_view(shard).await).await?;
     Ok((Cut { views, has_unfinished_purges }, paused.into_iter().map(|(writes, _)| writes).collect()))
+}
+
+async fn pause_all(cluster: &Cluster, time: Duration) -> Result<Vec<(u64, u64)>> {
+    on_every_shard(cluster, async |shard| cluster.pause(shard, time).await).await
+}
+
+/// A renewal does not wait for the one before, which may be waiting for a slow outbox.
+async fn renewing_pause<T>(cluster: &Cluster, work: impl Future<Output = T>) -> T {
+    let periods = stream::repeat(RENEW_PAUSE_EVERY).then(tokio::time::sleep);
+    let renew = periods.for_each_concurrent(None, async |()| _ = pause_all(cluster, PAUSE).await);
+    tokio::select! {
+        result = work => result,
+        () = renew => unreachable!("the periods never end"),
+    }
 }
 
 /// Runs `job` on all shards at once, since writes are waiting. The results are in the order of the shards.

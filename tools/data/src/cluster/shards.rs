@@ -196,6 +196,20 @@ impl Cluster {
         Ok((writes, purges))
     }
 
+    /// Opens a read view that the shard then watches, to tell whether it is part of a consistent cut.
+    pub async fn open_cut(&self, shard: Shard) -> Result<ReadView> {
+        let (index, version, _): (_, _, Value) = self.client.call(cmd("SHARD.OPENCUT").arg(shard)).await?;
+        Ok(ReadView { shard, index, version })
+    }
+
+    /// Returns the same count as [`Cluster::pause`], or `None` unless the cut is still sound. The first call ends the pause,
+    /// and waits for the outbox to drain.
+    pub async fn close_cut(&self, shard: Shard, view: u64) -> Result<Option<u64>> {
+        let (writes, is_sound, _): (u64, u64, Value) =
+            self.client.call(cmd("SHARD.CLOSECUT").arg(shard).arg(view)).await?;
+        Ok((is_sound == 1).then_some(writes))
+    }
+
     /// Reads the page at `cursor`. The options are those of `SHARD.SCAN`.
     pub async fn page(&self, read_view: ReadView, cursor: &str, options: &[&str]) -> Result<Page> {
         let mut command = cmd("SHARD.SCAN");

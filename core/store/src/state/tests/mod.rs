@@ -1,9 +1,11 @@
 //! Tests of the state machine alone. They give it entries directly, with no Raft.
 
 mod blocks;
+mod cut;
 mod golden;
 mod late_writes;
 mod list_repair;
+mod moves;
 mod once;
 mod outbox;
 mod purges;

@@ -1,0 +1,103 @@
+//! Serves connections in turns, by bytes, so that only a greedy connection waits behind its own writes.
+//!
+//! This is start-time fair queueing. Each connection has a line of its own, and a *turn*, which grows by the size of each
+//! write that it has been served. The lowest turn goes first. A connection that had nothing waiting starts at the present turn.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use liana_model::Map;
+
+use crate::job::ClientId;
+
+pub struct FairQueue<T> {
+    /// No line is empty.
+    lines: Map<ClientId, VecDeque<T>>,
+    /// The owner of each line, by its turn and then by a serial number.
+    turns: BTreeMap<(u64, u64), ClientId>,
+    present_turn: u64,
+    serial: u64,
+}
+
+impl<T> Default for FairQueue<T> {
+    fn default() -> FairQueue<T> {
+        FairQueue { lines: Map::default(), turns: BTreeMap::new(), present_turn: 0, serial: 0 }
+    }
+}
+
+impl<T> FairQueue<T> {
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        self.turns.values().flat_map(|client| &self.lines[client])
+    }
+
+    pub fn front_of(&self, client: ClientId) -> Option<&T> {
+        self.lines.get(&client)?.front()
+    }
+
+    pub fn push_back(&mut self, client: ClientId, item: T) {
+        self.line_of(client).push_back(item);
+    }
+
+    pub fn push_front(&mut self, client: ClientId, item: T) {
+        self.line_of(client).push_front(item);
+    }
+
+    pub fn pop(&mut self, size: impl Fn(&T) -> usize) -> Option<T> {
+        let ((turn, _), client) = self.turns.pop_first()?;
+        self.present_turn = turn;
+        let line = self.lines.get_mut(&client).expect("a turn has a line");
+        let item = line.pop_front().expect("no line is empty");
+        if line.is_empty() {
+            self.lines.remove(&client);
+        } else {
+            self.schedule(client, turn + size(&item) as u64);
+        }
+        Some(item)
+    }
+
+    /// Removes the wanted items, each connection's in their order.
+    pub fn take(&mut self, wanted: impl Fn(&T) -> bool) -> Vec<T> {
+        let mut taken = Vec::new();
+        self.turns.retain(|_, client| {
+            let line = self.lines.get_mut(client).expect("a turn has a line");
+            if line.iter().any(&wanted) {
+                // A line can be megabytes long, so it is filtered in place.
+                let mut items = Vec::from(std::mem::take(line));
+                taken.extend(items.extract_if(.., |item| wanted(item)));
+                *line = items.into();
+            }
+            !line.is_empty() || self.lines.remove(client).is_none()
+        });
+        taken
+    }
+
+    fn line_of(&mut self, client: ClientId) -> &mut VecDeque<T> {
+        if !self.lines.contains_key(&client) {
+            self.schedule(client, self.present_turn);
+        }
+        self.lines.entry(client).or_insert_with(|| VecDeque::with_capacity(1))
+    }
+
+    fn schedule(&mut self, client: ClientId, turn: u64) {
+        self.serial += 1;
+        self.turns.insert((turn, self.serial), client);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_writes_pass_another_connections_large_ones_and_each_connection_keeps_its_order() {
+        let mut queue = FairQueue::default();
+        (1000..1005).for_each(|size| queue.push_back(1, size));
+        assert_eq!(queue.pop(|&size| size), Some(1000));
+        [400, 401, 402, 403].into_iter().for_each(|size| queue.push_back(2, size));
+        queue.push_front(2, 399);
+        queue.push_back(3, 7);
+        assert_eq!(queue.take(|&size| size == 7 || size == 1003), [7, 1003]);
+
+        let served = Vec::from_iter(std::iter::from_fn(|| queue.pop(|&size| size)));
+        assert_eq!(served, [399, 400, 401, 1001, 402, 403, 1002, 1004]);
+    }
+}

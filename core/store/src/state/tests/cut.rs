@@ -1,0 +1,84 @@
+//! A read view that a backup opens before the outboxes have drained.
+
+use liana_model::block::{Block, BlockWrite};
+use liana_model::command::{AdminCommand, ObjectEdit, Receipt, Refusal};
+use liana_model::purge::PurgeTarget;
+
+use super::*;
+
+impl Shard {
+    fn run(&mut self, operation: Operation) -> CommandResult {
+        self.apply(Command::Write(Write { operation, once: None, expires: Millis::MAX }))
+    }
+
+    fn admin(&mut self, admin_command: AdminCommand) -> Receipt {
+        match self.run(Operation::AdminCommand { shard: self.number(), admin_command }) {
+            CommandResult::Final(Outcome::Done(receipt)) => receipt,
+            CommandResult::AwaitsBlock(pending) => pending.reply.unwrap(),
+            other => panic!("{other:?}"),
+        }
+    }
+
+    fn pause_and_open_cut(&mut self) -> u64 {
+        self.admin(AdminCommand::Pause(1000));
+        self.admin(AdminCommand::OpenCut).result
+    }
+
+    fn close_cut(&mut self, view: u64) -> bool {
+        self.admin(AdminCommand::CloseCut(view)).version == 1
+    }
+
+    fn block_with(&mut self, other: &Shard) -> CommandResult {
+        let delete = |id| BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Delete };
+        self.run(Operation::Block(Block(vec![delete(self.some_id()), delete(other.some_id())])))
+    }
+}
+
+#[test]
+fn a_cut_is_sound_if_the_parts_of_earlier_blocks_came_before_it_and_blocks_go_on_once_it_is_closed() {
+    let (mut a, mut b) = source_and_destination();
+    a.block_with(&b);
+    a.deliver_all(&mut b);
+    let view = b.pause_and_open_cut();
+    assert!(!b.close_cut(view + 1));
+    assert!(matches!(b.block_with(&a), CommandResult::Final(Outcome::Refused(Refusal::Overloaded))));
+    b.restart();
+    assert!(b.close_cut(view));
+
+    assert!(matches!(b.block_with(&a), CommandResult::AwaitsBlock(_)));
+    a.block_with(&b);
+    a.deliver_all(&mut b);
+    assert!(b.close_cut(view));
+}
+
+#[test]
+fn a_part_that_comes_after_the_view_spoils_the_cut() {
+    let (mut a, mut b) = source_and_destination();
+    a.block_with(&b);
+    let view = b.pause_and_open_cut();
+    a.deliver_all(&mut b);
+    b.restart();
+    assert!(!b.close_cut(view));
+}
+
+#[test]
+fn a_block_that_is_made_after_the_pause_has_run_out_spoils_the_cut() {
+    let (a, mut b) = source_and_destination();
+    let view = b.pause_and_open_cut();
+    b.apply_entry(EntryPayload { elapsed: 1000, ..EntryPayload::default() });
+    b.block_with(&a);
+    assert!(!b.close_cut(view));
+}
+
+#[test]
+fn a_link_that_was_added_again_and_that_the_view_shows_as_purged_spoils_the_cut() {
+    let (mut a, mut b) = source_and_destination();
+    a.add_link(a.some_id(), FOLLOWS, b.some_id(), 1);
+    a.deliver_all(&mut b);
+    b.run(Operation::Purge(PurgeTarget { id: b.some_id(), kind: None }));
+    a.add_link(a.some_id(), FOLLOWS, b.some_id(), 2);
+    let view = b.pause_and_open_cut();
+    assert!(b.close_cut(view));
+    a.deliver_all(&mut b);
+    assert!(!b.close_cut(view));
+}

@@ -1,0 +1,61 @@
+//! A retype of a large link whose inverse lies on another shard.
+
+use liana_model::command::OutboxWrite;
+use liana_model::list::List;
+
+use super::*;
+
+const MUTED_BY: u16 = 4;
+const MUTES: LinkType = LinkType { id: 3, inverse: Some(MUTED_BY) };
+/// A list of one such link does not fit in its head.
+const LARGE: usize = 4200;
+
+/// Returns the shards, of which the destination has had the link only if `is_delivered`.
+fn retyped(is_delivered: bool) -> (Shard, Shard) {
+    let (mut source, mut destination) = source_and_destination();
+    let (alice, bob) = (source.some_id(), destination.some_id());
+    source.upgrade();
+    source.edit_link(alice, FOLLOWS, bob, LinkEdit::Add { time: Some(5), data: vec![7; LARGE].into() });
+    if is_delivered {
+        source.deliver_all(&mut destination);
+    }
+    source.apply(Command::TrimOutbox { to: destination.number(), through: u64::MAX });
+    source.edit_link(alice, FOLLOWS, bob, LinkEdit::Retype(MUTES));
+    (source, destination)
+}
+
+fn assert_is_moved(source: &Shard, destination: &Shard) {
+    let (alice, bob) = (source.some_id(), destination.some_id());
+    assert_eq!(List::decode(&destination.head(Key::list(bob, FOLLOWED_BY))).count, 0);
+    let position = liana_model::list::LinkPosition { time: 5, id2: alice };
+    let row = destination.state.prefix.link_row(Key::list(bob, MUTED_BY), position);
+    assert_eq!(destination.batch.get(row).unwrap(), Some(vec![7; LARGE].into()));
+}
+
+#[test]
+fn the_outbox_carries_a_retype_without_the_links_data() {
+    let (source, mut destination) = retyped(true);
+    let row = source.state.prefix.outbox_write(destination.number(), source.state.last_sequence());
+    assert!(source.batch.load::<OutboxWrite>(row).unwrap().unwrap().size() < 100);
+    source.deliver_all(&mut destination);
+    assert_is_moved(&source, &destination);
+    assert!(destination.state.outbox_backlogs().is_empty());
+}
+
+#[test]
+fn a_destination_that_has_lost_the_link_does_not_confirm_the_move_and_asks_for_the_data() {
+    let (mut source, mut destination) = retyped(false);
+    let first = source.state.last_sequence();
+    let write =
+        source.batch.load(source.state.prefix.outbox_write(destination.number(), first)).unwrap().unwrap();
+    let delivery =
+        Command::OutboxWrites { from: source.number(), confirmed: first - 1, first, writes: vec![write] };
+    let result = destination.apply(delivery);
+    assert!(
+        matches!(&result, CommandResult::Final(Outcome::OutboxApplied { versions, .. }) if versions.is_empty())
+    );
+
+    destination.deliver_all(&mut source);
+    source.deliver_all(&mut destination);
+    assert_is_moved(&source, &destination);
+}

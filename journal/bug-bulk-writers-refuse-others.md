@@ -1,7 +1,13 @@
-# Bulk writers get another client's writes refused
+# Bulk writers got another client's writes refused
 
-**How it shows.** In `bulk_writers_get_other_writes_refused.py`, a client's small writes get `OVERLOADED` beside three busy connections. The script held in one run on a busy machine, but 2 of its 48 small writes were still refused.
+**It is fixed.**
 
-**The cause.** A shard's writes wait in one queue, in the order of their arrival. Only reads are admitted in turns.
+**How it showed.** In `bulk_writers_get_other_writes_refused.py`, 9 of a client's 48 small writes got `OVERLOADED` beside three busy connections, and the rest took 3 s instead of 0.6 s.
 
-**It is open.** No fix has been tried. Each connection could have a queue of its own, and be served in turns by bytes.
+**Cause.** A shard's writes waited in one queue, in the order of their arrival. Only reads were admitted in turns.
+
+**Fix.** Each connection has a line of its own, and the lines are [served in turns, by bytes](../core/follower/src/writes/fair_queue.rs). The small writes then took 0.7 s, and none was refused.
+
+**Test.** The story `a_small_write_does_not_wait_behind_other_connections_bulk_loads`.
+
+**Cost.** Each write is put in a hash table and a small tree. We did not measure that.

@@ -8,6 +8,7 @@ use super::Replica;
 use super::election::handover::Handover;
 use super::election::quorum_check::QuorumCheck;
 use super::recovery::quorum::RecoveringPeers;
+use super::replication::catch_up_window::CatchUpWindow;
 use super::replication::idle::HeartbeatRounds;
 use super::snapshot::orders::SnapshotOrders;
 use crate::state::Members;
@@ -38,6 +39,8 @@ pub struct PrimaryState {
     pub peer_timestamps: BTreeMap<NodeId, Millis>,
     pub recovering_peers: RecoveringPeers,
     pub quorum_check: QuorumCheck,
+    /// For each peer that is far behind.
+    pub catch_up_windows: BTreeMap<NodeId, CatchUpWindow>,
     pub rounds: HeartbeatRounds,
     pub handover: Option<Handover>,
     pub snapshots: SnapshotOrders,

@@ -37,7 +37,7 @@ impl Applier<'_> {
             }
             AdminCommand::OpenCut => {
                 self.open_cut();
-                self.admin_command(AdminCommand::OpenReadView)
+                self.admin_command(AdminCommand::OpenReadView)?
             }
             AdminCommand::CloseCut(view) => self.close_cut(view),
             AdminCommand::Pause(duration) => self.pause(duration),

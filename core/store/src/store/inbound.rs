@@ -27,7 +27,7 @@ impl Store {
         if let Some(history) = message.history() {
             self.follow_history(shard, history)?;
         }
-        self.share_append_window(from, shard);
+        self.share_append_window(from, shard, now);
         if self.is_writable()
             && let Some(replica) = self.replicas.get_mut(&shard)
         {
@@ -43,7 +43,7 @@ impl Store {
 
     /// Raft sends a peer more of the log when it hears from that peer, so this is the moment to
     /// [limit how much](crate::replica::replication::flow_control).
-    fn share_append_window(&mut self, peer: NodeId, shard: ShardId) {
+    fn share_append_window(&mut self, peer: NodeId, shard: ShardId, now: Now) {
         let mut sharers = None;
         if self.replica(shard).is_some_and(|replica| replica.is_far_ahead_of(peer)) {
             let in_this_store = self.replicas().filter(|replica| replica.is_far_ahead_of(peer)).count();
@@ -51,7 +51,7 @@ impl Store {
             sharers = Some(in_this_store * self.shards.workers());
         }
         if let Some(replica) = self.replicas.get_mut(&shard) {
-            replica.set_append_window(peer, sharers);
+            replica.set_append_window(peer, sharers, now);
         }
     }
 

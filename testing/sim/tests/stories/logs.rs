@@ -166,6 +166,28 @@ fn a_replica_that_returns_is_sent_the_log_a_window_at_a_time_and_only_once() -> 
     cluster.await_healthy()
 }
 
+/// The shard is written half as fast again as the usual window can carry in each round trip.
+#[test]
+fn a_distant_replica_catches_up_with_a_shard_that_is_written_faster_than_its_usual_window() -> Checked {
+    let mut setup = crate::blocks::far_apart();
+    setup.leader.store.append_bytes = 1 << 10;
+    let (mut cluster, _) = start_cluster(setup)?;
+    cluster.world.kill(FAR.leader);
+    let client = cluster.connect(HOME.follower);
+    for (round, id) in cluster.ids_on(SHARD).take(3000).enumerate() {
+        if round == 300 {
+            cluster.world.start(FAR.leader)?;
+        }
+        let write = cluster.model.registry.register(put(id, format!("{round:1000}")), false).unwrap();
+        cluster.send_write(client, write, None);
+        cluster.run_for(6 * MS)?;
+    }
+    let applied = |node| cluster.world.store(node).unwrap().replica(SHARD).unwrap().applied().index;
+    let lag = applied(HOME.leader) - applied(FAR.leader);
+    assert!(lag < 100, "the replica is {lag} entries behind");
+    Ok(())
+}
+
 #[test]
 fn a_replica_that_applies_slowly_is_sent_a_long_log_no_faster_than_it_applies() -> Checked {
     let mut setup = three_regions();

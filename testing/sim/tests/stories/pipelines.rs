@@ -161,7 +161,9 @@ fn a_chain_that_cannot_finish_in_time_is_shed_and_never_left_unknown() -> Checke
         let friend = cluster.ids_on(2).find(is_ordered_near).unwrap();
         let round = |n| [merge(far, n), block([put(home, n), put(far, r#"{"a":1}"#), link(near, friend, n)])];
         cluster.clients.allow_failures();
-        let mut codes = codes_of_pipeline(&mut cluster, (0..10).flat_map(round).collect(), true)?;
+        let writes =
+            [block([put(home, "first"), put(far, r#"{"a":0}"#)])].into_iter().chain((0..10).flat_map(round));
+        let mut codes = codes_of_pipeline(&mut cluster, writes.collect(), true)?;
         codes.sort();
         codes.dedup();
         assert_eq!(codes, ["OVERLOADED", "ok"], "at {rtt} ms");

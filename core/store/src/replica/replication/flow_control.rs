@@ -3,22 +3,24 @@
 //! **The primary limits its appends in flight.** raft-rs counts messages and not bytes, and a busy shard needs room for
 //! a thousand small messages. Left to itself, the library would answer one acknowledgment by reading all that the peer
 //! lacks. That makes a long event-loop iteration, and a queue in front of every other shard's entries. So the shards in
-//! which a peer is far behind share a small window.
+//! which a peer is far behind share a small window. It [grows](super::catch_up_window) if a distant peer would otherwise
+//! stay behind.
 //!
 //! **The peer delays its acknowledgments.** It keeps its unapplied entries in memory, and can save a long log faster
 //! than it applies it. So it withholds the acknowledgment of entries that are committed anyway, until it has nearly
 //! applied them.
 
-use liana_model::NodeId;
+use liana_model::{NodeId, Now};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::{RaftMessage, RaftMessageKind};
 
+use super::catch_up_window::Progress;
 use crate::raft::MAX_APPENDS_IN_FLIGHT;
 use crate::replica::Replica;
 use crate::replica::flush::Messages;
 
 /// How many full appends may be on their way to one peer, over all shards, although each shard may have at least one.
-/// It is more than TCP keeps in flight.
+/// It is more than TCP keeps in flight by default.
 const CATCH_UP_WINDOW: usize = 32;
 /// How many full appends of committed entries a replica may acknowledge before it has applied them.
 const MAX_UNAPPLIED_APPENDS: usize = 8;
@@ -58,8 +60,23 @@ impl Replica {
     }
 
     /// `sharers` is how many of the node's replicas are far ahead of the peer, or `None` if this replica is not.
-    pub(crate) fn set_append_window(&mut self, peer: NodeId, sharers: Option<usize>) {
-        let appends = sharers.map_or(MAX_APPENDS_IN_FLIGHT, |sharers| CATCH_UP_WINDOW.div_ceil(sharers));
+    pub(crate) fn set_append_window(&mut self, peer: NodeId, sharers: Option<usize>, now: Now) {
+        let mut appends = MAX_APPENDS_IN_FLIGHT;
+        if let Some(primary) = &mut self.as_primary {
+            if let Some((sharers, progress)) = sharers.zip(self.raft.peer(peer)) {
+                let progress = Progress {
+                    sent: progress.next_index() - 1,
+                    acknowledged: progress.matched(),
+                    unsent_appends: self.raft.log().bytes_from(progress.next_index())
+                        / self.node.settings.append_bytes,
+                };
+                let round_trip = self.node.topology.distance(self.node.id, peer);
+                let window = primary.catch_up_windows.entry(peer).or_default();
+                appends = window.update(CATCH_UP_WINDOW.div_ceil(sharers), progress, round_trip, now.steady);
+            } else {
+                primary.catch_up_windows.remove(&peer);
+            }
+        }
         self.raft.limit_appends_in_flight(peer, appends);
     }
 }

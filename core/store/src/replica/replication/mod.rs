@@ -2,11 +2,13 @@
 //!
 //! - [`departure`]: keeps a replica that has moved away until its successors are heard to hold all of it.
 //! - [`flow_control`]: bounds how much of the log is on its way to a peer that is catching up.
+//! - [`catch_up_window`]: widens that bound for a distant peer that would otherwise stay behind.
 //! - [`retention`]: decides how much of the log to keep.
 //! - [`freshness`]: tells whether a replica is current, without comparing clocks.
 //! - [`idle`]: keeps a shard that has no writes current, without writing to its log.
 //! - [`membership`]: moves the group, one step at a time, to the nodes that the cluster config names.
 
+pub mod catch_up_window;
 pub mod departure;
 pub mod flow_control;
 pub mod freshness;

@@ -1,15 +1,27 @@
-# A lost position in the feed passes if a new change gets its version
+# A lost position in the feed passed if a new change got its version
 
-**This bug is still open.**
+**How it showed.** A clock that was not outvoted ran ahead, a recovery lost the changes that it dated, and no survivor had seen them. If a change of the new history got the same version as a consumer's position, or the next,
+that consumer went on from there, and was never told `TRIMMED`. On real processes, 23 of 300 lost positions were accepted (`testing/defects/known/lost_position_passes_after_recovery.py`).
 
-**How it shows.** A clock that is not outvoted runs ahead, a recovery loses the changes that it dated, and no survivor has seen them. If a change of the new history gets the same version as a consumer's position, or the next,
-that consumer goes on from there, and is never told `TRIMMED`.
+Old disks did the same without a recovery. Versions that were ahead of the clock were all used again, and a position that only the lost changes had taken ahead was never checked.
 
 **Cause.** A position is only a version and a count, so it does not say which history gave it out.
 
-**What was considered.** The [gaps](bug-token-of-lost-write.md) that catch a rollback do not help, because the new history has really used the version. Each history could keep its versions to one residue modulo a small number.
-That needs a format, makes versions rise several times faster than writes, and needs a residue that differs from those of lost histories that no survivor knows. It has not been tried.
+**Fix.**
 
-**Test.** `testing/defects/known/lost_position_passes_after_recovery.py` is expected to fail.
+- Each history gives its changes only the versions of its *lane*, which is a few remainders modulo 16. A cluster's first history has one lane, and a restored cluster another. Recovered histories alternate between two more,
+  by the lowest bit of their id, which differs from that of the newest history that any survivor knows.
+- Old disks keep their history and its lane. So a shard whose voters have restarted together checks the later positions as a recovered shard does. And if its versions are over a second ahead of the clock, each new primary leaps by a random distance of up to 67 s.
 
-**Review.** An independent reviewer showed it on real processes, where 23 of 300 lost positions were accepted. That script replaces the story that was expected to fail.
+**What is left.** A clock that nobody outvoted must have been ahead, and the two histories must have the same lane. That takes old disks, a second restore, a recovered history of which no node knows, or a history from before format 10.
+A position then passes if a new change has its version by chance. No shard can do better while its versions follow the clock, as these two executions show.
+
+1. A shard's disks are in the state S. It continues from S under a fast clock, and gives a consumer the position P. All that followed S is lost. It continues from S again, and gives a change the id P. The consumer asks from P, and must get `TRIMMED`.
+2. The shard's disks are in the state S, and it continues from S only once, exactly as in the second half above. Another consumer has read that change, asks from P, and must be answered.
+
+Every node has the same state and gets the same command. Nor can the second run avoid P, since it knows nothing of the first, which may have made the same choices at the same readings of the clock. Only chance separates them.
+
+**Tests.** The stories in `lost_writes.rs`, and the unit test of `lanes.rs`.
+
+**Cost.** Format 10. Versions run ahead of the clock once a shard makes 312,000 changes a second, or 187,000 after a restore, or 125,000 after a recovery. It was a million.
+After all voters have restarted, a consumer that is behind costs one more row read for each page, and a later position that no change has had gets `TRIMMED`. Each failover adds up to 67 s to a lead that a wrong clock has caused.

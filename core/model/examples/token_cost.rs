@@ -30,7 +30,7 @@ fn main() {
     for entries in [1, 2, 6, 24] {
         let mut token = Token::default();
         (0..entries).for_each(|shard| token.cover(shard, 1 << 50));
-        let text = token.encode(&topology, &TokenKey::FOR_TESTS);
+        let text = token.encode(&topology, |_| Default::default(), &TokenKey::FOR_TESTS);
         let body = vec![1; usize::from(entries) * BYTES_PER_ENTRY];
         let parse = time(|_| Token::parse(black_box(text.as_bytes()), &keys).expect("it is signed").exact(0));
         let sip24 = time(|key| SipHasher24::new_with_keys(key, 1).hash(black_box(&body)));

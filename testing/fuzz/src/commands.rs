@@ -155,7 +155,7 @@ fn word(random: &mut SmallRng, part: &str, topology: &Topology) -> Vec<u8> {
         "position" | "bound" if random.random() => pick(random, &["0", "$", "-", "+", "(0"]).into(),
         "position" => format!("{}-{}", number(random), number(random)),
         "bound" => format!("{}{}", pick(random, &["", "("]), number(random)),
-        "token" => forged_token(random).encode(topology, &TokenKey::FOR_TESTS),
+        "token" => forged_token(random).encode(topology, |_| Default::default(), &TokenKey::FOR_TESTS),
         "data" => match random.random_range(0..200) {
             0 => "x".repeat(pick(random, &[65_536, 65_537, 300_000])),
             1 => r#"{"a":"#.repeat(70) + "1" + &"}".repeat(70),

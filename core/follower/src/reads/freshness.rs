@@ -62,8 +62,7 @@ impl FreshnessQueue {
             if was_sent_after_read(request, *after)
                 && (read.required.wants_barrier(watermark) || read.required.version > version)
             {
-                read.required =
-                    RequiredFreshness { version, token: read.required.token, ..RequiredFreshness::default() };
+                read.required = RequiredFreshness { version, ..RequiredFreshness::default() };
             }
         }
     }

@@ -7,8 +7,10 @@ use liana_cache::Cache;
 use liana_model::catalog::Catalog;
 use liana_model::change::{Change, Effect};
 use liana_model::cluster::Topology;
-use liana_model::gaps::VersionGaps;
+use liana_model::gaps::{Fate, KnownVersions, VersionGaps};
+use liana_model::history::HistoryId;
 use liana_model::subscriptions::{Subscription, Subscriptions};
+use liana_model::token::Entry;
 use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
 
 use crate::source::Source;
@@ -62,8 +64,23 @@ pub(crate) struct ShardFreshness {
     pub has_fallen_back: bool,
     /// See [`Source::reads_held`].
     pub reads_held: Range<Millis>,
-    /// A token with one of these versions covers a write that has been lost.
-    pub gaps: VersionGaps,
+    pub versions: KnownVersions,
+}
+
+impl ShardFreshness {
+    /// Whether one of a token's entries for the shard names a write that has been lost. The watermark must be fresh enough
+    /// for the token. So if it is below an entry, it has reached a barrier, which covers every write that the history has.
+    #[inline]
+    pub fn has_lost(&self, entries: &[Entry]) -> bool {
+        entries.iter().any(|entry| match self.versions.fate_of(entry.version, entry.stamp) {
+            Fate::Settled => false,
+            Fate::Lost => true,
+            Fate::Unknown => {
+                entry.version > self.watermark.version
+                    && entry.stamp.is_some_and(|stamp| self.versions.is_of_history(stamp))
+            }
+        })
+    }
 }
 
 impl PartitionView {
@@ -121,7 +138,17 @@ impl PartitionView {
     }
 
     pub(crate) fn replace_gaps_after(&mut self, shard: ShardId, version: Version, gaps: VersionGaps) {
-        self.shards[usize::from(shard)].gaps.replace_after(version, gaps);
+        let known = &mut self.shards[usize::from(shard)].versions;
+        known.through = known.through.min(version);
+        Arc::make_mut(&mut known.gaps).replace_after(version, gaps);
+    }
+
+    /// Notes that the stream of this history has sent every gap up to the watermark.
+    pub(crate) fn complete_gaps(&mut self, shard: ShardId, history: HistoryId) -> &KnownVersions {
+        let view = &mut self.shards[usize::from(shard)];
+        view.versions.history = history;
+        view.versions.through = view.watermark.version;
+        &view.versions
     }
 
     /// Applies `changes`, which must be all the subscribed changes since the last watermark, and sets the new

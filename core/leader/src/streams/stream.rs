@@ -319,8 +319,7 @@ impl Stream {
 
 /// The event that tells a follower, which knows the gaps up to `after`, of the others, if there are any.
 fn gaps_after(after: Version, replica: &Replica) -> Option<StreamEvent> {
-    let gaps = replica.version_gaps()?.after(after);
-    (!gaps.is_empty()).then_some(StreamEvent::Gaps { after, gaps })
+    Some(StreamEvent::Gaps { after, gaps: replica.version_gaps()?.news_after(after)? })
 }
 
 /// The same, for a new subscriber. One that comes from another history must replace all the gaps that it knows.

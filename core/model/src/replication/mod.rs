@@ -6,6 +6,7 @@ pub mod feed;
 pub mod gaps;
 pub mod history;
 pub mod incarnation;
+pub mod lanes;
 pub mod once;
 pub mod pipeline;
 pub mod purge;

@@ -28,6 +28,12 @@
 //! come from a shard whose clock ran ahead. The follower then commits a [barrier](crate::command::Command::Barrier),
 //! which covers every acknowledged write whatever the clocks say.
 //!
+//! # Lost writes
+//!
+//! An exact entry is also [evidence](crate::gaps) if its write has been lost, and a later entry must not hide that. So an
+//! entry replaces an earlier one of its shard only if the same primary handed out both, or once the follower that signs
+//! the token has seen that the shard has both. An entry that is known to be lost is never folded. A floor is no evidence.
+//!
 //! # The text
 //!
 //! A token's text is `base64url(signature, entries)`. Tokens live in cookies, where users can edit them, so they are
@@ -37,6 +43,7 @@
 use base64_simd::{AsOut, URL_SAFE_NO_PAD};
 use smallvec::SmallVec;
 
+use super::gaps::{Fate, KnownVersions, Stamp};
 use super::token_keys::{Signature, TokenKey, TokenKeys};
 use crate::cluster::Topology;
 use crate::{RegionId, ShardId, Version};
@@ -51,9 +58,10 @@ const MAX_EXACT: usize = 24;
 /// its reads to another region.
 const FOLD_AFTER_US: u64 = 60_000_000;
 const SIGNATURE_BYTES: usize = size_of::<Signature>();
-const ENTRY_BYTES: usize = 10;
 /// Added to a region's number to make the key of its floor. Shards are numbered far below it.
 const FLOOR: u16 = 0x8000;
+/// Added to a shard's number in the text, if a stamp follows the version.
+const STAMPED: u16 = 0x9000;
 
 /// Why a token was refused. The messages are shown to clients.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -72,8 +80,19 @@ pub enum InvalidToken {
 /// A parsed token. The default token covers no write.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Token {
-    /// Sorted by key. A key is a shard's number, or [`FLOOR`] plus a region's number.
-    entries: SmallVec<[(u16, Version); 4]>,
+    /// Sorted. No two have the same key and the same stamp.
+    entries: SmallVec<[Entry; 2]>,
+}
+
+/// An exact entry or a floor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Entry {
+    /// A shard's number, or [`FLOOR`] plus a region's number.
+    key: u16,
+    /// A floor has none, and neither has a version from before format 10.
+    pub stamp: Option<Stamp>,
+    /// The version that a read must see.
+    pub version: Version,
 }
 
 impl Token {
@@ -104,33 +123,37 @@ impl Token {
         }
         let (signature, body) =
             URL_SAFE_NO_PAD.decode(part, buffer[..].as_out()).ok()?.split_first_chunk()?;
-        let (entries, []) = body.as_chunks::<ENTRY_BYTES>() else { return None };
         // Signatures are compared as numbers, which takes the same time wherever they differ.
         if !keys.iter().any(|key| u64::from_le_bytes(key.sign(body)) == u64::from_le_bytes(*signature)) {
             return None;
         }
-        self.entries.reserve(entries.len());
-        for [low, high, version @ ..] in entries {
-            self.raise(u16::from_le_bytes([*low, *high]), Version::from_le_bytes(*version));
+        let mut rest: &[u8] = body;
+        while !rest.is_empty() {
+            self.raise(Entry::read(&mut rest)?);
         }
         Some(())
     }
 
     /// Makes the token cover the shard's writes up to this version.
     pub fn cover(&mut self, shard: ShardId, version: Version) {
-        self.raise(shard, version);
+        self.raise(Entry { key: shard, stamp: None, version });
     }
 
     /// Makes the token cover every write that the other token covers.
     pub fn merge(&mut self, other: &Token) {
-        for &(key, version) in &other.entries {
-            self.raise(key, version);
-        }
+        other.entries.iter().for_each(|&entry| self.raise(entry));
     }
 
-    /// The token's exact version for the shard, or 0. The shard has committed it, so every watermark will reach it.
+    /// The token's highest exact version for the shard, or 0. The shard has committed it, so every watermark will reach it.
     pub fn exact(&self, shard: ShardId) -> Version {
         self.version_at(shard)
+    }
+
+    /// The token's exact entries for the shard, of which there is normally one at most.
+    #[inline]
+    pub fn entries_of(&self, shard: ShardId) -> &[Entry] {
+        let from_first = &self.entries[self.entries.partition_point(|entry| entry.key < shard)..];
+        &from_first[..from_first.iter().take_while(|entry| entry.key == shard).count()]
     }
 
     /// The floor for the shards whose first home is this region, or 0. A watermark need not reach it soon.
@@ -140,56 +163,110 @@ impl Token {
 
     /// The highest of the token's floors, or 0.
     pub fn highest_floor(&self) -> Version {
-        self.entries.iter().filter(|entry| entry.0 >= FLOOR).map(|entry| entry.1).max().unwrap_or(0)
+        self.entries.iter().filter(|entry| entry.key >= FLOOR).map(|entry| entry.version).max().unwrap_or(0)
     }
 
-    /// Folds the old entries, and returns the token's text, signed with the key.
-    pub fn encode(&mut self, topology: &Topology, key: &TokenKey) -> String {
-        self.fold(topology);
+    /// Stamps the new entries, folds the old ones, and returns the token's text, signed with the key. `known` says what the
+    /// follower knows of each shard.
+    pub fn encode(
+        &mut self,
+        topology: &Topology,
+        known: impl Fn(ShardId) -> KnownVersions,
+        key: &TokenKey,
+    ) -> String {
+        let exact = self.take_exact_entries(known);
+        self.fold(exact, topology);
         let mut bytes = vec![0; SIGNATURE_BYTES];
-        for (key, version) in &self.entries {
-            bytes.extend_from_slice(&key.to_le_bytes());
-            bytes.extend_from_slice(&version.to_le_bytes());
-        }
+        self.entries.iter().for_each(|entry| entry.write(&mut bytes));
         let signature = key.sign(&bytes[SIGNATURE_BYTES..]);
         bytes[..SIGNATURE_BYTES].copy_from_slice(&signature);
         URL_SAFE_NO_PAD.encode_to_string(bytes)
     }
 
-    /// Keeps the newest exact entries, and turns the others into floors.
-    fn fold(&mut self, topology: &Topology) {
-        let mut exact: Vec<_> = self.entries.iter().copied().filter(|entry| entry.0 < FLOOR).collect();
-        exact.sort_unstable_by_key(|&(_, version)| std::cmp::Reverse(version));
+    /// Leaves only the floors. Of a shard's settled entries it returns the highest, and likewise of its lost ones.
+    fn take_exact_entries(&mut self, known: impl Fn(ShardId) -> KnownVersions) -> Vec<(Entry, Fate)> {
+        let count = self.entries.partition_point(|entry| entry.key < FLOOR);
+        let mut exact = Vec::with_capacity(count);
+        for entries in self.entries[..count].chunk_by(|a, b| a.key == b.key) {
+            let known = known(entries[0].key);
+            let judged = entries.iter().map(|&entry| {
+                let stamp = entry.stamp.or_else(|| known.stamp_of(entry.version));
+                (Entry { stamp, ..entry }, known.fate_of(entry.version, stamp))
+            });
+            let with_fate = |wanted| judged.clone().filter(move |&(_, fate)| fate == wanted);
+            exact.extend(with_fate(Fate::Unknown));
+            for fate in [Fate::Settled, Fate::Lost] {
+                exact.extend(with_fate(fate).max_by_key(|(entry, _)| entry.version));
+            }
+        }
+        self.entries.drain(..count);
+        exact
+    }
+
+    /// Keeps the lost entries and the newest ones, and turns the others into floors.
+    fn fold(&mut self, mut exact: Vec<(Entry, Fate)>, topology: &Topology) {
+        exact.sort_unstable_by_key(|&(entry, fate)| std::cmp::Reverse((fate == Fate::Lost, entry.version)));
         let floors = FLOOR..FLOOR + topology.planned_regions() as u16;
-        self.entries.retain(|entry| floors.contains(&entry.0));
-        for (rank, &(shard, version)) in exact.iter().enumerate() {
-            let home = topology.first_home(shard);
-            let newest_of_home = exact.iter().find(|&&(other, _)| topology.first_home(other) == home);
-            let is_old = newest_of_home.is_some_and(|&(_, newest)| newest - version > FOLD_AFTER_US);
-            if is_old || rank >= MAX_EXACT {
-                self.raise(FLOOR + u16::from(home), version);
-            } else {
-                self.raise(shard, version);
+        self.entries.retain(|entry| floors.contains(&entry.key));
+        for (rank, &(entry, fate)) in exact.iter().enumerate() {
+            let home = topology.first_home(entry.key);
+            let newest_of_home = exact
+                .iter()
+                .find(|(other, fate)| *fate != Fate::Lost && topology.first_home(other.key) == home);
+            let is_old = fate != Fate::Lost
+                && newest_of_home.is_some_and(|(newest, _)| newest.version - entry.version > FOLD_AFTER_US);
+            if !is_old && rank < MAX_EXACT {
+                self.raise(entry);
+            } else if self.exact(entry.key) < entry.version {
+                self.raise(Entry { key: FLOOR + u16::from(home), stamp: None, ..entry });
             }
         }
     }
 
+    #[inline]
     fn version_at(&self, key: u16) -> Version {
-        self.entries.binary_search_by_key(&key, |entry| entry.0).map_or(0, |at| self.entries[at].1)
+        self.entries_of(key).iter().map(|entry| entry.version).max().unwrap_or(0)
     }
 
-    /// Raises the key's version to at least `version`.
-    fn raise(&mut self, key: u16, version: Version) {
+    /// Adds the entry, or raises the one with its key and its stamp.
+    fn raise(&mut self, entry: Entry) {
+        let place = |entry: &Entry| (entry.key, entry.stamp);
         // The entries in a token's text are sorted, so parsing a single token only ever appends.
-        if self.entries.last().is_none_or(|last| last.0 < key) {
-            self.entries.push((key, version));
+        if self.entries.last().is_none_or(|last| place(last) < place(&entry)) {
+            self.entries.push(entry);
             return;
         }
-        match self.entries.binary_search_by_key(&key, |entry| entry.0) {
-            Ok(at) => self.entries[at].1 = self.entries[at].1.max(version),
-            Err(at) => self.entries.insert(at, (key, version)),
+        match self.entries.binary_search_by_key(&place(&entry), place) {
+            Ok(at) => self.entries[at] = self.entries[at].max(entry),
+            Err(at) => self.entries.insert(at, entry),
         }
     }
+}
+
+impl Entry {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        let key = if self.stamp.is_some() { STAMPED + self.key } else { self.key };
+        bytes.extend_from_slice(&key.to_le_bytes());
+        bytes.extend_from_slice(&self.version.to_le_bytes());
+        if let Some(Stamp { history, nonce }) = self.stamp {
+            bytes.extend_from_slice([history, nonce].map(u32::to_le_bytes).as_flattened());
+        }
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Entry> {
+        let key = u16::from_le_bytes(take(bytes)?);
+        let version = Version::from_le_bytes(take(bytes)?);
+        let Some(key) = key.checked_sub(STAMPED) else { return Some(Entry { key, stamp: None, version }) };
+        let stamp =
+            Stamp { history: u32::from_le_bytes(take(bytes)?), nonce: u32::from_le_bytes(take(bytes)?) };
+        Some(Entry { key, stamp: Some(stamp), version })
+    }
+}
+
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    let (first, rest) = bytes.split_first_chunk()?;
+    *bytes = rest;
+    Some(*first)
 }
 
 #[cfg(test)]
@@ -198,6 +275,7 @@ mod tests {
 
     use super::*;
     use crate::cluster::{ClusterSpec, Survive};
+    use crate::gaps::VersionGaps;
 
     fn cluster(id: &str) -> Topology {
         let spec = ClusterSpec::uniform(32, 1, 1, Survive::Region);
@@ -210,10 +288,31 @@ mod tests {
         Token::parse(text.as_bytes(), &TokenKeys::from_iter([*KEY]))
     }
 
+    /// Every shard has skipped the versions from 4 to 6.
+    fn two_terms(_: ShardId) -> KnownVersions {
+        let mut gaps = VersionGaps::default();
+        gaps.begin_term(1, 0, 1);
+        gaps.begin_term(2, 3, 7);
+        KnownVersions { through: Version::MAX, gaps: gaps.into(), ..KnownVersions::default() }
+    }
+
+    #[test]
+    fn a_lost_entry_outlasts_later_ones_however_old_it_is_and_a_settled_one_does_not() {
+        let topology = &cluster("ours");
+        for (first, kept) in [(5, 2), (3, 1)] {
+            let mut token = Token::default();
+            token.raise(Entry { key: 3, stamp: Some(Stamp { history: 0, nonce: 1 }), version: first });
+            token.cover(3, 5 * FOLD_AFTER_US);
+            let token = parse(&token.encode(topology, two_terms, KEY)).unwrap();
+            assert_eq!((token.entries_of(3).len(), token.exact(3)), (kept, 5 * FOLD_AFTER_US));
+            assert_eq!(token.highest_floor(), 0);
+        }
+    }
+
     fn signed_by(key: &TokenKey) -> String {
         let mut token = Token::default();
         token.cover(3, 70);
-        token.encode(&cluster("ours"), key)
+        token.encode(&cluster("ours"), two_terms, key)
     }
 
     #[test]
@@ -242,7 +341,7 @@ mod tests {
         let homed = |home| (0..4096).filter(move |&shard| topology.first_home(shard) == home);
         homed(0).take(3).for_each(|shard| token.cover(shard, 5 * FOLD_AFTER_US));
         homed(1).take(3).for_each(|shard| token.cover(shard, 7));
-        assert_eq!(parse(&token.encode(topology, KEY)).unwrap().floor(1), 0);
+        assert_eq!(parse(&token.encode(topology, two_terms, KEY)).unwrap().floor(1), 0);
     }
 
     proptest! {
@@ -256,7 +355,7 @@ mod tests {
                 for &(shard, version) in &writes {
                     let mut token = parse(&text).unwrap();
                     token.cover(shard, version);
-                    text = token.encode(&topology, KEY);
+                    text = token.encode(&topology, two_terms, KEY);
                     prop_assert!(text.len() <= 1024);
                 }
                 let token = parse(&text).unwrap();

@@ -74,11 +74,11 @@ pub enum StreamEvent {
     Closed,
     /// No more changes to these items will come, so the follower must drop their entries from its cache.
     SubscriptionDropped(Subscription),
-    /// Comes before the `Opened` or `Advance` that takes the follower past a gap in the shard's versions.
+    /// Comes before the `Opened` or `Advance` that takes the follower into a new primary's versions.
     Gaps {
-        /// The follower keeps the gaps that it knows up to this version, and replaces the others.
+        /// The follower keeps the terms that ended before this version, and replaces the others.
         after: Version,
-        /// The gaps that end after that version.
+        /// The terms from that version on.
         gaps: VersionGaps,
     },
     /// Comes before the `Opened` or `Advance` that reports this position, so that the follower can prove all that it

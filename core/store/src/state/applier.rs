@@ -7,6 +7,7 @@ use liana_model::cluster::Topology;
 use liana_model::command::{Command, Digest, Operation, Outcome, Receipt, Refusal, Write};
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
+use liana_model::lanes::Lane;
 use liana_model::{Id, Millis, ShardId, TypeId, Version, Watermark};
 
 use super::AppliedState;
@@ -172,9 +173,13 @@ impl Applier<'_> {
 
     /// Advances the watermark, and returns the version for the next write.
     pub fn next_version(&mut self) -> Version {
-        let version = &mut self.applied.watermark.version;
-        *version = version.saturating_add(1);
-        *version
+        let AppliedState { format, history, outbox_start, last_id, watermark, .. } = self.applied;
+        watermark.version = if *format >= Format::SAFEGUARDS {
+            Lane::of((*outbox_start > 0).then_some(*history), *last_id).next_after(watermark.version)
+        } else {
+            watermark.version.saturating_add(1)
+        };
+        watermark.version
     }
 
     /// Makes a write's result, which is called its receipt. `result` is the number in the client's reply, and `version`

@@ -18,8 +18,9 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
     let topology = Topology::new(ClusterSpec { shards: 40, ..spec }).unwrap();
     while !round.is_over() {
         let count = if random.random_ratio(1, 100) { 300 } else { random.random_range(1..4) };
-        let parts: Vec<_> =
-            (0..count).map(|_| forged_token(random).encode(&topology, &KEY).into_bytes()).collect();
+        let parts: Vec<_> = (0..count)
+            .map(|_| forged_token(random).encode(&topology, |_| Default::default(), &KEY).into_bytes())
+            .collect();
         let mut text = parts.join(&b'.');
         (0..random.random_range(0..3)).for_each(|_| mutate_bytes(random, &mut text));
         round.input(|| {
@@ -34,7 +35,7 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
 
 /// The token that a write would return must be short, and must cover all that the original covered.
 fn check_shortening(token: Token, topology: &Topology) {
-    let text = token.clone().encode(topology, &KEY);
+    let text = token.clone().encode(topology, |_| Default::default(), &KEY);
     assert!(text.len() <= 1024);
     let short = Token::parse(text.as_bytes(), &TokenKeys::from_iter([KEY])).unwrap();
     let covered = |token: &Token, shard| token.exact(shard).max(token.floor(topology.first_home(shard)));

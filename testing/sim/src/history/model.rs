@@ -7,6 +7,7 @@ use liana_model::cluster::Topology;
 use liana_model::command::{Command, Digest, ObjectEdit, Operation, Write};
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
+use liana_model::lanes::{self, Lane};
 use liana_model::{Id, Key, Millis, ShardId, Version};
 use liana_store::EntryPayload;
 
@@ -37,6 +38,10 @@ pub(super) struct ShardCounters {
     pub last_id: Id,
     /// The highest number that the shard has given to an inverse write.
     pub last_sequence: u64,
+    /// The nonce of the primary that proposed the last entry.
+    pub nonce: u32,
+    /// The present history, if a recovery began it.
+    pub recovered: Option<HistoryId>,
 }
 
 /// A naive implementation of the whole graph, which executes the committed entries of every shard.
@@ -102,6 +107,11 @@ impl Model {
     pub(super) fn apply(&mut self, shard: ShardId, entry: EntryPayload, now: Micros) -> Checked {
         self.now = now;
         let state = &mut self.shards[usize::from(shard)];
+        if std::mem::replace(&mut state.nonce, entry.nonce) != entry.nonce
+            && entry.format >= Format::SAFEGUARDS
+        {
+            state.version += lanes::leap(state.version, entry.wall_us, entry.nonce);
+        }
         state.version = entry.wall_us.max(state.version + 1);
         state.wall_us = entry.wall_us;
         state.format = Some(entry.format);
@@ -182,8 +192,13 @@ impl Model {
     }
 
     pub(super) fn next_version(&mut self, shard: ShardId) -> Version {
-        self.shards[usize::from(shard)].version += 1;
-        self.shards[usize::from(shard)].version
+        let state = &mut self.shards[usize::from(shard)];
+        state.version = if state.format >= Some(Format::SAFEGUARDS) {
+            Lane::of(state.recovered, state.last_id).next_after(state.version)
+        } else {
+            state.version + 1
+        };
+        state.version
     }
 
     /// Executes a client's write, unless an earlier attempt took effect. The model never forgets a `ONCE`

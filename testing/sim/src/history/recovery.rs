@@ -163,6 +163,8 @@ impl Model {
             age: watermark.age,
             last_id: replica.last_id(),
             last_sequence: replica.last_sequence(),
+            nonce: replica.position().nonce,
+            recovered: Some(replica.history()),
         };
         let had_forked = self.data_loss.forked.contains_key(&shard);
         for other in self.topology.shards().filter(|&other| other != shard) {

@@ -66,6 +66,12 @@ impl WriteRegistry {
         Some(id)
     }
 
+    /// Records a new write that a story sends by itself, once.
+    pub fn register_sent(&mut self, operation: Operation) {
+        let id = self.register(operation, false).expect("the write is new");
+        self.writes[id].sent = 1;
+    }
+
     /// Returns an id for a write that was found in a recovered shard's outbox. A link is identified by the write that has
     /// its data, so such a write keeps its id.
     pub(crate) fn adopt(&mut self, operation: Operation) -> WriteId {

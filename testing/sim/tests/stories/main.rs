@@ -22,6 +22,7 @@ mod large_clusters;
 mod last_copies;
 mod logs;
 mod lost_config;
+mod lost_writes;
 mod membership_changes;
 mod mending;
 mod moves;

@@ -53,9 +53,9 @@ impl PartitionState {
 
     /// Admits a read that is fresh enough, and then answers it from the cache or from a leader.
     pub(super) fn read(&mut self, read: ReadJob, view: &PartitionView) {
-        if view.shard(read.shard).gaps.contains(read.required.token) {
+        if view.shard(read.shard).has_lost(&read.token) {
             let reason = format!(
-                "the session token covers a write that shard {} has lost, as when it is restored from old disks",
+                "the session token covers a write that shard {} has lost, as when it is restored from old disks; start a new session",
                 read.shard
             );
             return read.fail(&Code::Unavailable.because(reason), &mut self.context);

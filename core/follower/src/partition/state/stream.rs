@@ -155,6 +155,7 @@ impl PartitionState {
         }
         self.context.ages[usize::from(shard)] = watermark.age;
         view.advance(shard, watermark, &missed.unwrap_or_default(), now);
+        self.publish_versions(shard, view);
         view.sync_with_source(shard, self.context.source(shard));
         if falls_back || !is_same_history || view.shard(shard).reads_held.contains(&now.steady) {
             self.recheck_misses(shard, view);
@@ -195,6 +196,7 @@ impl PartitionState {
         );
         self.context.ages[usize::from(shard)] = watermark.age;
         view.advance(shard, watermark, changes, now);
+        self.publish_versions(shard, view);
         if self.context.source(shard).is_ideal(now)
             && self.context.active_shards.deactivate_if_idle(shard, now)
         {
@@ -206,6 +208,12 @@ impl PartitionState {
         if self.freshness_queues[usize::from(shard)].len() > 0 {
             self.shards_to_check.insert(shard);
         }
+    }
+
+    /// Any thread may sign a token that has an entry for the shard.
+    fn publish_versions(&self, shard: ShardId, view: &mut PartitionView) {
+        let known = view.complete_gaps(shard, self.context.source(shard).position().history);
+        self.context.shared.set_known_versions(shard, known);
     }
 
     /// The shard's waiting misses were found fresh enough at a watermark that no longer holds, or before the

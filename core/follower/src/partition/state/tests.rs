@@ -127,6 +127,7 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
         key,
         parts: smallvec::smallvec![(0, Query::Object)],
         required: RequiredFreshness::default(),
+        token: Default::default(),
         seen: SeenVersion::default(),
         sees_all_writes: false,
         is_hedged: false,

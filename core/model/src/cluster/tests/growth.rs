@@ -88,7 +88,9 @@ fn a_token_that_was_folded_before_the_regions_changed_covers_the_same_writes_aft
     let (retired, _) = carry_out(&five_regions(), &[Edit::RetireRegion(0)]);
     let key = &TokenKey::FOR_TESTS;
     let keys = &TokenKeys::from_iter([*key]);
-    let text = Token::parse(token.encode(&standalone(), key).as_bytes(), keys).unwrap().encode(&retired, key);
+    let text = Token::parse(token.encode(&standalone(), |_| Default::default(), key).as_bytes(), keys)
+        .unwrap()
+        .encode(&retired, |_| Default::default(), key);
     let token = Token::parse(text.as_bytes(), keys).unwrap();
     let covered = |shard| token.exact(shard).max(token.floor(retired.first_home(shard)));
     assert!((0..20).all(|shard| covered(shard) >= u64::from(shard + 1) * 100_000_000));

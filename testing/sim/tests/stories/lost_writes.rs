@@ -1,0 +1,151 @@
+//! A server goes back to an old disk, or is recovered, and only a token or a position in the feed remembers a lost write.
+
+use liana_model::recovery::CopyState;
+use liana_model::{Id, Key, Version};
+use liana_sim::clients::Reply;
+use liana_sim::{Checked, Cluster, MS, SECOND};
+
+use crate::damage_fixtures::*;
+use crate::fixtures::*;
+
+const FAST: u64 = 600 * SECOND;
+
+/// A write's version and its token.
+type Receipt = (Version, String);
+
+/// Sends a command that the simulator's clients do not judge.
+fn send(cluster: &mut Cluster, command: &str) -> Checked<Reply> {
+    let words = Vec::from_iter(command.split(' ').map(str::as_bytes));
+    cluster.call(HOME.follower, |cluster, client| {
+        cluster.clients.admin_command(client, &words, &mut cluster.world)
+    })
+}
+
+fn text(reply: &Reply) -> String {
+    let Reply::Bulk(text) = reply else { panic!("{reply:?} is no token") };
+    String::from_utf8_lossy(text).into()
+}
+
+fn write(cluster: &mut Cluster, id: Id, data: impl ToString, token: &str) -> Checked<Receipt> {
+    let data = data.to_string();
+    cluster.model.registry.register_sent(put(id, &data));
+    let reply = send(cluster, &format!("OBJ.PUT {id} post {data} SESSION {token}"))?;
+    let [_, Reply::Integer(version), token] = reply.parts() else { panic!("a write got {reply:?}") };
+    Ok((*version, text(token)))
+}
+
+fn is_refused(cluster: &mut Cluster, id: Id, token: &str) -> Checked<bool> {
+    Ok(send(cluster, &format!("OBJ.GET {id} SESSION {token}"))?.code() == Some("UNAVAILABLE"))
+}
+
+fn is_trimmed(cluster: &mut Cluster, version: Version) -> Checked<bool> {
+    Ok(send(cluster, &format!("XREAD COUNT 1 STREAMS changes:{SHARD} {version}-0"))?.code()
+        == Some("TRIMMED"))
+}
+
+/// The server's clock is ahead by `skews[0]` during a write that is kept, and by `skews[1]` during one that is lost. It is
+/// right once the server has restarted on its old disk.
+fn lose_a_write(skews: [u64; 2]) -> Checked<(Cluster, Id, [Receipt; 2])> {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    cluster.world.set_clock(HOME.leader, skews[0] as i64);
+    let kept = write(&mut cluster, id, "kept", "")?;
+    cluster.run_for(SECOND)?;
+    let old_disks = back_up(&cluster, &[HOME.leader]);
+    cluster.world.set_clock(HOME.leader, skews[1] as i64);
+    (0..20).try_for_each(|round| write(&mut cluster, id, format!("lost-{round}"), "").map(drop))?;
+    let lost = write(&mut cluster, id, "lost", "")?;
+    cluster.world.kill(HOME.follower);
+    cluster.world.set_clock(HOME.leader, 0);
+    restore_old_disks(&mut cluster, old_disks)?;
+    cluster.world.start(HOME.follower)?;
+    cluster.run_for(5 * SECOND)?;
+    Ok((cluster, id, [kept, lost]))
+}
+
+#[test]
+fn no_later_write_hides_the_token_of_a_lost_write() -> Checked {
+    let (mut cluster, id, [(_, kept), (_, lost)]) = lose_a_write([0, 0])?;
+    cluster.run_for(100 * SECOND)?;
+    let (_, later) = write(&mut cluster, id, "later", "")?;
+    for (earlier, is_lost) in [(kept, false), (lost, true)] {
+        let merged = text(&send(&mut cluster, &format!("SESSION.MERGE {earlier} {later}"))?);
+        let (_, passed_on) = write(&mut cluster, id, is_lost, &earlier)?;
+        for token in [format!("{earlier}.{later}"), merged, passed_on] {
+            assert_eq!(is_refused(&mut cluster, id, &token)?, is_lost);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_lost_write_that_was_ahead_of_the_clock_is_noticed_before_and_after_the_versions_pass_it() -> Checked {
+    for skews in [[FAST, FAST], [FAST, 0], [0, FAST]] {
+        let (mut cluster, id, writes) = lose_a_write(skews)?;
+        for (stage, wait) in [0, 0, 2 * FAST].into_iter().enumerate() {
+            cluster.run_for(wait)?;
+            for ((version, token), is_lost) in writes.iter().zip([false, true]) {
+                assert_eq!(is_refused(&mut cluster, id, token)?, is_lost, "{skews:?} {stage}");
+                assert_eq!(is_trimmed(&mut cluster, *version)?, is_lost, "{skews:?} {stage}");
+            }
+            (0..100)
+                .try_for_each(|round| write(&mut cluster, id, format!("{stage}-{round}"), "").map(drop))?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn the_token_of_a_lost_write_is_refused_after_hundreds_of_restarts() -> Checked {
+    let (mut cluster, id, [(_, kept), (_, lost)]) = lose_a_write([0, 0])?;
+    for _ in 0..300 {
+        cluster.world.kill(HOME.leader);
+        cluster.world.start(HOME.leader)?;
+        cluster.run_for(3 * SECOND)?;
+    }
+    restart_followers(&mut cluster)?;
+    cluster.run_for(3 * SECOND)?;
+    assert_eq!([is_refused(&mut cluster, id, &kept)?, is_refused(&mut cluster, id, &lost)?], [false, true]);
+    Ok(())
+}
+
+/// The lost history's clock was fast, so the new one comes to the same versions, and to a restart's gap among them.
+#[test]
+fn a_recovery_trims_every_lost_position_and_locks_no_user_out_although_the_clock_was_fast() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    write(&mut cluster, id, "kept", "")?;
+    let old_disk = cluster.world.back_up(HOME.leader);
+    cluster.world.set_clock(HOME.leader, FAST as i64);
+    let lost = Result::<Vec<_>, _>::from_iter((0..40).map(|round| write(&mut cluster, id, round, "")))?;
+    cluster.run_for(20 * SECOND)?;
+    let (last_version, last_token) = write(&mut cluster, id, "last", "")?;
+
+    cluster.world.set_clock(HOME.leader, 0);
+    cluster.world.lose_writes(HOME.leader, old_disk);
+    cluster.world.start(HOME.leader)?;
+    restart_followers(&mut cluster)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Rebuilding)?;
+
+    // Once its clock has gone back again, the new history uses its versions one after another.
+    let set_clock_to = |cluster: &mut Cluster, version: Version| {
+        let skew = version as i64 - (liana_sim::EPOCH + cluster.world.now()) as i64;
+        cluster.world.set_clock(HOME.leader, skew);
+    };
+    for (number, (version, _)) in lost.iter().enumerate().step_by(20) {
+        set_clock_to(&mut cluster, version - 2 * MS);
+        write(&mut cluster, id, format!("first-{number}"), "")?;
+        cluster.world.set_clock(HOME.leader, 0);
+        while cluster.model.items.latest(Key::object(id)).version <= *version {
+            let data = format!("after-{}", cluster.model.counters(SHARD).0);
+            write(&mut cluster, id, data, "")?;
+        }
+        assert!(is_trimmed(&mut cluster, *version)?);
+    }
+
+    cluster.world.kill(HOME.leader);
+    set_clock_to(&mut cluster, last_version);
+    cluster.world.start(HOME.leader)?;
+    cluster.run_for(5 * SECOND)?;
+    assert!(!is_refused(&mut cluster, id, &last_token)?);
+    Ok(())
+}

@@ -4,14 +4,13 @@
 
 **Cause.** `$` meant the end of the feed in the first page that came, however late that was.
 
-**Fix.** If that page ends with a change from after the command began, the follower asks again from that moment. The moment is the later of its watermark and its clock, since versions follow the primary's clock.
-After a wait of half a second, it also allows that much for clock skew. The watermark alone would not do: it lags for items that the follower does not cache, and an inactive shard has none.
+**First fix.** If that page ended with a change from after the command began, the follower asked again from that moment, by the later of its watermark and its clock.
+That compared its clock with the primary's. With the primary 0.4 s behind and a source 0.15 s away, a reviewer made it skip a change every time (`testing/defects/known/dollar_skips_change_within_clock_skew.py`).
 
-**What is left.** If the page takes under half a second, a primary whose clock is behind can still hide a change from within that skew.
+**Fix.** A change counts as older than the command only if the follower's watermark covered it then, or if the replica has had it for longer than the command has waited. Each replica remembers when its feed reached its recent ends, and sends their ages
+with the page. Neither test compares two nodes' clocks. A change whose version is over 2 s older than the command also counts as older, since a clock that is so far off is corrected. Every other change is delivered.
 
-**Test.** The story `dollar_is_the_time_of_the_command_although_the_first_replica_that_is_asked_has_stalled`.
+**Tests.** The stories `dollar_is_the_time_of_the_command_although_the_first_replica_that_is_asked_has_stalled` and `dollar_divides_the_changes_at_its_command_whichever_way_the_primarys_clock_is_off`.
 
-**Cost.** One more request in that case. After a stall, a consumer may also be given changes from the half second before its command.
-
-**Review.** An independent reviewer could not make `$` skip a change by a short stall of the local leader, even with the primary's clock 0.4 s behind. With that clock and a source 0.15 s away, it skips one every time:
-`testing/defects/known/dollar_skips_change_within_clock_skew.py`.
+**Cost.** One more request if a change is in doubt. A consumer may be given changes that were made just before its command, if its follower had not yet heard of them, and the replica got them within a few round trips.
+The ages need format 10. Before that nothing is skipped either, but any change of the last 2 s that the follower had not heard of is delivered.

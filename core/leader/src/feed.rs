@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use liana_model::feed::{FeedEntry, FeedPage, FeedQuery};
+use liana_model::feed::{EarlierEnd, FeedEntry, FeedId, FeedPage, FeedQuery};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Message};
 use liana_store::engine::Result;
@@ -55,7 +55,12 @@ impl FeedReads {
     /// Answers the request at once if that needs no disk, and otherwise queues it.
     pub fn request(&mut self, request: PageRequest, store: &Store, connections: &mut Connections, now: Now) {
         let page = readable_feed(store, request.shard, now).and_then(|feed| feed.empty_page(request.query));
-        if page.is_some() || self.queued.len() >= MAX_QUEUED || request.max_bytes() > MAX_PAGE_BYTES {
+        if let FeedQuery::Range { after: FeedId::END, .. } = request.query
+            && let Some((page, earlier)) = page.clone().zip(earlier_ends(store, request.shard, now))
+        {
+            let reply = Message::FeedEnd { request: request.request, page: page.into(), earlier };
+            request.send(&reply, connections);
+        } else if page.is_some() || self.queued.len() >= MAX_QUEUED || request.max_bytes() > MAX_PAGE_BYTES {
             request.answer(page, connections);
         } else {
             self.queued.push_back(request);
@@ -117,8 +122,12 @@ impl PageRequest {
     }
 
     fn answer(&self, page: Option<FeedPage>, connections: &mut Connections) {
+        self.send(&Message::FeedPage { request: self.request, page }, connections);
+    }
+
+    fn send(&self, reply: &Message, connections: &mut Connections) {
         if connections.is_up(self.follower) {
-            connections.send(self.follower, &Message::FeedPage { request: self.request, page });
+            connections.send(self.follower, reply);
         }
     }
 }
@@ -137,4 +146,8 @@ impl FeedBatch {
 /// The feed is withheld whenever other reads are: the replica's disk may be old, or its history may be lost.
 fn readable_feed(store: &Store, shard: ShardId, now: Now) -> Option<FeedView> {
     store.replica(shard).filter(|replica| replica.may_answer(now)).map(|replica| replica.feed(now))
+}
+
+fn earlier_ends(store: &Store, shard: ShardId, now: Now) -> Option<Vec<EarlierEnd>> {
+    store.replica(shard)?.earlier_feed_ends(now)
 }

@@ -7,7 +7,7 @@
 //! more entries share the rest in a second round, so one busy shard among many idle ones is still read in large pages.
 
 use liana_model::catalog::Catalog;
-use liana_model::feed::{FeedEntry, FeedPage};
+use liana_model::feed::{EarlierEnd, FeedEntry, FeedPage};
 use liana_model::{Millis, Now, Version};
 use liana_protocol::peer::Message;
 use liana_protocol::resp::{Code, Error, FeedCommand, stream_name};
@@ -23,7 +23,7 @@ pub(super) struct PendingCommand {
     number: u64,
     pub job: FeedJob,
     /// When the first requests were due. A command may have waited in its session before then.
-    started_at: Millis,
+    started_at: Now,
     streams: Vec<Stream>,
     /// How many streams have a request that is due or unanswered.
     unanswered: usize,
@@ -50,7 +50,7 @@ impl PendingCommand {
             has_reached_any: false,
             held_bytes: 0,
             page_bytes: job.reply_bytes / streams.len(),
-            started_at: context.now.steady,
+            started_at: context.now,
             is_in_second_round: false,
             trimmed: None,
             streams,
@@ -98,6 +98,7 @@ impl PendingCommand {
         &mut self,
         index: usize,
         page: Option<FeedPage>,
+        earlier: &[EarlierEnd],
         requests: &mut Requests,
         context: &mut PartitionContext,
     ) {
@@ -106,7 +107,7 @@ impl PendingCommand {
         let command = self.job.request.command;
         let stream = &mut self.streams[index];
         let blocks = matches!(command, FeedCommand::Read { block: 1.. });
-        if blocks && stream.start_before(&page, context.now.since(self.started_at), context.now) {
+        if blocks && stream.start_before(&page, earlier, self.started_at, context.now) {
             return self.send_due_requests(requests, context);
         }
         // The position that stands for `$` need not be that of a change.
@@ -186,7 +187,7 @@ impl PendingCommand {
         if self.trimmed.is_some() || now.since(self.job.arrived_at) >= READ_TIMEOUT {
             return true;
         }
-        let may_leave_out = self.has_reached_any && now.since(self.started_at) >= FEED_STRAGGLER_WAIT;
+        let may_leave_out = self.has_reached_any && now.since(self.started_at.steady) >= FEED_STRAGGLER_WAIT;
         let has_heard_enough = self.unanswered == 0 || may_leave_out;
         has_heard_enough && !self.is_waiting_for_entries(now)
     }

@@ -32,7 +32,7 @@ mod type_names;
 use std::collections::BTreeMap;
 
 use liana_model::Version;
-use liana_model::feed::FeedPage;
+use liana_model::feed::{EarlierEnd, FeedPage};
 use liana_protocol::resp::{Code, Error};
 
 use self::command::PendingCommand;
@@ -89,11 +89,17 @@ impl FeedReads {
     }
 
     /// Takes a leader's reply. It is ignored if its request has been sent again, or its command has been answered.
-    pub fn page_arrived(&mut self, request: u64, page: Option<FeedPage>, context: &mut PartitionContext) {
+    pub fn page_arrived(
+        &mut self,
+        request: u64,
+        page: Option<FeedPage>,
+        earlier: &[EarlierEnd],
+        context: &mut PartitionContext,
+    ) {
         let Some((number, stream)) = self.requests.remove(&request) else { return };
         let command = self.commands.get_mut(&number).expect("a command's requests end with it");
         self.held_bytes -= command.held_bytes();
-        command.take_page(stream, page, &mut self.requests, context);
+        command.take_page(stream, page, earlier, &mut self.requests, context);
         self.held_bytes += command.held_bytes();
         let must_free_memory = self.held_bytes > MAX_HELD_BYTES && command.held_bytes() > 0;
         if must_free_memory || command.is_ready(context.now) {

@@ -1,6 +1,6 @@
 //! What one command has asked for, and has received, of one shard's feed.
 
-use liana_model::feed::{FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery};
+use liana_model::feed::{EarlierEnd, FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery};
 use liana_model::{ClockBounds, Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::resp::{FeedCommand, FeedRequest, FeedStart};
 
@@ -8,6 +8,9 @@ use super::barrier::Barrier;
 use super::type_names::TypeNames;
 use crate::shared::RouteStatus;
 use crate::timeouts::FEED_RESEND_AFTER;
+
+/// Each of two clocks may be off by the tolerance before it is corrected, and their bounds are as wide as a round trip.
+const MAX_SKEW: Millis = 4 * ClockBounds::TOLERANCE;
 
 pub(super) struct Stream {
     pub shard: ShardId,
@@ -85,18 +88,19 @@ impl Stream {
             && !self.barrier.is_reached_by(page.watermark)
     }
 
-    /// Decides what `$` means, if the first page, which took `waited` to come, may end with changes that were made since
-    /// the command began. Returns whether it does, and the stream must therefore be asked again.
+    /// Decides what `$` means, if the first page may end with changes that were made since the command began. Returns
+    /// whether it does, and the stream must therefore be asked again.
     ///
-    /// Versions follow the primary's clock, so they tell when a change was made. After a long wait, a change that clock
-    /// skew leaves in doubt is delivered rather than skipped.
-    pub fn start_before(&mut self, page: &FeedPage, waited: Millis, now: Now) -> bool {
+    /// A change is older than the command if this follower had it then, or if the replica has had it for longer than the
+    /// command has waited. Neither test compares two nodes' clocks. Any other change is delivered rather than skipped,
+    /// unless its version is older than any skew can explain.
+    pub fn start_before(&mut self, page: &FeedPage, earlier: &[EarlierEnd], began: Now, now: Now) -> bool {
         let Some(known) = self.version_at_start.filter(|_| self.start == FeedStart::Now) else {
             return false;
         };
-        let allowance = if waited >= ClockBounds::TOLERANCE { ClockBounds::TOLERANCE } else { 0 };
-        let began_us = now.wall_us.saturating_sub((waited + allowance) * 1000);
-        let position = FeedId::end_of(known.max(began_us));
+        let waited_us = *now.micros_since(began).end();
+        let long_before = now.wall_us.saturating_sub(waited_us + MAX_SKEW * 1000);
+        let position = FeedId::end_of(known.max(long_before)).max(EarlierEnd::before(earlier, waited_us));
         let has_missed = position < page.info.last;
         if has_missed {
             self.start = FeedStart::After(position);

@@ -47,7 +47,9 @@ impl Dispatcher {
                 self.pass(self.partition_of(answer.shard), peer, Message::HedgeAnswer(answer))
             }
             ConnectionEvent::Message(
-                message @ (Message::Scanned { request, .. } | Message::FeedPage { request, .. }),
+                message @ (Message::Scanned { request, .. }
+                | Message::FeedPage { request, .. }
+                | Message::FeedEnd { request, .. }),
             ) => self.pass(self.layout.partition_of_request(request), peer, message),
             ConnectionEvent::Message(Message::Heartbeat { stamp, replicas }) => {
                 self.divide_heartbeat(peer, stamp, replicas)

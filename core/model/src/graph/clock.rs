@@ -1,5 +1,7 @@
 //! Versions and time. The logic always takes the time as an argument, so the simulator can control it.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 
 /// A write's place in its shard's order. It is the primary's Unix time in microseconds, or the shard's last version
@@ -23,6 +25,17 @@ impl Now {
     /// The time since an earlier reading of the steady clock.
     pub fn since(self, earlier: Millis) -> Millis {
         self.steady.saturating_sub(earlier)
+    }
+
+    /// The least and the most microseconds that can have passed since an earlier reading. Only the wall clock is that
+    /// precise, so it counts unless it has jumped.
+    pub fn micros_since(self, earlier: Now) -> RangeInclusive<u64> {
+        let millis = self.since(earlier.steady);
+        let bounds = millis.saturating_sub(1) * 1000..=(millis + 1) * 1000;
+        match self.wall_us.checked_sub(earlier.wall_us) {
+            Some(micros) if bounds.contains(&micros) => micros..=micros,
+            _ => bounds,
+        }
     }
 
     /// The Unix time at which the steady clock read 0, if neither clock has jumped or stopped since.

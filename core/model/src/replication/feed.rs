@@ -124,6 +124,22 @@ pub struct FeedPage {
     pub is_position_lost: bool,
 }
 
+/// Where a replica's feed ended a short while before the replica made a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EarlierEnd {
+    /// A position that the feed had reached.
+    pub end: FeedId,
+    /// The feed had reached the next of the ends at least this many microseconds before the page.
+    pub age_us: u64,
+}
+
+impl EarlierEnd {
+    /// A position that the replica had reached `waited_us` before its page. The oldest of the `ends` comes first.
+    pub fn before(ends: &[EarlierEnd], waited_us: u64) -> FeedId {
+        ends.iter().find(|earlier| earlier.age_us <= waited_us).map_or(FeedId::START, |earlier| earlier.end)
+    }
+}
+
 impl FeedId {
     /// The position before every entry. No entry has this id, because versions start above 0.
     pub const START: FeedId = FeedId { version: 0, sequence: 0 };

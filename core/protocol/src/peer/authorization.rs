@@ -60,7 +60,9 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Heartbeat { .. } | Seals(_) | Followers(_) | TokenKeys(_) | Stream { .. } => {
             Err(Forbidden::LeadersOnly)
         }
-        HedgeAnswer(_) | Scanned { .. } | FeedPage { .. } | Introduction(_) => Err(Forbidden::LeadersOnly),
+        HedgeAnswer(_) | Scanned { .. } | FeedPage { .. } | FeedEnd { .. } | Introduction(_) => {
+            Err(Forbidden::LeadersOnly)
+        }
     }
 }
 

@@ -11,7 +11,7 @@
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
 //! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen` | `Seals`, `FurthestSeen` |
 //! | Scans | `Scan` | `Scanned` |
-//! | The change feed | `ReadFeed` | `FeedPage` |
+//! | The change feed | `ReadFeed` | `FeedPage`, `FeedEnd` |
 //!
 //! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Propose` and `Outcome`. They send `TokenKeys` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
@@ -19,7 +19,7 @@
 
 use bytes::Bytes;
 use liana_model::command::{Command, Outcome};
-use liana_model::feed::{FeedPage, FeedQuery};
+use liana_model::feed::{EarlierEnd, FeedPage, FeedQuery};
 use liana_model::history::ShardPosition;
 use liana_model::query::Query;
 use liana_model::scan::{Page, Scan, ScanError};
@@ -249,6 +249,17 @@ pub enum Message {
         shard: ShardId,
         /// The furthest position that this same replica sealed for the follower.
         reported: SealedPosition,
+    },
+
+    /// `FeedPage` for a query from the end of the feed, which replaces it from
+    /// [`Format::SAFEGUARDS`](liana_model::format::Format::SAFEGUARDS) on.
+    FeedEnd {
+        /// The request's number.
+        request: u64,
+        /// The page, which has no entries.
+        page: Box<FeedPage>,
+        /// Where the feed has lately ended, oldest first.
+        earlier: Vec<EarlierEnd>,
     },
 }
 

@@ -241,6 +241,32 @@ fn dollar_is_the_time_of_the_command_although_the_first_replica_that_is_asked_ha
 }
 
 #[test]
+fn dollar_divides_the_changes_at_its_command_whichever_way_the_primarys_clock_is_off() -> Checked {
+    for skew in [-400 * MS as i64, 400 * MS as i64] {
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        cluster.world.set_clock(HOME.leader, skew);
+        cluster.run_for(2 * SECOND)?;
+        put_many(&mut cluster, id, 0..1)?;
+        cluster.run_for(200 * MS)?;
+        cluster.world.block_packets(&[FAR.follower], &[FAR.leader]);
+        let client = cluster.connect(FAR.follower);
+        let words = ["XREAD", "BLOCK", "4000", "STREAMS", "changes:0", "$"].map(str::as_bytes);
+        let read = cluster.clients.admin_command(client, &words, &mut cluster.world);
+        cluster.keep_reply(read);
+        cluster.run_for(MS)?;
+
+        put_many(&mut cluster, id, 1..2)?;
+        cluster.run_for(100 * MS)?;
+        cluster.world.reconnect_all();
+        let reply = cluster.reply(read)?;
+        assert_eq!(entries_in(&reply), 1, "{skew}");
+        let first_id = &reply.parts()[0].parts()[1].parts()[0].parts()[0];
+        assert_eq!(*first_id, Reply::Bulk(id_of_entry(&cluster, 1).to_string().into()));
+    }
+    Ok(())
+}
+
+#[test]
 fn a_token_and_a_position_of_a_write_that_only_they_remember_are_refused_and_earlier_ones_are_not() -> Checked
 {
     let (mut cluster, id) = start_cluster(single_server())?;

@@ -4,13 +4,14 @@
 //! 2. The next flush puts the queued commands into one log entry ([`propose`]), which Raft replicates.
 //! 3. While the entry is replicated and synced, other threads read the rows that it will need ([`prefetch`]).
 //! 4. When the entry is committed, every replica applies it ([`apply`]). The replica that proposed it also reports each
-//!    command's result, as an [`Event::Decided`](crate::Event::Decided).
+//!    command's result, as an [`Event::Decided`](crate::Event::Decided). [`feed_ends`] notes when the feed grew.
 //!
 //! A command gets at most one result. It is a refusal only if the command can never
 //! take effect, so that the sender may safely retry. If the replica cannot know, the result says that the outcome is
 //! unknown.
 
 mod apply;
+pub(super) mod feed_ends;
 mod prefetch;
 pub mod proposals;
 mod propose;

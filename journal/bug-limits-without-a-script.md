@@ -11,6 +11,7 @@
 | `http_lifetime_breaks_a_request.py` | Ten of ten busy connections were closed with no notice. [The check of the promises](../testing/promises) lost a request to this in two runs. | A connection that is between two requests at the end of its lifetime is closed at once, and not after a response that says so. |
 | `leaders_that_stop_together_stall_writes.py` | 215 of 382 writes failed, for 4.6 s, and the leaders took 5.13 s to exit. | Not traced. No primary leaves the region before the grace period ends, and that period is the whole 5 s. |
 | `starting_follower_refuses_http.py` | A follower that has just started refuses reads over HTTP, where its port for clients lets them wait. | Its HTTP server answers before its threads take connections. |
+| `check_gives_up_on_a_slow_disk.py` | With reads of 50 ms, `liana check` failed on an idle cluster, because a scan got `UNAVAILABLE`. | Probably a page is bounded by its size and not by its time, so its reads outlast the command's deadline at each attempt. |
 
 No fix has been tried for those. For the next two, a node sees the same in both executions.
 

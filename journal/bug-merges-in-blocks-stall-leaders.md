@@ -6,7 +6,10 @@
   The outcomes of formats 8 and 9 cannot change. There, the primary ends an entry after four such merges, and the input counts towards the end of the flush, so that other shards run in between.
 - **Tests.** `the_limit_on_a_blocks_merges_counts_their_input_only_from_the_format_that_says_so`, `a_block_whose_merge_fails_still_costs_its_entry_what_it_has_parsed` and `an_entry_of_an_old_format_takes_only_a_few_blocks_with_merges`.
 - **Cost.** A block that merges into over 16 MiB of objects gets `ERR` from format 10 on, even if it would shrink them.
-- **Left.** Until format 10 is finalised, one block that shrinks hundreds of large objects still stalls its worker. Every release must give it the same outcome, and that needs all of its merges.
 
 **Review.** Replicas of this release and of the last applied the same blocks of merges and retypes while leaders were killed, wiped and rolled back, and `liana check` found no difference.
-Before format 10 the stall remains: in `testing/defects/known/old_format_block_of_merges_stalls_worker.py`, a write to another shard took 12.6 s.
+Before format 10 the stall remained: in `testing/defects/known/old_format_block_of_merges_stalls_worker.py`, a write to another shard took 12.6 s.
+
+**The old formats.** There, a replica now [works out an entry's merges](../core/store/src/state/prefetch/merges.rs) one at a time before it applies the entry, and its worker serves the other shards in between. The entry then reads and parses none of those objects.
+A replica that holds over 2 MiB of results keeps the node's turn for large entries, which bounds the memory. The block's own shard still waits for the parsing.
+The tests are `merges_that_are_worked_out_ahead_have_the_same_outcomes_and_leave_the_entry_nothing_to_read` and `a_block_of_large_merges_in_an_old_format_is_spread_over_many_flushes`.

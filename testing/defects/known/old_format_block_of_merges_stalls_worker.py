@@ -1,5 +1,5 @@
 """Until format 10 is finalised, the limit on a block's merges counts only their output, since an older release must reach the same outcome.
-So one block still makes a worker parse 600 objects of 1 MiB in one step, and its other shards take no writes meanwhile.
+So one block made a worker parse 600 objects of 1 MiB in one step, and its other shards took no writes meanwhile.
 """
 
 from nodes import *

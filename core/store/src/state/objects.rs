@@ -62,11 +62,17 @@ impl Applier<'_> {
     /// Makes an edit of a committed block, whose conditions have been checked and whose merges have become updates.
     pub fn edit_object_unconditionally(&mut self, id: Id, edit: ObjectEdit) -> Result<Receipt> {
         let key = Key::object(id);
+        if let Some(old) = self.rows.merged_ahead(&self.prefix.item(key)) {
+            *self.cost += old.state_len / READS_PER_REWRITE;
+            let (version, kind) = (old.version, old.kind.clone());
+            return Ok(self.replace_object(key, Some(Object { version, kind: &kind, data: &[] }), edit));
+        }
         let state = self.rows.get(self.prefix.item(key))?.unwrap_or_default();
         *self.cost += state.len() / READS_PER_REWRITE;
         Ok(self.replace_object(key, Object::decode(&state), edit))
     }
 
+    /// The old object's data is not used.
     fn replace_object(&mut self, key: Key, old: Option<Object>, edit: ObjectEdit) -> Receipt {
         let (result, version) = match (edit, old) {
             (ObjectEdit::Put { kind, data, .. }, _) => {

@@ -11,8 +11,18 @@
 - **Runs.** The same four blocks now peak at 470 MiB. With inverses they peaked at 588 MiB if those were on the same shard and at 627 MiB otherwise, and a second round took that to 647 and 669 MiB.
   Each is one run on four cores of a busy machine. The four blocks took 1.9 to 4.3 s in all, and in the slowest round two of them ended in `UNKNOWN`.
 - **Cost.** Entries with over 32 retypes, or with two merges in blocks, are applied by one worker at a time, even if their data is small. A worker appends and applies nothing during the flush of a large batch.
-- **Left.** One block's rows in the graph must be one batch, of which RocksDB makes two more copies. So the worst block still takes more than the ordinary margin.
 
 **Review.** In a cluster of three regions, a leader was killed six times after 4 to 6 MiB of a block's feed had reached its log, and was started again as this release or the last. One replica was also rebuilt from a snapshot.
 Each time, the three regions served the same feed, with no entry missing or repeated, and `liana check` passed. The block's changes were still [copied for each follower](bug-large-update-for-each-follower.md), which is now fixed.
-The margin is still exceeded: `testing/defects/known/retype_blocks_exceed_leader_margin.py` takes a leader with `--memory 256MiB` to 651 MiB. No safe fix was found, since the rows must be one batch.
+The margin was still exceeded: `testing/defects/known/retype_blocks_exceed_leader_margin.py` took a leader with `--memory 256MiB` to 651 MiB, since RocksDB made two more copies of a block's rows.
+
+**Within the margin.** Three more changes were needed, and none changes a format.
+
+- A batch of over 32 MiB in the graph alone is [written to a table file, and ingested](../server/node/src/disk/rocks/ingest.rs). That is atomic and makes no copy. A salvage takes an ingested table for the oldest, so the rows are then written once more, in pieces.
+  A large entry's trimming of the feed follows in a later batch. In case a crash loses that, a replica's first trimming starts at the beginning of its feed. This change alone left the peak at 638 MiB.
+- Each piece of the feed waits for the one before. That left 598 and 652 MiB, of which about 200 had been freed, and were kept by the allocator.
+- The leader returns freed memory to the system between the pieces.
+
+The script now peaks at 442, 509 and 500 MiB, where 556 are allowed. Four such blocks at once peaked at 422 MiB, and at 497 with their inverses on other shards, against 694 and 715. Each is one run on four cores of a busy machine.
+The tests are `the_largest_blocks_of_retypes_keep_a_leader_within_its_margin`, `a_large_batch_that_goes_through_a_table_has_the_effect_of_any_other` and `a_salvage_keeps_the_rows_of_a_large_batch_and_not_those_that_it_replaced`.
+Such a block's rows now reach the disk once more, and its worker waits for the engine while it applies the block. The four blocks took 3.6 and 4.2 s, against 2.7 and 3.5.

@@ -1,16 +1,12 @@
 //! The `liana` program. It parses the command line, and calls the crate that implements each command.
 
+mod allocator;
 mod completions;
 mod serve;
 
 use std::process::ExitCode;
 
 use clap::{CommandFactory, Parser, Subcommand};
-
-/// jemalloc also serves RocksDB's allocations, and returns freed memory even from threads that have become idle. Its
-/// options are in `.cargo/config.toml`.
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// An open TAO: a social graph in replicated shards, served from caches in every region.
 #[derive(Parser)]
@@ -106,6 +102,7 @@ fn exit_quietly_on_broken_pipe() {
 }
 
 fn main() -> ExitCode {
+    liana_node::set_allocator_purge(allocator::purge);
     exit_quietly_on_broken_pipe();
     match run(Arguments::parse().command) {
         Ok(()) => ExitCode::SUCCESS,

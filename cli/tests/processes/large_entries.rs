@@ -64,3 +64,30 @@ fn the_workers_take_turns_at_blocks_that_retype_many_large_links() {
     }
     assert_peak_below(&dev, 700);
 }
+
+/// `docs/memory.md` gives a leader with so little `--memory` 190 MiB, and a margin of 300.
+#[test]
+fn the_largest_blocks_of_retypes_keep_a_leader_within_its_margin() {
+    let env = TestEnv::new();
+    let dev = start(&env);
+    let mut db = dev.client("a");
+    db.call::<()>("LINK.DEFINE inbox INVERSE in_inbox");
+    db.call::<()>("LINK.DEFINE archive INVERSE in_archive");
+    let data = "x".repeat(64 << 10);
+    let lists = [0, 1].map(|shard| ids_on(&mut db, shard, 1001));
+    for ids in &lists {
+        for batch in ids[1..].chunks(20) {
+            let adds = batch.iter().map(|id2| format!("LINK.ADD {} inbox {id2} DATA {data}", ids[0]));
+            eventually("the links are added", || db.block::<Value>(adds.clone()).is_ok());
+        }
+    }
+    for (old, new) in [("inbox", "archive"), ("archive", "inbox")] {
+        for ids in &lists {
+            let retypes =
+                ids[1..].iter().map(|id2| format!("LINK.RETYPE {} {old} {id2} {new} ONCE key", ids[0]));
+            eventually("the block succeeds", || db.block::<Value>(retypes.clone()).is_ok());
+            assert_eq!(db.call::<(u64, u64)>(&format!("LINK.COUNT {} {new} FRESH", ids[0])).1, 1000);
+        }
+    }
+    assert_peak_below(&dev, 490);
+}

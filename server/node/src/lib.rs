@@ -41,5 +41,6 @@ mod slow_steps;
 pub use context::{ClientLimits, Options};
 pub use liana_follower::SlowLogThresholds;
 pub use liana_model::feed::FeedRetention;
+pub use memory::set_allocator_purge;
 pub use memory::{available as available_memory, client_memory};
 pub use serve::{StandalonePorts, serve_node, serve_standalone};

@@ -8,8 +8,21 @@
 
 use std::fs::read_to_string;
 use std::path::Path;
+use std::sync::OnceLock;
 
 const MIB: usize = 1 << 20;
+
+static ALLOCATOR_PURGE: OnceLock<fn()> = OnceLock::new();
+
+/// Tells the node how to make the program's allocator return its freed memory to the system.
+pub fn set_allocator_purge(purge: fn()) {
+    _ = ALLOCATOR_PURGE.set(purge);
+}
+
+/// The allocator keeps freed memory for a second, in which a very large write frees hundreds of megabytes.
+pub fn return_freed() {
+    ALLOCATOR_PURGE.get().inspect(|purge| purge());
+}
 
 /// Returns the bytes that the process may use: the machine's memory, or the limit of a control group if that is
 /// lower.

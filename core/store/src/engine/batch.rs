@@ -54,6 +54,12 @@ impl Batch {
         self.cleared.is_empty() && self.values.is_empty()
     }
 
+    /// Whether the batch changes no other space.
+    pub fn is_only_in(&self, space: Space) -> bool {
+        self.cleared.iter().all(|(other, _)| *other == space)
+            && self.values.keys().all(|(other, _)| *other == space)
+    }
+
     /// The size of the values that the batch sets.
     pub fn value_bytes(&self) -> usize {
         self.values.values().flatten().map(Bytes::len).sum()

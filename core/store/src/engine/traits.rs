@@ -57,6 +57,11 @@ pub trait Engine: Read {
         self.write(batch.clone()).map(|()| true)
     }
 
+    /// Blocks until the batches so far no longer take memory of their own. That does not make the batches durable.
+    fn catch_up(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// Starts a [`Table`]. The writer may be used on any thread.
     fn table_writer(&self) -> Box<dyn TableWriter> {
         Box::new(Batch::default())

@@ -138,7 +138,10 @@ impl Applier<'_> {
         if trimmed_through == trimmed_before {
             return false;
         }
-        self.rows.trim_feed(self.prefix.feed_rows(trimmed_before, trimmed_through));
+        // A crash may have kept a large entry, and lost its deletion of the rows that it trimmed.
+        let is_first = !std::mem::replace(&mut self.feed.has_trimmed, true);
+        let after = if is_first { FeedId::default() } else { trimmed_before };
+        self.rows.trim_feed(self.prefix.feed_rows(after, trimmed_through));
         true
     }
 }

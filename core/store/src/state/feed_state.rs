@@ -37,6 +37,8 @@ pub(super) struct FeedWriter {
     pub unsaved_bytes: usize,
     /// The retention of the log entry that is being applied. Changes made outside a log entry are not recorded.
     pub retention: Option<FeedRetention>,
+    /// Whether the feed has been trimmed since the replica was opened.
+    pub has_trimmed: bool,
 }
 
 impl FeedWriter {

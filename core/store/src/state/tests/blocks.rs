@@ -6,7 +6,7 @@ use liana_model::format::Format;
 use liana_model::object::Object;
 
 use super::*;
-use crate::engine::{Read, Space, keys};
+use crate::engine::{DiskError, Read, Space, keys};
 use crate::state::PrefetchQueue;
 use crate::timeouts::ONCE_KEY_PERIOD;
 
@@ -189,9 +189,11 @@ fn a_crash_after_the_feed_has_gone_ahead_leaves_the_same_rows_in_the_end() {
 
     let Shard { topology, batch, state, .. } = &mut crashed;
     let position = LogPosition { term: 1, index: 1 };
-    batch
-        .with_feed_ahead(|batch| state.apply(position, Some(payload()), topology, batch, &mut Vec::new()))
-        .unwrap();
+    let crash = batch.with_feed_ahead(|batch| {
+        state.apply(position, Some(payload()), topology, batch, &mut Vec::new())?;
+        Err::<(), _>(DiskError::Failed("the process ends here".into()))
+    });
+    assert!(crash.is_err());
     crashed.batch = WriteBatch::new(crashed.engine.clone());
     crashed.restart();
     assert!(!crashed.rows_in(Space::Feed).is_empty() && crashed.rows_in(Space::Graph).is_empty());

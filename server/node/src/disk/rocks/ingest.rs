@@ -1,4 +1,4 @@
-//! Writes the rows of a Raft snapshot directly to table files, and has RocksDB ingest those files.
+//! Writes the rows of a Raft snapshot, or of a very large batch, directly to table files, and has RocksDB ingest those files.
 //!
 //! An ingested table bypasses the write-ahead log, on which the [inspection](super::recovery::inspect) relies to
 //! detect lost writes. Three rules keep the inspection exact:
@@ -34,6 +34,8 @@ use crate::slow_steps::SlowStepTimer;
 pub const MIN_FILE_BYTES: usize = 1 << 20;
 /// This must stay well below the ten seconds of silence after which a snapshot's sender gives up on the receiver.
 const MAX_WAIT_FOR_COMPACTION: Duration = Duration::from_secs(5);
+/// An ingested batch is written again in pieces of this size.
+const PIECE_BYTES: usize = 2 << 20;
 
 self_cell::self_cell!(
     struct OpenFile {
@@ -125,6 +127,48 @@ impl TableFile for StagedTable {
 }
 
 impl RocksEngine {
+    /// Writes a batch of the graph atomically, and with little memory. An ordinary write would copy all of it twice, for
+    /// the write-ahead log and for the memtable.
+    pub(super) fn write_through_table(&self, batch: &Batch) -> Result<()> {
+        let mut rows = Vec::from_iter(&batch.values);
+        rows.sort_unstable_by_key(|&(key, _)| key);
+        let key_at = |at: usize| rows[at].0.1.clone();
+        let folder = ScratchFolder::create(&self.data).map_err(io_failure)?;
+        let engine = self.weak_self.clone();
+        let table = StagedTable { engine, folder, first_key: key_at(0), last_key: key_at(rows.len() - 1) };
+        let options = self.view().instance.options_for_new_table(Space::Graph, &self.memory)?;
+        let mut writer = SstFileWriter::create(&options);
+        writer.open(table.path()).map_err(write_failure)?;
+        // As in a batch, the deleted ranges do not affect the table's own rows.
+        for (_, range) in batch.cleared.iter().filter(|(_, range)| !range.is_empty()) {
+            writer.delete_range(&range.start, &range.end).map_err(write_failure)?;
+        }
+        for ((_, key), value) in &rows {
+            match value {
+                Some(value) => writer.put(key, value),
+                None => writer.delete(key),
+            }
+            .map_err(write_failure)?;
+        }
+        writer.finish().map_err(write_failure)?;
+        self.ingest_file(&table)?;
+
+        // A salvage takes an ingested table for older than all others, so the rows are written once more. That changes
+        // nothing that can be read, and so need not be atomic.
+        let mut piece = Batch::default();
+        let mut bytes = 0;
+        for (key, value) in rows {
+            bytes += value.as_ref().map_or(0, Bytes::len);
+            piece.values.insert(key.clone(), value.clone());
+            if bytes >= PIECE_BYTES {
+                self.write_in_memory(&std::mem::take(&mut piece))?;
+                crate::memory::return_freed();
+                bytes = 0;
+            }
+        }
+        self.write_in_memory(&piece)
+    }
+
     /// Slows the transfer of a snapshot while level 0 is crowded. An ingested table goes to level 0 if it overlaps
     /// every other level, and with too many tables there RocksDB would slow the clients' writes.
     fn wait_for_compaction(&self) {

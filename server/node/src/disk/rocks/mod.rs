@@ -71,8 +71,8 @@ use crate::slow_steps::SlowStepTimer;
 pub use self::full_compaction::FullCompaction;
 pub use self::scrub::Scrub;
 
-/// A memtable takes a whole batch, even one that is far above its limit. So a batch of this size is flushed before its
-/// write returns, or else several such memtables would pile up.
+/// A memtable takes a whole batch, even one that is far above its limit. So a batch of this size goes through a table file.
+/// If it cannot, it is flushed before its write returns, or else several such memtables would pile up.
 const LARGE_BATCH_BYTES: usize = 32 << 20;
 
 /// A MANIFEST grows by this much with about a terabyte of writes.
@@ -228,6 +228,16 @@ impl RocksEngine {
         Ok(write_lock)
     }
 
+    /// Writes a batch in the ordinary way, to the write-ahead log and the memtables.
+    fn write_in_memory(&self, batch: &Batch) -> Result<()> {
+        let write_lock = self.write_lock.read().expect("a panic ends the process");
+        if self.try_write_concurrently(&write_lock, batch, OnStall::Wait)? {
+            return Ok(());
+        }
+        drop(write_lock);
+        self.write_exclusively(batch, &batch.cleared)
+    }
+
     /// Writes a batch under the exclusive write lock, and with it makes some ranges `readable`.
     fn write_exclusively(&self, batch: &Batch, readable: &[(Space, Range<RawKey>)]) -> Result<()> {
         let mut write_lock = self.lock_out_writes()?;
@@ -293,17 +303,13 @@ impl Read for RocksEngine {
 
 impl Engine for RocksEngine {
     fn write(&self, batch: Arc<Batch>) -> Result<()> {
-        if self.try_write_concurrently(
-            &self.write_lock.read().expect("a panic ends the process"),
-            &batch,
-            OnStall::Wait,
-        )? {
-            if batch.value_bytes() > LARGE_BATCH_BYTES {
-                self.flush();
-            }
-            return Ok(());
+        if batch.value_bytes() <= LARGE_BATCH_BYTES {
+            return self.write_in_memory(&batch);
         }
-        self.write_exclusively(&batch, &batch.cleared)
+        if batch.is_only_in(Space::Graph) && self.view().unreadable.after_clearing(&batch.cleared).is_none() {
+            return self.write_through_table(&batch);
+        }
+        self.write_in_memory(&batch).inspect(|()| self.flush())
     }
 
     fn try_write(&self, batch: &Arc<Batch>) -> Result<bool> {

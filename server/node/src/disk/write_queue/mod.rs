@@ -189,6 +189,10 @@ impl Engine for WriteQueue {
         Ok(())
     }
 
+    fn catch_up(&self) -> Result<()> {
+        WriteQueue::catch_up(self).inspect(|()| crate::memory::return_freed())
+    }
+
     fn raise_format(&self, format: Format) -> Result<()> {
         self.shared.engine.raise_format(format)
     }

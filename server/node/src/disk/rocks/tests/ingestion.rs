@@ -30,6 +30,41 @@ fn a_gap_that_a_table_leaves_in_the_write_ahead_log_is_no_loss() {
     }
 }
 
+/// Rewrites some rows of shard 1 with so much data that they go through a table, and deletes others.
+fn write_large_batch(disk: &mut TestDisk, rocks: &RocksEngine) {
+    let large = Bytes::from(vec![7; LARGE_BATCH_BYTES / 90]);
+    let puts = (0..100).map(|row| ((Space::Graph, key(1, row)), Some(large.clone())));
+    let deletes = (100..200).map(|row| ((Space::Graph, key(1, row)), None));
+    let cleared = vec![(Space::Graph, key(1, 50)..key(1, 150))];
+    disk.write(rocks, Batch { values: puts.chain(deletes).collect(), cleared });
+}
+
+#[test]
+fn a_large_batch_that_goes_through_a_table_has_the_effect_of_any_other() {
+    let mut disk = TestDisk::with_two_versions();
+    let rocks = disk.open();
+    write_large_batch(&mut disk, &rocks);
+    disk.assert_intact(&rocks);
+    drop(rocks);
+    disk.assert_intact(&disk.open());
+}
+
+#[test]
+fn a_salvage_keeps_the_rows_of_a_large_batch_and_not_those_that_it_replaced() {
+    let mut disk = TestDisk::with_two_versions();
+    let rocks = disk.open();
+    compact(&rocks);
+    write_large_batch(&mut disk, &rocks);
+    drop(rocks);
+    disk.files("MANIFEST").into_iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
+
+    let rocks = disk.open();
+    assert_eq!(reported_damage(&rocks), Some(StoreDamage::Salvaged));
+    for key in (0..ROWS).map(|row| key(1, row)) {
+        assert!(rocks.get(Space::Graph, &key).unwrap().as_ref() == disk.expected.get(&(Space::Graph, key)));
+    }
+}
+
 #[test]
 fn a_power_cut_straight_after_an_ingestion_loses_nothing() {
     let mut disk = TestDisk::new();

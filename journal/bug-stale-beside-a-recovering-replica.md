@@ -11,8 +11,8 @@
 **The cost.** A region that reaches another region, and knows of a newer replica that may not answer, refuses that shard with `OVERLOADED` until the replica may. Before, it served older data.
 A replica that lost its commit index in a power cut may report an older position than its log holds, and then shows the follower nothing.
 
-**What is left.** The simulator also demands promise 7 of two regions that are cut off together. If one of them has such a replica, the other now refuses, and seed 4762 fails for that reason.
-The follower hears the same as after a heal with a voter that is still opening, where promise 4 forbids the stale answer, so it cannot satisfy both. The check is unchanged.
+**The refusal that it caused.** The simulator also demands promise 7 of two regions that are cut off together. If one of them has such a replica, the other refused, and seed 4762 failed for that reason. [That is fixed](bug-two-cut-regions-refuse.md).
+The follower hears the same as after a heal with a voter that is still opening, where promise 4 forbids the stale answer, so its own copy cannot satisfy both.
 
 **Review.** A reviewer staged both executions on real processes. In each, region c has missed a write, a has restarted with the write but may not answer, and b is silent.
 
@@ -21,6 +21,5 @@ The follower hears the same as after a heal with a voter that is still opening, 
 | `stale_beside_an_unproven_replica.py` | Every fault has healed, and b is opening its store. | Not the old value (promise 4) |
 | `two_cut_regions_refuse_reads.py` | a and c are cut off from b together. | An answer (promise 7) |
 
-The reviewer then held reads only if every replica had answered. Seed 4762 passed, but the first script got the stale value, as it does from the last release. A wrong answer is worse than a refusal, so the fix stays, and **the second script is still open**.
-Keeping both promises needs more than the follower hears today: a leader that answers before its store is open, or a replica that catches up from another without a primary.
+The reviewer then held reads only if every replica had answered. Seed 4762 passed, but the first script got the stale value, as it does from the last release. A wrong answer is worse than a refusal, so the fix stayed.
 `stale_long_after_a_heal.py` no longer depends on this fix, because a's follower survives there and vouches for a's replica.

@@ -9,4 +9,18 @@
 **The tests.** The story `a_follower_serves_nothing_stale_when_none_of_its_many_shards_has_a_primary_after_a_heal`, and `large_cluster_is_stale_until_scouts_come.py`. Both failed without the fix.
 
 **The cost.** After a partition, a shard with no primary is refused with `OVERLOADED` until its turn, even if it missed nothing.
-A region that missed writes without ever concluding that it was cut off, which takes about four seconds, still learns of them only in its turn. A trial with a partition of half a second did not show that.
+
+## After a short partition
+
+**How it showed.** A review suspected it, and a story confirmed it. A region missed writes in a partition of about a second, after which no shard had a primary. The follower served the old values until each shard's turn came.
+
+**The cause.** A waiting shard doubted its copy only if the follower had concluded that its region was cut off, which takes about four seconds. And any one remote replica ended the doubt, even one that was behind too.
+
+**The fix.** A waiting shard now doubts its copy whenever it has no current replica, until each of its replicas has answered or has had a whole turn. That alone would refuse a lost region's shards for minutes.
+But replicas without a primary already tell each other their positions, so [the local replica reports the furthest](../core/store/src/replica/replication/peer_positions.rs) with each heartbeat, and a follower that has reached it need not doubt.
+The local replica also [catches up](bug-two-cut-regions-refuse.md) with that position. The follower makes no further connection.
+
+**The tests.** The story `a_follower_serves_nothing_stale_when_no_shard_has_a_primary_after_a_short_partition` failed without the fix. `a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_primary` fails without the reports.
+
+**The cost.** One more small message for each shard without a primary, within the region, four times a second. It is a `LastReported`, which a follower of the last release ignores, so no format changes.
+If the local leader is down, cut off or of the last release, a shard without a primary is refused until its turns have come.

@@ -8,7 +8,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Wrong answers
 
-- In a large cluster, reads can stay stale after a partition of under about 4 s, until the bounded search reaches their shard.
 - A consumer whose positions are all 0 crosses into a restored cluster without `TRIMMED`.
 - Deleting a one-sided link answers 0, although it changes a list.
 

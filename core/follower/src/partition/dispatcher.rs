@@ -41,6 +41,7 @@ impl Dispatcher {
             ConnectionEvent::Message(
                 message @ (Message::Stream { shard, .. }
                 | Message::Outcome { shard, .. }
+                | Message::LastReported { shard, .. }
                 | Message::FurthestSeen { shard, .. }),
             ) => self.pass(self.partition_of(shard), peer, message),
             ConnectionEvent::Message(Message::HedgeAnswer(answer)) => {

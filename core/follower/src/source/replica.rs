@@ -47,6 +47,9 @@ pub struct Heartbeat {
     pub follower_was_at: Version,
     /// Whether the replica has reached the watermark that the follower had at the previous heartbeat.
     pub keeps_up: bool,
+    /// The replica is in another region, has restarted, and may not answer yet. But this follower knew it before, and it
+    /// still holds all that it reported then.
+    pub is_known_intact: bool,
 }
 
 impl Replica {
@@ -85,10 +88,13 @@ impl Replica {
         own: Version,
         now: Now,
     ) -> Heartbeat {
+        let holds_reported = reaches(&status.position, &self.reported);
+        let has_restarted =
+            !status.may_answer && matches!(status.health, Health::Recovering | Health::ReadOnly);
         // A restarted replica may allow itself to answer while it is still behind what it reported to this
         // follower. It may have been reminded by a follower that knew less, or have won an election and not
         // yet committed.
-        status.may_answer &= reaches(&status.position, &self.reported);
+        status.may_answer &= holds_reported;
         if status.may_answer {
             self.note_position(status.position);
         }
@@ -104,6 +110,7 @@ impl Replica {
             },
             follower_was_at: own,
             keeps_up: status.position.version >= earlier.map_or(own, |earlier| earlier.follower_was_at),
+            is_known_intact: has_restarted && !self.is_local() && self.reported.version > 0 && holds_reported,
         };
         *self.heartbeat.insert(heartbeat)
     }

@@ -8,7 +8,7 @@ use liana_protocol::peer::Connections;
 use super::replica::{Replica, reaches};
 use super::{HeartbeatRequests, Scouts, Source};
 use crate::shared::lock;
-use crate::timeouts::{ASK_PRIMARY_AFTER, FALL_BACK_AFTER, HEARTBEAT_EVERY};
+use crate::timeouts::{ASK_PRIMARY_AFTER, FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER};
 
 /// After an election the replicas become current in any order, so one heartbeat does not make a find.
 const HEARTBEATS_OF_A_FIND: u32 = 2;
@@ -25,16 +25,22 @@ impl Source {
     ) {
         let reach = self.reach(connections, now);
         let current = self.replicas.iter().find(|replica| replica.is_current(now)).copied();
+        if current.is_some() {
+            self.current_at = now.steady;
+        }
         if current.is_some() || self.primary.is_none() {
             self.lags_primary_since = now.steady;
         }
         let needed = [self.stream.node(), current.map(|replica| replica.node), self.overdue_primary(now)];
         // The catalog's source tells all the others whether the region is cut off, so it must not wait for a turn.
         let takes_turns = !self.keeps_remote_connections && !self.is_catalog;
-        let mut awaits_turn = false;
+        let mut awaiting_turn = Vec::new();
         for replica in &mut self.replicas {
             if replica.round_trip > reach {
-                if self.keeps_remote_connections {
+                // A replica that restarts can stream only to the followers that knew it before.
+                if self.keeps_remote_connections && replica.reported.version == 0 {
+                    requests.add(self.shard, replica, connections, now);
+                } else if self.keeps_remote_connections {
                     connections.want(replica.node);
                 }
             } else if replica.is_local()
@@ -44,12 +50,14 @@ impl Source {
             {
                 requests.add(self.shard, replica, connections, now);
             } else {
-                awaits_turn = true;
+                awaiting_turn.push(*replica);
             }
         }
         match current {
             Some(replica) if takes_turns && is_find(&replica) => lock(scouts).note_find(&replica, now),
-            None if takes_turns && reach > 0 => self.learn_from_scouts(&mut lock(scouts), awaits_turn, now),
+            None if takes_turns && reach > 0 => {
+                self.learn_from_scouts(&mut lock(scouts), &awaiting_turn, now)
+            }
             _ => {}
         }
     }
@@ -93,27 +101,36 @@ impl Source {
     /// Holds the reads of a shard that is probably behind, as if it had seen the newer replica itself. That is so while the
     /// scouts keep making finds and the shard has heard from no other region. It is also so while the shard waits for a
     /// turn and [may have missed writes](Source::may_have_missed_writes), unless the region is cut off.
-    fn learn_from_scouts(&mut self, scouts: &mut Scouts, awaits_turn: bool, now: Now) {
+    fn learn_from_scouts(&mut self, scouts: &mut Scouts, awaiting_turn: &[Replica], now: Now) {
         let is_recent = |at: &Millis| now.since(*at) < FALL_BACK_AFTER;
         let mut remote = self.replicas.iter().filter(|replica| !replica.is_local());
         let heard_at = remote.clone().filter_map(|replica| Some(replica.recent_heartbeat(now)?.dated)).max();
         let Some(round_trip) = remote.next().map(|nearest| nearest.round_trip) else { return };
-        scouts.remote_heard_at = scouts.remote_heard_at.max(heard_at).filter(is_recent);
+        scouts.remote_heard_at =
+            scouts.remote_heard_at.max(heard_at).max(self.peers_reported_at).filter(is_recent);
         if scouts.remote_heard_at.is_none() && now.steady >= self.fall_back_at {
             scouts.cut_off_at = Some(now.steady);
         }
         let found_at = scouts.newest_find_at().filter(|at| is_recent(at) && heard_at.is_none());
         let doubted_at =
-            scouts.remote_heard_at.filter(|_| awaits_turn && self.may_have_missed_writes(scouts));
+            scouts.remote_heard_at.filter(|_| self.may_have_missed_writes(awaiting_turn, scouts, now));
         if let Some(at) = found_at.max(doubted_at) {
             self.note_contact(now.steady.saturating_sub(HEARTBEAT_EVERY), round_trip);
             self.newer_seen_at = self.newer_seen_at.max(Some(at));
         }
     }
 
-    /// Whether the shard has had no news since its region was cut off, or has heard of a position that it has yet to reach.
-    fn may_have_missed_writes(&self, scouts: &Scouts) -> bool {
-        self.informed_at < scouts.cut_off_at || !reaches(&self.position, &self.furthest_heard)
+    /// Whether a replica that waits for a turn may have writes that the follower lacks. No partition is too short for
+    /// that. A local replica hears from its peers anyway, so its report usually settles the matter without a turn.
+    fn may_have_missed_writes(&self, awaiting_turn: &[Replica], scouts: &Scouts, now: Now) -> bool {
+        let since = self.current_at.max(scouts.cut_off_at.unwrap_or(0));
+        let is_unknown = |replica: &Replica| {
+            replica.heartbeat.is_none_or(|heartbeat| heartbeat.dated < since)
+                && !scouts.has_had_turn_since(replica, since)
+        };
+        let has_report = self.peers_reported_at.is_some_and(|at| now.since(at) < SILENT_AFTER);
+        let is_behind = !reaches(&self.position, &self.furthest_heard);
+        awaiting_turn.iter().any(|replica| is_behind || (!has_report && is_unknown(replica)))
     }
 }
 

@@ -36,6 +36,14 @@ pub struct SubscribeRequest {
     pub subscriptions: Subscriptions,
 }
 
+impl SubscribeRequest {
+    /// Only a follower that knew the replica before its restart, and has found that it holds all that it reported then,
+    /// asks for more than it has. That proof may be old, so it is good for this stream alone, which moves the follower forward.
+    fn vouches_for_replica(&self) -> bool {
+        self.at_least > self.from.version
+    }
+}
+
 pub struct Stream {
     buffer: ReplayBuffer,
     /// The size to which the replay buffer is trimmed.
@@ -106,7 +114,7 @@ impl Stream {
         now: Now,
     ) {
         // If the replica has just switched to another copy, the buffer describes the old one until the next flush.
-        if !replica.may_answer(now) || self.buffer.applied.history != replica.history() {
+        if !replica.is_sound(now) || self.buffer.applied.history != replica.history() {
             return;
         }
         let ReplayBuffer { watermark, applied, .. } = self.buffer;
@@ -114,7 +122,11 @@ impl Stream {
         for (follower, request) in std::mem::take(&mut self.pending_subscribers) {
             // Histories are compared first, because a later history supersedes whatever the follower has seen.
             let required = (request.from.history, request.at_least.max(1));
-            if (replica.history(), watermark.version) < required || pacer.is_over_budget(follower) {
+            let may_answer = replica.may_answer(now) || request.vouches_for_replica();
+            if !may_answer
+                || (replica.history(), watermark.version) < required
+                || pacer.is_over_budget(follower)
+            {
                 self.pending_subscribers.insert(follower, request);
                 continue;
             }

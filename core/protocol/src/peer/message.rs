@@ -5,7 +5,7 @@
 //!
 //! | Topic | Follower to leader | Leader to follower |
 //! |---|---|---|
-//! | Choosing a source | `HeartbeatRequest` | `Heartbeat`, `Followers` |
+//! | Choosing a source | `HeartbeatRequest` | `Heartbeat`, `LastReported`, `Followers` |
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
@@ -64,7 +64,8 @@ pub enum Message {
         stream: u64,
         /// How far the follower's cache has come. The leader replays the changes after this if it can.
         from: ShardPosition,
-        /// The stream opens only once the replica has reached this version.
+        /// The stream opens only once the replica has reached this version. If it is beyond `from`, the follower knew the
+        /// replica before its restart and has found it intact, so the replica need not have caught up.
         at_least: Version,
         /// Covers every item of the shard that the follower may have cached. Only their changes are sent.
         subscriptions: Subscriptions,
@@ -165,6 +166,9 @@ pub enum Message {
 
     /// A follower reminds a restarted replica of what the replica reported before the restart. The replica may have
     /// forgotten that so much was committed. If its log still reaches that far, it may answer reads again.
+    ///
+    /// A replica without a primary sends one to its region's followers before each heartbeat, with the furthest position
+    /// that its peers in other regions have reported.
     LastReported {
         /// The replica's shard.
         shard: ShardId,
@@ -305,7 +309,7 @@ pub struct HeartbeatEntry {
     pub position: ShardPosition,
     /// How good a source the replica is.
     pub health: Health,
-    /// Whether the replica would open a stream. After a restart, it does not until it has caught up.
+    /// Whether the replica would open a stream to any follower. After a restart, it does not until it has caught up.
     pub may_answer: bool,
 }
 

@@ -28,7 +28,8 @@ pub enum GroupMessage {
     },
     /// What the sender knows that may show that the shard has lost writes.
     Status(ReplicaStatus),
-    /// The primary asks a replica to send its snapshot to another replica.
+    /// The primary asks a replica to send its snapshot to another replica. A replica that has no primary asks for itself,
+    /// and may be sent the log instead.
     SendSnapshot(SnapshotOrder),
     /// That replica reports back to the primary.
     SnapshotProgress(SnapshotOrder, SnapshotProgress),
@@ -138,7 +139,7 @@ pub struct RaftMessage {
     /// The commit index.
     pub commit: u64,
     /// In an election, the term of the entry at `commit`. It lets a candidate learn that a membership change has been
-    /// committed.
+    /// committed. An append has it only if it comes from a peer that is not acting as the primary.
     pub commit_term: u64,
     /// In an append, the index up to which every member has acknowledged the log, so that no replica need keep it.
     pub replicated: u64,

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use liana_model::NodeId;
 use liana_model::cluster::LogPosition;
 use liana_protocol::peer::raft::RaftMessage;
 use raft::eraftpb::{Message, MessageType};
-use raft::{Config, RawNode, Ready, StateRole};
+use raft::{Config, GetEntriesContext, RawNode, Ready, StateRole};
 
 use super::conf_change;
 use super::log::{Log, snapshot_at};
@@ -268,6 +269,39 @@ impl RaftNode {
         } else {
             self.raw.advance_apply_to(applied.index);
         }
+    }
+}
+
+/// Catching up from a peer that is not the primary.
+impl RaftNode {
+    /// The term of the entry at `index`, and the term and data of some entries that follow it, up to `last`.
+    pub fn entries_after(&self, index: u64, last: u64, max_bytes: usize) -> Option<(u64, Vec<(u64, Bytes)>)> {
+        let log = &self.raw.raft.raft_log;
+        let entries =
+            log.slice(index + 1, last + 1, max_bytes as u64, GetEntriesContext::empty(false)).ok()?;
+        Some((log.term(index).ok()?, entries.into_iter().map(|entry| (entry.term, entry.data)).collect()))
+    }
+
+    /// Appends and commits entries that follow the commit index. Returns whether that index rose.
+    pub fn append_committed(&mut self, from: NodeId, append: RaftMessage) -> bool {
+        let append = messages::inbound(append, from, self.raw.raft.id);
+        self.join_term(append.term);
+        let log = &mut self.raw.raft.raft_log;
+        log.maybe_append(append.index, append.log_term, append.commit, &append.entries);
+        log.committed > append.index
+    }
+
+    /// Takes a snapshot from a peer that is in `term`. If Raft wants it, the next [`Ready`] says so.
+    pub fn restore_committed(&mut self, term: u64, snapshot: &StateMachine) {
+        self.join_term(term);
+        self.raw.raft.restore(snapshot_at(snapshot.applied(), conf_change::conf_state(snapshot.members())));
+    }
+
+    /// Ends any campaign, since the log is about to change, and rejects the primaries that the peer knows to be deposed.
+    fn join_term(&mut self, term: u64) {
+        let timer = self.election_timer();
+        self.raw.raft.become_follower(term.max(self.term()), raft::INVALID_ID);
+        self.set_election_timer(timer);
     }
 }
 

@@ -172,6 +172,60 @@ fn a_follower_serves_nothing_stale_when_all_of_its_many_local_replicas_lag_after
     Ok(())
 }
 
+/// The partition ends before the follower concludes that its region is cut off, and then no shard can elect a primary.
+#[test]
+fn a_follower_serves_nothing_stale_when_no_shard_has_a_primary_after_a_short_partition() -> Checked {
+    for local_leaders_are_silent in [false, true] {
+        let mut large = Large::start(150.0)?;
+        let topology = large.cluster.world.topology().clone();
+        let mut elsewhere = large.ids.clone();
+        elsewhere.retain(|&id| topology.home(topology.shard_of(id)) != WATCHED);
+        large.ids = elsewhere;
+        large.cluster.world.isolate(&large.cluster.world.region(WATCHED));
+        large.write_all(large.writer, "during")?;
+        large.cluster.run_for(500 * MS)?;
+
+        let world = &mut large.cluster.world;
+        world.region(0).into_iter().for_each(|node| world.kill(node));
+        for node in world.region(1).into_iter().filter(|&node| node != large.writer) {
+            world.kill(node);
+            world.start(node)?;
+        }
+        large.local_leaders.iter().for_each(|&leader| world.break_all_connections(leader));
+        world.reconnect_all();
+        if local_leaders_are_silent {
+            large.cut_from_the_wan(&large.local_leaders.clone());
+        }
+        large.cluster.run_for(5 * SECOND)?;
+        for _ in 0..4 {
+            let answers = large.read_all()?;
+            assert!(!answers.contains("before"), "{answers:?}");
+        }
+        large.cluster.run_for(30 * SECOND)?;
+        assert_eq!(large.read_all()?, ["during".into()].into());
+    }
+    Ok(())
+}
+
+/// The local replicas catch up with the other region and say so, so no shard has to wait for its turn.
+#[test]
+fn a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_primary() -> Checked {
+    let mut large = Large::start(150.0)?;
+    let world = &mut large.cluster.world;
+    world.region(0).into_iter().for_each(|node| world.kill(node));
+    for node in world.region(1).into_iter().filter(|&node| node != large.writer) {
+        world.kill(node);
+        world.start(node)?;
+    }
+    for _ in 0..10 {
+        large.cluster.run_for(SECOND)?;
+        let began = large.cluster.world.now();
+        assert_eq!(large.read_all()?, ["before".into()].into());
+        assert!(large.cluster.world.now() - began < 100 * MS);
+    }
+    Ok(())
+}
+
 /// No shard can elect a primary, as one region is slow to start and the other has restarted. So the scouts make no find.
 #[test]
 fn a_follower_serves_nothing_stale_when_none_of_its_many_shards_has_a_primary_after_a_heal() -> Checked {
@@ -189,10 +243,10 @@ fn a_follower_serves_nothing_stale_when_none_of_its_many_shards_has_a_primary_af
             assert!(!answers.contains("before"), "{answers:?}");
         }
         large.cluster.run_for(15 * SECOND)?;
-        assert_eq!(
-            large.read_all()?,
-            [if restarts_follower { "OVERLOADED" } else { "during" }.into()].into()
-        );
+        let mut answers = large.read_all()?;
+        // A replica that nobody has vouched for answers only the followers that happened to know it.
+        answers.retain(|answer| answer != "during");
+        assert_eq!(answers, restarts_follower.then(|| "OVERLOADED".into()).into_iter().collect());
 
         large.cluster.world.isolate(&large.cluster.world.region(WATCHED));
         large.cluster.run_for(5 * SECOND)?;

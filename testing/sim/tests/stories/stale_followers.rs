@@ -1,27 +1,37 @@
 //! A follower that hears of a newer replica must not serve its stale copy, even while no replica is current.
 
 use liana_follower::StreamPolicy;
+use liana_model::cluster::{Role, Survive};
 use liana_model::{Id, NodeId};
-use liana_sim::world::Setup;
+use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, SECOND};
 
 use crate::fixtures::*;
 
-/// The far region misses a write. The network then heals, but the near leader is down and the home leader has
-/// restarted, together with the nodes in `restarted`. So no primary can be elected.
-fn heal_without_a_majority(stream_policy: StreamPolicy, restarted: &[NodeId]) -> Checked<(Cluster, Id)> {
-    let (mut cluster, id) = start_cluster(Setup { stream_policy, ..three_regions() })?;
+/// The far region is cut off, and misses some writes.
+fn far_region_behind(setup: Setup) -> Checked<(Cluster, Id)> {
+    let (mut cluster, id) = start_cluster(setup)?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;
     cluster.run_for(SECOND)?;
     cluster.world.isolate(&FAR.nodes());
     cluster.run_for(5 * SECOND)?;
     save(&mut cluster, HOME.follower, put(id, "new"))?;
     cluster.run_for(SECOND)?;
+    Ok((cluster, id))
+}
+
+fn restart(cluster: &mut Cluster, nodes: &[NodeId]) -> Checked {
+    nodes.iter().for_each(|&node| cluster.world.kill(node));
+    nodes.iter().try_for_each(|&node| cluster.world.start(node))
+}
+
+/// The far region misses a write, and its disk stalls. The network then heals, but the near leader is down and the home
+/// leader has restarted, together with the nodes in `restarted`. So no primary can be elected.
+fn heal_without_a_majority(stream_policy: StreamPolicy, restarted: &[NodeId]) -> Checked<(Cluster, Id)> {
+    let (mut cluster, id) = far_region_behind(Setup { stream_policy, ..three_regions() })?;
+    cluster.world.set_latencies(FAR.leader, Latencies { sync: 100 * SECOND, ..three_regions().latencies });
     cluster.world.kill(NEAR.leader);
-    for &node in [HOME.leader].iter().chain(restarted) {
-        cluster.world.kill(node);
-        cluster.world.start(node)?;
-    }
+    restart(&mut cluster, &[&[HOME.leader], restarted].concat())?;
     cluster.world.reconnect_all();
     cluster.run_for(5 * SECOND)?;
     Ok((cluster, id))
@@ -39,13 +49,67 @@ fn a_follower_moves_to_a_newer_replica_although_another_is_silent() -> Checked {
 }
 
 #[test]
+fn a_follower_streams_from_a_newer_restarted_replica_that_it_knew_until_it_is_cut_off() -> Checked {
+    let (mut cluster, id) = heal_without_a_majority(StreamPolicy::AllShards, &[HOME.follower])?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "new");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "UNAVAILABLE");
+    cluster.world.isolate(&FAR.nodes());
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "old");
+    Ok(())
+}
+
+#[test]
 fn a_follower_that_hears_of_a_newer_replica_which_may_not_answer_refuses_until_it_is_cut_off() -> Checked {
     for stream_policy in STREAM_POLICIES {
-        let (mut cluster, id) = heal_without_a_majority(stream_policy, &[HOME.follower])?;
+        let (mut cluster, id) = heal_without_a_majority(stream_policy, &[HOME.follower, FAR.follower])?;
         assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "OVERLOADED");
         assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "UNAVAILABLE");
         cluster.world.isolate(&FAR.nodes());
         assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "old");
     }
+    Ok(())
+}
+
+/// No follower knew the newer replica, so only the far replica can bring the write, from the log or from a snapshot.
+#[test]
+fn of_two_regions_that_are_cut_off_together_one_catches_up_from_the_others_restarted_replica() -> Checked {
+    for (stream_policy, log_entries) in STREAM_POLICIES.into_iter().zip([20_000, 2]) {
+        let mut setup = Setup { stream_policy, ..three_regions() };
+        setup.leader.store.log_entries = log_entries;
+        let (mut cluster, id) = far_region_behind(setup)?;
+        cluster.world.kill(NEAR.leader);
+        restart(&mut cluster, &[HOME.leader, HOME.follower, FAR.follower])?;
+        cluster.world.reconnect_all();
+        cluster.world.isolate(&NEAR.nodes());
+        cluster.world.start(NEAR.leader)?;
+        cluster.run_for(5 * SECOND)?;
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "new");
+
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+/// The learner's writes must stay evidence, in case the other voters come back on old disks.
+#[test]
+fn a_learner_catches_up_from_a_learner_but_a_voter_does_not() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Node))?;
+    let group = cluster.world.topology().group(SHARD).clone();
+    let (voter, ahead, behind) = (group.voters[2], group.learners[0], group.learners[1]);
+    cluster.world.isolate(&[voter, behind]);
+    let writer = cluster.world.tier(Role::Follower)[0];
+    save(&mut cluster, writer, put(id, "new"))?;
+    cluster.run_for(SECOND)?;
+    [voter, behind].into_iter().for_each(|node| cluster.world.break_all_connections(node));
+    group.voters[..2].iter().for_each(|&node| cluster.world.kill(node));
+    cluster.world.reconnect_all();
+    cluster.run_for(8 * SECOND)?;
+
+    let version = |node| Some(cluster.world.store(node)?.replica(SHARD)?.watermark().version);
+    assert_eq!(version(behind), version(ahead));
+    assert!(version(voter) < version(ahead));
     Ok(())
 }

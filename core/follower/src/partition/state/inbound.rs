@@ -35,6 +35,9 @@ impl PartitionState {
             Message::Heartbeat { stamp, replicas } => {
                 replicas.into_iter().for_each(|status| self.on_heartbeat(from, status, stamp, view, now))
             }
+            Message::LastReported { shard, reported } => {
+                self.context.sources[usize::from(shard)].on_peers_position(reported, now)
+            }
             Message::Outcome { shard, request, outcome, .. } if self.context.requests.contains(&request) => {
                 self.on_outcome(shard, request, outcome, view)
             }

@@ -168,6 +168,7 @@ fn a_follower_that_catches_up_only_in_steps_holds_its_reads_after_three_seconds_
 fn every_remote_replica_is_asked_as_soon_as_the_local_one_is_not_current_though_its_stream_advances() {
     for health in [Current, Behind, Health::Recovering] {
         let mut fixture = Fixture::streaming_from(LOCAL);
+        fixture.source.note_reported(4, at(100));
         fixture.now.steady += 1500;
         fixture.on_heartbeat(LOCAL, at(210), health);
         fixture.source.on_advanced(at(210), health, fixture.now);
@@ -230,4 +231,21 @@ fn a_follower_that_lags_its_own_current_source_holds_its_reads_until_it_has_caug
     fixture.on_heartbeat(LOCAL, at(300), Current);
     fixture.source.on_advanced(at(300), Current, fixture.now);
     assert!(!fixture.source.reads_held().contains(&fixture.now.steady));
+}
+
+#[test]
+fn a_restarted_replica_is_taken_only_if_it_is_ahead_and_holds_what_it_had_told_this_follower() {
+    for (told, holds, is_taken) in [(100, 300, true), (0, 300, false), (400, 300, false), (100, 200, false)] {
+        let mut fixture = Fixture::streaming_from(LOCAL);
+        fixture.source.note_reported(4, at(told));
+        let status =
+            HeartbeatEntry { shard: 0, position: at(holds), health: Health::Recovering, may_answer: false };
+        for _ in 0..16 {
+            fixture.now.steady += 250;
+            fixture.on_heartbeat(LOCAL, at(200), Behind);
+            fixture.source.on_heartbeat(4, status, fixture.now.steady, &mut Connections::new(6), fixture.now);
+        }
+        let (node, at_least) = if is_taken { (4, 201) } else { (LOCAL, 200) };
+        assert_eq!(choose(&fixture.source, fixture.now), Some(Choice { node, at_least }));
+    }
 }

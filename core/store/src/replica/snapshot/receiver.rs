@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use liana_model::cluster::Role;
+use liana_model::cluster::{LogPosition, Role};
 use liana_model::history::Relation;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
@@ -18,7 +18,7 @@ use crate::event::Event;
 use crate::raft::MAX_COUNTER;
 use crate::replica::{Context, Replica};
 use crate::state::StateMachine;
-use crate::timeouts::SNAPSHOT_RESUME_WITHIN;
+use crate::timeouts::{SNAPSHOT_RESUME_WITHIN, SNAPSHOT_SENDER_TIMEOUT};
 
 /// A snapshot that is arriving.
 pub struct IncomingSnapshot {
@@ -27,7 +27,8 @@ pub struct IncomingSnapshot {
     transfer: u64,
     /// The receiver's own id for it, by which a [`ChunkWrite`] that outlived an earlier snapshot is recognized.
     local_id: u64,
-    /// The primary that gave the latest order, and its term.
+    /// The primary that gave the latest order, and its term. If the receiver gave the order itself, this is its own node,
+    /// with the sender's term.
     primary: NodeId,
     term: u64,
     last_heard: Millis,
@@ -70,6 +71,12 @@ impl Replica {
         self.incoming_snapshot.is_some() || self.raft.has_pending_snapshot()
     }
 
+    /// The sender of the incoming snapshot, unless it has fallen silent.
+    pub(crate) fn recent_snapshot_sender(&self, now: Now) -> Option<NodeId> {
+        let incoming = self.incoming_snapshot.as_ref()?;
+        (now.since(incoming.last_heard) < SNAPSHOT_SENDER_TIMEOUT).then_some(incoming.sender)
+    }
+
     pub(crate) fn receive_chunk(&mut self, from: NodeId, chunk: SnapshotChunk, context: &mut Context) {
         let SnapshotChunk { transfer, primary, term, number, rows, last, .. } = chunk;
         let known = self
@@ -78,7 +85,12 @@ impl Replica {
             .filter(|known| known.sender == from && known.transfer == transfer);
         let is_expected = known.map_or(number == 0, |known| known.expects_chunk(number));
         // While Raft holds a snapshot, the spare copy is about to become the live one, and must not be touched.
-        if !is_expected || !self.could_be_primary(primary, term) || self.raft.has_pending_snapshot() {
+        let is_ordered = if primary == self.node.id {
+            self.may_take_from(from, LogPosition { term, index: 0 }, context.now)
+        } else {
+            self.could_be_primary(primary, term)
+        };
+        if !is_expected || !is_ordered || self.raft.has_pending_snapshot() {
             self.send(from, GroupMessage::Received { transfer, chunks: None }, context.connections);
             return;
         }
@@ -164,7 +176,7 @@ impl Replica {
         }
         if incoming.is_all_written() {
             self.end_transfer(&incoming, Some(incoming.chunks_written), context.connections);
-            return self.offer_snapshot_to_raft(incoming.primary, incoming.term, context);
+            return self.offer_snapshot_to_raft(&incoming, context);
         }
         if result.spare_had_rows {
             // An inventory that was rolled back can forget a spare copy that it had begun to fill.
@@ -193,7 +205,8 @@ impl Replica {
         );
     }
 
-    fn offer_snapshot_to_raft(&mut self, primary: NodeId, term: u64, context: &mut Context) -> Result<()> {
+    fn offer_snapshot_to_raft(&mut self, incoming: &IncomingSnapshot, context: &mut Context) -> Result<()> {
+        let IncomingSnapshot { sender, primary, term, .. } = *incoming;
         let snapshot =
             StateMachine::open(&**context.batch.engine(), self.inventory.spare(), &self.node.topology)?;
         // raft-rs panics at a huge index, and at a term of 0, which it takes to match an entry that it lacks.
@@ -205,7 +218,11 @@ impl Replica {
             self.mark_diverged();
             return Ok(());
         }
-        self.raft.offer_snapshot(primary, term, &snapshot);
+        if primary != self.node.id {
+            self.raft.offer_snapshot(primary, term, &snapshot);
+        } else if self.may_take_from(sender, position, context.now) {
+            self.raft.restore_committed(term, &snapshot);
+        }
         self.update_role();
         Ok(())
     }

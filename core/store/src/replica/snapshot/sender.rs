@@ -4,6 +4,9 @@
 //! result of a prefix of *that primary's* log. A sender other than the primary knows this for as long as the last entry
 //! that it applied is one that the primary proposed. Any earlier state of the sender then qualifies too, so a transfer
 //! that began under another primary can go on.
+//!
+//! A replica that is [catching up](crate::replica::replication::catch_up) without a primary gives the order itself. It
+//! tells nobody what it has, so any state will do.
 
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::raft::{GroupMessage, SnapshotOrder, SnapshotProgress};
@@ -59,6 +62,9 @@ impl Replica {
     fn can_follow_order(&self, primary: NodeId, order: &SnapshotOrder) -> bool {
         if primary == self.node.id {
             return self.as_primary.as_ref().is_some_and(|own| own.term == order.term);
+        }
+        if primary == order.to {
+            return !self.inventory.diverged && self.members().has(order.to);
         }
         let position = self.position();
         let last_applied_is_primarys = position.history == order.history

@@ -1,0 +1,151 @@
+//! Lets a replica catch up from a peer while the shard has no primary.
+//!
+//! Followers hold their reads while they know of a newer replica. That replica may have restarted, and so may not answer,
+//! but whatever it has applied was committed. So the replica that is behind asks for it, and gets the log or a snapshot.
+//! It takes them as it would from the primary that committed them, except that it acknowledges nothing, follows nobody,
+//! and lets its election timer run on.
+//!
+//! **A voter takes nothing from a learner.** If every voter has gone back to an old disk, the learner's writes are the
+//! [evidence](crate::replica::recovery::loss) of that. A voter that had taken them would win the election, and the loss
+//! of any later writes would be silent.
+//!
+//! The exchange uses the messages of every format. The request is a [`SnapshotOrder`] that its receiver gives for itself,
+//! in no term, which an older release declines. The log comes in an append that has a `commit_term`, as no primary's has.
+
+use liana_model::cluster::LogPosition;
+use liana_model::history::{Relation, ShardPosition};
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::Connections;
+use liana_protocol::peer::raft::{GroupMessage, RaftMessage, RaftMessageKind, SnapshotOrder};
+
+use crate::raft::Role;
+use crate::replica::{Context, Replica};
+use crate::timeouts::{CATCH_UP_AFTER, MEMBER_SILENT_AFTER};
+
+/// How much of the log answers one request. The next request waits while this much is still to be applied.
+const BYTES_PER_REQUEST: usize = 256 << 10;
+
+/// The peer that a replica has last asked, and when. Only one is asked at a time, since snapshots displace each other.
+#[derive(Clone, Copy)]
+pub struct CatchUpRequest {
+    peer: NodeId,
+    at: Millis,
+}
+
+impl Replica {
+    /// Takes the position that a peer has reported, and catches up with it if no primary is to be expected soon.
+    pub(crate) fn note_peer_position(
+        &mut self,
+        peer: NodeId,
+        position: ShardPosition,
+        context: &mut Context,
+    ) {
+        let now = context.now;
+        let is_overdue = self.peer_positions.note(peer, position, now) >= CATCH_UP_AFTER;
+        let is_ahead = position.history == self.history()
+            && position.entry.term > 0
+            && position.entry.index > self.raft.commit_index()
+            && self.relation(&position) == Relation::NotReached;
+        if !is_overdue || !is_ahead || !self.may_catch_up(now) {
+            return;
+        }
+        if self.raft.commit_if_in_log(position.entry) {
+            // A campaign must end if the commit may change the members.
+            if self.raft.role() != Role::Secondary && self.raft.log().has_unapplied_membership_change() {
+                self.raft.step_down();
+            }
+        } else if self.may_take_from(peer, position.entry, now) && !self.is_catching_up_from_other(peer, now)
+        {
+            self.request_catch_up(peer, context.connections, now);
+        }
+    }
+
+    /// A rebuilding replica waits for a primary, which alone can tell when it holds all that it has lost.
+    fn may_catch_up(&self, now: Now) -> bool {
+        let is_intact = self.applied().index > 0 && !self.is_rebuilding() && self.loss(now).is_none();
+        is_intact && !self.has_live_primary() && !self.raft.has_pending_snapshot()
+    }
+
+    /// Whether the log may be replaced by the peer's, which is applied up to `applied`. A log with a later term would have
+    /// that entry already, unless the shard has forked.
+    pub(crate) fn may_take_from(&self, peer: NodeId, applied: LogPosition, now: Now) -> bool {
+        let target = self.node.topology.group(self.shard);
+        let may_vote = self.members().is_voter(self.node.id) || target.voters.contains(&self.node.id);
+        let is_voter = self.members().is_voter(peer) && target.voters.contains(&peer);
+        self.may_catch_up(now) && (is_voter || !may_vote) && self.raft.last_position().term <= applied.term
+    }
+
+    fn is_catching_up_from_other(&self, peer: NodeId, now: Now) -> bool {
+        let asked = self.catch_up_request.filter(|request| now.since(request.at) < MEMBER_SILENT_AFTER);
+        asked
+            .map(|request| request.peer)
+            .or(self.recent_snapshot_sender(now))
+            .is_some_and(|other| other != peer)
+    }
+
+    fn request_catch_up(&mut self, peer: NodeId, connections: &mut Connections, now: Now) {
+        let least_index = self.raft.commit_index();
+        let log = self.raft.log();
+        let unapplied =
+            log.bytes_from(self.applied().index + 1).saturating_sub(log.bytes_from(least_index + 1));
+        if unapplied < BYTES_PER_REQUEST {
+            let (history, to) = (self.history(), self.node.id);
+            let order = SnapshotOrder { history, term: 0, nonce: 0, number: 0, to, least_index };
+            self.send(peer, GroupMessage::SendSnapshot(order), connections);
+            self.catch_up_request = Some(CatchUpRequest { peer, at: now.steady });
+        }
+    }
+
+    /// Sends the peer the applied entries after `order.least_index`, or a snapshot if the log no longer has them.
+    pub(crate) fn receive_catch_up_request(&mut self, order: SnapshotOrder, context: &mut Context) {
+        let SnapshotOrder { to, least_index, .. } = order;
+        let applied = self.applied();
+        if least_index >= applied.index
+            || order.history != self.history()
+            || context.connections.is_congested(to)
+        {
+            return;
+        }
+        if least_index + 1 < self.raft.first_index() {
+            let order = SnapshotOrder { term: self.raft.term(), ..order };
+            return self.receive_snapshot_order(to, order, context.connections, context.now);
+        }
+        let Some((log_term, entries)) =
+            self.raft.entries_after(least_index, applied.index, BYTES_PER_REQUEST)
+        else {
+            return;
+        };
+        let append = RaftMessage {
+            kind: RaftMessageKind::Append,
+            recovery_nonce: None,
+            rebuilding: false,
+            history: self.history(),
+            stamp: None,
+            term: self.raft.term(),
+            log_term,
+            index: least_index,
+            commit: applied.index,
+            commit_term: applied.term,
+            replicated: 0,
+            entries,
+            reject: None,
+        };
+        self.send(to, GroupMessage::Raft(append), context.connections);
+    }
+
+    /// Takes the entries that this replica has asked for, and asks for more if the peer has any.
+    pub(crate) fn receive_applied_entries(
+        &mut self,
+        peer: NodeId,
+        append: RaftMessage,
+        context: &mut Context,
+    ) {
+        let applied = LogPosition { term: append.commit_term, index: append.commit };
+        if append.index != self.raft.commit_index() || !self.may_take_from(peer, applied, context.now) {
+            return;
+        }
+        if self.raft.append_committed(peer, append) && self.raft.commit_index() < applied.index {
+            self.request_catch_up(peer, context.connections, context.now);
+        }
+    }
+}

@@ -1,0 +1,28 @@
+# Two regions that were cut off together refused a shard, if one had a newer replica that had restarted
+
+**How it showed.** Seeds 4762, 50001552, 50002175 and 50002209 broke promise 7 with `OVERLOADED this follower is catching up`, and so did `two_cut_regions_refuse_reads.py`.
+
+**The cause.** All four traces end alike. A follower reaches a replica in the other region that is ahead of its own, has restarted, and may not answer. The follower then [holds its reads](bug-stale-beside-a-recovering-replica.md), because it
+cannot tell this partition from a heal after which a voter is slow to start. In seed 50002209 the replica was ahead by one empty entry, and in 50001552 and 50002175 the follower had itself fallen back from that very position.
+
+**The fix.** The newer data satisfies both promises, so it now has two ways to the follower. Neither needs a format.
+
+1. [A replica without a primary catches up from a peer](../core/store/src/replica/replication/catch_up.rs) that has reported a later position for a second. What a replica has applied was committed, however old its disk is.
+2. [A follower streams from the restarted replica](../core/follower/src/source/rule/mod.rs) if it knew that replica before, and finds that it holds all that it had reported, as promise 7 allows. In a small cluster a follower asks each replica once, so that it knows them all.
+
+The first serves followers that never knew the replica, as in a large cluster. The second serves a region whose own replica is stalled, or is a voter behind a learner.
+
+| Option | Why not |
+|---|---|
+| A leader that answers before its store is open, and reads that are held only if every replica answers | A follower would serve what it knows to be stale whenever a voter is dead, or is of the last release, or is slow to listen. |
+| Letting a voter catch up from a learner | If all voters had old disks, it would win the election with the learner's writes, and the loss of any later ones would be silent. |
+| Sending a reminder to the remote replica | It would then answer every follower, on a proof that may be hours old. |
+| Streaming from any restarted replica that is ahead | It can only move the follower forward, but promise 7 forbids it unless the follower knew the replica. |
+
+**The tests.** In `stale_followers.rs`, the stories `of_two_regions_that_are_cut_off_together_one_catches_up_from_the_others_restarted_replica`, `a_follower_streams_from_a_newer_restarted_replica_that_it_knew_until_it_is_cut_off` and
+`a_learner_catches_up_from_a_learner_but_a_voter_does_not` each failed without the fix. A unit test of the rule covers the proof. The story that demands the refusal now stalls the local disk and restarts the follower, so that both ways are closed.
+
+**The cost.** While a shard has no primary, a replica that is behind may fetch its log or a snapshot from another region. A leader of the last release declines the request and opens no such stream, so the refusal remains beside one.
+The model in `testing/model-check` does not have this step.
+
+**What is left.** The refusal remains if both ways are closed: the follower never knew the replica, and its own replica is stalled, is rebuilding, or is a voter while the other is a learner.

@@ -17,10 +17,7 @@ use liana_protocol::resp::{Code, Error};
 
 use crate::context::PartitionContext;
 use crate::job::{ReadJob, RequiredFreshness};
-use crate::timeouts::{BARRIER_AFTER, GIVE_UP_FOR, LONG_OUTAGE};
-
-/// This many reads that time out in one tick are taken for a part of a deep pipeline.
-const MANY_READS: usize = 32;
+use crate::timeouts::BARRIER_AFTER;
 
 /// The reads that wait for one shard's watermark.
 #[derive(Default)]
@@ -30,8 +27,6 @@ pub struct FreshnessQueue {
     waiting: Vec<(u64, ReadJob)>,
     /// The request number of the last barrier, and when it was sent.
     last_barrier: Option<(u64, Millis)>,
-    /// When many reads last failed together, or a read was last refused for that reason.
-    gave_up_at: Option<Millis>,
 }
 
 impl FreshnessQueue {
@@ -39,16 +34,13 @@ impl FreshnessQueue {
         self.waiting.len()
     }
 
-    /// A deep pipeline's reads leave their socket only as earlier ones are answered. So once many have waited in vain,
-    /// those that follow fail at once, for as long as no barrier can be sent.
     pub fn hold(&mut self, mut read: ReadJob, context: &mut PartitionContext) {
-        let has_given_up = self.gave_up_at.is_some_and(|at| context.now.since(at) < GIVE_UP_FOR);
-        if has_given_up && context.source(read.shard).outage(context.now) > LONG_OUTAGE {
-            self.gave_up_at = Some(context.now.steady);
-            return read.fail(&not_fresh_enough(read.shard), context);
-        }
         read.enter(Stage::Freshness, context.now);
         self.waiting.push((context.requests.end, read));
+    }
+
+    pub fn reads(&self) -> impl Iterator<Item = &ReadJob> {
+        self.waiting.iter().map(|(_, read)| read)
     }
 
     pub fn take(&mut self) -> impl Iterator<Item = ReadJob> {
@@ -98,17 +90,17 @@ impl FreshnessQueue {
 
     /// Fails the reads that have passed their deadline.
     pub fn expire(&mut self, context: &mut PartitionContext, now: Now) {
-        let before = self.waiting.len();
-        for (_, read) in self.waiting.extract_if(.., |(_, read)| read.deadline <= now.steady) {
+        self.fail_if(|read| read.deadline <= now.steady, context);
+    }
+
+    pub fn fail_if(&mut self, is_failed: impl Fn(&ReadJob) -> bool, context: &mut PartitionContext) {
+        for (_, read) in self.waiting.extract_if(.., |(_, read)| is_failed(read)) {
             read.fail(&not_fresh_enough(read.shard), context);
-        }
-        if before - self.waiting.len() >= MANY_READS {
-            self.gave_up_at = Some(now.steady);
         }
     }
 }
 
-fn not_fresh_enough(shard: ShardId) -> Error {
+pub fn not_fresh_enough(shard: ShardId) -> Error {
     Code::Unavailable
         .because(format!("no copy of shard {shard} that is fresh enough can be reached; try again"))
 }

@@ -58,7 +58,7 @@ impl Misses {
             self.hedges.leaders.note_lost_race(source);
         }
         let state = ItemState { bytes, as_of: hedge.version_of(bytes, &answer).max(hedge.from) };
-        read.answer_from_second_copy(state, &answer.states, context);
+        read.answer_from_states(state, &answer.states, context);
     }
 
     /// Sends the diverted misses that have had no answer to the source. Call this on each tick, even if the

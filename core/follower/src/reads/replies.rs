@@ -79,7 +79,7 @@ impl ReadJob {
 
     /// `states` is as in a [`HedgeAnswer`](liana_protocol::peer::HedgeAnswer), and `first` is the first of
     /// them.
-    pub fn answer_from_second_copy(
+    pub fn answer_from_states(
         &self,
         first: ItemState,
         states: &[bytes::Bytes],
@@ -98,7 +98,8 @@ impl ReadJob {
     /// The lowest watermark at which the item may be shown to this reader, whatever its state.
     pub fn min_version(&self, context: &PartitionContext) -> Version {
         let must_see = |seen: SeenVersion| if seen.is_absent { 0 } else { seen.version };
-        must_see(self.seen).max(must_see(self.written(context)))
+        let version = must_see(self.seen).max(must_see(self.written(context)));
+        context.written_lists.version_at(self.key, version)
     }
 
     /// The newest version that this reader must see, and whether that is a deletion.
@@ -145,8 +146,11 @@ impl ReadJob {
         let mark = context.answers.len();
         let mut size = 0;
         let seen = SeenVersion::in_state(self.shard, self.key, state.bytes, state.as_of);
-        let goes_back =
-            |known: SeenVersion| known.version > state.as_of && !(seen.is_absent && known.is_absent);
+        let goes_back = |known: SeenVersion| {
+            known.version > state.as_of
+                && !(seen.is_absent && known.is_absent)
+                && context.written_lists.version_at(self.key, known.version) > state.as_of
+        };
         let written = self.written(context);
         if goes_back(self.seen) || (written.is_absent && goes_back(written)) {
             self.refuse_older(context);

@@ -2,7 +2,7 @@
 //!
 //! The writer, and every HTTP connection, must go on seeing an acknowledged write. If the write went through another
 //! region, the region's own replica may never get it. So the follower caches the items that it writes while its stream is
-//! remote, and after a fallback it answers from those entries.
+//! remote, and after a fallback it answers from those entries. It also [keeps the changes](super::written_lists) of lists.
 
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Key, ShardId, Version};
@@ -10,10 +10,11 @@ use liana_protocol::peer::Message;
 use smallvec::{SmallVec, smallvec};
 
 use crate::context::PartitionContext;
+use crate::job::{JobKind, PartitionJob};
 use crate::shared::PartitionView;
 use crate::source::seen_versions::SeenVersion;
 
-/// The links of a written list that are fetched. After a fallback, a read of more is refused.
+/// The links of a written list that are fetched.
 const FIRST_PAGE: u64 = 50;
 
 /// The least that a reader who must see the write may be shown of each item. `reply` is the write's result and version,
@@ -42,25 +43,37 @@ pub fn versions_written(
     items_of(operation, Some(result)).into_iter().filter_map(seen_of).collect()
 }
 
-/// Fetches the write's items in this partition before the write is sent, so that they are cached by the time that it is
-/// acknowledged.
+/// Fetches the write's items before the write is sent, so that its changes to them reach this follower.
 pub fn fetch_before(operation: &Operation, view: &PartitionView, context: &mut PartitionContext) {
     for key in items_of(operation, None) {
-        fetch_if_remote(key, view, context);
+        let shard = view.topology.shard_of(key.id);
+        let is_remote = |source| view.topology.distance(view.me, source) > 0;
+        if context.owns(shard) {
+            fetch_if_remote(key, view, context);
+        } else if context.route_status(shard).source.is_some_and(is_remote) {
+            context.jobs.push(PartitionJob(JobKind::FetchWritten(shard, key)));
+        }
     }
 }
 
-/// Fetches what [`fetch_before`] could not: new objects, the items of blocks, and the lists of other partitions' writes.
+/// Fetches what [`fetch_before`] could not: new objects, the items of blocks, and the items that were evicted since.
 pub fn fetch_recorded(view: &PartitionView, context: &mut PartitionContext) {
     while let Some(key) = context.just_written.pop() {
         fetch_if_remote(key, view, context);
     }
 }
 
-fn fetch_if_remote(key: Key, view: &PartitionView, context: &mut PartitionContext) {
+/// The item's shard must belong to this partition.
+pub fn fetch_if_remote(key: Key, view: &PartitionView, context: &mut PartitionContext) {
     let shard = view.topology.shard_of(key.id);
-    if context.source(shard).is_remote() && view.cache.peek(shard, key).is_none() {
-        context.send(shard, &Message::Fetch { key, depth: FIRST_PAGE });
+    if !context.source(shard).is_remote() {
+        return;
+    }
+    let watermark = view.watermark(shard).version;
+    context.written_lists.track(shard, key, watermark);
+    match view.cache.peek(shard, key) {
+        Some(state) => context.written_lists.note_state(key, state, watermark),
+        None => _ = context.send(shard, &Message::Fetch { key, depth: FIRST_PAGE }),
     }
 }
 

@@ -228,3 +228,24 @@ fn the_rest_of_a_deep_pipeline_fails_at_once_when_its_first_reads_have_waited_in
     assert!(cluster.world.now() - began < 5 * SECOND);
     Ok(())
 }
+
+/// A window of commands leaves the socket only when the one before has been answered, and they all take time to answer.
+#[test]
+fn a_deep_pipeline_fails_with_time_to_spare_however_long_ago_its_region_was_cut_off() -> Checked {
+    for cut_off_for in [0, SECOND, 3 * SECOND, 10 * SECOND] {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        cluster.clients.allow_failures();
+        cluster.world.isolate(&FAR.nodes());
+        cluster.run_for(cut_off_for)?;
+        let client = cluster.connect(FAR.follower);
+        let began = cluster.world.now();
+        for _window in 0..3 {
+            let last =
+                (0..200).map(|id| cluster.send_read(client, get_fresh(id))).max().expect("a read was sent");
+            cluster.keep_reply(last);
+            assert_eq!(data_or_error(cluster.reply(last)?), "UNAVAILABLE");
+        }
+        assert!(cluster.world.now() - began < 4 * SECOND, "after {cut_off_for} microseconds");
+    }
+    Ok(())
+}

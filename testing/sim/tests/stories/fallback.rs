@@ -329,3 +329,53 @@ fn a_hit_that_is_taken_back_does_not_count_as_seen() -> Checked {
     assert_eq!(reply.parts()[0].parts().get(1), Some(&Reply::Integer(0)), "{reply:?}");
     Ok(())
 }
+
+fn read_list(cluster: &mut Cluster, client: ClientId, key: Key, query: ReadQuery) -> Checked<Reply> {
+    let command_id =
+        cluster.send_read(client, Read { items: vec![(key, query)], options: Options::default() });
+    cluster.reply(command_id)
+}
+
+#[test]
+fn after_a_fallback_an_evicted_inverse_list_is_answered_as_the_writers_delete_left_it() -> Checked {
+    let (mut cluster, [liker, unchanged, changed]) =
+        streaming_from_another_region(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+    let writer = cluster.connect(FAR.follower);
+    save(&mut cluster, HOME.follower, add_like(unchanged, changed))?;
+    for liked in [unchanged, changed] {
+        save_on(&mut cluster, writer, like(liker, liked, LinkEdit::Delete))?;
+    }
+    evict_all(&mut cluster, 3)?;
+    fall_back(&mut cluster)?;
+
+    let liked_by = |id| Key::list(id, LIKES.inverse.expect("the type has an inverse"));
+    let reply = read_list(&mut cluster, writer, liked_by(unchanged), ReadQuery::Count)?;
+    assert_eq!(reply.parts().get(1), Some(&Reply::Integer(0)), "{reply:?}");
+    let reply = read_list(&mut cluster, writer, liked_by(changed), ReadQuery::Count)?;
+    assert_eq!(reply.code(), Some("UNAVAILABLE"), "the replica lacks what the delete found there");
+    Ok(())
+}
+
+/// The simulator checks that each answer is exactly the list at a version that includes the writes.
+#[test]
+fn after_a_fallback_a_written_list_is_answered_at_any_depth_even_if_it_was_evicted() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+    let liked: Vec<_> = cluster.ids_on(SHARD).skip(1).take(120).collect();
+    liked.iter().try_for_each(|&id2| save(&mut cluster, HOME.follower, add_like(id, id2)))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.block_packets(&[HOME.leader], &FAR.nodes());
+    cluster.run_for(8 * SECOND)?;
+    let writer = cluster.connect(FAR.follower);
+    save_on(&mut cluster, writer, like(id, liked[110], LinkEdit::Delete))?;
+    save(&mut cluster, HOME.follower, like(id, liked[20], LinkEdit::Delete))?;
+    save_on(&mut cluster, writer, add_like(id, id))?;
+    evict_all(&mut cluster, 121)?;
+    fall_back(&mut cluster)?;
+
+    for offset in [0, 95, 115] {
+        let reply =
+            read_list(&mut cluster, writer, Key::list(id, LIKES.id), ReadQuery::Range { offset, limit: 10 })?;
+        assert_eq!(reply.parts().get(1), Some(&Reply::Integer(119)), "{reply:?}");
+    }
+    Ok(())
+}

@@ -26,10 +26,10 @@ use crate::monitoring::{Activity, Status};
 use crate::overload::MissWait;
 use crate::partition::Input;
 use crate::partition::report::status_of_shards;
-use crate::reads::{FreshnessQueue, Misses, RecentFloors, Scans};
+use crate::reads::{DeepPipelines, FreshnessQueue, Misses, RecentFloors, Scans};
 use crate::shared::{Gauge, PartitionView, Shared, Usage};
 use crate::subscriptions::Unsubscriber;
-use crate::writes::Writes;
+use crate::writes::{Writes, fetch_if_remote};
 
 /// Everything that a partition has apart from its view. Only the owning thread ever sees it.
 pub struct PartitionState {
@@ -39,6 +39,7 @@ pub struct PartitionState {
     freshness_queues: Vec<FreshnessQueue>,
     /// The shards whose freshness queues the next flush must check.
     shards_to_check: BTreeSet<ShardId>,
+    deep_pipelines: DeepPipelines,
     recent_floors: RecentFloors,
     misses: Misses,
     large_hits: LargeHits,
@@ -74,6 +75,7 @@ impl PartitionState {
             auditor: Auditor::new(nonce, now),
             freshness_queues,
             shards_to_check: BTreeSet::new(),
+            deep_pipelines: DeepPipelines::default(),
             recent_floors: RecentFloors::default(),
             misses: Misses::default(),
             large_hits: LargeHits::default(),
@@ -130,6 +132,7 @@ impl PartitionState {
             }
             JobKind::Feed(feed) => self.feed_reads.submit(*feed, &mut self.context),
             JobKind::Activate(shard) => self.context.need_stream(shard),
+            JobKind::FetchWritten(_, key) => fetch_if_remote(key, view, &mut self.context),
             JobKind::AwaitWatermark(shard, version) if view.watermark(shard).version < version => {
                 self.context.await_watermark(shard, version)
             }
@@ -176,6 +179,8 @@ impl PartitionState {
                 .filter(|&shard| self.freshness_queues[usize::from(shard)].len() > 0),
         );
         self.context.written.prune(|shard| view.shard(shard).stable);
+        self.context.written_lists.prune(|shard| view.shard(shard).stable);
+        self.deep_pipelines.review(&mut self.freshness_queues, &self.shards_to_check, &mut self.context);
         for &shard in &self.shards_to_check {
             self.freshness_queues[usize::from(shard)].expire(&mut self.context, now);
         }

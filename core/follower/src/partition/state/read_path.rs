@@ -11,6 +11,7 @@ use liana_protocol::resp::Code;
 use super::PartitionState;
 use crate::admission::LARGE_ANSWER;
 use crate::job::{AnswerContent, ReadJob};
+use crate::reads::not_fresh_enough;
 use crate::shared::{Gauge, PartitionView};
 use crate::source::shard_is_lost;
 
@@ -43,6 +44,8 @@ impl PartitionState {
             let error =
                 Code::Unavailable.because("this follower has been removed from the cluster; use another");
             read.fail(&error, &mut self.context);
+        } else if self.deep_pipelines.gives_up(&read, &self.context) {
+            read.fail(&not_fresh_enough(read.shard), &mut self.context);
         } else if queue.len() < MAX_AWAITING_FRESHNESS {
             self.shards_to_check.insert(read.shard);
             queue.hold(read, &mut self.context);

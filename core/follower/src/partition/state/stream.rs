@@ -77,6 +77,7 @@ impl PartitionState {
                     self.context.active_shards.filled(shard);
                 }
                 view.fill(shard, key, &state);
+                self.context.written_lists.note_state(key, &state, have.version);
                 self.needs_catalog &= key != Key::CATALOG;
                 self.fills.push(Fill { from, key, depth, state, as_of: have.version });
             }
@@ -150,11 +151,16 @@ impl PartitionState {
         } else if missed.is_none() {
             self.drop_cache(shard, view);
         }
+        if !is_same_history {
+            self.context.written_lists.forget_shard(shard);
+        }
         if !is_same_history && shard == view.topology.catalog_shard() {
             view.forget_catalog();
         }
         self.context.ages[usize::from(shard)] = watermark.age;
-        view.advance(shard, watermark, &missed.unwrap_or_default(), now);
+        let missed = missed.unwrap_or_default();
+        self.context.written_lists.note_changes(&missed);
+        view.advance(shard, watermark, &missed, now);
         self.publish_versions(shard, view);
         view.sync_with_source(shard, self.context.source(shard));
         if falls_back || !is_same_history || view.shard(shard).reads_held.contains(&now.steady) {
@@ -195,6 +201,7 @@ impl PartitionState {
             unsubscribe,
         );
         self.context.ages[usize::from(shard)] = watermark.age;
+        self.context.written_lists.note_changes(changes);
         view.advance(shard, watermark, changes, now);
         self.publish_versions(shard, view);
         if self.context.source(shard).is_ideal(now)

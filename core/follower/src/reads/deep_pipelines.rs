@@ -1,0 +1,55 @@
+//! Fails a deep pipeline's reads early, if they wait for a shard that is not about to come back.
+//!
+//! Such a pipeline's commands leave their socket only as earlier ones are answered, and replies go in order. So if its first
+//! reads waited until their deadline, all the others would be late. A connection with only a few reads still lets them wait,
+//! since the fault may heal meanwhile.
+
+use std::collections::BTreeSet;
+
+use liana_model::{Map, Millis, ShardId};
+
+use super::FreshnessQueue;
+use crate::context::PartitionContext;
+use crate::job::{ClientId, ReadJob};
+use crate::timeouts::GIVE_UP_FOR;
+
+/// A connection with this many reads that wait for such shards, in one partition, is taken for a deep pipeline.
+const MANY_READS: usize = 32;
+
+/// The connections whose reads fail at once, and when each last had one that did.
+#[derive(Default)]
+pub struct DeepPipelines(Map<ClientId, Millis>);
+
+impl DeepPipelines {
+    /// Must be called on each tick. `shards` are those whose queues may have reads.
+    pub fn review(
+        &mut self,
+        queues: &mut [FreshnessQueue],
+        shards: &BTreeSet<ShardId>,
+        context: &mut PartitionContext,
+    ) {
+        let now = context.now;
+        self.0.retain(|_, &mut at| now.since(at) < GIVE_UP_FOR);
+        let stuck =
+            Vec::from_iter(shards.iter().copied().filter(|&shard| context.source(shard).is_stuck(now)));
+        let mut counts = Map::<ClientId, usize>::default();
+        for read in stuck.iter().flat_map(|&shard| queues[usize::from(shard)].reads()) {
+            *counts.entry(read.client).or_default() += 1;
+        }
+        self.0.extend(
+            counts
+                .into_iter()
+                .filter(|&(_, count)| count >= MANY_READS)
+                .map(|(client, _)| (client, now.steady)),
+        );
+        for shard in stuck {
+            queues[usize::from(shard)].fail_if(|read| self.0.contains_key(&read.client), context);
+        }
+    }
+
+    /// Whether the read must fail, and not wait for its shard's watermark.
+    pub fn gives_up(&mut self, read: &ReadJob, context: &PartitionContext) -> bool {
+        let is_stuck = |_: &_| context.source(read.shard).is_stuck(context.now);
+        self.0.get_mut(&read.client).filter(is_stuck).map(|at| *at = context.now.steady).is_some()
+    }
+}

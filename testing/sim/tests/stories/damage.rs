@@ -332,12 +332,19 @@ fn a_snapshot_from_voters_with_old_disks_does_not_overwrite_a_later_write_on_a_l
         let learner_version =
             |cluster: &Cluster| Some(cluster.world.store(learner)?.replica(SHARD)?.position().version);
         assert!(cluster.run_until(SECOND, |cluster| learner_version(cluster) >= lost)?);
-        let before = learner_version(&cluster);
+        let position = |cluster: &Cluster| Some(cluster.world.store(learner)?.replica(SHARD)?.position());
+        let before = position(&cluster).expect("the learner has a replica");
 
         restore_old_disks(&mut cluster, old_disks)?;
         restart_followers(&mut cluster)?;
         cluster.run_for(10 * SECOND)?;
-        assert_eq!(learner_version(&cluster), before, "with syncs of {sync} us and seed {seed}");
+        // The learner may still apply what the same primary had committed.
+        let after = position(&cluster).expect("the learner has a replica");
+        assert!(
+            (after.entry.term, after.nonce) == (before.entry.term, before.nonce)
+                && after.version >= before.version,
+            "with syncs of {sync} us and seed {seed}, {before:?} became {after:?}"
+        );
         assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD));
     }
     Ok(())

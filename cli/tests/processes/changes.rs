@@ -119,6 +119,25 @@ fn the_command_carries_on_when_its_region_is_cut_off() {
     carries_on_after("isolate a");
 }
 
+#[test]
+fn the_command_leaves_a_region_that_is_cut_off_although_that_regions_own_shards_are_busy() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &["a", "b"], 20, "--shards 2 --followers 1 --survive nothing");
+    let followers =
+        ["a", "b"].map(|region| dev.node(&format!("{region}-follower-1")).client.clone().unwrap());
+    let changes = env.spawn(&format!("changes --connect {} --from oldest", followers.join(",")));
+    let mut in_a = dev.client("a");
+    in_a.write_with_retries("OBJ.ADD post before");
+    eventually("the first change is printed", || changes.output().contains("before\"}"));
+
+    dev.fault("isolate a");
+    dev.client("b").write_with_retries("OBJ.ADD post after");
+    eventually("the other region's change is printed", || {
+        in_a.write_with_retries("OBJ.ADD post busy");
+        changes.output().contains("after\"}")
+    });
+}
+
 fn carries_on_after(fault: &str) {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a", "b", "c"], 20, "--shards 3 --followers 1");

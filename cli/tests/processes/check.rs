@@ -1,5 +1,6 @@
 //! `liana check` reports every real inconsistency, and no false one.
 
+use liana_model::cluster::Topology;
 use liana_model::list::{Link, Links, List};
 use liana_model::object::Object;
 use rustix::process::Signal;
@@ -142,4 +143,27 @@ fn a_repair_does_not_bring_back_a_deleted_link_whichever_side_it_lacked() {
             assert_eq!(dev.client("a").call::<(u64, u64)>(&format!("LINK.COUNT {list} FRESH")).1, 0);
         }
     }
+}
+
+/// This is what a leader leaves if an operator wrongly vouches for its old disk. No shard then counts as recovered.
+#[test]
+fn a_backup_fails_while_a_link_lacks_the_side_that_would_be_saved() {
+    let env = TestEnv::new();
+    let start = || DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
+    let mut dev = start();
+    dev.client("a").call::<()>("LINK.DEFINE likes INVERSE fans");
+    dev.client("a").write("LINK.ADD 905 likes 906 TIME 5");
+    dev.process.stop(Signal::TERM);
+    let (_, id2_of_saved_side) = Topology::ordering_id_first(905, 906);
+    tamper(&env, "a", |row| {
+        edit_head(row, id2_of_saved_side, |list, _| {
+            List { version: list.version, ..List::default() }.encode()
+        })
+    });
+    let _dev = start();
+
+    let backup = format!("backup backup --connect {}", env.address());
+    assert!(env.run_failing(&backup).contains("liana check --repair"));
+    env.run(&format!("check --repair --connect {}", env.address()));
+    assert!(env.run(&backup).contains("and 1 links"));
 }

@@ -1,5 +1,6 @@
 //! `liana backup`: copies a live cluster to a folder.
 
+use std::cell::RefCell;
 use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
@@ -13,7 +14,8 @@ use liana_model::new_ids::follows_lost_history;
 use super::cut::{Cut, PurgedLinks};
 use super::folder::{BackupFolder, FORMAT, Manifest};
 use super::marker;
-use crate::check::check_inverses;
+use super::unsaved_links::UnsavedLinks;
+use crate::check::{check_inverses, check_suspects};
 use crate::cluster::{Cluster, Scan, ScannedList};
 use crate::files::{OutputFile, json};
 use crate::progress::Progress;
@@ -21,6 +23,8 @@ use crate::row::Row;
 
 /// The copy starts again if no replica of some shard has kept its read view.
 const ATTEMPTS: usize = 3;
+const REPAIR_ADVICE: &str =
+    "the links have not been shown to agree with their inverses; first run: liana check --repair";
 
 /// The arguments of `liana backup`.
 #[derive(clap::Args)]
@@ -94,7 +98,7 @@ async fn back_up(
 
 /// A backup holds one side of each link, and a recovery may have lost just that side. Returns whether it checked.
 ///
-/// The check comes before the copy. Afterwards it would miss a link that was repaired in between.
+/// The copy looks for such links too, but it passes one that is repaired meanwhile, as is likely after a recovery.
 async fn check_inverses_if_recovered(cluster: &Cluster) -> Result<bool> {
     if !follows_lost_history(last_id(cluster).await?) {
         return Ok(false);
@@ -102,9 +106,7 @@ async fn check_inverses_if_recovered(cluster: &Cluster) -> Result<bool> {
     eprintln!(
         "The cluster has been recovered or restored, so first checking that every link has its inverse"
     );
-    let advice =
-        "the links have not been shown to agree with their inverses; first run: liana check --repair";
-    check_inverses(cluster).await.context(advice).map(|()| true)
+    check_inverses(cluster).await.context(REPAIR_ADVICE).map(|()| true)
 }
 
 async fn last_id(cluster: &Cluster) -> Result<Id> {
@@ -120,23 +122,32 @@ async fn copy_shards(
 ) -> Result<Vec<(u64, u64)>> {
     let cut = Cut::open(cluster).await?;
     progress.bar.set_position(0);
+    let unsaved = RefCell::new(UnsavedLinks::new());
     let copy = async {
         let purged = cut.purged_links(cluster).await?;
         let copy_one = async |shard| {
-            copy_shard(cluster.scan_view(cut.views[usize::from(shard)]), &purged, folder, progress).await
+            copy_shard(cluster.scan_view(cut.views[usize::from(shard)]), &purged, &unsaved, folder, progress)
+                .await
         };
         cluster.for_each_shard(cluster.shards.clone(), copy_one).await
     };
-    tokio::select! {
-        counts = copy => counts,
+    let counts = tokio::select! {
+        counts = copy => counts?,
         never = cut.keep_open(cluster) => never,
+    };
+    // Most of these links were just being written. Any other would be missing from the backup.
+    match unsaved.into_inner().list() {
+        Some(suspects) => check_suspects(cluster, suspects, progress).await.context(REPAIR_ADVICE)?,
+        None => check_inverses(cluster).await.context(REPAIR_ADVICE)?,
     }
+    Ok(counts)
 }
 
 /// Writes one shard's file, and returns the numbers of objects and links in it.
 async fn copy_shard(
     mut scan: Scan<'_>,
     purged: &PurgedLinks,
+    unsaved: &RefCell<UnsavedLinks>,
     folder: &BackupFolder,
     progress: &Progress,
 ) -> Result<(u64, u64)> {
@@ -150,8 +161,16 @@ async fn copy_shard(
             objects += 1;
         }
         for mut list in page.lists {
-            for link in std::mem::take(&mut list.links) {
-                if is_saved_side(&list, link.id2) && !purged.contains(&list, link.id2) {
+            let mut unsaved = unsaved.borrow_mut();
+            let mut sides = unsaved.sides_of(list.id, &list.kind);
+            for link in
+                std::mem::take(&mut list.links).into_iter().filter(|link| !purged.contains(&list, link.id2))
+            {
+                let is_saved = is_saved_side(&list, link.id2);
+                if let Some(sides) = &mut sides {
+                    sides.add(link.id2, is_saved);
+                }
+                if is_saved {
                     json::write(&mut output, Some(&list.kind.name), &Row::link(list.id, link))?;
                     links += 1;
                 }

@@ -10,3 +10,4 @@ mod cut;
 mod folder;
 mod marker;
 pub mod restore;
+mod unsaved_links;

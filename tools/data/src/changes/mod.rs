@@ -33,8 +33,8 @@ use self::event::Event;
 use crate::cluster::{Cluster, Shard};
 
 const SAVE_EVERY: Duration = Duration::from_secs(1);
-/// A region that is cut off looks like a quiet cluster, so after this much silence the command finds out which it is.
-const PROBE_AFTER: Duration = Duration::from_secs(5);
+/// In a region that is cut off, the other regions' shards merely look quiet, so this often the command finds out.
+const PROBE_EVERY: Duration = Duration::from_secs(5);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 /// The arguments of `liana changes`.
@@ -115,7 +115,18 @@ async fn print_changes(cluster: &Cluster, until_caught_up: bool, output: &RefCel
         .for_each_shard(cluster.shards.clone(), async |shard| snapshot(cluster, shard, output).await)
         .await?;
     let ends = if until_caught_up { Some(feed::current_ends(cluster).await?) } else { None };
-    follow(cluster, ends.as_deref(), output).await
+    tokio::select! {
+        ended = follow(cluster, ends.as_deref(), output) => ended,
+        failed = probe(cluster) => failed,
+    }
+}
+
+/// Returns only once the region seems to be cut off.
+async fn probe(cluster: &Cluster) -> Result<()> {
+    loop {
+        tokio::time::sleep(PROBE_EVERY).await;
+        feed::check_in_touch(cluster).await?;
+    }
 }
 
 async fn first_checkpoint(cluster: &Cluster, start: Start) -> Result<Checkpoint> {
@@ -144,20 +155,12 @@ async fn snapshot(cluster: &Cluster, shard: Shard, output: &RefCell<Output>) -> 
 
 /// Prints the feed for ever, or until every shard has reached its position in `ends`.
 async fn follow(cluster: &Cluster, ends: Option<&[FeedId]>, output: &RefCell<Output>) -> Result<()> {
-    let mut heard_at = Instant::now();
     loop {
         let positions = output.borrow().checkpoint.positions();
         if ends.is_some_and(|ends| ends.iter().zip(&positions).all(|(end, position)| end <= position)) {
             return output.borrow_mut().save();
         }
-        if heard_at.elapsed() >= PROBE_AFTER {
-            feed::check_in_touch(cluster).await?;
-            heard_at = Instant::now();
-        }
         let entries = feed::read(cluster, &positions).await?;
-        if !entries.is_empty() {
-            heard_at = Instant::now();
-        }
         let mut output = output.borrow_mut();
         output.print(&entries.iter().map(Event::of_entry).collect::<Result<Vec<_>>>()?)?;
         for entry in &entries {

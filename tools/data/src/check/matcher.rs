@@ -39,8 +39,7 @@ impl InverseMatcher {
         let Some(inverse) = list.kind.inverse.as_deref().map(Rc::<str>::from) else { return };
         let kind = Rc::<str>::from(list.kind.name.as_str());
         for link in &list.links {
-            let mut pair = LinkPair([(list.id, kind.clone()), (link.id2, inverse.clone())]);
-            pair.0.sort();
+            let pair = LinkPair::new((list.id, kind.clone()), (link.id2, inverse.clone()));
             if pair.0[0] == pair.0[1] || !(self.hashes.0..=self.hashes.1).contains(&pair.hash_of_ids()) {
                 continue;
             }
@@ -72,6 +71,12 @@ impl InverseMatcher {
 }
 
 impl LinkPair {
+    pub fn new(list: (Id, Rc<str>), inverse_list: (Id, Rc<str>)) -> LinkPair {
+        let mut lists = [list, inverse_list];
+        lists.sort();
+        LinkPair(lists)
+    }
+
     fn hash_of_ids(&self) -> u32 {
         xxh3_64_with_seed(&self.0[0].0.to_le_bytes(), self.0[1].0) as u32
     }

@@ -22,6 +22,7 @@ use liana_admin::ConnectArgs;
 use self::counts::CountChecker;
 use self::findings::Findings;
 use self::matcher::InverseMatcher;
+pub(crate) use self::matcher::LinkPair;
 use crate::cluster::{Cluster, ConditionArgs, Page};
 use crate::progress::Progress;
 
@@ -64,6 +65,17 @@ pub(crate) async fn check_inverses(cluster: &Cluster) -> Result<()> {
     let matcher = match_next_pass(cluster, InverseMatcher::default(), &progress).await?;
     finish_matching(cluster, matcher, None, &findings, &progress).await?;
     progress.finish();
+    findings.ensure_none()
+}
+
+/// Fails unless each of these links agrees with its inverse.
+pub(crate) async fn check_suspects(
+    cluster: &Cluster,
+    suspects: Vec<LinkPair>,
+    progress: &Progress,
+) -> Result<()> {
+    let findings = Findings::new(progress);
+    inverses::confirm_suspects(cluster, suspects.into_iter(), None, &findings).await?;
     findings.ensure_none()
 }
 

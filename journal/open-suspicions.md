@@ -4,7 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data
 
-- A backup misses one-sided links that a wrong `--trust-disk`, or a recovery during the backup, has left.
 
 ## Wrong answers
 
@@ -15,6 +14,4 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 - With slow disks, reads were once [shed for 39 s](bug-long-shedding-on-slow-disks.md). An attempt to reproduce that failed.
 - A wrong clock, or a rebooted old machine in a partial partition, can get a healthy leader [marked as replaced](bug-two-processes-one-voter.md).
-- `liana changes` stays in a region that is cut off, if that region's own shards are busy.
-- A reader can fill the memory that is kept for metrics, and so get `/metrics` refused.
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400, and `endless_deep_pages_fail_none_of_a_neighbours_commands` fails on cores that are shared with heavy work.

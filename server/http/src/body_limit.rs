@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::error::{ApiError, Result};
 use crate::memory::MemoryBudget;
+use crate::report_buffers::ReportBuffers;
 
 /// The memory for the responses that are not part of the graph, such as the metrics. It is separate, so that readers of
 /// the graph cannot blind an operator.
@@ -31,13 +32,13 @@ pub fn time_allowed_for(bytes: usize) -> Duration {
 /// `stall_timeout`, or falls that far behind the least rate.
 pub fn limit_memory(router: Router, bytes: usize, stall_timeout: Duration) -> Router {
     let budget = MemoryBudget::new(bytes);
-    let for_reports = MemoryBudget::new(REPORTS_BYTES);
+    let for_reports = ReportBuffers::new(REPORTS_BYTES);
     router.layer(from_fn(move |request: Request, next| {
         // A response to anything else may tell of a change that has been made.
-        let may_refuse = request.method() == Method::GET;
+        let may_cut_short = request.method() == Method::GET;
         let (response, for_reports) =
             (serve(budget.clone(), stall_timeout, request, next), for_reports.clone());
-        async move { if may_refuse { for_reports.charge(response.await?).await } else { response.await } }
+        async move { if may_cut_short { for_reports.hold(response.await?).await } else { response.await } }
     }))
 }
 
@@ -84,4 +85,33 @@ fn metered(
         }
         chunk => chunk,
     }))
+}
+
+#[cfg(test)]
+mod tests {
+    use axum::body::to_bytes;
+    use axum::routing::get;
+    use hyper::service::Service;
+    use hyper_util::service::TowerToHyperService;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn reports_that_are_not_read_take_bounded_memory_and_get_no_other_refused() {
+        const SIZE: usize = 1 << 20;
+        let routes = Router::new().route("/", get(async || "x".repeat(SIZE)));
+        let router = TowerToHyperService::new(limit_memory(routes, 1 << 20, Duration::from_secs(30)));
+        let mut unread = Vec::new();
+        for _ in 0..3 * REPORTS_BYTES / SIZE {
+            let response = router.call(Request::new(Body::empty())).await.unwrap();
+            assert!(response.status().is_success());
+            unread.push(response);
+        }
+        let mut are_whole = Vec::new();
+        for response in unread.into_iter().rev() {
+            are_whole.push(to_bytes(response.into_body(), SIZE).await.is_ok_and(|body| body.len() == SIZE));
+        }
+        assert_eq!(are_whole.iter().rposition(|&is_whole| is_whole), Some(REPORTS_BYTES / SIZE - 1));
+        assert!(are_whole[0]);
+    }
 }

@@ -27,6 +27,7 @@ mod gateway;
 mod login;
 mod memory;
 mod origin_check;
+mod report_buffers;
 
 use std::sync::Arc;
 

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use axum::Extension;
-use axum::body::{Body, Bytes, HttpBody, to_bytes};
+use axum::body::{Body, Bytes};
 use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use serde::Serialize;
@@ -13,7 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use crate::error::{ApiError, Result};
 
 /// Memory is counted in units of this size, rounded down, so a small request or response is never refused.
-const UNIT: usize = 16 << 10;
+pub const UNIT: usize = 16 << 10;
 
 /// A semaphore with one permit for each [`UNIT`] of memory.
 #[derive(Clone)]
@@ -45,20 +45,6 @@ impl MemoryBudget {
 
     pub fn reserve(&self) -> Reservation {
         Reservation { budget: self.clone(), is_guaranteed: false, units: None, is_refused: false }
-    }
-
-    /// Charges a response that is complete already, unless [`Reservation::into_json`] has built it.
-    pub async fn charge(&self, response: Response) -> Result<Response> {
-        let length = response.body().size_hint().exact().unwrap_or(0) as usize;
-        if length < UNIT || response.extensions().get::<Charged>().is_some() {
-            return Ok(response);
-        }
-        let reservation = self.reserve().guarantee(length)?;
-        let (head, body) = response.into_parts();
-        let bytes =
-            to_bytes(body, length).await.map_err(|error| ApiError::new("INTERNAL", error.to_string()))?;
-        let buffer = Buffer { bytes: bytes.into(), reservation };
-        Ok(Response::from_parts(head, Bytes::from_owner(buffer).into()))
     }
 }
 
@@ -128,4 +114,9 @@ impl AsRef<[u8]> for Buffer {
 
 pub fn response_too_large_for_budget() -> ApiError {
     ApiError::new("OVERLOADED", "too many large answers are waiting to be read; try again later")
+}
+
+/// Whether [`Reservation::into_json`] has built the response.
+pub fn is_charged(response: &Response) -> bool {
+    response.extensions().get::<Charged>().is_some()
 }

@@ -37,7 +37,11 @@ pub async fn serve(
         accepts_any_host: context.keys.is_some() && !listener.local_addr()?.ip().is_loopback(),
     };
     let connect = acceptor.map(|acceptor| {
-        Box::new(move |address, accepted_at| acceptor.connect(address, accepted_at)) as FollowerConnector
+        let connect: FollowerConnector = Box::new(move |address, accepted_at| {
+            let acceptor = acceptor.clone();
+            Box::pin(async move { acceptor.connect(address, accepted_at).await })
+        });
+        connect
     });
     let reporter = Reporter::start(context.metrics.clone());
     let reports = Router::new().route(REPORT_PATH, get(async |node: Node| Json(node.reports())));

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::Response;
+use futures_util::future::BoxFuture;
 use liana_model::Millis;
 use serde::Serialize;
 use tokio::io::BufReader;
@@ -36,7 +37,8 @@ const QUICK_TO_CONVERT: usize = 256 << 10;
 
 /// Opens a connection to the follower of this process, on behalf of the HTTP client at that address, whose own
 /// connection was accepted at that time.
-pub type FollowerConnector = Box<dyn Fn(SocketAddr, Millis) -> io::Result<UnixStream> + Send + Sync>;
+pub type FollowerConnector =
+    Box<dyn Fn(SocketAddr, Millis) -> BoxFuture<'static, io::Result<UnixStream>> + Send + Sync>;
 
 /// What all HTTP connections share in order to reach the follower.
 pub struct Gateway {
@@ -116,7 +118,9 @@ impl Gateway {
         // If this request is cancelled half-way, the state stays `Broken`, so that no later request receives its
         // reply.
         let connection = match std::mem::replace(&mut *state, SessionState::Broken) {
-            SessionState::Unopened => (self.connect)(session.client, session.accepted_at).map(BufReader::new),
+            SessionState::Unopened => {
+                (self.connect)(session.client, session.accepted_at).await.map(BufReader::new)
+            }
             SessionState::Open(connection) if is_open(connection.get_ref()) => Ok(connection),
             _ => Err(io::Error::other("it has closed this connection; try again on a new one")),
         };

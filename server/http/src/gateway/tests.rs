@@ -6,7 +6,7 @@ use axum::response::IntoResponse;
 use super::*;
 
 async fn closing_follower(method: Method) -> Follower {
-    let gateway = Arc::new(Gateway::new(Box::new(|_, _| Ok(UnixStream::pair()?.0))));
+    let gateway = Arc::new(Gateway::new(Box::new(|_, _| Box::pin(async { Ok(UnixStream::pair()?.0) }))));
     let session = FollowerSession::new((Ipv4Addr::LOCALHOST, 0).into(), 0);
     let request = Request::builder().method(method).extension(session).extension(MemoryBudget::new(1 << 20));
     let (mut parts, ()) = request.body(()).unwrap().into_parts();

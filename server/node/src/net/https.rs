@@ -23,7 +23,7 @@ use rustls::pki_types::CertificateDer;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::strangers::{Strangers, WatchedStream};
@@ -140,7 +140,6 @@ impl Server {
         }
     }
 
-    /// At the end of its lifetime, the connection finishes the request that it has begun, and takes no other.
     async fn serve_requests(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin,
@@ -160,12 +159,7 @@ impl Server {
             }
             handle_request(request, &router, &session)
         });
-        let mut connection = std::pin::pin!(http.serve_connection(TokioIo::new(stream), service));
-        if timeout(HTTP_CONNECTION_LIFETIME, connection.as_mut()).await.is_ok() {
-            return;
-        }
-        connection.as_mut().graceful_shutdown();
-        _ = timeout(HTTP_TIMEOUT, connection).await;
+        serve_for(HTTP_CONNECTION_LIFETIME, &http, stream, service).await;
     }
 
     /// A removed node's certificate stays valid until it is revoked, and its machine may be in other hands.
@@ -174,6 +168,33 @@ impl Server {
         let mut removed = config.changes().removed.iter().map(|&node| &config.node(node).name);
         removed.any(|name| liana_security::is_certificate_of(certificate, name))
     }
+}
+
+/// The first response after the connection's lifetime says that it is the last. To close the connection unannounced would
+/// drop a request that is on its way.
+async fn serve_for(
+    lifetime: Duration,
+    http: &http1::Builder,
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    service: impl Service<Request<Incoming>, Response = Response, Error = Infallible>,
+) {
+    let ends_at = Instant::now() + lifetime;
+    let service = service_fn(|request| {
+        let response = service.call(request);
+        async move {
+            let mut response = response.await?;
+            if Instant::now() >= ends_at {
+                announce_close(&mut response);
+            }
+            Ok::<_, Infallible>(response)
+        }
+    });
+    // There is time for one more request to come, and then for its response.
+    _ = timeout(lifetime + 2 * HTTP_TIMEOUT, http.serve_connection(TokioIo::new(stream), service)).await;
+}
+
+fn announce_close(response: &mut Response) {
+    response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
 }
 
 fn role_of(certificate: &CertificateDer) -> CertificateRole {
@@ -192,7 +213,32 @@ async fn handle_request(
     request.extensions_mut().insert(session.clone());
     let mut response = router.call(request).await?;
     if session.is_broken().await {
-        response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
+        announce_close(&mut response);
     }
     Ok(response)
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_request_that_comes_at_the_end_of_a_connections_lifetime_is_answered_and_is_the_last() {
+        let (mut client, server) = duplex(1 << 16);
+        let (lifetime, http) = (Duration::from_millis(10), http1::Builder::new());
+        let service = service_fn(async |_| Ok(Response::default()));
+        let ask = async {
+            sleep(10 * lifetime).await;
+            client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
+            let mut response = String::new();
+            client.read_to_string(&mut response).await.unwrap();
+            assert!(
+                response.starts_with("HTTP/1.1 200") && response.contains("connection: close"),
+                "{response}"
+            );
+        };
+        tokio::join!(biased; serve_for(lifetime, &http, server, service), ask);
+    }
 }

@@ -13,7 +13,7 @@ pub const IDLE_PEER_TIMEOUT: Millis = 5000;
 /// the last response on a connection.
 pub const HTTP_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// An HTTP connection is asked to close at this age, so that a client that only trickles bytes cannot keep it for ever.
+/// An HTTP connection is told to close in its first response after this age, so that a client that only trickles bytes cannot keep it for ever.
 pub const HTTP_CONNECTION_LIFETIME: Duration = Duration::from_secs(300);
 
 /// How long the HTTP server waits after a failed accept.

@@ -111,3 +111,18 @@ def test_a_bundle_of_two_authorities_works_through_a_rotation(connect, cluster, 
             connect(f"127.0.0.1:{PORT}", **options).session().get(query.obj(id), fresh=True).data
             == step.encode()
         )
+
+
+def test_a_revoked_follower_gets_no_password(connect, cluster, closed, id):
+    folder, _, passwords = cluster
+    subprocess.run([LIANA, "keys", "ca", "add"], cwd=folder, check=True)
+    options = {"ssl_ca_certs": closed[0], "ssl_crl": str(folder / "cluster.keys/ca.crl")}
+
+    def read(retry_for):
+        client = connect(f"127.0.0.1:{PORT}", password=passwords["read"], retry_for=retry_for, **options)
+        client.session().get(query.obj(id))
+
+    read(60)
+    subprocess.run([LIANA, "keys", "revoke", "a-follower-1"], cwd=folder, check=True)
+    with pytest.raises(liana.Unavailable, match="revoked"):
+        read(0)

@@ -13,6 +13,7 @@ pub struct Config {
     pub(crate) user: Option<String>,
     pub(crate) password: Option<String>,
     pub(crate) authority: Option<Vec<u8>>,
+    pub(crate) revocations: Option<Vec<u8>>,
     pub(crate) name: Option<String>,
     pub(crate) retry_for: Duration,
     pub(crate) gather_reads: bool,
@@ -30,6 +31,7 @@ impl Config {
             user: None,
             password: None,
             authority: None,
+            revocations: None,
             name: None,
             retry_for: DEFAULT_RETRY_TIME,
             gather_reads: true,
@@ -50,6 +52,12 @@ impl Config {
     /// Uses TLS, and trusts this certificate authority (in PEM) in place of the system's.
     pub fn authority(self, pem: impl Into<Vec<u8>>) -> Config {
         Config { authority: Some(pem.into()), ..self }
+    }
+
+    /// Refuses the followers whose certificates are in these revocation lists (in PEM), as in a cluster's `ca.crl`. It
+    /// needs an [`authority`](Self::authority).
+    pub fn revocations(self, pem: impl Into<Vec<u8>>) -> Config {
+        Config { revocations: Some(pem.into()), ..self }
     }
 
     /// Names the client's connections in `SLOWLOG` and `CLIENT LIST`.

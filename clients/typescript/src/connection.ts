@@ -97,7 +97,7 @@ export class Connection {
     this.#timeout = socketTimeout;
     this.#handshakeRepliesLeft = handshake.length;
     const endpoint = { host, port, onread: { buffer: READ_BUFFER, callback: this.#reader() } };
-    this.#socket = tls ? connectTls({ ...endpoint, servername, ...tls }) : connect(endpoint);
+    this.#socket = tls ? connectTls({ ...endpoint, servername, ...withSeparateLists(tls) }) : connect(endpoint);
     this.#socket.setNoDelay().setTimeout(connectTimeout).write(handshake.map(encode).join(""));
     this.#listen();
   }
@@ -246,4 +246,11 @@ export class Connection {
 function errorIn(reply: Reply): Error | undefined {
   const error = Array.isArray(reply) ? reply.find((item) => item instanceof Error) : reply;
   return error instanceof Error ? errorFor(error.message) : undefined;
+}
+
+/** Node reads only the first revocation list of a PEM file, and `ca.crl` has one for each authority. */
+function withSeparateLists(tls: ConnectionOptions): ConnectionOptions {
+  if (!tls.crl) return tls;
+  const files = [tls.crl].flat().map(String);
+  return { ...tls, crl: files.flatMap((file) => file.split(/(?=-----BEGIN X509 CRL-----)/)) };
 }

@@ -70,3 +70,16 @@ test("a bundle of two authorities works through a rotation", async () => {
     equal(String((await session(options).get(query.obj(2), { fresh: true }))?.data), step);
   }
 });
+
+test("a revoked follower gets no password, also while there are two authorities", async () => {
+  const read = (retryForMs: number) => {
+    const [ca, crl] = ["pem", "crl"].map((type) => readFileSync(`${cwd}/cluster.keys/ca.${type}`));
+    return session({ tls: { ca, crl }, password: passwordOf("read"), retryForMs }).get(query.obj(2));
+  };
+  rotateAuthority("add");
+  await read(60_000);
+  rotateAuthority("switch");
+  await read(60_000);
+  execFileSync(LIANA_BIN, ["keys", "revoke", "a-follower-1"], { cwd });
+  await rejects(read(0), { code: "UNAVAILABLE", message: /revoked/ });
+});

@@ -1,6 +1,7 @@
 //! The flags that say how to reach a cluster as a client.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
@@ -115,8 +116,13 @@ impl ConnectArgs {
             config = config.password(password);
         }
         if let Some(path) = &self.ca {
-            let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-            config = config.authority(pem);
+            let read =
+                |path: &Path| fs::read(path).with_context(|| format!("cannot read {}", path.display()));
+            config = config.authority(read(path)?);
+            let lists = path.with_extension("crl");
+            if lists.exists() {
+                config = config.revocations(read(&lists)?);
+            }
         }
         Ok(config)
     }

@@ -192,3 +192,16 @@ fn with_a_rediss_url_every_connection_of_a_tool_begins_with_tls() {
         assert_eq!(first, [0x16]);
     }
 }
+
+#[test]
+fn a_command_that_has_the_revocation_list_sends_no_password_to_a_revoked_follower() {
+    let env = TestEnv::new();
+    let cluster = Cluster::start(&env);
+    // The nodes are not told of these changes, as a thief's would not be.
+    env.run("keys ca add");
+    let (succeeded, output) = cluster.run_as_admin("export --objects post before.csv");
+    assert!(succeeded, "{output}");
+    env.run("keys revoke a-follower-1");
+    let (succeeded, output) = cluster.run_as_admin("export --objects post after.csv");
+    assert!(!succeeded && output.contains("Revoked"), "{output}");
+}

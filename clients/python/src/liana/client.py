@@ -22,7 +22,7 @@ class Client:
 
     The first call finds them through any of `addresses`. The region is that of the first to answer, unless
     `region` names another. A call stops trying again after `retry_for` seconds. The other options are
-    `username`, `password`, `ssl`, `ssl_ca_certs`, `socket_timeout`, `socket_connect_timeout` and
+    `username`, `password`, `ssl`, `ssl_ca_certs`, `ssl_crl`, `socket_timeout`, `socket_connect_timeout` and
     `client_name`, which appears in `SLOWLOG` and `CLIENT LIST`.
     """
 

@@ -10,6 +10,7 @@ use redis::{
 };
 
 use super::discovery::check_region;
+use super::revocations::{Connector, Driver};
 use super::tickets::Tickets;
 use super::timeouts::CONNECT_WITHIN;
 use crate::config::Config;
@@ -51,6 +52,8 @@ impl<'a> From<&'a Cmd> for Command<'a> {
 pub struct Connection {
     shared: MultiplexedConnection,
     tickets: Arc<Tickets>,
+    /// Unless the `redis` crate has opened the socket, and so keeps this itself.
+    _driver: Option<Arc<Driver>>,
 }
 
 impl Connection {
@@ -90,6 +93,8 @@ pub struct Dialer {
     info: ConnectionInfo,
     uses_tls: bool,
     authority: Option<Vec<u8>>,
+    /// Set if there are revocation lists.
+    connector: Option<Connector>,
     name: Option<String>,
     /// The region that the follower must be in, since a name or a load balancer can move to another.
     region: Option<String>,
@@ -118,8 +123,13 @@ impl Dialer {
         let tcp = info.tcp_settings().clone().set_nodelay(true);
         let info = info.set_redis_settings(settings).set_tcp_settings(tcp);
         let uses_tls = config.authority.is_some() || matches!(info.addr(), ConnectionAddr::TcpTls { .. });
+        let authority = config.authority.as_deref().unwrap_or_default();
+        let connector = config.revocations.as_ref().map(|lists| Connector::new(authority, lists)).transpose();
+        let connector = connector
+            .map_err(|error| Error::Invalid(format!("the revocation lists cannot be used: {error}")))?;
         Ok(Dialer {
             info,
+            connector,
             uses_tls,
             authority: config.authority.clone(),
             name: config.name.clone(),
@@ -170,14 +180,20 @@ impl Dialer {
             })
             .set_pipeline_buffer_size(MAX_QUEUED_COMMANDS);
         let open = async {
-            let mut shared = client.get_multiplexed_async_connection_with_config(&config).await?;
+            let (mut shared, _driver) = match &self.connector {
+                Some(connector) => {
+                    let (shared, driver) = connector.connect(&self.info, config).await?;
+                    (shared, Some(Arc::new(driver)))
+                }
+                None => (client.get_multiplexed_async_connection_with_config(&config).await?, None),
+            };
             if let Some(name) = &self.name {
                 shared.send_packed_command(redis::cmd("CLIENT").arg("SETNAME").arg(name)).await?;
             }
             // If the follower refuses tickets, its replies simply come in order.
             shared.send_packed_command(redis::cmd("CLIENT").arg("TICKETS")).await?;
             let info: String = redis::cmd("INFO").query_async(&mut shared).await?;
-            Ok((Connection { shared, tickets }, info))
+            Ok((Connection { shared, tickets, _driver }, info))
         };
         let opened = tokio::time::timeout(CONNECT_WITHIN, open).await;
         let (connection, info) = opened

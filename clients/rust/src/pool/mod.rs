@@ -9,6 +9,7 @@ mod discovery;
 mod follower;
 mod hedge;
 mod priority;
+mod revocations;
 mod tickets;
 mod timeouts;
 mod watch;

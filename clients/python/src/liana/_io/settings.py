@@ -11,6 +11,7 @@ class Settings:
     """The options have the same names as in redis-py. `ssl` is True, or a context of your own.
 
     `ssl_ca_certs` alone turns TLS on too, so that a password meant for TLS never travels without it.
+    `ssl_crl`, which redis-py lacks, is the path of a cluster's `ca.crl`.
     """
 
     username: str | None = None
@@ -18,6 +19,7 @@ class Settings:
     client_name: str | None = None
     ssl: bool | tls.SSLContext = False
     ssl_ca_certs: str | None = None
+    ssl_crl: str | None = None
     # A follower answers within five seconds, whatever has failed behind it.
     socket_timeout: float = 6
     socket_connect_timeout: float = 2
@@ -25,8 +27,15 @@ class Settings:
     @cached_property
     def tls_context(self) -> tls.SSLContext | None:
         if isinstance(self.ssl, tls.SSLContext):
-            return self.ssl
-        return tls.create_default_context(cafile=self.ssl_ca_certs) if self.ssl or self.ssl_ca_certs else None
+            context = self.ssl
+        elif self.ssl or self.ssl_ca_certs or self.ssl_crl:
+            context = tls.create_default_context(cafile=self.ssl_ca_certs)
+        else:
+            return None
+        if self.ssl_crl:
+            context.load_verify_locations(self.ssl_crl)
+            context.verify_flags |= tls.VERIFY_CRL_CHECK_LEAF
+        return context
 
     def handshake(self) -> list[tuple[str, ...]]:
         user = (self.username,) if self.username else ()

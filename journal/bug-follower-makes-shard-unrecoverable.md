@@ -16,3 +16,16 @@ the reports must show.
 **Cost.** None. A thief can still stop shards until it is revoked, and the recovery begins a new feed.
 
 **Review.** The script held again, and the unit test fails once the witness is no longer filtered. A forged reminder [misled a restarted replica](bug-reminder-commits-entry.md).
+
+**What else outlasts a revocation.** We went through every message that a follower may send.
+
+| What the key can do | What undoes it |
+|---|---|
+| Report a position or a history just below the limit | The recovery. Leaders keep nothing of the report but the verdict, so the new history and its versions follow the clock. |
+| Write a link of the type 65,535, and then stop the catalog, whose recovery reserves every number | `LINK.DEFINE … NUMBER`, as the error and [the runbook](../docs/rotating-keys.md#when-a-key-has-leaked) now say. |
+| Fetch the key that signs tokens | Replacing that key, which the runbook had left out. |
+| Raise the fence of `liana follow` | A minute's wait. |
+| File `ONCE` keys and placements, open streams, or hint at a config | They expire, or end with the connection. |
+| [Remind a restarted replica](bug-reminder-commits-entry.md) | Nothing is needed, since a reminder must be sealed. |
+
+`a_thief_that_has_used_the_last_type_number_and_stopped_the_catalog_cannot_prevent_new_types` tries the first two.

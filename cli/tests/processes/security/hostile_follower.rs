@@ -294,3 +294,32 @@ fn once_the_thief_is_gone_its_links_of_no_type_stop_nothing_and_a_recovery_undoe
         format!("{feed:?}").contains("#777")
     });
 }
+
+#[test]
+fn a_thief_that_has_used_the_last_type_number_and_stopped_the_catalog_cannot_prevent_new_types() {
+    let env = TestEnv::new();
+    let mut cluster = Cluster::start(&env);
+    cluster.client(&cluster.passwords[2]).call::<()>("LINK.DEFINE likes");
+    let keys = steal_keys(&mut cluster);
+    let (shard, catalog) = (cluster.topology().shard_of(1), cluster.topology().catalog_shard());
+    let mut thief = connect(&cluster, &keys);
+    let forged = proposal(shard, link(2, LinkType { id: u16::MAX, inverse: None }));
+    assert!(matches!(propose(&mut thief, &forged, None), Outcome::Done(_)));
+    let highest = (1 << 61) - 1;
+    let position = ShardPosition { history: HistoryId(highest), version: highest, ..Default::default() };
+    thief.send(&Message::FurthestSeen { shard: catalog, position }).unwrap();
+    eventually("the catalog refuses", || cluster.nodes[0].output().contains("the shard refuses"));
+    drop(thief);
+
+    cluster.nodes[1] = serve(&env, "a-follower-1", "--keys cluster.keys");
+    eventually("the loss is reported", || cluster.run_as_admin("recover").1.contains("--accept-loss"));
+    let (is_recovered, output) = cluster.run_as_admin("recover --all --accept-loss");
+    assert!(is_recovered, "{output}");
+    let mut admin = cluster.client(&cluster.passwords[2]);
+    eventually("a type is defined", || admin.try_call::<()>("LINK.DEFINE follows NUMBER 2").is_ok());
+    for kind in ["likes", "follows"] {
+        admin.write_with_retries(&format!("LINK.ADD 1 {kind} 3"));
+    }
+    let (_, version, _) = admin.write(&format!("SHARD.RESERVE {catalog} 0"));
+    assert!(version < highest / 2, "the thief has set the catalog's versions");
+}

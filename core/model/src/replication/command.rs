@@ -153,7 +153,7 @@ pub enum Operation {
 pub struct Fence {
     /// Tells the fences of different tools apart.
     pub name: u64,
-    /// Rises with each group of writes that must follow the earlier ones.
+    /// A version, which rises with each group of writes that must follow the earlier ones.
     pub number: u64,
 }
 

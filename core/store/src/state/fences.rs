@@ -3,11 +3,16 @@
 //! Nothing bounds how long a network delays a write, and a `ONCE` key stops only a repeat of the same command, and only
 //! for minutes. So `liana follow` numbers its batches, and each shard remembers the highest number that it has seen.
 
+use liana_model::Version;
 use liana_model::command::{Fence, Outcome};
 
 use super::applier::Applier;
 use super::entry::CommandResult;
 use crate::engine::Result;
+
+/// A fence's numbers are versions of some shard. A write raises it to at most this far beyond the present, so that a
+/// hostile one can shut the tool out for no longer.
+const MAX_LEAD: Version = 60_000_000;
 
 impl Applier<'_> {
     /// Executes [`AdminCommand::RaiseFence`](liana_model::command::AdminCommand::RaiseFence).
@@ -26,12 +31,13 @@ impl Applier<'_> {
     /// clients cannot fill the disk with them.
     pub fn pass_fence(&mut self, Fence { name, number }: Fence) -> Result<Option<Outcome>> {
         let row = self.prefix.fence(name);
-        match self.rows.load::<u64>(row.clone())? {
-            Some(highest) if number < highest => {
-                return Ok(Some(Outcome::Invalid(format!("{} {name} is at {highest}", Fence::REFUSAL))));
-            }
-            Some(highest) if number > highest => self.rows.save(row, &number),
-            _ => {}
+        let Some(highest) = self.rows.load::<Version>(row.clone())? else { return Ok(None) };
+        if number < highest {
+            return Ok(Some(Outcome::Invalid(format!("{} {name} is at {highest}", Fence::REFUSAL))));
+        }
+        let raised = number.min(self.applied.watermark.version.saturating_add(MAX_LEAD));
+        if raised > highest {
+            self.rows.save(row, &raised);
         }
         Ok(None)
     }

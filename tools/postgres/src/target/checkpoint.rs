@@ -111,8 +111,9 @@ impl CheckpointStore {
         self.has_fence.then(|| (self.id, self.fence_number(step)))
     }
 
+    /// Two saves are in two log entries, and each entry takes a version of its own, so the steps fit between them.
     fn fence_number(&self, step: Step) -> u64 {
-        2 * self.version + step as u64
+        self.version + step as u64
     }
 
     pub async fn delete(self) -> Result<()> {

@@ -50,6 +50,10 @@ fn a_write_with_a_lower_fence_is_refused_however_late_it_comes() {
     assert_eq!(times(&shard), [60]);
     shard.submit(add(6, 61));
     assert_eq!(times(&shard), [61]);
+
+    shard.submit(add(liana_model::MAX_NUMBER, 62));
+    shard.submit(add(shard.state.watermark().version + 61_000_000, 63));
+    assert_eq!(times(&shard), [63], "a hostile write shuts the tool out for only a minute");
 }
 
 #[test]

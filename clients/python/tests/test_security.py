@@ -2,6 +2,7 @@
 
 import os
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -113,8 +114,11 @@ def test_a_bundle_of_two_authorities_works_through_a_rotation(connect, cluster, 
         )
 
 
-def test_a_revoked_follower_gets_no_password(connect, cluster, closed, id):
-    folder, _, passwords = cluster
+def test_a_revoked_follower_gets_no_password(connect, cluster, closed, id, tmp_path):
+    original, _, passwords = cluster
+    folder = tmp_path
+    shutil.copytree(original / "cluster.keys", folder / "cluster.keys")
+    shutil.copy(original / "cluster.toml", folder)
     subprocess.run([LIANA, "keys", "ca", "add"], cwd=folder, check=True)
     options = {"ssl_ca_certs": closed[0], "ssl_crl": str(folder / "cluster.keys/ca.crl")}
 

@@ -97,7 +97,9 @@ export class Connection {
     this.#timeout = socketTimeout;
     this.#handshakeRepliesLeft = handshake.length;
     const endpoint = { host, port, onread: { buffer: READ_BUFFER, callback: this.#reader() } };
-    this.#socket = tls ? connectTls({ ...endpoint, servername, ...withSeparateLists(tls) }) : connect(endpoint);
+    this.#socket = tls
+      ? connectTls({ ...endpoint, servername, ...withSeparateLists(tls) })
+      : connect(endpoint);
     this.#socket.setNoDelay().setTimeout(connectTimeout).write(handshake.map(encode).join(""));
     this.#listen();
   }

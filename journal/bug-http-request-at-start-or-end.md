@@ -1,6 +1,6 @@
 # HTTP requests failed at a follower's start, and at the end of a connection's lifetime
 
-**How it showed.** In eight of eight starts of a follower, the first HTTP request got 503, "it is still starting". Twelve kinds of command over the Redis protocol were never refused.
+**How it showed.** In eight of eight starts of a follower, the first HTTP request got 503, "it is still starting" (`starting_follower_refuses_http.py`). Twelve kinds of command over the Redis protocol were never refused.
 And the check of the promises twice got no response on an HTTP connection that was just five minutes old (`http_lifetime_breaks_a_request.py`).
 
 **Cause.** The HTTP server starts before the follower's workers, and did not wait for them as a listener's backlog does. At the end of its lifetime an idle connection was closed

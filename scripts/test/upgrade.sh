@@ -32,8 +32,9 @@ stop() {
     local pid
     pid=$(cat "$dev/$1/pid")
     kill -TERM "$pid"
-    # A zombie has ended, although `liana dev` may not have reaped it yet.
-    while ps -o stat= -p "$pid" | grep -qv Z; do sleep 0.05; done
+    # A zombie has ended, although `liana dev` may not have reaped it yet. Its first thread can be a zombie while the others
+    # are still ending, and `liana fault start` would then find it running.
+    while ps -L -o stat= -p "$pid" | grep -qv Z; do sleep 0.05; done
 }
 
 # restart NODE PROGRAM [COMMAND...] replaces the node's program, and runs the command while the node is down. It tells

@@ -2,8 +2,11 @@
 //!
 //! An open read view stops the engine from dropping the rows that have been overwritten since. So each shard has
 //! only a few read views, and an unused one expires.
+//!
+//! All replicas must give the same pages, so a page cannot be cut short for the time that it takes. On a slow disk it may
+//! outlast its command. The command's retry therefore takes over the read that is under way, or gets its result.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use liana_model::scan::{Page, ReadViewId, Scan, ScanError};
 use liana_model::{Millis, NodeId, Now, ShardId};
@@ -12,7 +15,7 @@ use liana_store::engine::Result;
 use liana_store::{ShardView, Store};
 
 use crate::damage::unless_damaged;
-use crate::timeouts::{READ_VIEW_EXPIRY, READ_VIEW_EXPIRY_ON_FULL_DISK};
+use crate::timeouts::{READ_VIEW_EXPIRY, READ_VIEW_EXPIRY_ON_FULL_DISK, SLOW_PAGE_KEPT, SLOW_PAGE_WAIT};
 
 const MAX_READ_VIEWS_PER_SHARD: usize = 8;
 /// Further pages are shed, so that scans leave the disk threads free for followers' queries that read very many links.
@@ -24,7 +27,27 @@ pub struct Scans {
     read_views: BTreeMap<(ShardId, ReadViewId), ReadView>,
     /// The next flush hands these to the disk threads.
     pub queued: Vec<PageRead>,
-    unfinished_pages: usize,
+    /// By the number of the read.
+    unfinished: BTreeMap<u64, PageRequest>,
+    reads_begun: u64,
+    /// The pages that may have come too late for their commands, oldest first, each with the time that it was ready.
+    late_pages: VecDeque<(Scan, Page, Millis)>,
+    /// The time of the last tick.
+    now: Now,
+}
+
+#[derive(Clone, Copy)]
+struct PageRequest {
+    follower: NodeId,
+    request: u64,
+    scan: Scan,
+    asked_at: Millis,
+}
+
+impl PageRequest {
+    fn may_have_expired(&self, now: Now) -> bool {
+        now.since(self.asked_at) >= SLOW_PAGE_WAIT
+    }
 }
 
 struct ReadView {
@@ -34,16 +57,14 @@ struct ReadView {
 
 /// A page to be read, on any thread.
 pub struct PageRead {
-    follower: NodeId,
-    request: u64,
+    number: u64,
     scan: Scan,
     contents: ShardView,
 }
 
 /// The result of a [`PageRead`].
 pub struct PageResult {
-    follower: NodeId,
-    request: u64,
+    number: u64,
     /// `None` if the read met damage.
     page: Option<Page>,
 }
@@ -62,11 +83,14 @@ impl Scans {
 
     pub fn close_shard(&mut self, shard: ShardId) {
         self.read_views.retain(|&(view_shard, _), _| view_shard != shard);
+        self.late_pages.retain(|(scan, ..)| scan.shard != shard);
     }
 
     pub fn tick(&mut self, disk_is_nearly_full: bool, now: Now) {
         let expiry = if disk_is_nearly_full { READ_VIEW_EXPIRY_ON_FULL_DISK } else { READ_VIEW_EXPIRY };
         self.read_views.retain(|_, view| now.since(view.used_at) < expiry);
+        self.late_pages.retain(|&(.., ready_at)| now.since(ready_at) < SLOW_PAGE_KEPT);
+        self.now = now;
     }
 
     pub fn read_views(&self) -> usize {
@@ -83,33 +107,42 @@ impl Scans {
         connections: &mut Connections,
         now: Now,
     ) {
-        let is_busy = self.unfinished_pages >= MAX_UNFINISHED_PAGES || connections.is_congested(follower);
-        let error = match self.read_views.get_mut(&(scan.shard, scan.read_view)) {
-            Some(view) if is_busy => {
-                view.used_at = now.steady;
-                ScanError::Busy
-            }
-            Some(view) => {
-                view.used_at = now.steady;
-                self.unfinished_pages += 1;
-                self.queued.push(PageRead { follower, request, scan, contents: view.contents.clone() });
-                return;
-            }
-            None => match store.replica(scan.shard) {
-                Some(replica) if replica.applied().index < scan.read_view => ScanError::Behind,
-                _ => ScanError::Gone,
-            },
+        let reply = |page| Message::Scanned { request, page };
+        let Some(view) = self.read_views.get_mut(&(scan.shard, scan.read_view)) else {
+            let is_behind = store.replica(scan.shard).is_some_and(|it| it.applied().index < scan.read_view);
+            connections
+                .send(follower, &reply(Err(if is_behind { ScanError::Behind } else { ScanError::Gone })));
+            return;
         };
-        connections.send(follower, &Message::Scanned { request, page: Err(error) });
+        view.used_at = now.steady;
+        let asked = PageRequest { follower, request, scan, asked_at: now.steady };
+        let is_congested = connections.is_congested(follower);
+        let late = self.late_pages.iter().position(|late| late.0 == scan && !is_congested);
+        if let Some((_, page, _)) = late.and_then(|at| self.late_pages.remove(at)) {
+            connections.send(follower, &reply(Ok(page)));
+        } else if let Some(earlier) =
+            self.unfinished.values_mut().find(|earlier| earlier.scan == scan && earlier.may_have_expired(now))
+        {
+            *earlier = asked;
+        } else if is_congested || self.unfinished.len() >= MAX_UNFINISHED_PAGES {
+            connections.send(follower, &reply(Err(ScanError::Busy)));
+        } else {
+            self.reads_begun += 1;
+            self.unfinished.insert(self.reads_begun, asked);
+            self.queued.push(PageRead { number: self.reads_begun, scan, contents: view.contents.clone() });
+        }
     }
 
-    pub fn finish(
-        &mut self,
-        PageResult { follower, request, page }: PageResult,
-        connections: &mut Connections,
-    ) {
-        assert!(self.unfinished_pages > 0, "a page was finished that was never requested");
-        self.unfinished_pages -= 1;
+    pub fn finish(&mut self, PageResult { number, page }: PageResult, connections: &mut Connections) {
+        let asked = self.unfinished.remove(&number).expect("a page was finished that was never requested");
+        let PageRequest { follower, request, scan, .. } = asked;
+        let has_view = self.read_views.contains_key(&(scan.shard, scan.read_view));
+        if let Some(page) = page.as_ref().filter(|_| has_view && asked.may_have_expired(self.now)) {
+            if self.late_pages.len() == MAX_UNFINISHED_PAGES {
+                self.late_pages.pop_front();
+            }
+            self.late_pages.push_back((scan, page.clone(), self.now.steady));
+        }
         if connections.is_up(follower) {
             connections.send(follower, &Message::Scanned { request, page: page.ok_or(ScanError::Gone) });
         }
@@ -125,6 +158,6 @@ impl PageRead {
         {
             page.items.clear();
         }
-        Ok(PageResult { follower: self.follower, request: self.request, page })
+        Ok(PageResult { number: self.number, page })
     }
 }

@@ -23,6 +23,10 @@ pub const SLOW_QUERY_EXPIRY: Millis = 4600;
 pub const READ_VIEW_EXPIRY: Millis = 60_000;
 /// Deletes free no space while a backup's read view is open, so on a nearly full disk it is closed sooner.
 pub const READ_VIEW_EXPIRY_ON_FULL_DISK: Millis = 4 * liana_model::scan::KEEP_OPEN_INTERVAL;
+/// A follower may have given up on a page of a scan that it has awaited for this long.
+pub const SLOW_PAGE_WAIT: Millis = 3000;
+/// Such a page is kept for this long once it is ready, for the command's retry.
+pub const SLOW_PAGE_KEPT: Millis = 5000;
 
 // Hot items.
 

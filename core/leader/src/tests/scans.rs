@@ -1,0 +1,45 @@
+//! A page that takes longer than its command is not read in vain.
+
+use liana_model::command::{AdminCommand, Operation};
+use liana_model::scan::{Cursor, Scan};
+use liana_protocol::peer::Message;
+
+use super::cluster::*;
+
+/// Returns a cluster in which the request 1 has waited for its page for five seconds.
+fn with_slow_page() -> (Cluster, Scan) {
+    let mut cluster = Cluster::one_region();
+    let open = Operation::AdminCommand { shard: 0, admin_command: AdminCommand::OpenReadView };
+    let read_view = cluster.write(open).result;
+    let scan = Scan { shard: 0, read_view, cursor: Cursor::START, digest: false, purged: false };
+    cluster.hold_reads();
+    cluster.send(FOLLOWER, LEADER, Message::Scan { request: 1, scan });
+    cluster.wait(5000);
+    (cluster, scan)
+}
+
+fn answered_requests(cluster: &mut Cluster) -> Vec<u64> {
+    let request_of = |message| match message {
+        Message::Scanned { request, page: Ok(_) } => Some(request),
+        _ => None,
+    };
+    cluster.take_messages(FOLLOWER).into_iter().filter_map(request_of).collect()
+}
+
+#[test]
+fn a_retry_takes_over_the_read_of_a_slow_page() {
+    let (mut cluster, scan) = with_slow_page();
+    cluster.send(FOLLOWER, LEADER, Message::Scan { request: 2, scan });
+    cluster.finish_held_reads();
+    assert_eq!(answered_requests(&mut cluster), [2]);
+}
+
+#[test]
+fn a_retry_gets_a_page_that_came_too_late_without_another_read() {
+    let (mut cluster, scan) = with_slow_page();
+    cluster.finish_held_reads();
+    cluster.hold_reads();
+    cluster.send(FOLLOWER, LEADER, Message::Scan { request: 2, scan: Scan { digest: true, ..scan } });
+    cluster.send(FOLLOWER, LEADER, Message::Scan { request: 3, scan });
+    assert_eq!(answered_requests(&mut cluster), [1, 3]);
+}

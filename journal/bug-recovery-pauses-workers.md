@@ -1,6 +1,6 @@
 # A recovery stopped all of a leader's workers for as long as it read its shard
 
-- **How it showed.** By reading, and then on a real process: the leader published no report, and served none of its other shards, during the scans of a damaged copy. After 30 seconds that fails the liveness probe, whose restart begins the work again.
+- **How it showed.** By reading, and then on a real process: the leader published no report, and served none of its other shards, during the scans of a damaged copy. That took a second or more for 1.5 million links (`recovery_pauses_leader.py`). After 30 seconds that fails the liveness probe, whose restart begins the work again.
 - **Cause.** The supervisor carried out the whole order with every worker locked.
 - **Fix.** Orders have a thread of their own, and [a recovery](../core/store/src/store/recover.rs) pauses the workers only before and after it reads the copy. The copy is pinned meanwhile, so that a replica which is rebuilt does not delete it.
   The order is checked again at the end.

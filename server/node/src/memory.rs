@@ -9,6 +9,9 @@
 use std::fs::read_to_string;
 use std::path::Path;
 use std::sync::OnceLock;
+use std::time::Duration;
+
+use crate::metrics::resident_bytes;
 
 const MIB: usize = 1 << 20;
 
@@ -22,6 +25,17 @@ pub fn set_allocator_purge(purge: fn()) {
 /// The allocator keeps freed memory for a second, in which a very large write frees hundreds of megabytes.
 pub fn return_freed() {
     ALLOCATOR_PURGE.get().inspect(|purge| purge());
+}
+
+/// Keeps freed memory from taking up the second half of a leader's margin. `setting` is that of the whole process.
+pub async fn return_freed_near_margin(setting: usize) {
+    let limit = (setting.max(190 * MIB) + 150 * MIB) as u64;
+    loop {
+        tokio::time::sleep(Duration::from_millis(50)).await;
+        if resident_bytes() > limit {
+            return_freed();
+        }
+    }
 }
 
 /// Returns the bytes that the process may use: the machine's memory, or the limit of a control group if that is

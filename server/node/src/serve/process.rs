@@ -108,6 +108,7 @@ pub fn run(
     )?;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     if roles.contains(&Role::Leader) {
+        runtime.spawn(memory::return_freed_near_margin(context.options.memory * roles.len()));
         runtime.spawn(context.lifecycle.clone().keep_record(record, context.metrics.clone()));
     }
     runtime.block_on(supervise(&context, tiers, &folder, http, standalone))

@@ -181,6 +181,24 @@ fn a_copy_that_no_longer_knows_its_progress_does_not_apply_its_log_again() -> Ch
     Ok(())
 }
 
+/// A log that is damaged too cannot be replayed in place of the copy's rows.
+#[test]
+fn a_copy_that_no_longer_knows_its_progress_does_not_apply_the_start_of_a_damaged_log_again() -> Checked {
+    let mut cluster = Cluster::ready(single_server())?;
+    let id = add(&mut cluster)?;
+    let shard = cluster.world.topology().shard_of(id);
+    save(&mut cluster, HOME.follower, put(id, "later"))?;
+    let progress = rows(&cluster, HOME.leader, shard, Space::Graph).remove(0);
+    let last_entry = rows(&cluster, HOME.leader, shard, Space::Log).pop().expect("the log has entries");
+
+    flip_bit(&mut cluster, HOME.leader, Space::Graph, &progress);
+    flip_bit(&mut cluster, HOME.leader, Space::Log, &last_entry);
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Damaged)?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "later");
+    Ok(())
+}
+
 #[test]
 fn new_versions_are_above_the_surviving_items_even_if_only_those_items_remember_them() -> Checked {
     let (mut cluster, id) = start_cluster(single_server())?;

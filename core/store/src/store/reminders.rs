@@ -1,4 +1,4 @@
-//! Takes followers' [reminders](crate::replica::recovery::restart), and keeps the key by which true ones are
+//! Takes followers' reminders, and keeps the key by which true ones are
 //! [recognised](liana_model::seal).
 
 use liana_model::ShardId;

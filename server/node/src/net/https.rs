@@ -228,7 +228,7 @@ mod tests {
     async fn a_request_that_comes_at_the_end_of_a_connections_lifetime_is_answered_and_is_the_last() {
         let (mut client, server) = duplex(1 << 16);
         let (lifetime, http) = (Duration::from_millis(10), http1::Builder::new());
-        let service = service_fn(async |_| Ok(Response::default()));
+        let service = TowerToHyperService::new(Router::new().fallback(()));
         let ask = async {
             sleep(10 * lifetime).await;
             client.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();

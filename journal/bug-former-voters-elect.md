@@ -17,26 +17,49 @@ as the story `voters_whose_disks_all_lack_the_move_in_their_records_report_a_los
 
 **Tests.** The stories `former_voters_of_one_region_hear_of_the_move_before_they_elect_a_primary_from_old_disks` and `three_voters_do_not_become_five_until_all_three_know_of_it`, with a planted defect each,
 and two tests of processes in `outdated_configs.rs`. Once a change is done, the simulator now lets all former voters lose their disks, and usually restores a region from before the change, cut off or not.
-[A coarse model](../testing/model-check/src/voter_change.rs) checks the counting behind 1 and 3. The main model still has a fixed set of voters.
+[A coarse model](../testing/model-check/src/voter_change.rs) checks the counting behind 1 and 3.
 
 **Cost.** No format changes. After a restart of all of them, a sole voter or the voters of one region elect about a second later. With a read-only cluster file, each change that moves shards needs new files.
 A standalone server must restart once with `--cluster` in order to grow. Three voters cannot become five while one is down.
 
-**Left.** These two executions give the restored nodes the same inputs, so no rule can separate them:
-
-- A region's machines are copied, lose power, and restart while they are cut off. Its voters must elect a primary (promise 6).
-- The machines are copied, the shard moves and takes writes, and the copies restart, with their cluster files, while they are cut off.
-
-`MACHINES=1 restored_region_outvotes_intact_voters.py` shows the second. Its fork acknowledges writes. When the partition heals, the present voters take it for evidence of a loss and refuse until an operator chooses a branch. To let them go on, they would have to tell that fork from a true branch
-that they have lost, and a position does not say under which voters it was written. A leader that was removed has a record only if it could write one.
-
 **Review.** An independent reviewer reran the scripts, and tried read-only cluster files and a cluster with keys that mixed two releases. With six leaders, writes resumed within 1.7 s of killing a leader,
 and of restarting one, two or all three voters.
 
-- **The two executions are indistinguishable** to the restored machines, provided that no follower of theirs has outlived the restore. But promise 6 does not demand the election, since it counts a restarted voter as lost.
-  Only a cluster that had one region when it was copied has no choice. Voters that know of other regions could wait to hear from them, at the price that a region which restarts while it is cut off takes no writes. That has not been tried.
+- **Whole machines that are restored cannot tell that from a power cut**, provided that no follower of theirs has outlived the restore. But promise 6 does not demand the election, since it counts a restarted voter as lost.
+  Only a cluster that had one region when it was copied has no choice. Voters that know of other regions could wait to hear from them, at the price that a region which restarts while it is cut off takes no writes.
 - **Nothing shows that the present voters must stop**, since they have the record of the move. `restored_machines_stop_intact_voters` shows that they do.
-- **Old disks are enough if the former voters were removed and could not write their records**, because `liana reconfigure` asks only the remaining leaders. `retired_region_forks_on_old_disks` shows that. It is not fixed.
-- **One old disk is enough if a former sole voter could not write its record, and was down at "Done".** `voter_that_was_down_at_done_forks_on_old_disk` shows that. It is not fixed.
+- **Old disks are enough if the former voters were removed and could not write their records**, because `liana reconfigure` asks only the remaining leaders. `retired_region_forks_on_old_disks` shows that.
+- **One old disk is enough if a former sole voter could not write its record, and was down at "Done".** `voter_that_was_down_at_done_forks_on_old_disk` shows that.
 - A cluster that was started again from its first file, on empty folders, could not be bootstrapped because of its records, and the error's advice did not help. It now names them.
 - The story `half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy` had no half snapshot on the disk. It now checks that it has, and fails without either of the two deletions that it is about.
+
+## The second fix
+
+It answers the review's first four points.
+
+1. **Restarted voters of one region [need an outsider](../core/store/src/replica/recovery/outsiders.rs).** Their unanimous votes and acknowledgments count only while a leader is connected that has no later config. That is
+   a leader of another region, or in a single region one that does not vote. The connection must be live, because a primary that was paused throughout the move could otherwise commit with two restored disks.
+   A follower's reminder still lets a replica answer reads, but it allows no election, since the follower may be as outdated.
+2. **`liana reconfigure` removes a leader only after that leader has recorded the last arrival.** It is not done while the silent leaders are all of a shard's former voters, unless they are being removed.
+3. **A fork does not stop the present voters.** Before the former voters retire, the primary is elected again in [a new era of terms](../core/model/src/cluster/voter_changes.rs), so every position, cursor and Raft message already says under which voters it was
+   written. The config records the era, and a version from it. A position of an earlier era with a later version is a fork. It is no evidence, a replica that is on it is quarantined and rebuilt, a follower drops its cache, and no shard takes its deliveries.
+   The version matters: a branch that is older than the change was lost by the voters of its time, and promise 9 still demands a refusal.
+
+We rejected an epoch in each position, which would have changed a dozen frozen messages and rows, and would still have let a fork's higher term depose the present primary.
+
+**Tests.** Four stories in `outdated_configs.rs`, the planted defects `unanimity-without-outsider` and `fork-taken-for-loss`, a test of processes and a unit test for the command,
+and [a model of the move's logs and terms](../testing/model-check/src/moves.rs), in which both rules are needed.
+
+**Cost.** If most voters of one region restart while it is cut off, or while all other leaders are down, their shards take no writes and no `FRESH` reads until an outsider is back, or until `--trust-disk`. If the region's followers restart too, those shards
+answer no reads either, like the region's other shards. A change of voters pauses the shard's writes for one more election, and terms then have ten digits or more. Format 10 adds up to four records to each shard's placement.
+A leader that cannot write its record needs a new cluster file before it can be removed.
+
+**Left.** The former voters still fork while they are cut off, if they have nobody to wait for:
+
+- *They were the only region, and the only leaders, when they were copied.* In one execution they lose power and restart. No fault remains, so promise 4 demands that they serve. In the other they are copied, the cluster grows, and the copies
+  restart with their cluster files while the new nodes are out of reach. Their disks, files and inputs are the same.
+- *The outsider is as outdated as they are, or they were one of two leaders.* Waiting for every region, or for the only other leader, would close this. But then the loss of one region or node would keep every restart from ending, so we have not done it.
+  `outdated_outsider_lets_former_voters_fork` shows the fork.
+
+A fork is still taken for a loss, and the shard refuses, before format 10, if the fork's clock is earlier than the move, if another shard has applied its deliveries, or if the voters have changed four more times since.
+A consumer of the feed that has followed a fork is not told so by these rules.

@@ -10,10 +10,11 @@ as soon as another cluster's node dials it by its name. With `--peer-port`, it w
 
 **Test.** `a_grown_server_that_starts_on_an_empty_disk_with_its_old_command_line_is_stopped_by_its_peers`.
 
-**Cost.** The first start with `--peer-port` takes 1.5 s longer. Without keys, whoever can reach that port can stop a standalone server.
+**Cost.** The first start takes 1.5 s longer. Without keys, whoever can reach that port can stop a standalone server.
 
-**Left.** The default port for peers derives from the cluster's id, so with the old command line and no `--peer-port`, nobody dials the new graph.
-`grown_server_without_peer_port_starts_second_graph` shows that.
+**Without `--peer-port`.** The default port for peers derived from the cluster's id, so nobody dialled the new graph (`grown_server_without_peer_port_starts_second_graph`). It now follows from the port for clients, and every
+new server waits the 1.5 s, unless that port is 0. For a cluster that grew with the old default, the catalog's primary checks the server's HTTP address twice a second, and posts its config, which stops the server too.
+The test is `a_grown_server_is_stopped_by_its_peers_even_if_it_was_given_no_port_for_them`. A server that no peer reaches within that time has the inputs of a first start, which the contract says must bootstrap, so it serves until one does.
 
 **Review.** With keys, only a certificate that named a leader's role stopped the server, so the second graph went on if the certificates were older, or if only followers had joined. Any node's certificate now does,
 as `a_server_with_keys_is_stopped_by_any_node_of_its_former_cluster_and_by_no_stranger` shows. A line without TLS does not stop a server with keys, and an HTTP request does not stop one without. Without keys, one forged greeting does,

@@ -11,3 +11,5 @@ number, and its peers object if another process is running. The false verdict is
 **Test.** `a_leader_is_not_taken_for_replaced_by_a_predecessor_with_a_fast_clock`.
 
 **Cost.** A replaced process whose peers have all restarted may restart once more before it is told to stop. No format changes.
+
+**Later.** That remaining verdict was reproduced, and [no clock decides it any more](bug-two-processes-one-voter.md#the-second-fix).

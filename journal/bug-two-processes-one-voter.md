@@ -10,14 +10,14 @@ and saves it before it acknowledges one, so the majority that ends the new proce
 
 - The old process is told at its first contact. It leaves the file `replaced` in its folder, exits, and does not start there again until an operator deletes the file.
 - A first version took any higher incarnation that a process could have outlived for its successor. A damage seed then stopped a leader for good, after a fast clock and three old disks. Now that takes a peer that has heard
-  the two in turn, or over a minute between their starts. Otherwise the process starts again, as if it had been rebooted.
+  the two in turn. Otherwise the process starts again, as if it had been rebooted.
 - If it was rebooted before it could be told, its disk shows an earlier incarnation than its peers know. They admit it only if the successor stays silent, so an old disk still needs no operator.
 - Each introduction says how many the sender has had from the receiver. A number that falls shows a reverted machine, which then reopens its store and recovers. A time would not do: it passes the old reading while the machine is cut off.
 
 We rejected a nonce in each shard's log, because a peer that holds the entry but has not applied it would still count the old process. We also rejected raising a running process's number, because an entry from before the
 raise could end its recovery.
 
-**What cannot be told.** A reverted machine is noticed only by a peer that has heard from it since the snapshot, and has not restarted. Take a voter C that was cut off before the snapshot of B. In one execution, B helps A to commit a write, and is
+**What cannot be told.** A reverted machine is noticed only by a peer that has heard from it, or of it, since the snapshot. Take a voter C that was cut off from both others before the snapshot of B. In one execution, B helps A to commit a write, and is
 reverted. In the other, B is paused from the moment of the snapshot, and nothing is committed. A is dead in both, and B and C have the same state and inputs. Promise 6 demands an election in the second.
 A snapshot that is under a second old is not noticed either. A replaced machine that is rebooted while its successor is out of reach looks like an old disk, and takes over, which is safe.
 
@@ -30,3 +30,17 @@ of its last run waits that long to be heard. One whose clock is behind its prede
 disks 24 times while a peer was paused. No leader was taken for replaced, and no write was lost. A story did find [a false verdict](bug-leader-falsely-replaced.md). The two executions above hold, if no follower
 that has seen the write reaches B or C, and the hypervisor gives no sign. They do not cover a peer that heard B after the snapshot and has restarted, which could have saved what it heard
 (`resumed_snapshot_passes_restarted_peer`), nor a snapshot that is under a second old.
+
+## The second fix
+
+- **Sightings are saved.** Twice a second a leader writes how far it has seen each neighbour come, and which process it has told to stop. The write waits for the next sync.
+- **Sightings are relayed.** A leader names the neighbours that it does not hear, and the others answer with their own sightings. It then listens to such a neighbour only once that has confirmed the sighting.
+  The process itself must compare, because a relayed sighting can overtake its own messages.
+- **No clock marks a process as replaced any more.** A story confirmed that a leader was, if it had been cut off at the time that its predecessor's fast clock had shown. That verdict existed only for peers that had restarted, and those now remember.
+- **A rebooted old machine waits while any neighbour hears its successor.** Before, one peer in a partial partition admitted it, which fenced the healthy process everywhere.
+
+**Tests.** Four more stories in `fencing.rs`, and the planted defects `sightings-forgotten-at-restart` and `sightings-not-relayed`.
+
+**Cost.** Format 10 adds a row of about 30 bytes for each neighbour, which is rewritten twice a second, and four fields to the introduction. A leader that only others could hear is heard one round trip later after the heal.
+
+**Left.** A sighting is up to a second old, and a power cut can lose two more seconds of them. A snapshot within that time of the last sighting is not noticed. Closing that would take a count in every acknowledgment, and would still not help a peer that was cut off.

@@ -17,5 +17,4 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - Many stalled connections to other nodes, with 16 MiB each, can take a leader past its margin of memory.
 - A flood of merges or of large ranges made up to 0.5% of another client's reads late, in a benchmark.
 - With slow disks, reads were once [shed for 39 s](bug-long-shedding-on-slow-disks.md). An attempt to reproduce that failed.
-- A wrong clock, or a rebooted old machine in a partial partition, can get a healthy leader [marked as replaced](bug-two-processes-one-voter.md).
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400, and `endless_deep_pages_fail_none_of_a_neighbours_commands` fails on cores that are shared with heavy work.

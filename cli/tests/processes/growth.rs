@@ -165,6 +165,20 @@ fn a_grown_server_that_starts_on_an_empty_disk_with_its_old_command_line_is_stop
     assert!(output.contains("whose nodes are dialling this server"), "{output}");
 }
 
+#[test]
+fn a_grown_server_is_stopped_by_its_peers_even_if_it_was_given_no_port_for_them() {
+    let env = TestEnv::new();
+    let mut server = env.serve(SMALL);
+    let _nodes = add_region(&env, 1);
+    assert!(reconfigure_failing(&env, "resume").contains("the change is not done"));
+    server.stop(Signal::KILL);
+    let output = env.run_failing(&format!("serve --data empty --port {} {SMALL}", env.port));
+    assert!(
+        output.contains("whose nodes are dialling this server") && !output.contains("ready:"),
+        "{output}"
+    );
+}
+
 /// A leader's certificate from before format 10 names no role either, so a follower's stands in for it.
 #[test]
 fn a_server_with_keys_is_stopped_by_any_node_of_its_former_cluster_and_by_no_stranger() {

@@ -263,3 +263,17 @@ fn a_move_is_not_done_until_a_leader_that_cannot_write_its_record_has_a_new_clus
     cluster.save_config_as("cluster.toml");
     eventually("the change is done", || cluster.attempt("reconfigure resume").is_ok());
 }
+
+#[test]
+fn a_leader_that_cannot_write_its_record_is_not_removed_until_it_has_a_new_cluster_file() {
+    let env = TestEnv::new();
+    fs::create_dir(env.path("cluster.toml.a-leader-2.latest")).unwrap();
+    let mut cluster = Cluster::start(&env, 2, "nothing");
+    cluster.await_health();
+    let refusal = cluster.attempt("reconfigure remove a-leader-2").unwrap_err();
+    assert!(refusal.contains("not done") && refusal.contains("a-leader-2"), "{refusal}");
+
+    cluster.save_config_as("cluster.toml");
+    eventually("the change is done", || cluster.attempt("reconfigure resume").is_ok());
+    assert!(cluster.running.get_mut("a-leader-2").unwrap().wait().success());
+}

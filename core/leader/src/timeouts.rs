@@ -67,11 +67,9 @@ pub const TICKS_PER_INTRODUCTION: u64 = 5;
 /// A running process sends a ping, or dials again, within this time and the round trips of a handshake.
 pub const INCUMBENT_SILENCE: Millis = 800;
 
-/// A leader that has had no introduction for this long has been paused, or cut off from all of its neighbours.
-pub const OUT_OF_TOUCH_AFTER: Millis = 2000;
-
-/// Two starts that are closer than this by their clocks may have come in the other order.
-pub const SURELY_LATER: Millis = 60_000;
+/// A leader asks the others about a neighbour that it has not heard for this long, which is longer than between two
+/// pings or two introductions.
+pub const UNHEARD_AFTER: Millis = 700;
 
 // Graceful shutdown.
 

@@ -19,13 +19,15 @@
 //! - [`Rule`] names each part of the protocol that can be switched off, to show that an invariant then fails.
 //! - [`scenarios`] holds the bounds. [`check`] explores small scenarios completely, and [`random_walk`]
 //!   samples larger scenarios.
-//! - [`voter_change`] is a coarser model of its own, for old disks after a change of voters.
+//! - [`voter_change`] is a coarser model of its own, for old disks after a change of voters. [`moves`] follows such
+//!   a change through its logs and terms, and then restores whole machines.
 //!
 //! The server implements these rules in `core/store`. A change to either must be made in both.
 
 pub mod bounds;
 pub mod check;
 pub mod cluster;
+pub mod moves;
 pub mod node_set;
 pub mod properties;
 pub mod random_walk;

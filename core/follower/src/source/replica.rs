@@ -45,7 +45,8 @@ pub struct Heartbeat {
     pub current_streak: u32,
     /// The follower's watermark when the heartbeat arrived.
     pub follower_was_at: Version,
-    /// Whether the replica has reached the watermark that the follower had at the previous heartbeat.
+    /// Whether the replica has reached the watermark that the follower had at the previous heartbeat. One that has only
+    /// just become current may still be catching up, so it must have reached the present watermark.
     pub keeps_up: bool,
     /// The replica is in another region, has restarted, and may not answer yet. But this follower knew it before, and it
     /// still holds all that it reported then.
@@ -109,7 +110,8 @@ impl Replica {
                 0
             },
             follower_was_at: own,
-            keeps_up: status.position.version >= earlier.map_or(own, |earlier| earlier.follower_was_at),
+            keeps_up: status.position.version
+                >= earlier.filter(|it| it.is_current()).map_or(own, |it| it.follower_was_at),
             is_known_intact: has_restarted && !self.is_local() && self.reported.version > 0 && holds_reported,
         };
         *self.heartbeat.insert(heartbeat)

@@ -20,6 +20,7 @@
 
 mod dispatcher;
 mod fence;
+mod peer_epochs;
 mod queues;
 
 pub use self::dispatcher::Dispatcher;

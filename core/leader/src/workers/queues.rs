@@ -1,11 +1,11 @@
 //! What passes between the dispatcher and a worker.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
-use liana_model::incarnation::Incarnations;
+use liana_model::incarnation::{Incarnations, PeerRecord};
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing};
 
@@ -22,6 +22,10 @@ pub enum Input {
     Local(Message),
     /// The node has learned of a later process of some leader, which the worker must save.
     Incarnations(Arc<Incarnations>),
+    /// What the node has lately seen of the other leaders' processes, which its first worker must save.
+    PeerRecords(BTreeMap<NodeId, PeerRecord>),
+    /// A leader that has connected has no later cluster config than the worker has been given.
+    NotAhead(NodeId),
 }
 
 /// What one iteration of a worker leaves for the dispatcher.

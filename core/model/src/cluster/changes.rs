@@ -5,6 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::group::Group;
+use super::voter_changes::{Arrival, VoterChanges};
+use crate::format::Format;
 use crate::{NodeId, RegionId, ShardId};
 
 /// The desired state of a cluster, beyond what its first cluster file says.
@@ -59,6 +61,9 @@ pub struct Placement {
     /// The shard's log position at the end of its last move. The replicas that were then deleted can no longer refuse a
     /// stale candidate, so every voter refuses a candidate that lacks this entry.
     pub arrived: LogPosition,
+    /// When the shard's voters were last replaced. Only format 10 records that.
+    #[serde(default, skip_serializing_if = "VoterChanges::is_empty")]
+    pub voter_changes: VoterChanges,
 }
 
 /// Identifies a committed Raft entry. A log holds the entry if its own last position is no lower.
@@ -103,12 +108,14 @@ impl Placement {
         self.first.get_or_insert(former);
     }
 
-    /// Removes the old replicas from the placement, now that the shard's group matches its target as of the entry
-    /// `arrived`.
-    pub(super) fn finish_move(&mut self, arrived: LogPosition) {
+    /// Removes the old replicas from the placement, now that the shard's group matches its target as of the `arrival`.
+    pub(super) fn finish_move(&mut self, arrival: Arrival, format: Format) {
         self.from = Vec::new();
+        if format >= Format::SAFEGUARDS {
+            self.voter_changes.record(arrival);
+        }
         fail::fail_point!("arrival-not-recorded", |_| self.arrived = LogPosition::default());
-        self.arrived = arrived;
+        self.arrived = arrival.entry;
     }
 
     /// Every node that keeps a replica: the target group, and during a move the previous nodes too.
@@ -125,7 +132,14 @@ mod tests {
     fn a_node_that_never_had_the_shard_is_awaited_however_often_the_move_is_redirected() {
         let group = |voter, learner| Group { voters: vec![voter], learners: vec![learner] };
         let (target, arrived) = (group(0, 1), LogPosition::default());
-        let mut placement = Placement { home: 0, target, first: None, from: Vec::new(), arrived };
+        let mut placement = Placement {
+            home: 0,
+            target,
+            first: None,
+            from: Vec::new(),
+            arrived,
+            voter_changes: VoterChanges::default(),
+        };
         for (voter, learner) in [(0, 9), (2, 9), (2, 3), (2, 9)] {
             let holders: Vec<_> = placement.holders().collect();
             placement.begin_move(group(voter, learner));

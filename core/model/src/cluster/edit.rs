@@ -10,6 +10,7 @@ use super::group::Group;
 use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
 use super::topology::Topology;
 use super::validation::{InvalidCluster, require};
+use super::voter_changes::Arrival;
 use super::{balance, regions};
 use crate::format::Format;
 use crate::{NodeId, RegionId, ShardId};
@@ -87,13 +88,16 @@ impl Topology {
     /// Returns the next config of a reconfiguration, or `None` if there is nothing to do for now.
     ///
     /// It ends the moves of the `arrivals`, which are the shards that have reported in this epoch that they have
-    /// arrived. It then begins other moves until `at_once` are under way, and removes the leaving leaders that hold
-    /// nothing. Once nothing is left to move, the joining regions have all their copies, and become active.
-    pub fn next_step(&self, arrivals: &BTreeMap<ShardId, LogPosition>, at_once: usize) -> Option<Topology> {
+    /// arrived. It then begins other moves until `at_once` are under way. The leaving leaders that hold nothing are
+    /// removed only in a step after the last arrival, so that they can record it first. Once nothing is left to move, the joining regions have all their copies, and become active.
+    pub fn next_step(&self, arrivals: &BTreeMap<ShardId, Arrival>, at_once: usize) -> Option<Topology> {
         let mut draft = Draft::of(self);
+        if self.moving().next().is_none() {
+            draft.remove_emptied_nodes();
+        }
         let changes = &mut draft.changes;
-        for (&shard, &arrived) in arrivals {
-            changes.shards[usize::from(shard)].finish_move(arrived);
+        for (&shard, &arrival) in arrivals {
+            changes.shards[usize::from(shard)].finish_move(arrival, self.format());
         }
         let mut moving = changes.shards.iter().filter(|shard| shard.is_moving()).count();
         for (shard, target) in self.wanted_moves() {
@@ -110,7 +114,6 @@ impl Topology {
         if moving == 0 {
             changes.joining.clear();
         }
-        draft.remove_emptied_nodes();
         self.successor(draft).expect("a step keeps a config valid")
     }
 

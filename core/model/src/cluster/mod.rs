@@ -31,6 +31,7 @@ mod spec;
 mod tests;
 mod topology;
 mod validation;
+mod voter_changes;
 
 pub use addresses::{host_and_port, is_loopback};
 pub use changes::{ConfigChanges, LogPosition, Placement};
@@ -40,3 +41,4 @@ pub use machine::Machine;
 pub use spec::{ClusterSpec, NodeSpec, Role, Survive};
 pub use topology::Topology;
 pub use validation::InvalidCluster;
+pub use voter_changes::{Arrival, TERMS_PER_ERA, VoterChanges};

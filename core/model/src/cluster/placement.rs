@@ -59,7 +59,14 @@ pub(super) fn initial(spec: &ClusterSpec) -> ConfigChanges {
         };
         let replicas = regions_by_distance(spec, home).into_iter().flat_map(replicas_in).collect();
         let target = group_of(spec.survive, replicas);
-        Placement { home, target, first: None, from: Vec::new(), arrived: LogPosition::default() }
+        Placement {
+            home,
+            target,
+            first: None,
+            from: Vec::new(),
+            arrived: LogPosition::default(),
+            voter_changes: Default::default(),
+        }
     };
     let shards = (0..=spec.shards).map(place).collect();
     ConfigChanges { first_nodes: spec.nodes.len(), first_regions, shards, ..ConfigChanges::default() }

@@ -11,6 +11,7 @@ use super::spec::{ClusterSpec, NodeSpec, Role};
 use super::validation::InvalidCluster;
 use crate::format::Format;
 use crate::graph::hash::mix64;
+use crate::history::ShardPosition;
 use crate::slot::{SLOTS, Slot, slot_of};
 use crate::{Id, Key, NodeId, RegionId, ShardId};
 
@@ -177,10 +178,23 @@ impl Topology {
         &self.placement(shard).target
     }
 
+    /// Whether former voters of the shard wrote the position after they had been replaced. An unknown shard has none.
+    pub fn is_fork(&self, shard: ShardId, position: &ShardPosition) -> bool {
+        self.changes.shards.get(usize::from(shard)).is_some_and(|it| it.voter_changes.is_fork(position))
+    }
+
     /// The group with which the shard's log began.
     pub fn first_group(&self, shard: ShardId) -> &Group {
         let placement = self.placement(shard);
         placement.first.as_ref().unwrap_or(&placement.target)
+    }
+
+    /// The nodes that have had the shard since before any move that is under way, and are staying in the cluster. Unlike
+    /// a node that has just been added or is being replaced, they can be expected to run.
+    pub fn settled_holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        let placement = self.placement(shard);
+        let is_settled = move |node: &NodeId| !placement.is_moving() || placement.from.contains(node);
+        placement.holders().filter(is_settled).filter(|&node| self.changes.is_staying(node))
     }
 
     /// The nodes that hold the shard, nearest to `node` first. Each node breaks ties differently, to spread the load.

@@ -15,6 +15,28 @@ pub struct Incarnation {
     pub nonce: u64,
 }
 
+/// How far a leader's process is known to have come. A process that has not come that far has gone back in time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Sighting {
+    /// The process.
+    pub incarnation: Incarnation,
+    /// The leader that has heard from it.
+    pub by: NodeId,
+    /// How many introductions the process had had from that leader.
+    pub received: u64,
+}
+
+/// What a leader keeps on its disk of another leader's processes, besides which of them is the highest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerRecord {
+    /// The furthest that this leader has itself seen the latest process come.
+    pub own_sighting: Option<Sighting>,
+    /// A later sighting by a third leader, which the process has yet to confirm.
+    pub relayed_sighting: Option<Sighting>,
+    /// A process that this leader has heard in turn with another of the same name, and that must stop.
+    pub replaced: Option<Incarnation>,
+}
+
 /// The highest incarnation that a node has heard of, for each of some leaders.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnations(BTreeMap<NodeId, Incarnation>);

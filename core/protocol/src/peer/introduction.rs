@@ -1,7 +1,7 @@
 //! How a leader says which process it is, and which processes it takes the other leaders to be.
 
-use liana_model::NodeId;
-use liana_model::incarnation::Incarnation;
+use liana_model::incarnation::{Incarnation, Sighting};
+use liana_model::{Millis, NodeId};
 use serde::{Deserialize, Serialize};
 
 /// Comes before any Raft message on a connection between leaders, and is repeated twice a second.
@@ -18,6 +18,14 @@ pub struct Introduction {
     pub known: Vec<(NodeId, Incarnation)>,
     /// A process of the receiver's node that the sender will never listen to, and why.
     pub objection: Option<(Incarnation, Objection)>,
+    /// The sender's neighbours that it has not heard lately.
+    pub unheard: Vec<NodeId>,
+    /// The leaders that the receiver has not heard lately and the sender has, each with how long ago.
+    pub sightings: Vec<(NodeId, Sighting, Millis)>,
+    /// A third leader's sighting of the receiver, which the receiver must confirm before the sender listens to it.
+    pub to_confirm: Option<Sighting>,
+    /// The receiver's last `to_confirm`, if the sender has come that far.
+    pub confirmed: Option<Sighting>,
 }
 
 /// Why a leader refuses a process for good.

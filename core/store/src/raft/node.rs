@@ -212,6 +212,12 @@ impl RaftNode {
         }
     }
 
+    /// Steps down, and campaigns at once in a much later term, as the successor in a handover does in the next one.
+    pub fn succeed_itself_in(&mut self, term: u64) {
+        self.raw.raft.become_follower(term - 1, raft::INVALID_ID);
+        self.step(Message { msg_type: MessageType::MsgTimeoutNow, ..Message::default() });
+    }
+
     pub fn abort_handover(&mut self) {
         self.raw.raft.abort_leader_transfer();
     }

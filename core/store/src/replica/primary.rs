@@ -43,6 +43,8 @@ pub struct PrimaryState {
     pub catch_up_windows: BTreeMap<NodeId, CatchUpWindow>,
     pub rounds: HeartbeatRounds,
     pub handover: Option<Handover>,
+    /// The voters that did not take over when this node was stopping, probably because theirs are stopping too.
+    pub unwilling_successors: Vec<NodeId>,
     pub snapshots: SnapshotOrders,
 }
 

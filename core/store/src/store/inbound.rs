@@ -58,6 +58,10 @@ impl Store {
     /// Takes a position that another shard's leader has seen. That may show a loss, or a later history.
     pub fn observe_leaders_position(&mut self, shard: ShardId, position: ShardPosition) -> Result<()> {
         self.follow_history(shard, position.history)?;
+        // That shard has applied a fork's writes under numbers that this one will use for others.
+        if let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| replica.is_fork(&position)) {
+            replica.mark_diverged();
+        }
         self.observe_position(shard, position);
         Ok(())
     }
@@ -87,6 +91,7 @@ impl Store {
     /// Tells the store that the connection to a peer has come up or gone down. Either way, messages may have been lost.
     pub fn connection_changed(&mut self, peer: NodeId, is_up: bool, connections: &mut Connections) {
         if self.node.topology.node(peer).role == Role::Leader {
+            self.set_leader_not_ahead(peer, false);
             self.reset_peers_disk_space(peer, is_up, connections);
             self.replicas
                 .values_mut()

@@ -1,31 +1,21 @@
 //! Keeps on the disk which process the node takes each leader to be, so that a restart lifts no fence.
 
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use liana_model::NodeId;
 use liana_model::format::Format;
-use liana_model::incarnation::Incarnations;
+use liana_model::incarnation::{Incarnations, PeerRecord};
 
 use super::Store;
-use crate::engine::{DiskError, Result, Space, decode, keys};
+use crate::engine::{DiskError, RawKey, Result, Space, decode, keys};
 
 impl Store {
     /// What all of the node's workers have saved. If that is damaged, the node's peers tell it again before it stops
     /// recovering, as they would after it had lost its disk.
     pub fn saved_incarnations(&mut self) -> Result<Incarnations> {
-        let mut rows = Vec::new();
-        let scanned =
-            self.batch.engine().scan(Space::Log, keys::borrow(&keys::incarnations()), &mut |_, row| {
-                rows.push(row.to_vec());
-                true
-            });
-        match scanned {
-            Err(DiskError::Damaged(_)) if self.is_writable() => {
-                self.batch.clear(Space::Log, keys::incarnations());
-                self.batch.write()?;
-            }
-            Err(DiskError::Damaged(_)) => {}
-            scanned => scanned?,
-        }
         let mut saved = Incarnations::default();
-        for row in rows {
+        for row in self.readable_rows(keys::incarnations())? {
             decode::<Incarnations>(&row)?
                 .iter()
                 .for_each(|(node, incarnation)| _ = saved.raise(node, incarnation));
@@ -42,5 +32,39 @@ impl Store {
             self.sync += 1;
         }
         Ok(())
+    }
+
+    /// What [`Store::save_peer_records`] last saved, or nothing if that is damaged.
+    pub fn saved_peer_records(&mut self) -> Result<BTreeMap<NodeId, PeerRecord>> {
+        let row = self.readable_rows(keys::peer_records())?.pop();
+        Ok(row.map(|row| decode(&row)).transpose()?.unwrap_or_default())
+    }
+
+    /// The records change twice a second, so they wait for the next sync, which even an idle store makes within two seconds.
+    pub fn save_peer_records(&mut self, records: &BTreeMap<NodeId, PeerRecord>) -> Result<()> {
+        fail::fail_point!("sightings-forgotten-at-restart", |_| Ok(()));
+        if self.is_writable() && !self.engine_is_behind {
+            self.require_format(Format::SAFEGUARDS, "the cluster")?;
+            self.batch.save(Space::Log, keys::peer_records().start, records);
+        }
+        Ok(())
+    }
+
+    /// Clears the range if it is damaged.
+    fn readable_rows(&mut self, range: Range<RawKey>) -> Result<Vec<Vec<u8>>> {
+        let mut rows = Vec::new();
+        let scanned = self.batch.engine().scan(Space::Log, keys::borrow(&range), &mut |_, row| {
+            rows.push(row.to_vec());
+            true
+        });
+        match scanned {
+            Err(DiskError::Damaged(_)) if self.is_writable() => {
+                self.batch.clear(Space::Log, range);
+                self.batch.write()?;
+            }
+            Err(DiskError::Damaged(_)) => {}
+            scanned => scanned?,
+        }
+        Ok(rows)
     }
 }

@@ -9,6 +9,7 @@
 //! - [`incarnations`]: saves which processes are fenced.
 //! - [`damage`], [`operator`], [`recover`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
 //! - [`reminders`]: what followers tell a restarted replica, and the key that shows it to be true.
+//! - [`outsiders`]: finds a leader that can vouch for the cluster config after a restart.
 //! - [`disk_space`]: refuses new data when the disks are nearly full.
 //! - [`probes`]: holds writes back until another shard's cursor has been checked.
 //! - [`read_waits`]: how long the node has been waiting for its reads.
@@ -21,6 +22,7 @@ pub(crate) mod heartbeats;
 mod inbound;
 mod incarnations;
 mod operator;
+mod outsiders;
 mod prefetch;
 mod probes;
 mod proposal_budget;
@@ -127,7 +129,14 @@ impl Store {
         let mut store = Store {
             prefetches: PrefetchQueue::new(settings.prefetch_bytes, shards.workers()),
             proposal_budget: ProposalBudget::new(settings.proposal_bytes, shards.workers()),
-            node: Arc::new(LocalNode { id: me, topology, settings, nonce, is_stopping: false }),
+            node: Arc::new(LocalNode {
+                id: me,
+                topology,
+                settings,
+                nonce,
+                is_stopping: false,
+                leaders_not_ahead: BTreeSet::new(),
+            }),
             shards,
             replicas: BTreeMap::new(),
             peers: BTreeSet::new(),
@@ -302,6 +311,7 @@ impl Store {
             self.resume_at = shard + 1;
             let result = self.flush_replica(shard, next_sync, connections, now);
             self.quarantine_if_damaged(shard, result)?;
+            self.quarantine_if_forked(shard)?;
         }
         self.batch.write()?;
         Ok(std::mem::take(&mut self.events))

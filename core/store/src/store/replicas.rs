@@ -46,6 +46,7 @@ impl Store {
         self.require_format(topology.format(), "the cluster")?;
         self.set_node(LocalNode { topology: topology.clone(), ..(*self.node).clone() });
         self.save_seal_key();
+        topology.shards().try_for_each(|shard| self.quarantine_if_forked(shard))?;
         if topology.epoch() > 0 && self.is_writable() {
             let unwanted = self.replicas.values().filter(|replica| replica.should_be_deleted());
             for shard in unwanted.map(Replica::shard).collect::<Vec<_>>() {
@@ -204,7 +205,7 @@ impl Store {
         tracing::info!(shard, "deleted a replica that has moved away");
     }
 
-    fn set_node(&mut self, node: LocalNode) {
+    pub(super) fn set_node(&mut self, node: LocalNode) {
         self.node = Arc::new(node);
         self.replicas.values_mut().for_each(|replica| replica.set_node(self.node.clone()));
     }

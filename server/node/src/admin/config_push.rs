@@ -36,6 +36,9 @@ async fn take_config(
     Json(spec): Json<ClusterSpec>,
 ) -> Result<Json<u64>, (StatusCode, String)> {
     let own = lifecycle.config();
+    if spec.id != own.spec().id && spec.nodes.first().is_some_and(|first| first.name == own.node(0).name) {
+        lifecycle.note_claim(spec.id.clone());
+    }
     let offered = Topology::new(spec).and_then(|offered| own.check_successor(&offered).map(|()| offered));
     let offered = offered.map_err(|invalid| (StatusCode::CONFLICT, format!("{invalid}\n")))?;
     lifecycle.observe_config(&Arc::new(offered));
@@ -58,8 +61,11 @@ pub async fn push_configs(context: NodeContext) {
             leaders = present;
             informed.clear();
         }
-        // A removed node may come back at any time, from an old disk.
-        let is_due = |node: &NodeId| config.is_removed(*node) || !informed.contains(node);
+        // A removed node may come back at any time, from an old disk. So may a former standalone server, as a new graph.
+        let began_standalone = config.node(0).shares_process_with(config.node(1));
+        let is_due = |node: &NodeId| {
+            config.is_removed(*node) || !informed.contains(node) || (*node == 0 && began_standalone)
+        };
         let due: Vec<_> = (0..config.nodes().len() as NodeId).filter(is_due).collect();
         // A client keeps its connections, so each round has its own.
         let client = NodeClient::for_node(context.keys.clone());

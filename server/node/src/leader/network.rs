@@ -62,7 +62,7 @@ impl<'a> Network<'a> {
         let is_tick = self.ticker.fires(now);
         if is_tick {
             self.mesh.tick(self.dispatcher.mux.connections(), now);
-            self.dispatcher.tick(now);
+            self.dispatcher.tick();
             self.report();
         }
         self.dispatch();

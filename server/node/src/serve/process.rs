@@ -37,8 +37,8 @@ pub struct Tier {
 pub struct StandaloneAddresses {
     pub clients: String,
     pub http: String,
-    /// Whether the operator chose the port for peers, so that it stays the same even with an empty data folder.
-    pub has_fixed_peer_port: bool,
+    /// Whether the port for peers follows from the flags, so that it stays the same even with an empty data folder.
+    pub may_be_dialled: bool,
 }
 
 /// How the process was told which cluster it belongs to.
@@ -152,7 +152,7 @@ async fn supervise(
     let signals = StopSignals::listen()?;
     let acceptor = Arc::new(LocalAcceptor::default());
     let has_follower = tiers.iter().any(|tier| context.topology.node(tier.node).role == Role::Follower);
-    let may_be_dialled = standalone.as_ref().is_some_and(|addresses| addresses.has_fixed_peer_port);
+    let may_be_dialled = standalone.as_ref().is_some_and(|addresses| addresses.may_be_dialled);
     let mut running = JoinSet::new();
     for tier in tiers {
         let context = NodeContext { me: tier.node, keys: tier.keys, ..context.clone() };

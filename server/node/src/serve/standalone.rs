@@ -36,7 +36,7 @@ pub struct StandalonePorts {
     pub http: u16,
     /// The port for Redis Cluster clients. The default stays the same after a restart.
     pub cluster: Option<u16>,
-    /// The leader's port for other nodes. The default stays the same after a restart.
+    /// The leader's port for other nodes. The default follows from the port for clients.
     pub peer: Option<u16>,
 }
 
@@ -54,7 +54,7 @@ pub fn serve_standalone(ports: StandalonePorts, options: Options) -> Result<()> 
     tracing::info!("this server has grown into a cluster, so it listens where the cluster config says");
     let follower = saved.node(FOLLOWER);
     let clients = follower.client.clone().expect("a valid follower has a client address");
-    let addresses = StandaloneAddresses { clients, http: follower.http.clone(), has_fixed_peer_port: true };
+    let addresses = StandaloneAddresses { clients, http: follower.http.clone(), may_be_dialled: true };
     serve_config(saved, LEADER, options, Origin::Standalone(addresses), reload)
 }
 
@@ -77,8 +77,9 @@ fn serve_alone(
         DataFolder::cluster_id(&options.data).unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
     let client = listen_on(ports.client, &options)?;
     let http = listen_on(ports.http, &options)?;
-    let cluster = listen_on_stable_port(ports.cluster, &id, &options)?;
-    let peer = listen_on_stable_port(ports.peer, &format!("{id} peer"), &options)?;
+    let cluster = listen_on_stable_port(ports.cluster, xxh3_64(id.as_bytes()) as u16, &options)?;
+    // This port must not depend on the data folder, so that former peers find a server that has lost its disk.
+    let peer = listen_on_stable_port(ports.peer, client.local_addr()?.port(), &options)?;
     for listener in [&client, &http, &cluster, &peer] {
         process::check_exposure(listener, &options)?;
     }
@@ -86,7 +87,7 @@ fn serve_alone(
     let addresses = StandaloneAddresses {
         clients: address_of(&client)?,
         http: address_of(&http)?,
-        has_fixed_peer_port: ports.peer.is_some_and(|port| port != 0),
+        may_be_dialled: ports.peer.unwrap_or(ports.client) != 0,
     };
     let node = |role, address| NodeSpec::new(node_name(role), role, REGION, address, addresses.http.clone());
     let leader = node(Role::Leader, address_of(&peer)?);
@@ -130,13 +131,13 @@ fn listen_on(port: u16, options: &Options) -> Result<TcpListener> {
 }
 
 /// Redis Cluster clients and firewalls remember a port, so it should be the same after a restart. A port next to the
-/// client port may be meant for another program, so by default a hash of the `seed` picks one of the dynamic ports. If
-/// that port is taken, any free port will do.
-fn listen_on_stable_port(port: Option<u16>, seed: &str, options: &Options) -> Result<TcpListener> {
+/// client port may be meant for another program, so by default the `seed` picks one of the dynamic ports. If that port is
+/// taken, any free port will do.
+fn listen_on_stable_port(port: Option<u16>, seed: u16, options: &Options) -> Result<TcpListener> {
     if let Some(port) = port {
         return listen_on(port, options);
     }
-    let default_port = DYNAMIC_PORTS.start() + xxh3_64(seed.as_bytes()) as u16 % DYNAMIC_PORTS.len() as u16;
+    let default_port = DYNAMIC_PORTS.start() + seed % DYNAMIC_PORTS.len() as u16;
     listen_on(default_port, options).or_else(|_| listen_on(0, options))
 }
 

@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use liana_follower::ClientId;
-use liana_model::cluster::{Edit, LogPosition, NodeSpec, Role, Topology};
-use liana_model::{NodeId, RegionId, ShardId};
+use liana_model::cluster::{Arrival, Edit, LogPosition, NodeSpec, Role, Topology};
+use liana_model::{NodeId, RegionId, ShardId, Version};
 
 use super::stages::Stage;
 use crate::clients::{CommandId, Reply};
@@ -112,7 +112,8 @@ impl Operator {
                     return;
                 }
                 Some(&[Reply::Integer(index @ 1..), Reply::Integer(term), _]) => {
-                    arrivals.insert(*shard, LogPosition { term, index });
+                    let version = latest_version(*shard, cluster);
+                    arrivals.insert(*shard, Arrival { entry: LogPosition { term, index }, version });
                 }
                 Some(_) => {}
             }
@@ -167,6 +168,13 @@ impl Operator {
             _ => vec![Edit::Home(shard, region)],
         }
     }
+}
+
+/// The real command asks the shard for this. The model does not follow a fork, so the replicas are asked too.
+fn latest_version(shard: ShardId, cluster: &Cluster) -> Version {
+    let version_at = |node| Some(cluster.world.store(node)?.replica(shard)?.watermark().version);
+    let versions = cluster.world.tier(Role::Leader).into_iter().filter_map(version_at);
+    versions.fold(cluster.model.counters(shard).0, Version::max)
 }
 
 /// An edit that adds a node to the region, under a name that is not yet in use.

@@ -123,7 +123,7 @@ impl LeaderProcess {
         transport.receive(self.dispatcher.mux.topology(), environment);
         if is_tick {
             transport.tick(self.dispatcher.mux.connections(), environment);
-            self.dispatcher.tick(now);
+            self.dispatcher.tick();
         }
         if let Some(config) = transport.later_config.take() {
             self.dispatcher.mux.adopt(config);

@@ -85,6 +85,11 @@ impl World {
         self.machines[usize::from(node)].config_file = self.topology().clone();
     }
 
+    /// Gives a node that is down an earlier cluster file, as restoring its whole machine would.
+    pub fn restore_cluster_file(&mut self, node: NodeId, config: Arc<Topology>) {
+        self.machines[usize::from(node)].config_file = config;
+    }
+
     /// Runs until some node has run an iteration, and returns that node. Returns `None` once the clock is at
     /// `limit`.
     pub fn step(&mut self, limit: Micros) -> Checked<Option<NodeId>> {

@@ -179,3 +179,11 @@ fn a_new_primary_keeps_its_shard_for_a_while_though_the_home_voter_is_back_at_on
     assert!(tenure >= 1500 * MS, "the primary handed over after {tenure} us");
     Ok(())
 }
+
+#[test]
+fn a_stopping_primary_passes_over_a_successor_that_is_stopping_too() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    [HOME.leader, NEAR.leader].into_iter().for_each(|leader| cluster.world.begin_shutdown(leader));
+    assert!(cluster.run_until(2 * SECOND, |cluster| cluster.world.primary_of(SHARD) == Some(FAR.leader))?);
+    Ok(())
+}

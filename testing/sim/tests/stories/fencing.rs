@@ -109,6 +109,60 @@ fn a_leader_is_not_taken_for_replaced_by_a_predecessor_with_a_fast_clock() -> Ch
     cluster.await_healthy()
 }
 
+/// As above, and the leader is cut off at the very time that its predecessor's clock showed.
+#[test]
+fn a_leader_that_was_cut_off_is_not_taken_for_replaced_by_a_predecessor_with_a_fast_clock() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    cluster.world.kill(FAR.leader);
+    cluster.world.kill(NEAR.leader);
+    cluster.world.set_clock(NEAR.leader, 70 * SECOND as i64);
+    cluster.world.start(NEAR.leader)?;
+    cluster.run_for(SECOND)?;
+
+    cluster.world.kill(HOME.leader);
+    cluster.world.swap_disk(NEAR.leader, Default::default());
+    cluster.world.set_clock(NEAR.leader, 0);
+    cluster.world.start(NEAR.leader)?;
+    cluster.world.start(FAR.leader)?;
+    cluster.run_for(60 * SECOND)?;
+    cluster.world.isolate(&[NEAR.leader]);
+    cluster.run_for(20 * SECOND)?;
+    cluster.world.heal()?;
+    cluster.run_for(5 * SECOND)?;
+    assert!(!cluster.world.is_replaced(NEAR.leader));
+    cluster.await_healthy()
+}
+
+/// [`FAR`]'s leader reaches only the old machine, and [`HOME`]'s only the new one.
+#[test]
+fn a_replaced_machine_that_restarts_in_a_partial_partition_does_not_depose_its_successor() -> Checked {
+    let reach_only = |cluster: &mut Cluster, peer| {
+        let other = if peer == HOME.leader { FAR.leader } else { HOME.leader };
+        cluster.world.reconnect_all();
+        cluster.world.block_packets(&[NEAR.leader], &[other]);
+        cluster.world.block_packets(&[other], &[NEAR.leader]);
+    };
+    let (mut cluster, _, mut other) = replace_near_leader(0, 0)?;
+    reach_only(&mut cluster, HOME.leader);
+    cluster.run_for(5 * SECOND)?;
+    for turn in 0..20 {
+        cluster.world.pause(NEAR.leader);
+        cluster.run_for(10 * MS)?;
+        other = cluster.world.exchange_machine(other);
+        if turn == 0 {
+            cluster.world.cut_power(NEAR.leader);
+            cluster.world.start(NEAR.leader)?;
+        }
+        reach_only(&mut cluster, [FAR.leader, HOME.leader][turn % 2]);
+        cluster.run_for([600 * MS, 1200 * MS][turn % 2])?;
+    }
+    cluster.world.heal()?;
+    cluster.run_for(5 * SECOND)?;
+    assert!(!cluster.world.is_replaced(NEAR.leader));
+    cluster.await_healthy()
+}
+
 /// Runs are deterministic, so the machine of a cluster that has run for less time serves as the snapshot.
 #[test]
 fn a_voter_that_is_resumed_from_a_snapshot_of_its_memory_elects_no_primary_that_lacks_a_write() -> Checked {
@@ -129,9 +183,8 @@ fn a_voter_that_is_resumed_from_a_snapshot_of_its_memory_elects_no_primary_that_
     Ok(())
 }
 
-/// [`FAR`]'s leader hears the machine after the snapshot, but keeps that only in memory.
+/// [`FAR`]'s leader hears the machine after the snapshot, and then restarts.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_voter_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_has_restarted() -> Checked {
     let snapshot = hang(&mut start_cluster(three_regions())?.0, NEAR.leader)?;
     let (mut cluster, id) = start_cluster(three_regions())?;
@@ -148,5 +201,33 @@ fn a_voter_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_has_restart
     cluster.world.reconnect_all();
     let is_elected = |cluster: &Cluster| cluster.world.primary_of(SHARD).is_some();
     assert!(!cluster.run_until(20 * SECOND, is_elected)?, "the defect: the primary lacks a write");
+    Ok(())
+}
+
+/// [`FAR`]'s leader never hears the machine after the snapshot, but hears of it from [`HOME`]'s.
+#[test]
+fn a_voter_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_has_only_heard_of_it() -> Checked {
+    for peer_restarts in [false, true] {
+        let snapshot = hang(&mut start_cluster(three_regions())?.0, NEAR.leader)?;
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        cluster.world.block_packets(&[NEAR.leader], &[FAR.leader]);
+        cluster.run_for(10 * SECOND)?;
+        if peer_restarts {
+            cluster.world.cut_power(FAR.leader);
+            cluster.world.start(FAR.leader)?;
+            cluster.run_for(10 * SECOND)?;
+        }
+        cluster.world.block_packets(&[HOME.leader], &[FAR.leader]);
+        save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
+
+        cluster.world.cut_power(HOME.leader);
+        cluster.world.exchange_machine(snapshot);
+        cluster.world.reconnect_all();
+        assert!(!cluster.run_until(20 * SECOND, |cluster| cluster.world.primary_of(SHARD).is_some())?);
+
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
+    }
     Ok(())
 }

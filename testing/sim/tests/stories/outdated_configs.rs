@@ -1,9 +1,9 @@
 //! Nodes that have missed a change of the cluster, or have forgotten it with their disks.
 
-use liana_model::cluster::{Edit, Role, Survive};
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::recovery::CopyState;
 use liana_sim::world::Setup;
-use liana_sim::{Checked, SECOND, add_node};
+use liana_sim::{Checked, Cluster, MS, SECOND, Stage, add_node};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -88,4 +88,141 @@ fn voters_whose_disks_all_lack_the_move_in_their_records_report_a_loss_and_can_b
     assert_refuses(&mut cluster, id)?;
     recover_all(&mut cluster, HOME.leader, CopyState::Live)?;
     save(&mut cluster, HOME.follower, put(id, "recovered"))
+}
+
+/// Makes the cluster survive more, restores the former voters' whole machines, and cuts their followers and them off.
+fn restore_former_voters_in_a_partition(setup: Setup, survive: Survive) -> Checked {
+    let (mut cluster, id) = start_cluster(setup)?;
+    let former_voters = cluster.world.topology().group(SHARD).voters.clone();
+    let followers = cluster.world.tier(Role::Follower);
+    let (inside, outside) = (followers[0], followers[followers.len() - 1]);
+    let old_disks = back_up(&cluster, &former_voters);
+    let old_file = cluster.world.topology().clone();
+    reconfigure(&mut cluster, &[Edit::Survive(survive)], 60 * SECOND)?;
+    save(&mut cluster, outside, put(id, "new"))?;
+
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&[&former_voters[..], &[inside]].concat());
+    cluster.world.kill(inside);
+    cluster.world.restore_cluster_file(inside, old_file);
+    restore_old_disks(&mut cluster, old_disks)?;
+    cluster.world.start(inside)?;
+    cluster.run_for(30 * SECOND)?;
+    assert_eq!(data_or_error(cluster.write(inside, put(id, "on a fork"))?), "UNAVAILABLE");
+
+    cluster.world.heal()?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(inside, get_fresh(id))?), "new");
+    Ok(())
+}
+
+#[test]
+fn a_region_that_is_restored_from_before_a_move_takes_no_writes_while_it_is_cut_off() -> Checked {
+    restore_former_voters_in_a_partition(Setup::standard(3, Survive::Node), Survive::Region)
+}
+
+#[test]
+fn a_former_sole_voter_that_is_restored_takes_no_writes_until_it_hears_another_leader() -> Checked {
+    let mut setup = Setup::standard(1, Survive::Nothing);
+    setup.spec = ClusterSpec { shards: 3, ..ClusterSpec::uniform(1, 3, 2, Survive::Nothing) };
+    restore_former_voters_in_a_partition(setup, Survive::Node)
+}
+
+#[test]
+fn voters_that_restart_while_their_region_is_cut_off_answer_reads_and_take_writes_once_it_is_back() -> Checked
+{
+    let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Node))?;
+    let voters = cluster.world.topology().group(SHARD).voters.clone();
+    let follower = cluster.world.tier(Role::Follower)[0];
+    save(&mut cluster, follower, put(id, "kept"))?;
+    cluster.run_for(SECOND)?;
+
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&cluster.world.region(0));
+    voters.iter().for_each(|&voter| cluster.world.cut_power(voter));
+    voters.iter().try_for_each(|&voter| cluster.world.start(voter))?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(follower, get(id))?), "kept");
+
+    cluster.world.heal()?;
+    cluster.run_for(3 * SECOND)?;
+    save(&mut cluster, follower, put(id, "after the heal"))
+}
+
+/// The restored machines know of no other region, so nothing can keep them from forking while they are cut off.
+#[test]
+fn a_fork_of_former_voters_is_quarantined_and_does_not_stop_the_present_voters() -> Checked {
+    for (survive, terms) in [(Survive::Nothing, 1), (Survive::Node, 1), (Survive::Node, 4)] {
+        let mut setup = Setup::standard(1, survive);
+        setup.spec = ClusterSpec { shards: 3, planned_regions: Some(3), ..setup.spec };
+        let (mut cluster, id) = start_cluster(setup)?;
+        let (region, former_voters) = (cluster.world.region(0), cluster.world.tier(Role::Leader));
+        let inside = cluster.world.tier(Role::Follower)[0];
+        let old_disks = back_up(&cluster, &former_voters);
+        let old_file = cluster.world.topology().clone();
+        grow_to_three_regions(&mut cluster)?;
+        let outside = *cluster.world.tier(Role::Follower).last().unwrap();
+        save(&mut cluster, outside, put(id, "new"))?;
+
+        cluster.clients.allow_failures();
+        cluster.world.isolate(&region);
+        restore_old_disks(&mut cluster, old_disks)?;
+        cluster.world.kill(inside);
+        cluster.world.restore_cluster_file(inside, old_file);
+        for _ in 0..terms {
+            region.iter().for_each(|&node| cluster.world.kill(node));
+            region.iter().try_for_each(|&node| cluster.world.start(node))?;
+            cluster.run_for(5 * SECOND)?;
+        }
+        save(&mut cluster, inside, put(id, "on a fork"))?;
+        assert_eq!(data_or_error(cluster.read(inside, get(id))?), "on a fork");
+
+        cluster.world.heal()?;
+        for _ in 0..10 {
+            assert_eq!(data_or_error(cluster.read(outside, get_fresh(id))?), "new");
+            cluster.run_for(300 * MS)?;
+        }
+        assert_eq!(data_or_error(cluster.read(inside, get(id))?), "new");
+        // The quarantined copies must not become evidence of a loss after a restart either.
+        former_voters.iter().for_each(|&node| cluster.world.kill(node));
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+        save(&mut cluster, inside, put(id, "after the fork"))?;
+        assert!(
+            former_voters.iter().all(|&node| find_copy(&cluster, node, SHARD, CopyState::Damaged).is_some())
+        );
+    }
+    Ok(())
+}
+
+fn grow_to_three_regions(cluster: &mut Cluster) -> Checked {
+    for stage in [Stage::AddRegion(1, 10), Stage::AddRegion(2, 10), Stage::Survive(Survive::Region)] {
+        reconfigure(cluster, &stage.edits(cluster.world.topology()), 30 * SECOND)?;
+    }
+    assert_eq!(cluster.world.topology().spec().survive, Survive::Region);
+    cluster.await_healthy()
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn two_regions_that_are_restored_together_take_no_writes_while_they_are_cut_off() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Node))?;
+    let restored = cluster.world.others(&cluster.world.region(2));
+    let follower = cluster.world.tier(Role::Follower)[0];
+    let (old_disks, old_file) = (back_up(&cluster, &restored), cluster.world.topology().clone());
+    reconfigure(&mut cluster, &[Edit::Drain(0), Edit::Drain(1)], 60 * SECOND)?;
+
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&restored);
+    for &node in &restored {
+        cluster.world.kill(node);
+        cluster.world.restore_cluster_file(node, old_file.clone());
+    }
+    restore_old_disks(&mut cluster, old_disks)?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(
+        cluster.write(follower, put(id, "on a fork"))?.code().is_some(),
+        "the defect: a fork takes writes"
+    );
+    Ok(())
 }

@@ -6,7 +6,8 @@
 //!    config lives in the catalog shard, and is replaced by compare-and-set on its epoch.
 //! 2. It reconciles. In each step it marks a few shards as moving, waits until their Raft groups have made the
 //!    membership change by themselves, and then records that their moves are complete, which lets the old replicas
-//!    be deleted. It is done once the running leaders have recorded the moves outside their data folders.
+//!    be deleted. It is done once the running leaders have recorded the moves outside their data folders. A leader that
+//!    is to leave is removed only after that.
 //!
 //! `liana reconfigure resume` runs only the second phase.
 
@@ -86,13 +87,16 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
         return Ok(());
     }
     let began = Instant::now();
+    let former_voters = records::former_voters(&current, matches!(args.request, Request::Resume));
+    let await_records = async |config: &Topology| match config.has_moved_shards() {
+        true => records::await_records(&args.connect.nodes_of(config.spec())?, config, &former_voters).await,
+        false => Ok(()),
+    };
     let config = reconciler
-        .move_shards(args.at_once.into())
+        .move_shards(args.at_once.into(), &await_records)
         .await
         .context("stopped half-way, which is safe; to continue, run: liana reconfigure resume")?;
-    if config.has_moved_shards() {
-        records::await_records(&args.connect.nodes_of(config.spec())?, &config).await?;
-    }
+    await_records(&config).await?;
     let seconds = began.elapsed().as_secs_f64();
     println!("Done in {seconds:.1} s. The cluster config is at epoch {}.", config.epoch());
     Ok(())

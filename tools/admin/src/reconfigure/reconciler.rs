@@ -7,7 +7,7 @@ use anyhow::{Context, Result, bail};
 use futures_util::future::try_join_all;
 use liana_client::{Client, Error};
 use liana_model::ShardId;
-use liana_model::cluster::{Edit, LogPosition, Topology};
+use liana_model::cluster::{Arrival, Edit, LogPosition, Topology};
 use redis::{Value, cmd};
 use tokio::time::sleep;
 
@@ -87,7 +87,12 @@ impl<'a> Reconciler<'a> {
     }
 
     /// Moves up to `at_once` shards at a time, and returns the config in which every shard is where it should be.
-    pub async fn move_shards(&mut self, at_once: usize) -> Result<Topology> {
+    /// Before a step removes a leader, which then stops, `before_removal` is given the config that this leader must record.
+    pub async fn move_shards(
+        &mut self,
+        at_once: usize,
+        before_removal: impl AsyncFn(&Topology) -> Result<()>,
+    ) -> Result<Topology> {
         let mut printed_at = Instant::now();
         let mut moved = 0;
         loop {
@@ -96,6 +101,9 @@ impl<'a> Reconciler<'a> {
             if let Some(next) = config.next_step(&arrivals, at_once) {
                 if !arrivals.is_empty() {
                     sleep(SWITCHOVER_DELAY).await;
+                }
+                if next.changes().removed != config.changes().removed {
+                    before_removal(&config).await?;
                 }
                 self.propose(&next).await?;
                 moved += arrivals.len();
@@ -116,9 +124,17 @@ impl<'a> Reconciler<'a> {
     }
 
     /// Finds the moving shards that have finished their membership change.
-    async fn arrivals(&self, config: &Topology) -> Result<BTreeMap<ShardId, LogPosition>> {
-        let positions = try_join_all(config.moving().map(|shard| self.probe(shard, config))).await?;
-        Ok(config.moving().zip(positions).filter_map(|(shard, position)| Some((shard, position?))).collect())
+    async fn arrivals(&self, config: &Topology) -> Result<BTreeMap<ShardId, Arrival>> {
+        let arrivals = try_join_all(config.moving().map(|shard| self.arrival(shard, config))).await?;
+        Ok(config.moving().zip(arrivals).filter_map(|(shard, arrival)| Some((shard, arrival?))).collect())
+    }
+
+    async fn arrival(&self, shard: ShardId, config: &Topology) -> Result<Option<Arrival>> {
+        let Some(entry) = self.probe(shard, config).await? else { return Ok(None) };
+        // Reserving no ids changes nothing, and gives the shard's version.
+        let reply = self.client.call(cmd("SHARD.RESERVE").arg(shard).arg(0)).await;
+        let (_, version, _): (u64, u64, Value) = reply.with_context(|| needs_majority(shard))?;
+        Ok(Some(Arrival { entry, version }))
     }
 }
 

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
 use liana_health::Report;
+use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
 
 use crate::Nodes;
@@ -17,8 +18,19 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// A leader notices a new cluster file within this time.
 const FILE_IS_READ_WITHIN: Duration = Duration::from_secs(2);
 
+/// Each shard's sets of voters from before a change that begins at `config`. If the change is being resumed, it may have
+/// begun in any earlier config, and only the first of those is still known.
+pub fn former_voters(config: &Topology, is_resumed: bool) -> Vec<[Vec<NodeId>; 2]> {
+    let earliest = |shard| if is_resumed { config.first_group(shard) } else { config.group(shard) };
+    config.shards().map(|shard| [earliest(shard), config.group(shard)].map(|it| it.voters.clone())).collect()
+}
+
 /// Returns once every leader that answers has recorded the moves of `config`, and fails if one needs the operator.
-pub async fn await_records(nodes: &Nodes, config: &Topology) -> Result<()> {
+pub async fn await_records(
+    nodes: &Nodes,
+    config: &Topology,
+    former_voters: &[[Vec<NodeId>; 2]],
+) -> Result<()> {
     let began = Instant::now();
     loop {
         let reports = nodes.leaders_reports().await;
@@ -29,8 +41,9 @@ pub async fn await_records(nodes: &Nodes, config: &Topology) -> Result<()> {
         let is_late = began.elapsed() > PATIENCE;
         if lacking.is_empty() {
             let silent = silent_leaders(config, &reports);
-            if is_late || !lacks_majority(config, &silent) {
-                return report_silent(config, &silent);
+            let is_enough = !lacks_majority(config, &silent) && !could_undo(config, &silent, former_voters);
+            if is_late || is_enough {
+                return report_silent(&silent, is_enough);
             }
         } else if is_late || (have_tried && began.elapsed() > FILE_IS_READ_WITHIN) {
             bail!(advice(&lacking));
@@ -51,12 +64,22 @@ fn lacks_majority(config: &Topology, silent: &BTreeSet<&str>) -> bool {
     })
 }
 
-fn report_silent(config: &Topology, silent: &BTreeSet<&str>) -> Result<()> {
+/// Whether the silent leaders, which may have no record, are all of the voters that some shard used to have. A leader
+/// that is gone for good is excused once the operator removes it.
+fn could_undo(config: &Topology, silent: &BTreeSet<&str>, former_voters: &[[Vec<NodeId>; 2]]) -> bool {
+    let is_awaited =
+        |&node: &NodeId| config.changes().is_staying(node) && silent.contains(&*config.node(node).name);
+    config.shards().zip(former_voters).any(|(shard, sets)| {
+        sets.iter().any(|former| *former != config.group(shard).voters && former.iter().all(is_awaited))
+    })
+}
+
+fn report_silent(silent: &BTreeSet<&str>, is_enough: bool) -> Result<()> {
     let names = Vec::from_iter(silent.iter().copied()).join(", ");
     ensure!(
-        !lacks_majority(config, silent),
+        is_enough,
         "the shards have moved, but the change is not done, because too many leaders do not answer at their HTTP \
-         addresses: {names}. When they do, run: liana reconfigure resume"
+         addresses: {names}. Start them, or remove those that are gone for good, and run: liana reconfigure resume"
     );
     if !silent.is_empty() {
         println!("No answer from {names}. Such a leader records the change when it is back.");
@@ -76,4 +99,24 @@ fn advice(lacking: &[&Report]) -> String {
          3. Run: liana reconfigure resume",
         names.join(", ")
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use liana_model::cluster::{ClusterSpec, Edit, Survive};
+
+    use super::*;
+
+    #[test]
+    fn a_change_is_not_done_while_a_former_sole_voter_is_silent_unless_it_is_being_removed() {
+        let first = Topology::new(ClusterSpec::uniform(1, 4, 1, Survive::Nothing)).unwrap();
+        let edited = first.edited(&[Edit::Survive(Survive::Node)]).unwrap().unwrap();
+        let config = edited.next_step(&BTreeMap::new(), usize::MAX).unwrap();
+        let voter = first.group(0).voters[0];
+        let (former, silent) = (former_voters(&config, true), [&*first.node(voter).name].into());
+        assert!(!lacks_majority(&config, &silent) && could_undo(&config, &silent, &former));
+        assert!(!could_undo(&config.edited(&[Edit::Remove(voter)]).unwrap().unwrap(), &silent, &former));
+    }
 }

@@ -68,6 +68,10 @@ impl PartitionState {
     ) {
         let shard = status.shard;
         let source = &mut self.context.sources[usize::from(shard)];
+        if view.topology.is_fork(shard, &status.position) {
+            source.forget_peer(from, &mut self.context.connections);
+            return;
+        }
         let was_lost = source.is_lost();
         source.on_heartbeat(from, status, stamp, &mut self.context.connections, now);
         view.sync_with_source(shard, source);
@@ -109,11 +113,28 @@ impl PartitionState {
         self.writes.on_outcome(shard, request, outcome, &mut self.context);
     }
 
+    /// No cache outlives the fork that it came from.
+    fn leave_fork(&mut self, shard: ShardId, view: &mut PartitionView) {
+        let context = &mut self.context;
+        let source = &mut context.sources[usize::from(shard)];
+        if source.leave_fork(&view.topology, view.me, &mut context.connections, context.now) {
+            view.sync_with_source(shard, source);
+            context.to_poll.insert(shard);
+            self.drop_cache(shard, view);
+            if shard == view.topology.catalog_shard() {
+                view.forget_catalog();
+            }
+        }
+    }
+
     pub(super) fn adopt_config(&mut self, topology: Arc<Topology>, view: &mut PartitionView) {
         self.context.connections.grow(topology.nodes().len());
         self.context.local_leaders = topology.present_in(topology.region_of(view.me), Role::Leader).collect();
         view.adopt_config(topology);
         self.unsubscriber.reconfigure(&view.topology, view.me);
+        for shard in view.topology.shards() {
+            self.leave_fork(shard, view);
+        }
         for source in &mut self.context.sources {
             source.reconfigure(&view.topology, view.me);
         }

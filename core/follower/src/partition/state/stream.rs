@@ -32,6 +32,10 @@ impl PartitionState {
         let source = &mut self.context.sources[usize::from(shard)];
         let have = source.position();
         if let StreamEvent::Opened { applied, .. } | StreamEvent::Advance { applied, .. } = event {
+            if view.topology.is_fork(shard, &applied) {
+                source.forget_peer(from, &mut self.context.connections);
+                return;
+            }
             source.note_reported(from, applied);
         }
         match event {

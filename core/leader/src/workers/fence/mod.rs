@@ -11,29 +11,29 @@
 //!
 //! That is safe whichever process has the higher incarnation. The other rules only choose the right one:
 //!
-//! - Incarnations follow the clock, so the later start is the higher, and the earlier process is told to stop.
-//! - A process that is lower only because some clock was wrong starts again with a higher number.
-//! - A process that starts from a disk which another has replaced is admitted only once that other has fallen silent.
+//! - Incarnations follow the clock, so the later start is the higher. A peer that has heard both tells the earlier to stop.
+//! - A process that is merely told of a higher one starts again with a higher number, since some clock may have been wrong.
+//! - A process that starts from a disk which another has replaced is admitted only once no neighbour hears that other.
 //!
 //! A machine that is resumed from a snapshot of its memory has its old incarnation, and has forgotten as much as an old
-//! disk has. A peer that has heard from it since the snapshot [notices](peer), and makes it start again.
+//! disk has. A peer that has heard from it since the snapshot [notices](peer), and makes it start again. So that this
+//! holds for as many peers as can be, each saves its *sightings*, and passes them to the neighbours that hear nothing.
 
 mod peer;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::Format;
-use liana_model::incarnation::{Incarnation, Incarnations};
+use liana_model::incarnation::{Incarnation, Incarnations, PeerRecord, Sighting};
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{Introduction, Message, Multiplexer, Objection};
 
 use self::peer::Peer;
 use super::queues::Input;
-use crate::timeouts::{OUT_OF_TOUCH_AFTER, SURELY_LATER, TICKS_PER_INTRODUCTION};
+use crate::timeouts::TICKS_PER_INTRODUCTION;
 
 /// Why the driver must close the leader's store and connections.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,20 +57,22 @@ pub struct Fence {
     /// The epoch of the config from which `neighbours` was taken.
     epoch: Option<u64>,
     neighbours: BTreeSet<NodeId>,
+    /// The neighbours that had not been heard lately, at the last repetition.
+    unheard: Vec<NodeId>,
     ticks: u64,
-    started_at: Millis,
-    uptime: Millis,
-    /// The uptime at the latest introduction from any leader.
-    heard_at: Millis,
-    /// The latest stretch of the uptime in which the process was out of touch with all other leaders.
-    out_of_touch: Range<Millis>,
     fenced: Option<Fenced>,
 }
 
 impl Fence {
     /// `saved` comes from [`Leader::saved_incarnations`](crate::Leader::saved_incarnations), `nonce` must be random, and
     /// `above` is the number in the last [`Fenced::Outnumbered`], or 0.
-    pub fn new(me: NodeId, saved: Incarnations, nonce: u64, above: u64, now: Now) -> Fence {
+    pub fn new(
+        me: NodeId,
+        (saved, records): (Incarnations, BTreeMap<NodeId, PeerRecord>),
+        nonce: u64,
+        above: u64,
+        now: Now,
+    ) -> Fence {
         let predecessor = saved.of(me);
         let above = above.max(predecessor.map_or(0, |earlier| earlier.number));
         Fence {
@@ -78,14 +80,11 @@ impl Fence {
             own: Incarnation { number: now.wall_us.max(above.saturating_add(1)), nonce },
             predecessor,
             known: saved,
-            peers: BTreeMap::new(),
+            peers: records.into_iter().map(|(node, record)| (node, Peer::from_record(record))).collect(),
             epoch: None,
             neighbours: BTreeSet::new(),
+            unheard: Vec::new(),
             ticks: 0,
-            started_at: now.steady,
-            uptime: 0,
-            heard_at: 0,
-            out_of_touch: 0..0,
             fenced: None,
         }
     }
@@ -99,8 +98,8 @@ impl Fence {
     pub(super) fn admits(&mut self, from: NodeId, message: &Message) -> bool {
         fail::fail_point!("replaced-process-counts", |_| true);
         let peer = self.peers.entry(from).or_default();
+        peer.note_heard(self.known.of(from), self.ticks);
         if peer.is_admitted(self.known.of(from)) {
-            peer.note_heard(self.ticks);
             return true;
         }
         match message {
@@ -123,9 +122,8 @@ impl Fence {
         }
     }
 
-    pub(super) fn tick(&mut self, now: Now, mux: &mut Multiplexer<Input>) {
+    pub(super) fn tick(&mut self, mux: &mut Multiplexer<Input>) {
         self.ticks += 1;
-        self.uptime = now.since(self.started_at);
         let waiting = self.peers.iter().filter(|&(&leader, peer)| !peer.is_admitted(self.known.of(leader)));
         for leader in waiting.map(|(&leader, _)| leader).collect::<Vec<_>>() {
             if self.admit_if_due(leader, mux.topology()) {
@@ -133,7 +131,11 @@ impl Fence {
             }
         }
         if self.ticks.is_multiple_of(TICKS_PER_INTRODUCTION) {
+            let is_unheard =
+                |node: &NodeId| self.peers.get(node).is_none_or(|peer| peer.is_unheard(self.ticks));
+            self.unheard = self.neighbours.iter().copied().filter(is_unheard).collect();
             self.neighbours.iter().for_each(|&leader| self.introduce(leader, false, mux));
+            self.save_records(mux);
         }
     }
 
@@ -144,11 +146,11 @@ impl Fence {
         mux: &mut Multiplexer<Input>,
     ) {
         self.follow_config(mux);
-        self.note_contact();
         let peer = self.peers.entry(from).or_default();
-        if peer.note_introduction(introduction, self.known.of(from), self.ticks) {
+        if peer.note_introduction(introduction, self.me, self.known.of(from), self.ticks) {
             self.introduce(from, true, mux);
         }
+        self.receive_sightings(from, introduction, mux);
         let mut has_changed = self.admit_if_due(from, mux.topology());
         for &(node, incarnation) in &introduction.known {
             if node == self.me && incarnation > self.own {
@@ -167,11 +169,36 @@ impl Fence {
         }
     }
 
-    fn note_contact(&mut self) {
-        let before = std::mem::replace(&mut self.heard_at, self.uptime);
-        if self.uptime >= before + OUT_OF_TOUCH_AFTER {
-            self.out_of_touch = before..self.uptime;
+    /// Takes a leader's sightings of third leaders, and its request to confirm one of this process.
+    fn receive_sightings(&mut self, from: NodeId, introduction: &Introduction, mux: &mut Multiplexer<Input>) {
+        fail::fail_point!("sightings-not-relayed", |_| ());
+        for &(node, sighting, age) in &introduction.sightings {
+            if self.neighbours.contains(&node) && self.known.of(node) == Some(sighting.incarnation) {
+                self.peers.entry(node).or_default().note_relayed(sighting, age, self.ticks);
+            }
         }
+        let to_confirm = introduction.to_confirm.filter(|sighting| sighting.incarnation == self.own);
+        if to_confirm.is_some_and(|sighting| !self.has_reached(sighting)) {
+            self.fenced.get_or_insert(Fenced::Reverted);
+            return;
+        }
+        let is_new = self.peers.entry(from).or_default().confirm(to_confirm);
+        // Only a repetition gets sightings at once, or two leaders would answer each other for ever.
+        if is_new || (introduction.known.is_empty() && !self.sightings_for(from).is_empty()) {
+            self.introduce(from, true, mux);
+        }
+    }
+
+    fn has_reached(&self, sighting: Sighting) -> bool {
+        self.peers.get(&sighting.by).map_or(0, Peer::received) >= sighting.received
+    }
+
+    fn sightings_for(&self, leader: NodeId) -> Vec<(NodeId, Sighting, Millis)> {
+        let sighting = |&node: &NodeId| {
+            let (sighting, age) = self.peers.get(&node)?.recent_sighting(self.ticks)?;
+            Some((node, sighting, age))
+        };
+        self.peers[&leader].unheard().iter().filter_map(sighting).collect()
     }
 
     /// Returns whether the connected process has just become the one that counts.
@@ -181,17 +208,20 @@ impl Fence {
         successor.is_some_and(|successor| self.known.raise(leader, successor))
     }
 
-    /// Without an objection, the higher incarnation may be an earlier process with a fast clock. It is taken for a later
-    /// one only if its time is well after this start, and this process was then out of touch, as one that gets replaced
-    /// is. Otherwise the leader starts again, which is worth its cost only to be heard by a neighbour, and its peers then
-    /// object if the other process is running.
+    /// Without an objection, the higher incarnation may be an earlier process with a fast clock. So the leader starts again,
+    /// which is worth its cost only to be heard by a neighbour, and its peers then object if the other process is running.
     fn yield_to(&self, higher: Incarnation, told_by: NodeId) -> Option<Fenced> {
-        let was_admitted = self.known.of(self.me) == Some(self.own);
-        let began_at = (higher.number - self.own.number) / 1000;
-        if was_admitted && began_at >= SURELY_LATER && self.out_of_touch.contains(&began_at) {
-            return Some(Fenced::Replaced);
-        }
         self.neighbours.contains(&told_by).then_some(Fenced::Outnumbered(higher.number))
+    }
+
+    fn save_records(&self, mux: &mut Multiplexer<Input>) {
+        let records =
+            self.neighbours.iter().filter_map(|&node| Some((node, self.peers.get(&node)?.record())));
+        let records: BTreeMap<_, _> =
+            records.filter(|(_, record)| *record != PeerRecord::default()).collect();
+        if !records.is_empty() && mux.topology().format() >= Format::SAFEGUARDS {
+            mux.inputs(0).push(Input::PeerRecords(records));
+        }
     }
 
     /// Has each worker save what is known, and tells the neighbours and `cause`.
@@ -214,6 +244,10 @@ impl Fence {
             received: peer.received(),
             known: self.known.iter().filter(|&(node, _)| is_told(node)).collect(),
             objection: peer.objection(),
+            unheard: self.unheard.clone(),
+            sightings: self.sightings_for(to),
+            to_confirm: peer.record().relayed_sighting,
+            confirmed: peer.confirmed(),
         };
         mux.connections().send(to, &Message::Introduction(Box::new(introduction)));
     }
@@ -236,7 +270,7 @@ mod tests {
         let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 3, 1, Survive::Node)).unwrap());
         let mut saved = Incarnations::default();
         saved.raise(1, Incarnation { number: 20, nonce: 0 });
-        let mut fence = Fence::new(0, saved, 0, 0, Now::default());
+        let mut fence = Fence::new(0, (saved, BTreeMap::new()), 0, 0, Now::default());
         let mut mux = Multiplexer::new(0, topology, 1, Arc::default());
         let message = Message::Group { shard: 0, message: GroupMessage::RequestHandover };
         for (number, is_heard) in [(10, false), (20, true), (30, true), (20, false)] {
@@ -249,6 +283,10 @@ mod tests {
                 received: 0,
                 known: Vec::new(),
                 objection: None,
+                unheard: Vec::new(),
+                sightings: Vec::new(),
+                to_confirm: None,
+                confirmed: None,
             };
             fence.receive(1, &introduction, &mut mux);
             assert_eq!(fence.admits(1, &message), is_heard);

@@ -1,11 +1,11 @@
 //! What a leader has heard from the processes of one other leader. The *incumbent* is the highest that it knows.
 
-use liana_model::Millis;
-use liana_model::incarnation::Incarnation;
+use liana_model::incarnation::{Incarnation, PeerRecord, Sighting};
+use liana_model::{Millis, NodeId};
 use liana_protocol::peer::{Introduction, Objection};
 use liana_store::TICK;
 
-use crate::timeouts::INCUMBENT_SILENCE;
+use crate::timeouts::{INCUMBENT_SILENCE, TICKS_PER_INTRODUCTION, UNHEARD_AFTER};
 
 /// What a process has said of itself.
 #[derive(Clone, Copy)]
@@ -21,15 +21,66 @@ pub struct Peer {
     /// How many introductions have come from this node.
     received: u64,
     /// The highest [`Introduction::received`] that the incumbent has sent.
-    progress: Option<(Incarnation, u64)>,
+    progress: Option<Sighting>,
     /// The tick on which the incumbent was last heard.
     heard_at: u64,
+    /// A third leader's later sighting of the incumbent, which is not listened to until it has confirmed that.
+    relayed: Option<Sighting>,
+    /// The tick on which a third leader last heard the incumbent, if this node did not.
+    heard_elsewhere_at: Option<u64>,
+    /// The leaders that the peer has asked about.
+    unheard: Vec<NodeId>,
+    /// The sighting of this node that the peer has asked it to confirm.
+    confirmed: Option<Sighting>,
     /// A higher process that was waiting for the incumbent to fall silent when it was last heard.
     challenger: Option<Incarnation>,
     objection: Option<(Incarnation, Objection)>,
 }
 
 impl Peer {
+    pub fn from_record(record: PeerRecord) -> Peer {
+        let objection = record.replaced.map(|process| (process, Objection::NameInUse));
+        Peer { progress: record.own_sighting, relayed: record.relayed_sighting, objection, ..Peer::default() }
+    }
+
+    pub fn record(&self) -> PeerRecord {
+        let replaced =
+            self.objection.filter(|&(_, why)| why == Objection::NameInUse).map(|(process, _)| process);
+        PeerRecord { own_sighting: self.progress, relayed_sighting: self.relayed, replaced }
+    }
+
+    pub fn unheard(&self) -> &[NodeId] {
+        &self.unheard
+    }
+
+    pub fn confirmed(&self) -> Option<Sighting> {
+        self.confirmed
+    }
+
+    /// Returns whether the peer has yet to be told.
+    pub fn confirm(&mut self, sighting: Option<Sighting>) -> bool {
+        std::mem::replace(&mut self.confirmed, sighting) != sighting && sighting.is_some()
+    }
+
+    pub fn is_unheard(&self, tick: u64) -> bool {
+        (tick - self.heard_at) * TICK >= UNHEARD_AFTER
+    }
+
+    /// This node's own sighting, and how long ago it last heard the incumbent, unless that has fallen silent.
+    pub fn recent_sighting(&self, tick: u64) -> Option<(Sighting, Millis)> {
+        let age = (tick - self.heard_at) * TICK;
+        self.progress.filter(|_| self.heard_at > 0 && age < INCUMBENT_SILENCE).map(|sighting| (sighting, age))
+    }
+
+    /// Takes a third leader's sighting of the incumbent, unless this node has heard it about as recently.
+    pub fn note_relayed(&mut self, sighting: Sighting, age: Millis, tick: u64) {
+        let heard_at = tick.saturating_sub(age / TICK);
+        if self.heard_at == 0 || self.is_unheard(heard_at.max(self.heard_at)) {
+            self.relayed = Some(sighting);
+            self.heard_elsewhere_at = self.heard_elsewhere_at.max(Some(heard_at));
+        }
+    }
+
     pub fn received(&self) -> u64 {
         self.received
     }
@@ -42,14 +93,21 @@ impl Peer {
         self.claim = None;
     }
 
-    pub fn note_heard(&mut self, tick: u64) {
-        self.heard_at = tick;
+    pub fn note_heard(&mut self, incumbent: Option<Incarnation>, tick: u64) {
+        if incumbent.is_none_or(|incumbent| self.is_connected(incumbent)) {
+            self.heard_at = tick;
+        }
+    }
+
+    fn is_connected(&self, process: Incarnation) -> bool {
+        self.claim.is_some_and(|claim| claim.incarnation == process) && !self.objects_to(process)
     }
 
     /// A node of which no incarnation is known is admitted without one, since older formats have none.
     pub fn is_admitted(&self, incumbent: Option<Incarnation>) -> bool {
         incumbent.is_none_or(|incumbent| {
-            self.claim.is_some_and(|claim| claim.incarnation == incumbent) && !self.objects_to(incumbent)
+            self.is_connected(incumbent)
+                && self.relayed.is_none_or(|sighting| sighting.incarnation != incumbent)
         })
     }
 
@@ -57,16 +115,18 @@ impl Peer {
         self.objection.is_some_and(|(refused, _)| refused == incarnation)
     }
 
-    /// Returns whether the process has just turned out to be refused, and must be told.
+    /// Returns whether the process has just turned out to be refused, and must be told. `me` is this node.
     pub fn note_introduction(
         &mut self,
         introduction: &Introduction,
+        me: NodeId,
         incumbent: Option<Incarnation>,
         tick: u64,
     ) -> bool {
         let &Introduction { incarnation, predecessor, received, .. } = introduction;
         self.received += 1;
         self.claim = Some(Claim { incarnation, predecessor });
+        self.unheard.clone_from(&introduction.unheard);
         if Some(incarnation) != incumbent {
             self.challenger = Some(incarnation).filter(|_| Some(incarnation) > incumbent).or(self.challenger);
             // Only a repetition is answered, or two outnumbered leaders would answer each other for ever.
@@ -75,11 +135,12 @@ impl Peer {
         if self.has_reverted(incarnation, received) {
             return self.objection.replace((incarnation, Objection::Reverted)) != self.objection;
         }
-        if let Some((former, _)) = self.progress.replace((incarnation, received))
-            && former != incarnation
+        if let Some(former) = self.progress.replace(Sighting { incarnation, by: me, received })
+            && former.incarnation < incarnation
         {
-            self.objection = Some((former, Objection::NameInUse));
+            self.objection = Some((former.incarnation, Objection::NameInUse));
         }
+        self.relayed.take_if(|seen| seen.incarnation != incarnation || introduction.confirmed == Some(*seen));
         self.heard_at = tick;
         // The incumbent has taken the connection back, so both processes are running.
         if let Some(challenger) = self.challenger.take().filter(|&challenger| challenger > incarnation) {
@@ -90,7 +151,7 @@ impl Peer {
 
     fn has_reverted(&self, incarnation: Incarnation, received: u64) -> bool {
         fail::fail_point!("reverted-process-counts", |_| false);
-        self.progress.is_some_and(|(process, highest)| process == incarnation && received < highest)
+        self.progress.is_some_and(|seen| seen.incarnation == incarnation && received < seen.received)
     }
 
     /// The connected process, if it may take the incumbent's place. One with a new disk is a replacement, and one with the
@@ -105,7 +166,9 @@ impl Peer {
         let claim = self.claim.filter(|claim| !self.objects_to(claim.incarnation))?;
         fail::fail_point!("replaced-disk-deposes-successor", |_| Some(claim.incarnation));
         let has_older_disk = claim.predecessor.is_some() && claim.predecessor < incumbent;
-        let is_silent = (tick - self.heard_at) * TICK >= INCUMBENT_SILENCE + 3 * round_trip;
+        // A third leader's word comes only with each repetition.
+        let heard_at = self.heard_elsewhere_at.map_or(0, |at| at + TICKS_PER_INTRODUCTION).max(self.heard_at);
+        let is_silent = tick.saturating_sub(heard_at) * TICK >= INCUMBENT_SILENCE + 3 * round_trip;
         (!has_older_disk || is_silent).then_some(claim.incarnation)
     }
 }

@@ -43,7 +43,7 @@ fn refusal(config: &Topology, edits: &[Edit]) -> String {
 /// Makes all of the moves at once.
 fn settle(mut config: Topology) -> Topology {
     loop {
-        let arrivals = config.moving().map(|shard| (shard, LogPosition::default())).collect();
+        let arrivals = config.moving().map(|shard| (shard, Default::default())).collect();
         match config.next_step(&arrivals, usize::MAX) {
             Some(next) => config = next,
             None => return config,

@@ -50,8 +50,7 @@ fn carry_out(topology: &Topology, edits: &[Edit]) -> (Topology, usize) {
     let mut topology = topology.edited(edits).unwrap().unwrap();
     let mut moves = 0;
     loop {
-        let arrivals: BTreeMap<_, _> =
-            topology.moving().map(|shard| (shard, LogPosition::default())).collect();
+        let arrivals: BTreeMap<_, _> = topology.moving().map(|shard| (shard, Default::default())).collect();
         assert!(arrivals.len() <= 2);
         moves += arrivals.len();
         match topology.next_step(&arrivals, 2) {

@@ -27,7 +27,7 @@ impl Replica {
         let mut acknowledgments = primary.recovering_peers.acknowledgments_that_count(
             self.raft.commit_index(),
             self.members(),
-            &self.voters_that_must_be_intact(),
+            &self.voters_for_unanimity(),
             |node| self.raft.matched(node),
         );
         acknowledgments.retain(|&(peer, index)| index > self.raft.matched(peer));

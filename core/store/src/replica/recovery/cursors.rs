@@ -90,6 +90,9 @@ impl Replica {
 
     /// Judges a position that a destination has had from this shard.
     pub fn judge_cursor(&self, position: &ShardPosition, now: Now) -> CursorVerdict {
+        if self.is_fork(position) {
+            return CursorVerdict::Observe;
+        }
         // A forgotten term can never be judged, and only a delivery moves the cursor on from it.
         if matches!(self.relation(position), Relation::Reached | Relation::Obsolete | Relation::Forgotten) {
             return CursorVerdict::Accept;

@@ -77,6 +77,10 @@ impl LossEvidence {
         }
     }
 
+    pub fn forget_unreached(&mut self, is_void: impl Fn(&ShardPosition) -> bool) {
+        self.unreached.retain(|_, unreached| !is_void(&unreached.position));
+    }
+
     /// This replica is the primary, and has proposed `entry`.
     pub fn note_proposal(&mut self, entry: LogPosition) {
         for unreached in self.unreached.values_mut() {

@@ -13,16 +13,19 @@
 //! The modules are these:
 //!
 //! - [`quorum`]: when the votes and acknowledgments of recovering voters count. [`acknowledgments`] applies that on a
-//!   primary.
+//!   primary, and [`outsiders`] keeps voters that have been replaced from being unanimous.
 //! - [`restart`]: when a restarted replica stops recovering, and when it may answer reads.
 //! - [`loss`], [`evidence`], [`cursors`] and [`quarantined`]: how replicas find out that their shard is lost.
+//! - [`forks`]: why a branch that former voters have written is no such loss.
 //!
 //! [`crate::copies`] explains how a damaged copy is quarantined, and how an operator starts a new history from one.
 
 mod acknowledgments;
 pub mod cursors;
 pub mod evidence;
+mod forks;
 mod loss;
+mod outsiders;
 pub mod quarantined;
 pub mod quorum;
 mod restart;

@@ -2,7 +2,8 @@
 //!
 //! 1. Every node that is to gain a replica becomes a learner, and catches up from the log or from a snapshot.
 //! 2. The new voters join the old ones in *joint consensus*, in which each decision takes a majority of both sets.
-//! 3. The primary hands over to a new voter, if need be. The old voters then become learners.
+//! 3. The primary hands over to a new voter, if need be, and is elected again in a new
+//!    [era](liana_model::cluster::VoterChanges). The old voters then become learners.
 //! 4. The group records that it has *arrived* at its target.
 //!
 //! So the group never has fewer healthy voters than before, and at each step it survives the failures that it would
@@ -36,10 +37,10 @@ impl Replica {
             self.begin_handover_to_successor(now);
             return;
         }
-        if let Some(next) = self.next_members()
-            && next != *self.members()
-            && let Some(primary) = &mut self.as_primary
-        {
+        let Some(next) = self.next_members().filter(|next| next != self.members()) else { return };
+        if self.era_to_begin().is_some() {
+            self.begin_handover_to(self.node.id, now);
+        } else if let Some(primary) = &mut self.as_primary {
             primary.next_members = Some(next);
             primary.is_entry_due = true;
         }

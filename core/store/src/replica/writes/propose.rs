@@ -36,6 +36,11 @@ impl Replica {
         {
             return Err(Refusal::NoPrimary);
         }
+        if let Command::Delivery { from, lineage, .. } = &command
+            && self.node.topology.is_fork(*from, &lineage.position)
+        {
+            return Err(Refusal::NoPrimary);
+        }
         if !self.proposals.has_room_for(&command) {
             return Err(Refusal::Overloaded);
         }

@@ -6,6 +6,7 @@ use std::time::Instant;
 use clap::{Parser, ValueEnum};
 use liana_model_check::bounds::Bounds;
 use liana_model_check::check::{Goal, Outcome, search};
+use liana_model_check::moves::Move;
 use liana_model_check::random_walk::walk;
 use liana_model_check::scenarios::{LARGE, SAMPLED, SMALL};
 use liana_model_check::{Rule, Rules};
@@ -31,6 +32,8 @@ enum Command {
     },
     /// Switches off each rule in turn, and prints a shortest trace that then violates an invariant
     Counterexamples,
+    /// Visits every state of the larger moves to other voters, with and without their rules
+    Moves,
 }
 
 #[derive(clap::Args)]
@@ -53,6 +56,11 @@ fn main() -> ExitCode {
         Command::Sample { choice, walks } => {
             choice.check(&SAMPLED, |rules, bounds| walk(rules, bounds, 0..walks))
         }
+        Command::Moves => Move::large().into_iter().all(|scenario| {
+            let result = scenario.check();
+            println!("{scenario:?}: {result:?}");
+            result.is_ok()
+        }),
         Command::Counterexamples => Rule::value_variants().iter().all(|&rule| {
             let (bounds, invariant) = rule.is_needed_for();
             let rules = Rules { without: Some(rule) };

@@ -14,13 +14,13 @@ const NEW_ERA: u8 = 16;
 const MAX_LOG: usize = 6;
 
 /// No two replicas commit different entries at one index.
-pub const NO_FORK: &str = "no fork";
+const NO_FORK: &str = "no fork";
 /// If they do, the config shows which of the two is on the fork, and never says so of the other.
-pub const FORK_IS_TOLD_APART: &str = "a fork is told apart";
+const FORK_IS_TOLD_APART: &str = "a fork is told apart";
 /// No primary of the present voters lacks an entry that they have committed.
-pub const PRESENT_VOTERS_KEEP_LOG: &str = "the present voters keep their log";
+const PRESENT_VOTERS_KEEP_LOG: &str = "the present voters keep their log";
 /// An example, which shows that the model gets as far as a fork that is discarded.
-pub const FORK_IS_QUARANTINED: &str = "a fork is quarantined";
+const FORK_IS_QUARANTINED: &str = "a fork is quarantined";
 
 /// One move, and the faults during and after it.
 #[derive(Clone, Copy, Debug)]
@@ -76,7 +76,7 @@ pub struct State {
     replicas: [Replica; MAX_NODES],
     /// All that has been committed, other than on a fork.
     committed: Log,
-    /// The term and the index of the arrival. Every leader has recorded it, until its machine is restored.
+    /// The term and the index of the arrival. Every running leader has recorded it, until its machine is restored.
     arrival: Option<(u8, u8)>,
     restored: NodeSet,
     elections: u8,
@@ -97,11 +97,11 @@ pub enum Step {
     Replicate(Node, NodeSet),
     /// The node restarts with its disk intact.
     Restart(Node),
-    /// The config records that the primary's group has arrived, and the change is done.
-    Finish(Node),
+    /// The config records that the primary's group has arrived, and the change is done. These nodes are down, and miss that.
+    Finish(Node, NodeSet),
     /// The node's machine returns as it was when it had committed this many entries.
     Restore(Node, u8),
-    /// A restored node gets the present config, and quarantines its copy if that is on a fork.
+    /// A restored or returning node gets the present config, and quarantines its copy if that is on a fork.
     Learn(Node),
 }
 
@@ -132,8 +132,41 @@ impl Replica {
 }
 
 impl Move {
+    fn new(old: &[u8], new: &[u8], elections: u8, restarts: u8) -> Move {
+        let [old, new] = [old, new].map(|nodes| nodes.iter().copied().map(Node).collect());
+        Move { old, new, elections, restarts, needs_outsider: true, begins_era: true }
+    }
+
+    /// The moves that `cargo test` explores.
+    pub fn small() -> [Move; 3] {
+        [Move::new(&[0], &[0, 1, 2], 2, 0), Move::new(&[0], &[1], 3, 2), Move::new(&[0, 1], &[2], 2, 0)]
+    }
+
+    /// The moves that `make model-check` explores as well.
+    pub fn large() -> [Move; 2] {
+        [Move::new(&[0], &[0, 1, 2], 3, 1), Move::new(&[0, 1, 2], &[0, 3, 4], 1, 0)]
+    }
+
+    /// Checks that the invariants hold, and that each of the two rules is needed for that.
+    pub fn check(self) -> Result<(), String> {
+        let without_outsider = Move { needs_outsider: false, ..self };
+        let without_era = Move { begins_era: false, ..without_outsider };
+        let searches = [
+            (self, NO_FORK, false),
+            (without_outsider, NO_FORK, true),
+            (without_outsider, FORK_IS_TOLD_APART, false),
+            (without_outsider, PRESENT_VOTERS_KEEP_LOG, false),
+            (without_outsider, FORK_IS_QUARANTINED, true),
+            (without_era, FORK_IS_TOLD_APART, true),
+        ];
+        searches.into_iter().try_for_each(|(scenario, property, must_find)| match scenario.find(property) {
+            found if found.is_some() == must_find => Ok(()),
+            found => Err(format!("the search for '{property}' in {scenario:?} gave {found:?}")),
+        })
+    }
+
     /// Returns the steps to a state that violates the invariant of this name, or that is the example of this name.
-    pub fn find(self, property: &'static str) -> Option<Vec<Step>> {
+    fn find(self, property: &'static str) -> Option<Vec<Step>> {
         let search = Search { scenario: self, property };
         search.checker().spawn_bfs().join().discovery(property).map(|path| path.into_actions())
     }
@@ -206,7 +239,7 @@ impl Move {
         let is_too_old = state.arrival.is_some_and(|(term, _)| sender.term < term);
         match (sender.knows_arrival, receiver.knows_arrival) {
             (true, false) => false,
-            (_, true) => !is_too_old || sender.knows_arrival,
+            (_, true) => !is_too_old,
             (false, false) => true,
         }
     }
@@ -297,7 +330,11 @@ impl Model for Search {
                 steps.extend((next_voters.is_some() && !needs_era).then_some(Step::Change(node)));
                 steps.extend((state.restarts < scenario.restarts).then_some(Step::Restart(node)));
                 let has_arrived = replica.is_primary && replica.applied().voters == Voters::New;
-                steps.extend(has_arrived.then_some(Step::Finish(node)));
+                // A primary that misses the arrival may commit an earlier entry with restored voters, which is taken for a loss.
+                let may_miss =
+                    if scenario.needs_outsider { scenario.old.without(node) } else { NodeSet::default() };
+                let missing = may_miss.iter().map(NodeSet::only).chain([NodeSet::default()]);
+                steps.extend(missing.filter(|_| has_arrived).map(|missing| Step::Finish(node, missing)));
             } else if !replica.knows_arrival {
                 steps.push(Step::Learn(node));
             } else if scenario.old.contains(node) && scenario.may_restore(state, node) {
@@ -329,9 +366,11 @@ impl Model for Search {
                 next.replicas[node.index()] =
                     Replica { is_primary: false, recovering: true, ..replica(node) };
             }
-            Step::Finish(node) => {
+            Step::Finish(node, missing) => {
                 next.arrival = Some((replica(node).applied().term, replica(node).commit));
-                next.replicas.iter_mut().for_each(|replica| replica.knows_arrival = true);
+                for other in scenario.nodes().iter() {
+                    next.replicas[other.index()].knows_arrival = !missing.contains(other);
+                }
             }
             Step::Restore(node, entries) => {
                 next.restored.set(node, true);
@@ -341,7 +380,14 @@ impl Model for Search {
                 next.has_quarantined = true;
                 next.replicas[node.index()] = Replica::restarted(&state.committed[..1], true);
             }
-            Step::Learn(node) => next.replicas[node.index()].knows_arrival = true,
+            Step::Learn(node) => {
+                let learner = &mut next.replicas[node.index()];
+                learner.knows_arrival = true;
+                // It may have won an election among the former voters, and so stopped recovering.
+                if state.restored.contains(node) && Some(learner.last()) < state.arrival {
+                    (learner.recovering, learner.is_primary) = (true, false);
+                }
+            }
         }
         Some(next)
     }
@@ -373,33 +419,10 @@ impl Model for Search {
 mod tests {
     use super::*;
 
-    /// The growth from one voter to three, the move of a sole voter, and a move that replaces two voters of three.
-    fn moves() -> [Move; 3] {
-        let shapes = [(&[0][..], &[0, 1, 2][..], 3, 1), (&[0], &[1], 3, 2), (&[0, 1, 2], &[0, 3, 4], 1, 0)];
-        shapes.map(|(old, new, elections, restarts)| {
-            let [old, new] = [old, new].map(|nodes| nodes.iter().copied().map(Node).collect());
-            Move { old, new, elections, restarts, needs_outsider: true, begins_era: true }
-        })
-    }
-
     #[test]
-    fn restored_voters_that_need_an_outsider_do_not_fork() {
-        for scenario in moves() {
-            assert_eq!(scenario.find(NO_FORK), None, "{scenario:?}");
-            assert!(Move { needs_outsider: false, ..scenario }.find(NO_FORK).is_some(), "{scenario:?}");
-        }
-    }
-
-    #[test]
-    fn a_new_era_tells_every_fork_apart_and_keeps_it_from_the_present_voters() {
-        for scenario in moves().map(|scenario| Move { needs_outsider: false, ..scenario }) {
-            assert_eq!(scenario.find(FORK_IS_TOLD_APART), None, "{scenario:?}");
-            assert_eq!(scenario.find(PRESENT_VOTERS_KEEP_LOG), None, "{scenario:?}");
-            assert!(scenario.find(FORK_IS_QUARANTINED).is_some(), "{scenario:?}");
-            assert!(
-                Move { begins_era: false, ..scenario }.find(FORK_IS_TOLD_APART).is_some(),
-                "{scenario:?}"
-            );
+    fn restored_voters_fork_only_without_an_outsider_and_a_new_era_then_tells_the_fork_apart() {
+        for scenario in Move::small() {
+            assert_eq!(scenario.check(), Ok(()), "{scenario:?}");
         }
     }
 }

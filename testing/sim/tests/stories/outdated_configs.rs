@@ -2,7 +2,7 @@
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::recovery::CopyState;
-use liana_sim::world::Setup;
+use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND, Stage, add_node};
 
 use crate::damage_fixtures::*;
@@ -224,5 +224,41 @@ fn two_regions_that_are_restored_together_take_no_writes_while_they_are_cut_off(
         cluster.write(follower, put(id, "on a fork"))?.code().is_some(),
         "the defect: a fork takes writes"
     );
+    Ok(())
+}
+
+/// The former sole voter is elected, and its disk is too slow for it to commit anything before it hears of the move.
+#[test]
+fn a_former_voter_that_has_elected_itself_recovers_again_when_it_hears_of_the_move() -> Checked {
+    let mut setup = Setup::standard(1, Survive::Nothing);
+    setup.spec = ClusterSpec { shards: 3, planned_regions: Some(3), ..setup.spec };
+    let (mut cluster, id) = start_cluster(setup)?;
+    let old_disk = back_up(&cluster, &[HOME.leader]);
+    grow_to_three_regions(&mut cluster)?;
+    cluster.clients.allow_failures();
+    cluster.world.block_packets(&[HOME.leader], &[FAR.leader]);
+    cluster.world.block_packets(&[NEAR.leader], &[FAR.leader]);
+    cluster.run_for(5 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
+
+    cluster.world.cut_power(NEAR.leader);
+    cluster.world.isolate(&[HOME.leader]);
+    restore_old_disks(&mut cluster, old_disk)?;
+    let is_elected = |cluster: &Cluster| {
+        cluster.world.store(HOME.leader).is_some_and(|it| it.replica(SHARD).is_some_and(|it| it.is_primary()))
+    };
+    let usual = cluster.world.setup().latencies;
+    cluster.run_for(500 * MS)?;
+    cluster.world.set_latencies(HOME.leader, Latencies { sync: 5 * SECOND, ..usual });
+    assert!(cluster.run_until(10 * SECOND, is_elected)?);
+    cluster.world.reconnect_all();
+    cluster.run_for(SECOND)?;
+    cluster.world.set_latencies(HOME.leader, usual);
+    cluster.run_for(20 * SECOND)?;
+    assert_eq!(cluster.world.primary_of(SHARD), None);
+
+    cluster.world.heal()?;
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
     Ok(())
 }

@@ -16,6 +16,18 @@ impl Replica {
         self.node.topology.is_fork(self.shard, position)
     }
 
+    /// Must be called with each new config. A replica stops recovering when it wins an election. If the config now shows that
+    /// those were the former voters, its disk is old after all, even if it has written no fork yet.
+    pub(crate) fn doubt_election_by_former_voters(&mut self) {
+        fail::fail_point!("former-voters-election-trusted", |_| ());
+        let has_only_won = self.term_won_while_recovering >= self.applied().term.max(1);
+        if has_only_won && !self.includes_last_move(self.raft.last_position()) {
+            self.recovering = true;
+            self.raft.step_down();
+            self.update_role();
+        }
+    }
+
     /// The first term of the era to which the primary must skip before the former voters retire, if it has yet to.
     pub(crate) fn era_to_begin(&self) -> Option<u64> {
         let (topology, members) = (&self.node.topology, self.members());

@@ -21,6 +21,9 @@ impl Replica {
             let Some(&copy) = self.inventory.quarantined().iter().find(|copy| copy.number == number) else {
                 continue;
             };
+            if self.is_fork(&copy.position) {
+                continue;
+            }
             let is_of_this_history = copy.position.history == self.history()
                 || (copy.position.history == HistoryId::UNKNOWN && !self.state.has_had_earlier_history());
             if is_of_this_history && traces.last_change.as_ref().is_some_and(|change| self.lacks(change)) {

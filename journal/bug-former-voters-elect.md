@@ -47,7 +47,7 @@ It answers the review's first four points.
 
 We rejected an epoch in each position, which would have changed a dozen frozen messages and rows, and would still have let a fork's higher term depose the present primary.
 
-**Tests.** Four stories in `outdated_configs.rs`, the planted defects `unanimity-without-outsider` and `fork-taken-for-loss`, a test of processes and a unit test for the command,
+**Tests.** Six stories in `outdated_configs.rs`, the planted defects `unanimity-without-outsider`, `fork-taken-for-loss` and `former-voters-election-trusted`, a test of processes and a unit test for the command,
 and [a model of the move's logs and terms](../testing/model-check/src/moves.rs), in which both rules are needed. That model found a gap: a restored voter stopped recovering by winning the fork's election, and if it
 heard of the move before it had applied anything, its vote counted among the present voters. It now [starts recovering again](../core/store/src/replica/recovery/forks.rs).
 

@@ -155,7 +155,13 @@ fn a_replaced_machine_that_restarts_in_a_partial_partition_does_not_depose_its_s
             cluster.world.start(NEAR.leader)?;
         }
         reach_only(&mut cluster, [FAR.leader, HOME.leader][turn % 2]);
+        let process = cluster.world.incarnation(NEAR.leader);
         cluster.run_for([600 * MS, 1200 * MS][turn % 2])?;
+        assert_eq!(
+            cluster.world.incarnation(NEAR.leader),
+            process,
+            "a process was outnumbered in turn {turn}"
+        );
     }
     cluster.world.heal()?;
     cluster.run_for(5 * SECOND)?;

@@ -2,8 +2,10 @@
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::recovery::CopyState;
-use liana_sim::world::{Latencies, Setup};
+use liana_model::{Id, NodeId};
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND, Stage, add_node};
+use liana_store::engine::MemoryEngine;
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -227,38 +229,58 @@ fn two_regions_that_are_restored_together_take_no_writes_while_they_are_cut_off(
     Ok(())
 }
 
-/// The former sole voter is elected, and its disk is too slow for it to commit anything before it hears of the move.
-#[test]
-fn a_former_voter_that_has_elected_itself_recovers_again_when_it_hears_of_the_move() -> Checked {
-    let mut setup = Setup::standard(1, Survive::Nothing);
+/// A cluster of one region that has grown to three, the first leaders' disks from before that, and an id.
+fn grown_from(survive: Survive) -> Checked<(Cluster, Vec<(NodeId, MemoryEngine)>, Id)> {
+    let mut setup = Setup::standard(1, survive);
     setup.spec = ClusterSpec { shards: 3, planned_regions: Some(3), ..setup.spec };
     let (mut cluster, id) = start_cluster(setup)?;
-    let old_disk = back_up(&cluster, &[HOME.leader]);
+    let old_disks = back_up(&cluster, &cluster.world.tier(Role::Leader));
     grow_to_three_regions(&mut cluster)?;
     cluster.clients.allow_failures();
-    cluster.world.block_packets(&[HOME.leader], &[FAR.leader]);
-    cluster.world.block_packets(&[NEAR.leader], &[FAR.leader]);
-    cluster.run_for(5 * SECOND)?;
-    save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
+    Ok((cluster, old_disks, id))
+}
 
-    cluster.world.cut_power(NEAR.leader);
+#[test]
+fn a_former_sole_voter_that_knows_of_no_outsider_hears_of_the_move_before_it_elects_itself() -> Checked {
+    let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
+    save(&mut cluster, FAR.follower, put(id, "new"))?;
     cluster.world.isolate(&[HOME.leader]);
-    restore_old_disks(&mut cluster, old_disk)?;
-    let is_elected = |cluster: &Cluster| {
-        cluster.world.store(HOME.leader).is_some_and(|it| it.replica(SHARD).is_some_and(|it| it.is_primary()))
+    restart_with_disks(&mut cluster, old_disks)?;
+    cluster.run_for(200 * MS)?;
+    cluster.world.heal()?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "new");
+    Ok(())
+}
+
+/// The winner commits nothing among the former voters, so its copy is on no fork. But it has forgotten a write.
+#[test]
+fn a_voter_that_the_former_voters_have_elected_recovers_again_when_it_hears_of_the_move() -> Checked {
+    let (mut cluster, old_disks, id) = grown_from(Survive::Node)?;
+    let former_voters: Vec<_> = old_disks.iter().map(|&(node, _)| node).collect();
+    let [winner, holder, lagging] = cluster.world.topology().group(SHARD).voters[..] else {
+        panic!("three voters")
     };
-    let usual = cluster.world.setup().latencies;
-    cluster.run_for(500 * MS)?;
-    cluster.world.set_latencies(HOME.leader, Latencies { sync: 5 * SECOND, ..usual });
-    assert!(cluster.run_until(10 * SECOND, is_elected)?);
-    cluster.world.reconnect_all();
-    cluster.run_for(SECOND)?;
-    cluster.world.set_latencies(HOME.leader, usual);
-    cluster.run_for(20 * SECOND)?;
-    assert_eq!(cluster.world.primary_of(SHARD), None);
+    cluster.world.isolate(&[lagging]);
+    let follower = cluster.world.tier(Role::Follower)[0];
+    save(&mut cluster, follower, put(id, "on two disks"))?;
+
+    cluster.world.cut_power(holder);
+    cluster.world.isolate(&former_voters);
+    restore_old_disks(&mut cluster, old_disks)?;
+    let is_primary = |cluster: &Cluster, node| {
+        cluster.world.store(node).is_some_and(|it| it.replica(SHARD).is_some_and(|it| it.is_primary()))
+    };
+    while !is_primary(&cluster, winner) {
+        assert!(cluster.world.now() < 200 * SECOND, "the story needs the voter that stays to be elected");
+        cluster.run_for(20)?;
+    }
+    former_voters.iter().filter(|&&node| node != winner).for_each(|&node| cluster.world.kill(node));
+    cluster.world.reconnect(&[winner, lagging], &[winner, lagging]);
+    assert!(!cluster.run_until(20 * SECOND, |cluster| is_primary(cluster, lagging))?);
 
     cluster.world.heal()?;
     cluster.run_for(10 * SECOND)?;
-    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
+    assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "on two disks");
     Ok(())
 }

@@ -203,6 +203,10 @@ impl Fence {
 
     /// Returns whether the connected process has just become the one that counts.
     fn admit_if_due(&mut self, leader: NodeId, topology: &Topology) -> bool {
+        // A saved record may be of a node that the config has lost with a damaged disk.
+        if usize::from(leader) >= topology.nodes().len() {
+            return false;
+        }
         let round_trip = topology.distance(self.me, leader);
         let successor = self.peers[&leader].successor(self.known.of(leader), self.ticks, round_trip);
         successor.is_some_and(|successor| self.known.raise(leader, successor))

@@ -229,8 +229,10 @@ fn two_regions_that_are_restored_together_take_no_writes_while_they_are_cut_off(
     Ok(())
 }
 
+type Disks = Vec<(NodeId, MemoryEngine)>;
+
 /// A cluster of one region that has grown to three, the first leaders' disks from before that, and an id.
-fn grown_from(survive: Survive) -> Checked<(Cluster, Vec<(NodeId, MemoryEngine)>, Id)> {
+fn grown_from(survive: Survive) -> Checked<(Cluster, Disks, Id)> {
     let mut setup = Setup::standard(1, survive);
     setup.spec = ClusterSpec { shards: 3, planned_regions: Some(3), ..setup.spec };
     let (mut cluster, id) = start_cluster(setup)?;

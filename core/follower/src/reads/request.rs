@@ -6,6 +6,7 @@ use liana_protocol::resp::{Code, Error};
 
 use crate::context::PartitionContext;
 use crate::job::ReadJob;
+use crate::timeouts::READ_TIMEOUT;
 
 /// What has become of a request to the shard's source.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,6 +29,16 @@ pub(super) fn catching_up(shard: ShardId) -> Error {
     Code::Overloaded.because(format!("this follower is catching up with shard {shard}; try again later"))
 }
 
+/// The error for a read that has timed out although its shard has a stream. Clients back off when they are told of a load,
+/// so the leader is blamed only if it has had most of the read's time.
+pub fn unanswered(shard: ShardId, context: &PartitionContext) -> Error {
+    if context.now.since(context.source(shard).opened_at()) > READ_TIMEOUT / 2 {
+        Code::Overloaded.because(format!("the leader of shard {shard} is too busy; try again later"))
+    } else {
+        Code::Unavailable.because(format!("a copy of shard {shard} was reached too late; try again"))
+    }
+}
+
 /// Fails the read if it has passed its deadline, and returns whether it did.
 pub(super) fn expire(
     read: &ReadJob,
@@ -39,7 +50,7 @@ pub(super) fn expire(
         return false;
     }
     let error = if status != RequestStatus::Unsent && context.source(read.shard).node().is_some() {
-        Code::Overloaded.because(format!("the leader of shard {} is too busy; try again later", read.shard))
+        unanswered(read.shard, context)
     } else if context.source(read.shard).is_catching_up(now) {
         catching_up(read.shard)
     } else {

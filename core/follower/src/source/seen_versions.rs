@@ -11,8 +11,8 @@
 //! shard's *stable* version. So only versions above that are recorded. With one local replica and a stream
 //! from it, every version is stable, and the table stays empty.
 //!
-//! A table that overflows replaces its oldest entries with a *floor* for their shard, and remembers their items in a
-//! Bloom filter. The floor stands for the items that the filter may contain. The connection may then be refused more
+//! A table that overflows replaces its oldest entries with a *floor* for their shard, and remembers their items in
+//! Bloom filters. The floor stands for the items that the filters may contain. The connection may then be refused more
 //! often than necessary, but it never goes back.
 
 use std::collections::BTreeMap;
@@ -151,7 +151,7 @@ impl SeenVersions {
     #[inline]
     pub fn bytes(&self) -> usize {
         self.items.capacity() * (size_of::<(Key, SeenVersion)>() + 1) * 8 / 7
-            + self.dropped.as_ref().map_or(0, |_| DroppedItems::BYTES)
+            + self.dropped.as_ref().map_or(0, DroppedItems::bytes)
     }
 
     /// Frees the table by turning all entries into floors for whole shards. Returns whether that freed any memory.
@@ -168,7 +168,7 @@ impl SeenVersions {
         let mut versions: Vec<Version> = self.items.values().map(|seen| seen.version).collect();
         let (_, &mut newest_dropped, _) = versions.select_nth_unstable(self.limit / 4);
         if self.floors.is_empty() {
-            self.dropped = Some(DroppedItems::new());
+            self.dropped = Some(DroppedItems::default());
         }
         self.turn_into_floors(newest_dropped);
     }
@@ -200,7 +200,7 @@ mod tests {
         let mut versions = SeenVersions::new(CONNECTION_ITEMS);
         for id in 1..=300_000 {
             versions.note(Key::object(id), SeenVersion::written(0, id));
-            assert!(versions.bytes() < (2200 << 10) + DroppedItems::BYTES);
+            assert!(versions.bytes() < (2200 << 10) + (1 << 20));
         }
         assert!((1..=300_000).all(|id| versions.get(0, Key::object(id)).version >= id));
         assert!(
@@ -235,6 +235,19 @@ mod tests {
         versions.collapse();
         (1..=70_000).for_each(|id| versions.note(Key::list(id, 1), SeenVersion::written(0, id)));
         assert_eq!(versions.get(0, Key::object(0)), SeenVersion::written(0, 70_000));
+    }
+
+    #[test]
+    fn a_million_dropped_items_stand_for_hardly_any_other_and_more_take_no_further_memory() {
+        let mut versions = SeenVersions::new(CONNECTION_ITEMS);
+        let mut note = |ids: std::ops::Range<u64>| {
+            ids.for_each(|id| versions.note(Key::object(id), SeenVersion::absent(0, id)));
+            assert!(versions.bytes() < (2200 << 10) + (4 << 20));
+            (0..10_000).filter(|&id| versions.get(0, Key::object(id)).version > 0).count()
+        };
+        assert_eq!(note(10_000..1_000_000), 0);
+        assert!(note(1_000_000..2_000_000) <= 200);
+        assert!((10_000..2_000_000).step_by(97).all(|id| versions.get(0, Key::object(id)).version >= id));
     }
 
     #[test]

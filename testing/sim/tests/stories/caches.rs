@@ -249,3 +249,29 @@ fn a_deep_pipeline_fails_with_time_to_spare_however_long_ago_its_region_was_cut_
     }
     Ok(())
 }
+
+#[test]
+fn a_miss_whose_deadline_comes_just_after_a_fault_is_not_told_of_a_load() -> Checked {
+    let mut setup = three_regions();
+    setup.latencies.read = 300 * MS;
+    let (mut cluster, _) = start_cluster(setup)?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&FAR.nodes());
+    cluster.world.kill(FAR.leader);
+    let mut reads = Vec::new();
+    for (count, id) in cluster.ids_on(SHARD).take(100).enumerate() {
+        if count == 70 {
+            cluster.world.start(FAR.leader)?;
+        }
+        let client = cluster.connect(FAR.follower);
+        let read = cluster.send_read(client, get(id));
+        reads.push(cluster.keep_reply(read));
+        cluster.run_for(100 * MS)?;
+    }
+    let answers: Checked<Vec<_>> =
+        reads.into_iter().map(|read| cluster.reply(read).map(data_or_error)).collect();
+    let mut answers = answers?;
+    answers.dedup();
+    assert_eq!(answers, ["UNAVAILABLE", "nil"]);
+    Ok(())
+}

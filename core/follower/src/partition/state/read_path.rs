@@ -11,7 +11,7 @@ use liana_protocol::resp::Code;
 use super::PartitionState;
 use crate::admission::LARGE_ANSWER;
 use crate::job::{AnswerContent, ReadJob};
-use crate::reads::not_fresh_enough;
+use crate::reads::{not_fresh_enough, unanswered};
 use crate::shared::{Gauge, PartitionView};
 use crate::source::shard_is_lost;
 
@@ -154,8 +154,7 @@ impl PartitionState {
             return;
         }
         for read in self.overdue.drain(..self.overdue.len().min(FAILURES_PER_ITERATION)) {
-            let reason = format!("the leader of shard {} is too busy; try again later", read.shard);
-            read.fail(&Code::Overloaded.because(reason), &mut self.context);
+            read.fail(&unanswered(read.shard, &self.context), &mut self.context);
         }
         if self.overdue.is_empty() {
             self.overdue = VecDeque::new();

@@ -40,7 +40,7 @@ impl PartitionState {
         }
         match event {
             StreamEvent::Opened { stream, watermark, applied, missed, health } => {
-                if applied.version == watermark.version && source.on_opened(from, stream, &applied) {
+                if applied.version == watermark.version && source.on_opened(from, stream, &applied, now) {
                     source.on_advanced(applied, health, now);
                     self.on_opened(shard, (from, have), watermark, missed, view, now);
                 }

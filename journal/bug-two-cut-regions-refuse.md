@@ -26,3 +26,4 @@ The first serves followers that never knew the replica, as in a large cluster. T
 The model in `testing/model-check` does not have this step.
 
 **What is left.** The refusal remains if both ways are closed: the follower never knew the replica, and its own replica is stalled, is rebuilding, or is a voter while the other is a learner.
+`voter_behind_a_learner_refuses_reads.py` shows the last case, which **is still open**.

@@ -23,6 +23,8 @@ pub struct ItemReads {
     /// Each job comes with the key prefix of the copy that it reads.
     pub(super) jobs: Vec<(CopyPrefix, Job)>,
     pub(super) result_bytes: ResultBytes,
+    /// The jobs whose items come after this many bytes are shed.
+    pub(super) max_bytes: usize,
 }
 
 /// The result of an [`ItemReads`].
@@ -41,13 +43,15 @@ impl ItemReads {
         let mut results = Vec::with_capacity(self.jobs.len());
         let has_room = || self.result_bytes.load(Relaxed) <= MAX_RESULT_BYTES;
         let keys = self.jobs.iter().map(|(prefix, job)| (*prefix, job.key));
-        let items = if has_room() { unless_damaged(self.reader.items(keys))? } else { None };
+        let items =
+            if has_room() { unless_damaged(self.reader.items_within(keys, self.max_bytes))? } else { None };
         for ((_, job), item) in self.jobs.iter().zip(items.into_iter().flatten()) {
             let states = if has_room() { unless_damaged(job.run(item))? } else { None };
             self.result_bytes.fetch_add(size_of_states(&states), Relaxed);
             results.push(states);
         }
-        // If the items were not looked up, or that met damage, no job has run, and all of them are shed.
+        // If the items were not looked up, or that met damage, no job has run, and all of them are shed. So
+        // are the jobs for whose items there was no room.
         results.resize(self.jobs.len(), None);
         Ok(ItemResults { jobs: self.jobs, states: results, result_bytes: self.result_bytes })
     }

@@ -219,3 +219,23 @@ fn a_page_of_the_feed_does_not_queue_behind_a_read_at_a_deep_offset() {
     cluster.send(FOLLOWER, LEADER, Message::ReadFeed { request: 2, shard: 0, query: FeedQuery::Ends });
     assert_eq!(cluster.lanes, [Lane::LongWalks, Lane::Pages]);
 }
+
+#[test]
+fn a_batch_in_a_backlog_reads_few_large_items_and_all_small_ones() {
+    let mut cluster = Cluster::one_region();
+    let ids: Vec<_> = cluster.ids_on(0).take(330).collect();
+    let (small, large) = ids.split_at(320);
+    large.iter().for_each(|&id| _ = cluster.write(put(id, &"x".repeat(800_000))));
+    cluster.open_stream(FOLLOWER);
+
+    cluster.hold_reads();
+    small.iter().for_each(|&id| cluster.fetch(FOLLOWER, Key::object(id)));
+    cluster.wait(100);
+    large.iter().for_each(|&id| cluster.fetch(FOLLOWER, Key::object(id)));
+    cluster.wait(100);
+    cluster.finish_held_reads();
+    let events = cluster.take_events(FOLLOWER);
+    let fills = events.iter().filter(|event| matches!(event, StreamEvent::Fill { .. })).count();
+    let shed = events.iter().filter(|event| matches!(event, StreamEvent::Busy { .. })).count();
+    assert!(fills > 320 && shed > 0 && fills + shed == 330, "{fills} were filled and {shed} shed");
+}

@@ -41,6 +41,18 @@ pub trait Read: Send + Sync {
         keys.iter().map(|key| self.get(space, key)).collect()
     }
 
+    /// Like [`Read::get_many`], but stops once the values take more than `max_bytes`. It then returns those of only the
+    /// first keys, and always of one.
+    fn get_many_within(&self, space: Space, keys: &[RawKey], max_bytes: usize) -> Result<Vec<Option<Bytes>>> {
+        let (mut values, mut bytes) = (Vec::with_capacity(keys.len()), 0);
+        while values.len() < keys.len() && bytes <= max_bytes {
+            let value = self.get(space, &keys[values.len()])?;
+            bytes += value.as_ref().map_or(0, Bytes::len);
+            values.push(value);
+        }
+        Ok(values)
+    }
+
     /// Visits keys in ascending order.
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()>;
 }

@@ -57,8 +57,17 @@ impl Reader {
         &self,
         wanted: impl Iterator<Item = (CopyPrefix, Key)> + Clone,
     ) -> Result<Vec<StoredItem<'_>>> {
+        self.items_within(wanted, usize::MAX)
+    }
+
+    /// Like [`Reader::items`], but returns only the first items if their rows take more than `max_bytes`.
+    pub fn items_within(
+        &self,
+        wanted: impl Iterator<Item = (CopyPrefix, Key)> + Clone,
+        max_bytes: usize,
+    ) -> Result<Vec<StoredItem<'_>>> {
         let keys: Vec<_> = wanted.clone().map(|(prefix, key)| prefix.item(key)).collect();
-        let heads = self.read_heads(&keys)?.into_iter().map(Option::unwrap_or_default);
+        let heads = self.read_heads(&keys, max_bytes)?.into_iter().map(Option::unwrap_or_default);
         Ok(wanted
             .zip(heads)
             .map(|((prefix, key), head)| StoredItem {
@@ -70,8 +79,8 @@ impl Reader {
             .collect())
     }
 
-    fn read_heads(&self, keys: &[RawKey]) -> Result<Vec<Option<Bytes>>> {
-        let heads = self.view.get_many(Space::Graph, keys);
+    fn read_heads(&self, keys: &[RawKey], max_bytes: usize) -> Result<Vec<Option<Bytes>>> {
+        let heads = self.view.get_many_within(Space::Graph, keys, max_bytes);
         fail::fail_point!("damage-read-as-absence", heads.is_err(), |_| Ok(vec![None; keys.len()]));
         heads
     }

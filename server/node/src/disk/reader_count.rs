@@ -2,11 +2,10 @@
 
 use super::DataFolder;
 
-/// A reader is blocked while its batch is at the disk, so fewer readers could not keep a fast disk busy. Idle readers
-/// cost nothing.
-const MIN_READERS_WITH_IO_URING: usize = 6;
-/// Each reader then has one read in flight, and a disk needs about this many to reach its full rate.
-const MIN_READERS_WITHOUT_IO_URING: usize = 32;
+/// A reader is blocked while its batch of 32 is at the disk. With this many, all of the 1,024 misses that a follower may have
+/// in flight wait for a slow disk together. Without io_uring each reader has one read in flight, and a fast disk needs as
+/// many to reach its full rate. Idle readers cost nothing.
+const MIN_READERS: usize = 32;
 
 /// Returns the number of readers. Also logs if direct I/O or io_uring is not available, because misses then cost
 /// more.
@@ -16,11 +15,19 @@ pub fn reader_count(workers: usize, folder: &DataFolder) -> usize {
             "direct I/O is not available ({error}), so the store is always read through the page cache"
         );
     }
-    match liana_table_io::check_io_uring() {
-        Ok(()) => workers.max(MIN_READERS_WITH_IO_URING),
-        Err(error) => {
-            tracing::info!("io_uring is not available ({error}), so a pool of threads reads the store");
-            workers.max(MIN_READERS_WITHOUT_IO_URING)
-        }
+    if let Err(error) = liana_table_io::check_io_uring() {
+        tracing::info!("io_uring is not available ({error}), so a pool of threads reads the store");
+    }
+    workers.max(MIN_READERS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_readers_can_have_a_followers_whole_window_of_small_misses_at_the_disk() {
+        let small_misses = liana_follower::Settings::for_one_thread(0).window_bytes / (4 << 10);
+        assert!(MIN_READERS * 32 >= small_misses);
     }
 }

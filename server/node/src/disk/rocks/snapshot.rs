@@ -54,7 +54,11 @@ impl Read for RocksSnapshot {
     }
 
     fn get_many(&self, space: Space, keys: &[RawKey]) -> Result<Vec<Option<Bytes>>> {
-        self.read(|view| view.get_many(self.options(), space, keys))
+        self.get_many_within(space, keys, usize::MAX)
+    }
+
+    fn get_many_within(&self, space: Space, keys: &[RawKey], max_bytes: usize) -> Result<Vec<Option<Bytes>>> {
+        self.read(|view| view.get_many(self.options(), space, keys, max_bytes))
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {

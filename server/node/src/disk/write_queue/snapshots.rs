@@ -47,6 +47,10 @@ impl Read for DeferredSnapshot {
         self.wait()?.get_many(space, keys)
     }
 
+    fn get_many_within(&self, space: Space, keys: &[RawKey], max_bytes: usize) -> Result<Vec<Option<Bytes>>> {
+        self.wait()?.get_many_within(space, keys, max_bytes)
+    }
+
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {
         self.wait()?.scan(space, range, visit)
     }
@@ -67,17 +71,18 @@ impl Read for OverlaySnapshot {
     }
 
     fn get_many(&self, space: Space, keys: &[RawKey]) -> Result<Vec<Option<Bytes>>> {
+        self.get_many_within(space, keys, usize::MAX)
+    }
+
+    fn get_many_within(&self, space: Space, keys: &[RawKey], max_bytes: usize) -> Result<Vec<Option<Bytes>>> {
         if keys.iter().any(|key| self.must_wait_for(space, key)) {
-            return self.complete.get_many(space, keys);
+            return self.complete.get_many_within(space, keys, max_bytes);
         }
         let found: Vec<_> = keys.iter().map(|key| find_in_batches(self.waiting.iter(), space, key)).collect();
         let others = keys.iter().zip(&found).filter(|(_, found)| found.is_none());
         let others: Vec<_> = others.map(|(key, _)| key.clone()).collect();
-        let mut read = self.base.get_many(space, &others)?.into_iter();
-        Ok(found
-            .into_iter()
-            .map(|found| found.unwrap_or_else(|| read.next().expect("each key was read")))
-            .collect())
+        let mut read = self.base.get_many_within(space, &others, max_bytes)?.into_iter();
+        Ok(found.into_iter().map_while(|found| found.or_else(|| read.next())).collect())
     }
 
     fn scan(&self, space: Space, range: Range<&[u8]>, visit: Visit) -> Result<()> {

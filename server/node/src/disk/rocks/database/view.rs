@@ -74,6 +74,7 @@ impl StoreView {
         options: ReadOptions,
         space: Space,
         keys: &[RawKey],
+        max_bytes: usize,
     ) -> ReadAttempt<Vec<Option<Bytes>>> {
         if let Err(error) = keys.iter().try_for_each(|key| self.unreadable.check(space, key)) {
             return Ok(Err(error));
@@ -84,7 +85,15 @@ impl StoreView {
         let get_all = || {
             db.batched_multi_get_cf_opt(family, keys, false, &options).into_iter().map(copy_value).collect()
         };
-        let found = if keys.len() < MIN_KEYS_FOR_MULTI_GET {
+        let found = if max_bytes < usize::MAX {
+            let mut bytes = 0;
+            let get_if_room = |at: usize| {
+                let found = (at == 0 || bytes <= max_bytes).then(|| get(at))?;
+                bytes += found.iter().flatten().map(Bytes::len).sum::<usize>();
+                Some(found)
+            };
+            liana_table_io::batched(keys.len(), get_if_room).into_iter().map_while(|found| found).collect()
+        } else if keys.len() < MIN_KEYS_FOR_MULTI_GET {
             liana_table_io::batched(keys.len(), get)
         } else {
             liana_table_io::batched_together(get_all, get)

@@ -274,3 +274,16 @@ fn a_read_only_store_refuses_the_range_of_a_damaged_table() {
             && disk.quarantined_files().is_empty()
     );
 }
+
+#[test]
+fn a_limited_batch_of_gets_returns_the_first_values_and_no_false_absence() {
+    let disk = TestDisk::with_two_versions();
+    let rocks = disk.open();
+    let view = rocks.snapshot();
+    let keys = Vec::from_iter((0..32).map(|row| key(SHARD, row)));
+    let all = view.get_many(Space::Graph, &keys).unwrap();
+    assert!(all.iter().all(Option::is_some));
+    assert_eq!(view.get_many_within(Space::Graph, &keys, 1 << 20).unwrap(), all);
+    let first = view.get_many_within(Space::Graph, &keys, 0).unwrap();
+    assert!((1..32).contains(&first.len()) && all.starts_with(&first));
+}

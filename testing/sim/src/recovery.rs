@@ -110,15 +110,15 @@ impl Cluster {
     /// Does what an application and an operator do after the catalog has lost its link types: the first defines a new
     /// type, and the second gives the lost ones their numbers back, which fails if the new type has taken one.
     ///
-    /// Returns false in an older format, if the catalog is lost again, or if this has been done before, since the model
-    /// knows a write by its contents.
+    /// Returns false in an older format, which refuses both, or if the catalog is lost again.
     pub fn define_lost_types(&mut self, follower: NodeId) -> Checked<bool> {
         if self.world.topology().format() < Format::SAFEGUARDS {
             return Ok(false);
         }
         let new = Operation::Define { name: "new".into(), inverse: None };
         for definition in std::iter::once(new).chain(lost_definitions()) {
-            let Some(write) = self.model.registry.register(definition, false) else { return Ok(false) };
+            self.model.registry.forget(&definition);
+            let write = self.model.registry.register(definition, false).expect("it has been forgotten");
             if self
                 .call(follower, |cluster, client| cluster.send_write(client, write, None))?
                 .code()

@@ -28,3 +28,4 @@ pub use connection::CommandId;
 pub use feed::FeedRead;
 pub use liana_protocol::resp::Value as Reply;
 pub use observations::{USERS, User};
+pub(crate) use writes::shards_needed;

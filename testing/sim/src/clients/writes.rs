@@ -155,8 +155,7 @@ impl SentWrite {
         let (Some((_, Some(far))), Some(inverse)) = (topology.shards_for(operation), kind.inverse) else {
             return Ok(());
         };
-        // An older format has no lineage, and so notices only a cursor that is above all of the fork's numbers.
-        if model.data_loss.may_show_fork(far) || topology.format() < Format::SAFEGUARDS {
+        if model.data_loss.may_show_fork(far) {
             return Ok(());
         }
         let list =

@@ -32,6 +32,17 @@ impl Model {
         })
     }
 
+    /// The shards whose cursors have seen an entry that the forked shard `from` has lost.
+    pub fn cursors_showing_loss(&self, from: ShardId) -> impl Iterator<Item = ShardId> {
+        let lost_index = self.data_loss.forked.get(&from).copied().unwrap_or(u64::MAX);
+        self.outboxes.range((from, 0)..=(from, ShardId::MAX)).filter_map(move |(&(_, to), outbox)| {
+            let seen =
+                outbox.source.filter(|_| !outbox.source_may_be_fork && !self.data_loss.may_show_fork(to))?;
+            let is_of_present_history = !self.former.contains_key(&(from, seen.history));
+            (is_of_present_history && seen.entry.index >= lost_index).then_some(to)
+        })
+    }
+
     /// Executes a write on the near shard, and puts its inverse in the outbox for the `far` shard, if it has
     /// one.
     pub(super) fn edit_link(

@@ -18,6 +18,7 @@ use super::outbox::{Outbox, Pending};
 use super::purge_state::Purges;
 use super::registry::{Effect, WriteRegistry};
 use super::true_feed::Feed;
+use crate::clients::definitions;
 use crate::time::Micros;
 use crate::violation::Checked;
 
@@ -166,9 +167,9 @@ impl Model {
         is_allowed
     }
 
-    /// Whether the catalog's present history has any link type.
+    /// Whether the catalog's present history has the link types that the clients use.
     pub fn has_link_types(&self) -> bool {
-        !self.types.is_empty()
+        definitions().all(|it| matches!(it, Operation::Define { name, .. } if self.types.contains(&name)))
     }
 
     /// The shard that holds the item.

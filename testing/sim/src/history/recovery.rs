@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::catalog::Catalog;
+use liana_model::command::{ObjectEdit, Operation};
 use liana_model::history::ShardPosition;
 use liana_model::list::List;
 use liana_model::object::Object;
@@ -14,6 +15,7 @@ use liana_store::{OutboxBacklog, Reader, Replica, Store};
 use super::items::{Items, State, Value};
 use super::model::{Model, ShardCounters};
 use super::replica_checker::{CommittedEntry, ReplicaChecker};
+use crate::clients::shards_needed;
 use crate::time::Micros;
 use crate::violation::{Checked, Promise, check, violated};
 
@@ -72,6 +74,11 @@ impl ReplicaChecker {
         for (key, State { version, value, .. }) in recovered {
             model.items.set(key, version, value, now);
         }
+        let is_exact = is_checkable
+            && position.history == ended.1
+            && report.unreadable.is_empty()
+            && report.unapplied == 0;
+        model.sort_once_keys(shard, is_exact.then_some(position.version));
         model.continue_from(replica, &store.reader());
         Ok(())
     }
@@ -152,6 +159,23 @@ impl ExpectedCopy<'_> {
 }
 
 impl Model {
+    /// Decides which writes may be retried after a recovery. If the copy had exactly the writes up to `kept_through`, a put
+    /// among those must be recognized, and a later one must take effect again. No other write to the shard is retried.
+    fn sort_once_keys(&mut self, shard: ShardId, kept_through: Option<Version>) {
+        for write in self.registry.writes.iter_mut().filter(|write| write.once) {
+            let (shards, may_need_any) = shards_needed(&write.operation, &self.topology);
+            if !may_need_any && !shards.contains(&shard) {
+                continue;
+            }
+            match (&write.operation, kept_through) {
+                (Operation::Object { edit: ObjectEdit::Put { .. }, .. }, Some(kept)) => {
+                    write.effect.take_if(|effect| effect.version > kept);
+                }
+                _ => write.may_have_lost_key = true,
+            }
+        }
+    }
+
     /// Takes the shard's counters and outboxes from its recovered replica.
     fn continue_from(&mut self, replica: &Replica, reader: &Reader) {
         let shard = replica.shard();

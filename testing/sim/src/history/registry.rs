@@ -22,6 +22,8 @@ pub struct RegisteredWrite {
     logged: u32,
     /// Whether a committed attempt failed its `IFVERSION` condition.
     pub conflicted: bool,
+    /// Whether a recovery has left the model unsure if a retry would be recognized.
+    pub may_have_lost_key: bool,
     /// What the write did, once an attempt has taken effect.
     pub effect: Option<Effect>,
     /// If this is a block, its writes. They have effects of their own, but no attempts.
@@ -72,6 +74,11 @@ impl WriteRegistry {
         self.writes[id].sent = 1;
     }
 
+    /// Lets an operation be registered again, as another write. No attempt of the first may be on its way.
+    pub(crate) fn forget(&mut self, operation: &Operation) {
+        self.by_operation.remove(&encode(operation));
+    }
+
     /// Returns an id for a write that was found in a recovered shard's outbox. A link is identified by the write that has
     /// its data, so such a write keeps its id.
     pub(crate) fn adopt(&mut self, operation: Operation) -> WriteId {
@@ -91,6 +98,7 @@ impl WriteRegistry {
             refused: 0,
             logged: 0,
             conflicted: false,
+            may_have_lost_key: false,
             effect: None,
             members,
         });

@@ -3,6 +3,7 @@
 use liana_follower::ClientId;
 use liana_model::cluster::Role;
 use liana_model::command::Operation;
+use liana_model::format::Format;
 use liana_model::{Key, NodeId, RegionId};
 
 use super::commands::CommandGenerator;
@@ -38,8 +39,10 @@ pub struct Traffic {
     connections: Vec<(NodeId, ClientId)>,
     /// The writes that have a `ONCE` key, with the time and the region of each one's first attempt.
     retryable: Vec<(WriteId, Micros, RegionId)>,
-    /// While this is set, no write is retried, then or later. A lost shard may have lost its `ONCE` keys too.
-    pub retries_disabled: bool,
+    /// While this is set, no write is retried, since the model does not know which `ONCE` keys a fork has.
+    pub retries_paused: bool,
+    /// Whether new link types are defined now and then.
+    pub defines_types: bool,
 }
 
 impl Traffic {
@@ -59,7 +62,8 @@ impl Traffic {
             surge_connection: 0,
             connections,
             retryable: Vec::new(),
-            retries_disabled: false,
+            retries_paused: false,
+            defines_types: false,
         }
     }
 
@@ -83,9 +87,6 @@ impl Traffic {
     /// Lets time pass, and sends each burst when it is due.
     pub fn run_for(&mut self, time: Micros, cluster: &mut Cluster) -> Checked {
         let end = cluster.world.now() + time;
-        if self.retries_disabled {
-            self.retryable.clear();
-        }
         while self.next_burst < end {
             cluster.run_for(self.next_burst.saturating_sub(cluster.world.now()))?;
             self.burst(cluster);
@@ -164,6 +165,9 @@ impl Traffic {
                     let purge = self.commands.purge();
                     last = self.send_new(purge, client, region, cluster);
                 }
+                10 if may_write && self.defines_types && self.random.one_in(8) => {
+                    define_type(client, cluster)
+                }
                 _ => self.read(client, last.as_ref(), cluster),
             }
         }
@@ -205,7 +209,7 @@ impl Traffic {
     ) -> Option<Operation> {
         let once = self.random.one_in(3);
         let write = cluster.model.registry.register(operation.clone(), once)?;
-        if once && !self.retries_disabled {
+        if once {
             self.retryable.push((write, cluster.world.now(), region));
         }
         cluster.send_write(client, write, self.user());
@@ -214,7 +218,12 @@ impl Traffic {
 
     /// Sends a write again, whether its first attempt was acknowledged, failed, or is still on its way.
     fn retry(&mut self, client: ClientId, region: RegionId, cluster: &mut Cluster) {
-        self.retryable.retain(|&(_, first, _)| cluster.world.now() - first < RETRY_WITHIN);
+        if self.retries_paused {
+            return;
+        }
+        let is_key_known = |write: WriteId| !cluster.model.registry.writes[write].may_have_lost_key;
+        self.retryable
+            .retain(|&(write, first, _)| cluster.world.now() - first < RETRY_WITHIN && is_key_known(write));
         let here: Vec<_> =
             self.retryable.iter().rev().filter(|(.., first_region)| *first_region == region).collect();
         if let Some(&&(write, ..)) = here.get(self.random.skewed(here.len() as u64) as usize) {
@@ -225,4 +234,16 @@ impl Traffic {
     fn user(&mut self) -> Option<usize> {
         if self.random.one_in(2) { Some(self.random.in_range(..USERS as u64) as usize) } else { None }
     }
+}
+
+fn define_type(client: ClientId, cluster: &mut Cluster) {
+    let topology = cluster.world.topology();
+    // A recovered catalog of an older format rightly refuses every new type.
+    let was_recovered = cluster.model.former.keys().any(|&(shard, _)| shard == topology.catalog_shard());
+    if was_recovered && topology.format() < Format::SAFEGUARDS {
+        return;
+    }
+    let name = format!("type{}", cluster.model.registry.writes.len());
+    let write = cluster.model.registry.register(Operation::Define { name, inverse: None }, false);
+    cluster.send_write(client, write.expect("the name is new"), None);
 }

@@ -7,11 +7,14 @@
 
 use liana_health::{ShardState, ShardStatus};
 use liana_model::cluster::Role;
+use liana_model::command::{LinkEdit, Operation};
 use liana_model::history::{Relation, ShardPosition};
 use liana_model::recovery::{CopyReport, Unreadable};
-use liana_model::{NodeId, ShardId};
+use liana_model::{Key, NodeId, ShardId};
+use liana_protocol::resp::Value as Reply;
 
 use super::repair::serving;
+use crate::clients::{LIKED_BY, LIKES, Options, Read};
 use crate::cluster::Cluster;
 use crate::scenario::state::Scenario;
 use crate::time::{MS, Micros, SECOND};
@@ -45,8 +48,13 @@ pub fn await_lost_shards(away: &[NodeId], scenario: &mut Scenario) -> Checked<Ve
 }
 
 /// Demands that a shard which has forked is named as lost, if any survivor has seen what it lost. Returns
-/// whether some fork has no such survivor, and so cannot be detected.
-pub fn check_forks(lost: &[ShardId], survivors: &[Survivor], scenario: &mut Scenario) -> Checked<bool> {
+/// whether some fork has no such survivor, and so cannot be detected. The nodes in `away` count for nothing.
+pub fn check_forks(
+    lost: &[ShardId],
+    survivors: &[Survivor],
+    away: &[NodeId],
+    scenario: &mut Scenario,
+) -> Checked<bool> {
     let cluster = &scenario.cluster;
     let mut is_undetectable = false;
     for &shard in &cluster.model.data_loss.may_fork {
@@ -66,7 +74,10 @@ pub fn check_forks(lost: &[ShardId], survivors: &[Survivor], scenario: &mut Scen
             let remembers = it
                 .follower_incarnation
                 .is_none_or(|incarnation| incarnation == cluster.world.incarnation(it.node));
-            it.shard == shard && it.position.entry.index >= lost_index && remembers
+            it.shard == shard
+                && it.position.entry.index >= lost_index
+                && remembers
+                && !away.contains(&it.node)
         });
         check!(
             evidence.is_none(),
@@ -79,18 +90,28 @@ pub fn check_forks(lost: &[ShardId], survivors: &[Survivor], scenario: &mut Scen
             Promise::NoSilentLoss,
             "shard {shard} has lost entry {lost_index} and goes on serving, despite another shard's cursor"
         );
+        let can_answer = |&other: &ShardId| {
+            !lost.contains(&other)
+                && cluster.world.topology().placement(other).holders().all(|it| !away.contains(&it))
+        };
+        let cursor = cluster.model.cursors_showing_loss(shard).find(can_answer);
+        check!(
+            cursor.is_none(),
+            Promise::NoSilentLoss,
+            "shard {shard} has lost entry {lost_index} and goes on serving, despite the cursor of shard {cursor:?}"
+        );
         scenario.totals.count_outcome("shards forked, and nothing that survived showed it");
         is_undetectable = true;
     }
     Ok(is_undetectable)
 }
 
-/// Demands that the lost shards refuse at every follower, and that all other shards serve. Neither can be
-/// demanded while nodes are cut off: such a follower has received no evidence, and the other shards may need
-/// the missing voter.
+/// Demands that the lost shards refuse at every follower, and that all other shards serve. A follower that
+/// is cut off has received no evidence, and the other shards may need a missing voter, so then only the refusals of
+/// the other followers are demanded.
 pub fn check_refusals(lost: &[ShardId], away: &[NodeId], scenario: &mut Scenario) -> Checked {
     if !away.is_empty() {
-        return Ok(());
+        return check_reachable_refusals(lost, away, scenario);
     }
     let cluster = &mut scenario.cluster;
     let intact: Vec<_> = cluster.world.topology().shards().filter(|shard| !lost.contains(shard)).collect();
@@ -118,6 +139,67 @@ pub fn check_refusals(lost: &[ShardId], away: &[NodeId], scenario: &mut Scenario
         check!(wrong.is_none(), Promise::NoSilentLoss, "{lost:?} are lost, but the status has {wrong:?}");
     }
     scenario.cluster.clients.allow_failures();
+    Ok(())
+}
+
+fn check_reachable_refusals(lost: &[ShardId], away: &[NodeId], scenario: &mut Scenario) -> Checked {
+    let cluster = &mut scenario.cluster;
+    let catalog = cluster.world.topology().catalog_shard();
+    for follower in cluster.world.tier(Role::Follower).into_iter().filter(|node| !away.contains(node)) {
+        for &shard in lost
+            .iter()
+            .filter(|&&shard| shard != catalog && cluster.world.is_running(follower))
+            .collect::<Vec<_>>()
+        {
+            let id = cluster.ids_on(shard).next().expect("ids do not run out");
+            let read = cluster.read(follower, Read::whole(Key::object(id)))?;
+            let write = cluster.write(follower, scenario.traffic.commands.put(id))?;
+            check!(
+                read.code().is_some() && write.code().is_some(),
+                Promise::NoSilentLoss,
+                "shard {shard} is lost, but {follower} answers {read:?} and {write:?}"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The model cannot follow a fork that nothing has shown, but the fork must keep what it acknowledges from now on, and so
+/// must the other side of a link.
+pub fn check_writes_to_forks(lost: &[ShardId], scenario: &mut Scenario) -> Checked {
+    let cluster = &mut scenario.cluster;
+    let topology = cluster.world.topology().clone();
+    let followers = cluster.world.tier(Role::Follower);
+    let forks = cluster.model.data_loss.forked.keys().copied();
+    let forks: Vec<_> =
+        forks.filter(|shard| !lost.contains(shard) && *shard != topology.catalog_shard()).collect();
+    for (shard, other) in
+        forks.into_iter().flat_map(|it| (0..topology.catalog_shard()).map(move |other| (it, other)))
+    {
+        // The traffic names only lower ids, so nothing else writes to these lists.
+        let unused =
+            |shard| (1_000_000..).find(|&id| topology.shard_of(id) == shard).expect("ids do not run out");
+        let (id1, id2) = (unused(shard), unused(other));
+        let data = format!("from fork {shard} to {other}");
+        let edit = LinkEdit::Add { time: Some(1), data: data.clone().into() };
+        let link = Operation::Link { id1, kind: LIKES, id2, edit };
+        if cluster.write(scenario.random.pick(&followers), link)?.code().is_some() {
+            continue;
+        }
+        for list in [Key::list(id1, LIKES.id), Key::list(id2, LIKED_BY.id)] {
+            let read = Read { options: Options { fresh: true, ..Options::default() }, ..Read::whole(list) };
+            let reply = cluster.read(scenario.random.pick(&followers), read)?;
+            let has_link = |links: &Reply| {
+                links.parts().iter().any(|it| it.parts().last() == Some(&Reply::Bulk(data.clone().into())))
+            };
+            check!(
+                reply.code().is_some() || reply.parts().last().is_some_and(has_link),
+                Promise::Saved,
+                "a link {data} was acknowledged, but {list:?} is {reply:?}"
+            );
+        }
+        scenario.totals.count_outcome("links were checked on forks that nothing showed");
+    }
     Ok(())
 }
 

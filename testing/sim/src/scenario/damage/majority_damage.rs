@@ -8,7 +8,9 @@ use liana_store::Members;
 use liana_store::engine::MemoryEngine;
 
 use super::disk_damage::{DiskDamage, draw_block_in};
-use super::loss_checks::{await_lost_shards, check_best_copies, check_forks, check_refusals, find_survivors};
+use super::loss_checks::{
+    await_lost_shards, check_best_copies, check_forks, check_refusals, check_writes_to_forks, find_survivors,
+};
 use super::repair::scrub_all;
 use crate::scenario::operator::Operator;
 use crate::scenario::random_faults;
@@ -35,14 +37,14 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
     let lost_period = scenario.random.in_range(SECOND..3 * SECOND);
     scenario.run_for(lost_period)?;
     scenario.read_everything()?;
-    scenario.traffic.retries_disabled = true;
+    scenario.traffic.retries_paused = true;
     scenario.cluster.clients.allow_failures();
 
     let moving_shard = if scenario.random.one_in(6) { begin_moves(scenario)? } else { None };
     let any_shard = scenario.random.pick(&scenario.cluster.world.topology().shards().collect::<Vec<_>>());
     let shard = moving_shard.unwrap_or(any_shard);
     let damages = draw_damages(shard, scenario);
-    let away = cut_off_some(&damages, scenario)?;
+    let mut away = cut_off_some(&damages, scenario)?;
     apply_damage(shard, &damages, &backups, scenario)?;
     if scenario.random.one_in(3) {
         restart_followers(&away, scenario)?;
@@ -52,9 +54,19 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
         random_faults::run_with(random_faults::NON_DESTRUCTIVE_FAULTS, scenario)?;
     }
     heal_except(&away, scenario)?;
+    // Voters with old disks elect no primary while one of them is cut off, so their loss may show only after the heal.
+    if !away.is_empty() && damages.values().any(|&it| it == DiskDamage::OldDisk) {
+        let lost = await_lost_shards(&away, scenario)?;
+        check_forks(&lost, &survivors, &away, scenario)?;
+        check_refusals(&lost, &away, scenario)?;
+        away.clear();
+        heal_except(&away, scenario)?;
+    }
     let lost = await_lost_shards(&away, scenario)?;
-    let is_undetectable = check_forks(&lost, &survivors, scenario)?;
-    if !is_undetectable {
+    let is_undetectable = check_forks(&lost, &survivors, &away, scenario)?;
+    if is_undetectable {
+        check_writes_to_forks(&lost, scenario)?;
+    } else {
         check_refusals(&lost, &away, scenario)?;
         check_best_copies(&lost, &survivors, &scenario.cluster)?;
     }
@@ -117,11 +129,7 @@ fn cut_off_some(damages: &BTreeMap<NodeId, DiskDamage>, scenario: &mut Scenario)
     scenario.traffic.surge(&scenario.cluster);
     let time = scenario.random.skewed(4 * SECOND);
     scenario.run_for(time)?;
-    // Voters with old disks elect no primary while one of them is cut off, so the loss would never be
-    // detected.
-    let may_stay = !damages
-        .iter()
-        .any(|(node, &disk_damage)| nodes.contains(node) || disk_damage == DiskDamage::OldDisk);
+    let may_stay = !damages.keys().any(|node| nodes.contains(node));
     if !may_stay || scenario.random.one_in(3) {
         nodes.clear();
     }

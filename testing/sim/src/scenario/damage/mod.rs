@@ -28,6 +28,7 @@ pub fn simulate_damage(seed: u64, trace: bool) -> Checked<Totals> {
 
 fn run_trials(scenario: &mut Scenario) -> Checked {
     scenario.cluster.boot()?;
+    scenario.traffic.defines_types = true;
     scenario.traffic.load(&mut scenario.cluster);
     scenario.run_without_faults()?;
     if scenario.random.one_in(4) {

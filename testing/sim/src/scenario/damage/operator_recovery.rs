@@ -75,7 +75,7 @@ fn check_recovered(scenario: &mut Scenario) -> Checked {
     let cluster = &mut scenario.cluster;
     cluster.clients.disconnect_all(&mut cluster.world);
     cluster.model.data_loss = DataLoss::default();
-    scenario.traffic.retries_disabled = false;
+    scenario.traffic.retries_paused = false;
     let has_reconfigured = scenario.operator.is_some();
     if has_reconfigured {
         reconfiguration::finish(scenario)?;

@@ -28,6 +28,7 @@ A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-ou
 
 - **Symptom.** A fork's first delivery passed the cursor, and 20 of its links had one side (`old_format_reuses_outbox_numbers.py`).
 - **Fix.** The probes work in the older formats too. There a restarted primary also [numbers nothing for a destination](../core/store/src/store/probes.rs) until that one has answered, so no write can pass for a duplicate.
+  Such a write is held. At first it was refused, and a later write to the same link could then go ahead of its retry, which failed it after an ordinary handover (`a_write_that_waits_for_a_probe_is_not_overtaken`).
 - **Test.** `in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_checked`, and the planted defect *numbers-used-before-probe*.
 - **Cost.** In those formats, the first link to each shard after a restart waits for a tick or two and a round trip. Purges wait until every shard has answered.
 - **Still open.** If the fork's numbers for other shards pass the cursor before it can be reached, no write is dropped, but the loss goes unnoticed (`old_format_fork_passes_unreachable_cursor.py`). These formats store only the cursor's number,

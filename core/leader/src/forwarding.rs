@@ -24,6 +24,7 @@ use liana_protocol::peer::{Connections, Health, Message, Primary, Proposal};
 use liana_store::{ReplyAddress, Store};
 
 use crate::block_progress::BlockProgress;
+use crate::held_proposals::HeldProposals;
 
 /// A shard refuses a write if its outbox already has more inverse writes than this for the same destination.
 const MAX_OUTBOX_BACKLOG: u64 = 50_000;
@@ -64,6 +65,7 @@ pub struct Router {
     pub outbox_outcomes: Vec<(ShardId, u64, Outcome)>,
     /// The receipts for which this worker's blocks have been waiting.
     pub block_progress: Vec<BlockProgress>,
+    pub held: HeldProposals,
     /// The leaders to which a proposal has been forwarded on the present connection.
     forwarded_to: BTreeSet<NodeId>,
     /// How many proposals from other nodes await an outcome. Only a shutdown uses this count. It is reset when a
@@ -83,6 +85,7 @@ impl Router {
             local: Vec::new(),
             outbox_outcomes: Vec::new(),
             block_progress: Vec::new(),
+            held: HeldProposals::default(),
             forwarded_to: BTreeSet::new(),
             unanswered: 0,
             draining: false,
@@ -104,7 +107,7 @@ impl Router {
         }
         if let Some(outcome) = self.refuse_new_type(&proposal) {
             self.reply(shard, reply_to, outcome);
-        } else if let Err(refusal) = self.try_propose(reply_to, proposal) {
+        } else if let Err(refusal) = self.try_propose(reply_to, proposal, 0) {
             self.reply(shard, reply_to, Outcome::Refused(refusal));
         }
     }
@@ -123,7 +126,12 @@ impl Router {
         })
     }
 
-    fn try_propose(&mut self, reply_to: ReplyAddress, proposal: Proposal) -> Result<(), Refusal> {
+    pub fn try_propose(
+        &mut self,
+        reply_to: ReplyAddress,
+        proposal: Proposal,
+        ticks_held: u32,
+    ) -> Result<(), Refusal> {
         let primary = self.reachable_primary(proposal.shard).ok_or(Refusal::NoPrimary)?;
         if proposal.term.is_some_and(|term| term != primary.term) {
             return Err(Refusal::NoPrimary);
@@ -131,6 +139,11 @@ impl Router {
         if primary.node == self.me {
             if self.is_outbox_full(&proposal) {
                 return Err(Refusal::Overloaded);
+            }
+            if self.store.awaits_probe(proposal.shard, &proposal.command)
+                || self.held.is_behind_another(&proposal)
+            {
+                return self.held.push(reply_to, proposal, ticks_held);
             }
             return self.store.propose(proposal.shard, proposal.term, Some(reply_to), proposal.command);
         }

@@ -51,6 +51,7 @@ struct Progress {
 impl Probes {
     pub fn tick(&mut self, router: &mut Router, now: Now) {
         self.follow_primaries(router, now);
+        router.release_held(1);
         for (source, destination) in router.store.take_awaited_probes() {
             // An answer counts only for a pair that is listed, which one that shares a disk is not at first.
             let Some(progress) = self.sources.get_mut(&source) else { continue };
@@ -85,6 +86,7 @@ impl Probes {
             progress.finish(source, router);
             self.sources.remove(&source);
         }
+        router.release_held(0);
     }
 
     /// Forgets the probes of a replica that is no longer the same primary.

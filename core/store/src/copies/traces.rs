@@ -25,7 +25,7 @@ pub struct Traces {
     pub last_write: Option<LoggedWrite>,
     /// Every write of the copy lies at or before its position or `last_write`.
     pub is_complete: bool,
-    /// It is set only for a copy without a position.
+    /// It is set only for a copy whose position is unreadable, or may be stale.
     pub last_change: Option<CommittedChange>,
 }
 
@@ -67,12 +67,13 @@ impl Traces {
         ReadableRows::with(engine, |rows| {
             let has_position = copy.position.version > 0;
             let log = log::read_recent(rows, prefix)?;
-            let is_log_whole = rows.skipped_in(Space::Log, &prefix.all()).is_empty();
+            let is_log_whole = !copy.unverified && rows.skipped_in(Space::Log, &prefix.all()).is_empty();
             let last_write = last_write(&log, has_position.then_some(copy.position))?;
             let mut last_change = None;
-            if !has_position && let Some(version) = last_version_in_feed(rows, prefix)? {
-                let nonces =
-                    Some(nonces(&log)?).filter(|it| is_log_whole && !copy.unverified && !it.is_empty());
+            if (!has_position || copy.unverified)
+                && let Some(version) = last_version_in_feed(rows, prefix)?
+            {
+                let nonces = Some(nonces(&log)?).filter(|it| is_log_whole && !it.is_empty());
                 last_change = Some(CommittedChange { version, nonces });
             }
             let is_complete = has_position || (is_log_whole && last_write.is_some());

@@ -221,7 +221,9 @@ impl Store {
         command: Command,
     ) -> std::result::Result<(), Refusal> {
         self.check_disk_space(shard, &command)?;
-        self.check_cursors_probed(shard, &command)?;
+        if self.awaits_probe(shard, &command) {
+            return Err(Refusal::NoPrimary);
+        }
         if !self.reserve_for_proposal(shard, &command) {
             return Err(Refusal::Overloaded);
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use liana_model::ShardId;
 use liana_model::cluster::Topology;
-use liana_model::command::{Command, Operation, OutboxPayload, Refusal};
+use liana_model::command::{Command, Operation, OutboxPayload};
 use liana_model::format::Format;
 
 use super::Store;
@@ -24,24 +24,25 @@ impl Store {
         self.replicas.entry(shard).and_modify(|replica| replica.note_cursors_probed(term));
     }
 
-    /// The source and the destination of each probe for which a write has been refused since the last call.
+    /// The source and the destination of each probe for which a write has had to wait since the last call.
     pub fn take_awaited_probes(&mut self) -> BTreeSet<(ShardId, ShardId)> {
         std::mem::take(&mut self.awaited_probes)
     }
 
-    pub(super) fn check_cursors_probed(&mut self, shard: ShardId, command: &Command) -> Result<(), Refusal> {
-        fail::fail_point!("numbers-used-before-probe", |_| Ok(()));
+    /// Whether the command must wait, because it may number a write for a shard that has not answered its probe.
+    pub fn awaits_probe(&mut self, shard: ShardId, command: &Command) -> bool {
+        fail::fail_point!("numbers-used-before-probe", |_| false);
         let topology = &self.node.topology;
         let replica = self.replicas.get(&shard).filter(|it| it.must_probe_cursors() && it.is_primary());
-        let Some(replica) = replica.filter(|_| topology.format() < Format::SAFEGUARDS) else { return Ok(()) };
+        let Some(replica) = replica.filter(|_| topology.format() < Format::SAFEGUARDS) else { return false };
         // A purge may reach any shard, and can wait.
         if matches!(command, Command::PurgeSteps(_)) {
-            return Err(Refusal::NoPrimary);
+            return true;
         }
         let mut awaited = destinations(command, topology);
         awaited.retain(|&other| other != shard && !replica.has_probed(other));
         self.awaited_probes.extend(awaited.iter().map(|&other| (shard, other)));
-        if awaited.is_empty() { Ok(()) } else { Err(Refusal::NoPrimary) }
+        !awaited.is_empty()
     }
 }
 

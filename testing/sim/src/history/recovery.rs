@@ -69,7 +69,7 @@ impl ReplicaChecker {
 
         let recovered = read_shard(&store.reader(), replica, model)?;
         if is_checkable {
-            self.expected_copy(report, position, model).check(&recovered)?;
+            self.expected_copy(report, (position, entry.index - 1), model).check(&recovered)?;
         }
         for (key, State { version, value, .. }) in recovered {
             model.items.set(key, version, value, now);
@@ -83,15 +83,16 @@ impl ReplicaChecker {
         Ok(())
     }
 
+    /// A copy that has replayed its whole log has come to `last_applied`, which its report could not tell.
     fn expected_copy<'a>(
         &self,
         report: &'a CopyReport,
-        position: ShardPosition,
+        (position, last_applied): (ShardPosition, u64),
         model: &'a Model,
     ) -> ExpectedCopy<'a> {
         let history = (report.shard, position.history);
         let applied = position.entry;
-        let unapplied = report.last_entry.index.saturating_sub(applied.index) as usize;
+        let unapplied = report.last_entry.index.max(last_applied).saturating_sub(applied.index) as usize;
         // If the copy knows of no later term, the end of its log came from the primary of its last applied
         // entry.
         let tail = self.former[&history][applied.index as usize + 1..].iter().take(unapplied);

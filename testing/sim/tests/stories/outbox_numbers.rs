@@ -7,9 +7,9 @@ use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId, ShardId};
 use liana_protocol::peer::Health;
-use liana_sim::clients::{FRIEND, NEW};
+use liana_sim::clients::{Expectations, FRIEND, NEW};
 use liana_sim::world::Setup;
-use liana_sim::{Checked, Cluster, SECOND};
+use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -204,6 +204,30 @@ fn in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_check
     story.cluster.world.reconnect_all();
     let id = story.id();
     assert_refuses(&mut story.cluster, id)
+}
+
+/// Writes to one link keep arriving while the restarted primary's probe is answered.
+#[test]
+fn a_write_that_waits_for_a_probe_is_not_overtaken() -> Checked {
+    let Story { mut cluster, source_leader, source, destination, .. } = Story::new(Format::COMPACT_FEED)?;
+    let id1 = cluster.ids_on(source).next().unwrap();
+    let topology = cluster.world.topology().clone();
+    let id2 = cluster
+        .ids_on(destination)
+        .find(|&id2| topology.shards_for_link(id1, FRIEND, id2).0 == source)
+        .unwrap();
+    cluster.world.kill(source_leader);
+    cluster.world.start(source_leader)?;
+    cluster.run_for(SECOND)?;
+    cluster.clients.expect(Expectations { writable: topology.shards().collect(), ..Expectations::default() });
+    let client = cluster.connect(FOLLOWER);
+    for time in 0..200 {
+        let edit = LinkEdit::Add { time: Some(time), data: time.to_string().into() };
+        let write = cluster.model.registry.register(Operation::Link { id1, kind: FRIEND, id2, edit }, false);
+        cluster.send_write(client, write.unwrap(), None);
+        cluster.run_for(7 * MS)?;
+    }
+    cluster.run_for(5 * SECOND)
 }
 
 #[test]

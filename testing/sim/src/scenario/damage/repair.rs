@@ -4,7 +4,7 @@ use liana_model::cluster::{LogPosition, Role};
 use liana_model::command::Command;
 use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
-use liana_model::recovery::{CopyReport, CopyState};
+use liana_model::recovery::{CopyReport, CopyState, Unreadable};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::Health;
 use liana_store::EntryPayload;
@@ -62,6 +62,7 @@ pub fn one_replica(scenario: &mut Scenario) -> Checked {
     }
     scenario.cluster.model.data_loss.excused.clear();
     scenario.check_convergence()?;
+    discard_left_behind(&mut scenario.cluster)?;
     check_repaired(&scenario.cluster)
 }
 
@@ -105,13 +106,19 @@ pub fn discard_left_behind(cluster: &mut Cluster) -> Checked {
             if copy.state == CopyState::Damaged
                 && (is_unidentified
                     || !topology.group(shard).has(node)
-                    || may_have_own_write(cluster, node, &copy))
+                    || is_kept_for_its_log(cluster, node, &copy))
             {
                 cluster.discard(node, &copy)?;
             }
         }
     }
     Ok(())
+}
+
+/// A node reads a copy's log once, and more of that log may have been damaged since.
+fn is_kept_for_its_log(cluster: &Cluster, node: NodeId, copy: &CopyReport) -> bool {
+    let may_have_one = || may_have_own_write(cluster, node, copy);
+    may_have_one() || cluster.world.disk(node).ignoring_damage(may_have_one)
 }
 
 /// Whether the last write in the copy's log was never committed, or nothing that can be read says how far the copy has
@@ -132,11 +139,13 @@ fn may_have_own_write(cluster: &Cluster, node: NodeId, copy: &CopyReport) -> boo
     };
     let mut log: Vec<_> = disk.keys(Space::Log).into_iter().filter_map(entry).collect();
     log.retain(|(entry, _)| position.is_none_or(|position| entry.index > position.entry.index));
-    if position.is_none() && (log.is_empty() || disk.is_damaged(Space::Log, &(key(&[])..key(&[0xff])))) {
+    let is_log_whole = !copy.unreadable.contains(&Unreadable::Unverified)
+        && !disk.is_damaged(Space::Log, &(key(&[])..key(&[0xff])));
+    if position.is_none() && (log.is_empty() || !is_log_whole) {
         return true;
     }
     let last_write = log.iter().rfind(|(_, entry)| entry.commands.iter().any(Command::may_change_data));
-    last_write.or(log.last().filter(|_| position.is_none())).is_some_and(|(entry, payload)| {
+    last_write.or(log.first().filter(|_| position.is_none())).is_some_and(|(entry, payload)| {
         let true_term = |index| cluster.replica_checker.committed_term(copy.shard, index);
         let replica = cluster.world.store(node).and_then(|store| store.replica(copy.shard));
         let has_term_ended = replica.is_some_and(|replica| replica.applied().term > entry.term);

@@ -7,11 +7,15 @@
 **Fix.** From format 10, a shard files a key under the SHA-256 of that digest and the whole operation, cut to 128 bits. It looks under the plain digest first, where only an attempt from before the upgrade can be.
 Changing the follower's hash would have been simpler. But that hash also picks the key shard, so a retry across the upgrade would have made a second object.
 
-**What is left.** The key itself reaches the shard only through XXH3. A client that crafts two colliding keys for exactly the same command has the second taken for a retry. Formats 8 and 9 keep the bug.
+That left the key itself to XXH3, so two crafted keys collided for the same command (`testing/defects/known/crafted_once_keys_collide.py`). The follower now also sends a SHA-256 of the key and of `HOME` or `NEAR`, which goes into the shard's hash.
+A shard of format 10 turns away a keyed write that lacks it, because it could not find an attempt that had it. The follower sends that write again once it has heard of the format.
 
-**Tests.** `state::tests::once`, for a collision and for a retry across the upgrade.
+**What is left.** Formats 8 and 9 keep the bug.
 
-**Cost.** Format 10. Every replica hashes each keyed write twice, once to prefetch and once to apply, and looks up two more absent rows.
+**Tests.** `state::tests::once`, for colliding commands, for colliding keys, and for a retry across the upgrade.
+
+**Cost.** Format 10. Every replica hashes each keyed write twice, once to prefetch and once to apply, and looks up two more absent rows. The follower hashes the key, and the log has 15 more bytes.
+While the upgrade is finalised, keyed writes wait for a moment, and one that a later write of its connection overtakes gets `UNAVAILABLE`.
 
 **Review.** An independent reviewer made nine kinds of keyed write and block on the previous release, and retried them through two followers during a rolling upgrade, the finalisation of format 10, moves of homes and failovers.
-All 6,727 acknowledgments of about 1,800 writes agreed with each write's first. Two crafted keys do still collide: `testing/defects/known/crafted_once_keys_collide.py`.
+All 6,727 acknowledgments of about 1,800 writes agreed with each write's first.

@@ -61,7 +61,7 @@ impl Session {
         }
         let (shard, inverse_shard) = match view.topology().shards_for(&request.operation) {
             Some(shards) => shards,
-            None => (new_ids.place(request.place, request.once, view, thread), None),
+            None => (new_ids.place(request.place, request.once.map(|once| once.digest), view, thread), None),
         };
         let block_shards = match &request.operation {
             Operation::Block(block) => block.shards(view.topology()).into(),

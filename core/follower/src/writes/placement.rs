@@ -16,12 +16,12 @@ impl WriteJob {
             let write = BlockWrite::new(operation.clone()).expect("only a plain write takes a fence");
             return Operation::Fenced { fence, write: Box::new(write) };
         }
-        let (digest, shards, delegate) = match (self.request.once, &self.placing, self.path) {
-            (Some(digest), Placing::Proposed(shards), _) => (digest, shards.to_vec(), None),
-            (Some(digest), _, Path::Delegating(delegate)) => (digest, Vec::new(), Some(delegate)),
+        let (once, shards, delegate) = match (self.request.once, &self.placing, self.path) {
+            (Some(once), Placing::Proposed(shards), _) => (once, shards.to_vec(), None),
+            (Some(once), _, Path::Delegating(delegate)) => (once, Vec::new(), Some(delegate)),
             _ => return operation.clone(),
         };
-        let key = strong_digest(digest, operation);
+        let key = strong_digest(once, operation);
         Operation::Place(Placement { key_shard: self.shard, key, shards, delegate })
     }
 

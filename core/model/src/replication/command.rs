@@ -12,7 +12,7 @@ pub use super::outbox::{InverseWrite, Lineage, LinkAssignment, OutboxPayload, Ou
 use crate::block::{Block, BlockReceipt, BlockWrite};
 use crate::catalog::LinkType;
 use crate::history::ShardPosition;
-use crate::once::Placement;
+use crate::once::{EncodedOnce, Once, Placement};
 use crate::pipeline::{Pipelining, Rejection};
 use crate::purge::{PurgeStep, PurgeTarget};
 use crate::{Id, Key, Millis, NodeId, ShardId, TypeId, Version};
@@ -77,7 +77,8 @@ pub struct Write {
     /// What to write.
     pub operation: Operation,
     /// Set if the write has a `ONCE` key, so that it takes effect at most once.
-    pub once: Option<Digest>,
+    #[serde(serialize_with = "EncodedOnce::write", deserialize_with = "EncodedOnce::read")]
+    pub once: Option<Once>,
     /// The write is refused once the shard's [age](crate::Watermark::age) has passed this. Otherwise a retry that was
     /// delayed for long enough would arrive after its `ONCE` key had been forgotten.
     pub expires: Millis,

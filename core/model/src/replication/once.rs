@@ -3,8 +3,8 @@
 //! # Digests
 //!
 //! A follower hashes the key and the command into a [`Digest`]. That hash is frozen, because it also picks the key
-//! shard, and a retry may straddle an upgrade. But it is easy to make two commands collide in it. So a shard files the
-//! key under a [`strong_digest`] of that hash and the operation.
+//! shard, and a retry may straddle an upgrade. But it is easy to make two commands, or two keys, collide in it. So the
+//! follower also sends a SHA-256 of the key, and a shard files the key under a [`strong_digest`] of both and the operation.
 //!
 //! # New ids whose key shard has moved
 //!
@@ -15,12 +15,62 @@
 //!
 //! A block is placed as a whole, by the coordinator that it has while all of its new ids are on their key shards.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest as _, Sha256};
 
 use crate::ShardId;
 use crate::block::BlockWrite;
-use crate::command::{Digest, Operation};
+use crate::command::{Digest, Operation, Write};
+use crate::format::Format;
+
+/// It is a byte shorter than a digest, so that an optional [`Once`] takes no padding in a message.
+pub type KeyHash = [u8; 15];
+
+/// What recognizes the attempts of a write with a `ONCE` key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Once {
+    /// The frozen hash of the key and the command.
+    pub digest: Digest,
+    /// The [`secure_hash`] of the key, and of what else the command has besides its operation. It is sent from
+    /// [`Format::SAFEGUARDS`](crate::format::Format::SAFEGUARDS) on.
+    pub key_hash: Option<KeyHash>,
+}
+
+/// An optional [`Once`] as it is stored and sent. The first two variants have the encoding of an `Option<Digest>`.
+#[derive(Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the fields are those of `Once`")]
+pub enum EncodedOnce {
+    None,
+    Some(Digest),
+    WithKeyHash(Digest, KeyHash),
+}
+
+impl EncodedOnce {
+    pub(crate) fn write<S: Serializer>(once: &Option<Once>, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = match *once {
+            None => EncodedOnce::None,
+            Some(Once { digest, key_hash: None }) => EncodedOnce::Some(digest),
+            Some(Once { digest, key_hash: Some(hash) }) => EncodedOnce::WithKeyHash(digest, hash),
+        };
+        encoded.serialize(serializer)
+    }
+
+    pub(crate) fn read<'a, D: Deserializer<'a>>(deserializer: D) -> Result<Option<Once>, D::Error> {
+        Ok(match EncodedOnce::deserialize(deserializer)? {
+            EncodedOnce::None => None,
+            EncodedOnce::Some(digest) => Some(Once { digest, key_hash: None }),
+            EncodedOnce::WithKeyHash(digest, hash) => Some(Once { digest, key_hash: Some(hash) }),
+        })
+    }
+}
+
+impl Write {
+    /// Whether a shard of this format must turn the write away, because its follower has yet to hear of that format. The
+    /// shard could not tell whether another follower has made the write.
+    pub fn lacks_key_hash(&self, format: Format) -> bool {
+        format >= Format::SAFEGUARDS && self.once.is_some_and(|once| once.key_hash.is_none())
+    }
+}
 
 /// Asks a key shard where a write's new ids go, or which shard decides a block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,11 +86,16 @@ pub struct Placement {
 }
 
 /// The digest under which a shard files a write's key.
-pub fn strong_digest(digest: Digest, operation: &Operation) -> Digest {
+pub fn strong_digest(once: Once, operation: &Operation) -> Digest {
     if let Operation::Place(placement) = operation {
         return placement.key;
     }
-    let hasher = postcard::to_io(&(digest, operation), Sha256::new()).expect("an operation always encodes");
+    secure_hash(&(once.digest, once.key_hash, operation))
+}
+
+/// A hash in which nobody can make two values collide.
+pub fn secure_hash<const BYTES: usize>(value: &impl Serialize) -> [u8; BYTES] {
+    let hasher = postcard::to_io(value, Sha256::new()).expect("a part of a command always encodes");
     *hasher.finalize().first_chunk().expect("SHA-256 is longer than a digest")
 }
 

@@ -44,6 +44,7 @@ pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
     };
     topology.format() < Format::SAFEGUARDS
         && (write.operation.is_fence_or_watch()
+            || write.once.is_some_and(|once| once.key_hash.is_some())
             || matches!(
                 write.operation,
                 Operation::Place(_)

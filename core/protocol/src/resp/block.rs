@@ -4,6 +4,7 @@ use liana_model::ShardId;
 use liana_model::block::{self, Block, BlockWrite};
 use liana_model::cluster::Topology;
 use liana_model::command::{Digest, Operation};
+use liana_model::once::{KeyHash, Once, secure_hash};
 use liana_model::token::Token;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -50,6 +51,8 @@ impl InvalidBlock {
 pub struct BlockBuilder {
     writes: Vec<QueuedWrite>,
     data_bytes: usize,
+    /// The hash of the keys so far, each with its place in the block.
+    key_hash: Option<KeyHash>,
     /// The `SESSION` options, joined. Every reply of a block has the same token, which covers them all.
     session: Token,
     has_write_without_session: bool,
@@ -94,7 +97,10 @@ impl BlockBuilder {
             None => self.has_write_without_session = true,
         }
         self.priority = self.priority.or(priority);
-        self.writes.push(QueuedWrite { write, place, once });
+        if let Some(once) = once {
+            self.key_hash = Some(secure_hash(&(self.key_hash, self.writes.len(), once.key_hash)));
+        }
+        self.writes.push(QueuedWrite { write, place, once: once.map(|once| once.digest) });
         Ok(())
     }
 
@@ -105,6 +111,8 @@ impl BlockBuilder {
         mut place: impl FnMut(Option<ObjectPlacement>, Option<Digest>) -> ShardId,
     ) -> Result<WriteRequest, InvalidBlock> {
         let once = self.digest();
+        let places = || Vec::from_iter(self.writes.iter().map(|write| write.place));
+        let key_hash = self.key_hash.map(|keys| secure_hash(&(keys, places())));
         let mut block = Block::default();
         for (index, mut queued) in (0..).zip(self.writes) {
             if let BlockWrite::Add { shard, .. } | BlockWrite::NewId { shard } = &mut queued.write {
@@ -119,7 +127,7 @@ impl BlockBuilder {
         Ok(WriteRequest {
             operation,
             place: None,
-            once,
+            once: once.map(|digest| Once { digest, key_hash }),
             session: Some(self.session),
             priority: self.priority,
             fence: None,

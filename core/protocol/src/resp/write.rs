@@ -2,9 +2,10 @@
 
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
-use liana_model::command::{Digest, Fence, LinkEdit, ObjectEdit, Operation};
+use liana_model::command::{Fence, LinkEdit, ObjectEdit, Operation};
 use liana_model::format::Format;
 use liana_model::list::Link;
+use liana_model::once::{Once, secure_hash};
 use liana_model::purge::PurgeTarget;
 use liana_model::token::Token;
 use liana_model::{Id, RegionId, TypeId, json, object};
@@ -25,7 +26,7 @@ pub struct WriteRequest {
     /// The `HOME` or `NEAR` option of `OBJ.ADD` or `OBJ.NEWID`.
     pub place: Option<ObjectPlacement>,
     /// The digest of the `ONCE` key and of the command, if there is such a key.
-    pub once: Option<Digest>,
+    pub once: Option<Once>,
     /// The `SESSION` option, whose writes the reply's token must also cover.
     pub session: Option<Token>,
     /// The `PRIORITY` option.
@@ -209,10 +210,10 @@ pub(super) fn region(arguments: &mut Arguments) -> Parsed<RegionId> {
 
 /// Hashes the `ONCE` key and the parsed command, so that a retry has the same hash whatever its letter case and its
 /// order of options.
-fn digest(key: &[u8], operation: &Operation, place: Option<ObjectPlacement>) -> Parsed<Digest> {
+fn digest(key: &[u8], operation: &Operation, place: Option<ObjectPlacement>) -> Parsed<Once> {
     if !(1..=MAX_ONCE_KEY).contains(&key.len()) {
         return Err(invalid(format!("a ONCE key is 1 to {MAX_ONCE_KEY} bytes")));
     }
     let bytes = postcard::to_stdvec(&(key, operation, place)).expect("an operation always encodes");
-    Ok(xxh3_128(&bytes).to_le_bytes())
+    Ok(Once { digest: xxh3_128(&bytes).to_le_bytes(), key_hash: Some(secure_hash(&(key, place))) })
 }

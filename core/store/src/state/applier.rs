@@ -82,7 +82,11 @@ impl Applier<'_> {
         }
     }
 
-    pub fn write(&mut self, Write { operation, once, expires }: Write) -> Result<CommandResult> {
+    pub fn write(&mut self, write: Write) -> Result<CommandResult> {
+        if write.lacks_key_hash(self.applied.format) {
+            return Ok(Outcome::Refused(Refusal::Overloaded).into());
+        }
+        let Write { operation, once, expires } = write;
         if self.applied.watermark.age > expires {
             return Ok(Outcome::Refused(Refusal::Expired).into());
         }

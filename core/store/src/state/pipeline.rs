@@ -61,7 +61,7 @@ impl Applier<'_> {
             return Ok(Outcome::Refused(Refusal::Expired).into());
         }
         let key = write.once.filter(|_| matches!(write.operation, Operation::Block(_)));
-        let key = key.map(|digest| strong_digest(digest, &write.operation));
+        let key = key.map(|once| strong_digest(once, &write.operation));
         match write.operation {
             Operation::Block(block) => self.decide_delegated_block(block, key),
             _ => self.write(write),

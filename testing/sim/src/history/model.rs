@@ -121,6 +121,7 @@ impl Model {
         let mut cost = 0;
         for command in entry.commands {
             match command {
+                Command::Write(write) if write.lacks_key_hash(entry.format) => {}
                 Command::Write(Write {
                     operation: Operation::AdminCommand { .. } | Operation::Reconfigure { .. },
                     ..

@@ -48,7 +48,7 @@ impl Model {
         if !self.is_in_time(shard, &write) {
             return Ok(());
         }
-        let key = write.once.map(|digest| strong_digest(digest, &write.operation));
+        let key = write.once.map(|once| strong_digest(once, &write.operation));
         let key =
             if matches!(write.operation, Operation::Block(_)) { key.map(digest_at_delegate) } else { key };
         let known = self.keys_since_recovery.get(&shard);

@@ -4,8 +4,8 @@
 //! a retry, on whichever shard, so a write that is made twice disagrees with it.
 
 use liana_model::ShardId;
-use liana_model::command::{Digest, Operation};
-use liana_model::once::{Placement, strong_digest};
+use liana_model::command::Operation;
+use liana_model::once::{Once, Placement, strong_digest};
 
 use super::model::Model;
 use crate::violation::Checked;
@@ -22,14 +22,14 @@ impl Model {
         &mut self,
         shard: ShardId,
         operation: Operation,
-        once: Option<Digest>,
+        once: Option<Once>,
     ) -> Checked<bool> {
         let may_be_placed = operation.new_ids() > 0 || matches!(operation, Operation::Block(_));
-        let key = once.filter(|_| may_be_placed).map(|digest| (shard, strong_digest(digest, &operation)));
+        let key = once.filter(|_| may_be_placed).map(|once| (shard, strong_digest(once, &operation)));
         if key.is_some_and(|key| self.is_placed.get(&key) == Some(&true)) {
             return Ok(false);
         }
-        let filed = once.map(|digest| strong_digest(digest, &operation));
+        let filed = once.map(|once| strong_digest(once, &operation));
         let id = self.write(shard, operation)?;
         self.note_key(shard, id, filed);
         if self.registry.writes[id].effect.is_some() {

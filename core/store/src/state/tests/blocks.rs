@@ -23,7 +23,11 @@ fn merge(id: Id, patch: &'static str) -> BlockWrite {
 }
 
 fn block(writes: Vec<BlockWrite>, once: Option<Digest>) -> Command {
-    Command::Write(Write { operation: Operation::Block(Block(writes)), once, expires: Millis::MAX })
+    Command::Write(Write {
+        operation: Operation::Block(Block(writes)),
+        once: once.map(once_of),
+        expires: Millis::MAX,
+    })
 }
 
 impl Shard {

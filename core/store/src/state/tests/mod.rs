@@ -17,8 +17,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive, Topology};
-use liana_model::command::{Command, LinkEdit, Operation, Outcome, Write};
+use liana_model::command::{Command, Digest, LinkEdit, Operation, Outcome, Write};
 use liana_model::format::Format;
+use liana_model::once::Once;
 use liana_model::{Id, Key, Millis, ShardId};
 
 use super::list_rows::Head;
@@ -29,6 +30,11 @@ const FOLLOWED_BY: u16 = 2;
 const FOLLOWS: LinkType = LinkType { id: 1, inverse: Some(FOLLOWED_BY) };
 /// This type has no inverse.
 const LIKES: LinkType = LinkType { id: 1, inverse: None };
+
+/// What a follower of the newest format sends for a key with this digest.
+fn once_of(digest: Digest) -> Once {
+    Once { digest, key_hash: Some([0; 15]) }
+}
 
 /// One of the two shards of a cluster, on an engine of its own.
 struct Shard {

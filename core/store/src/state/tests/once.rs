@@ -10,7 +10,11 @@ impl Shard {
     /// Returns the id of the new object.
     fn add_once(&mut self, data: &'static str) -> Id {
         let operation = Operation::Add { kind: "post".into(), data: data.into() };
-        match self.apply(Command::Write(Write { operation, once: Some([7; 16]), expires: Millis::MAX })) {
+        match self.apply(Command::Write(Write {
+            operation,
+            once: Some(once_of([7; 16])),
+            expires: Millis::MAX,
+        })) {
             CommandResult::Final(Outcome::Done(Receipt { result, .. })) => result,
             other => panic!("an add was answered with {other:?}"),
         }
@@ -52,7 +56,7 @@ fn a_placement_lasts_as_long_after_each_attempt_as_a_key_does() {
     let place = |shard| {
         Operation::Place(Placement {
             key_shard: 0,
-            key: strong_digest([7; 16], &add),
+            key: strong_digest(once_of([7; 16]), &add),
             shards: vec![shard],
             delegate: None,
         })
@@ -61,10 +65,29 @@ fn a_placement_lasts_as_long_after_each_attempt_as_a_key_does() {
         let mut shard = Shard::new(0);
         shard.upgrade();
         for operation in [&place(1), &later_attempt, &later_attempt, &later_attempt] {
-            let write = Write { operation: operation.clone(), once: Some([7; 16]), expires: Millis::MAX };
+            let write =
+                Write { operation: operation.clone(), once: Some(once_of([7; 16])), expires: Millis::MAX };
             let result = shard.apply(Command::Write(write));
             assert!(matches!(&result, CommandResult::Final(Outcome::Placed(to)) if to == &[1]), "{result:?}");
             shard.apply_entry(EntryPayload { elapsed: ONCE_KEY_PERIOD, ..EntryPayload::default() });
         }
     }
+}
+
+#[test]
+fn two_keys_whose_digests_collide_are_two_writes_and_an_attempt_without_its_keys_hash_is_turned_away() {
+    let mut shard = Shard::new(0);
+    shard.upgrade();
+    let mut add = |key_hash| {
+        let operation = Operation::Add { kind: "post".into(), data: "same".into() };
+        let once = Some(Once { digest: [7; 16], key_hash });
+        match shard.apply(Command::Write(Write { operation, once, expires: Millis::MAX })) {
+            CommandResult::Final(Outcome::Done(receipt)) => Some(receipt.result),
+            _ => None,
+        }
+    };
+    let ids = [1, 2].map(|key| add(Some([key; 15])).unwrap());
+    assert_ne!(ids[0], ids[1]);
+    assert_eq!([1, 2].map(|key| add(Some([key; 15])).unwrap()), ids);
+    assert_eq!(add(None), None);
 }

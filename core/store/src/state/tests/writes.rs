@@ -9,7 +9,7 @@ use crate::timeouts::ONCE_KEY_PERIOD;
 impl Shard {
     fn add_object(&mut self, once: Option<Digest>, expires: Millis) -> CommandResult {
         let operation = Operation::Add { kind: "post".into(), data: Bytes::from_static(b"{}") };
-        self.apply(Command::Write(Write { operation, once, expires }))
+        self.apply(Command::Write(Write { operation, once: once.map(once_of), expires }))
     }
 
     fn let_time_pass(&mut self, elapsed: Millis) {

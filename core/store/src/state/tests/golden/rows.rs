@@ -5,6 +5,7 @@ use liana_model::block::{Block, BlockWrite};
 use liana_model::command::ObjectEdit;
 use liana_model::feed::{FeedEntry, FeedId};
 use liana_model::format::Format;
+use liana_model::once::Once;
 use liana_model::purge::PurgeTarget;
 
 use super::super::*;
@@ -48,7 +49,10 @@ fn run(format: Format) -> [Shard; 2] {
         let write = |(place, operation)| {
             Command::Write(Write {
                 operation,
-                once: (place == 0).then_some([number; 16]),
+                once: (place == 0).then_some(Once {
+                    digest: [number; 16],
+                    key_hash: (format >= Format::SAFEGUARDS).then_some([0; 15]),
+                }),
                 expires: Millis::MAX,
             })
         };

@@ -24,7 +24,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
     let registry = trace![
         // Commands, which are both stored and sent.
         Command, Operation, AdminCommand, ObjectEdit, LinkEdit, block::BlockWrite,
-        command::OutboxPayload, command::VersionRequest, liana_model::pipeline::Handling,
+        liana_model::once::EncodedOnce, command::OutboxPayload, command::VersionRequest, liana_model::pipeline::Handling,
         // Records.
         EntryPayload, crate::raft::log::Header, crate::copies::Inventory, recovery::CopyState, state::AppliedState,
         liana_model::history::FailoverLog, state::OutboxCursor, state::once::FirstAttempt, state::list_rows::LinkTime,

@@ -4,10 +4,14 @@
 
 **Cause.** The shard that orders a link sent no delete to the other shard if it did not have the link itself.
 
-**Fix.** From format 10 on, a delete always goes to both sides. Its reply is still that of the ordering side, so it is 0 for such a link. `LINK.RETYPE` still finds nothing, and changes nothing.
+**Fix.** From format 10 on, a delete always goes to both sides. `LINK.RETYPE` still finds nothing, and changes nothing.
 
 **Test.** `a_delete_removes_a_link_that_a_recovery_has_left_only_on_the_destination`, and `testing/defects/tools/delete_spares_one_sided_link.py`.
 
 **Cost.** The delete of an absent link costs one more lookup on the other shard. Formats 8 and 9 keep the bug, since two releases must write the same outbox.
 
 **Review.** An independent reviewer read the change and the simulator's model, which still predicts both sides exactly. A delete of a link that neither side has still changes no version, and adds nothing to the feed.
+
+**A bug of the first fix.** The reply was still that of the ordering side, so the delete of such a link answered 0, although it changed a list. Now the other shard says whether it removed a link, in the top bit of the version
+that it returns, and remembers that under the write's `ONCE` key. The result is 1 if either side was found, as it is when both lie on one shard. The test is `a_delete_that_finds_its_link_only_on_the_destination_answers_1_and_so_does_its_retry`,
+and the simulator's model predicts the same. A delete that finds nothing now costs the other shard a key's row, and ends in `UNKNOWN` if that shard's answer is lost.

@@ -9,7 +9,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Wrong answers
 
 - A consumer whose positions are all 0 crosses into a restored cluster without `TRIMMED`.
-- Deleting a one-sided link answers 0, although it changes a list.
 
 ## Refusals and delays
 

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::block::BlockPart;
-use crate::command::{Digest, WRITE_HEADER_BYTES, Write};
+use crate::command::{Digest, Receipt, WRITE_HEADER_BYTES, Write};
 use crate::history::ShardPosition;
 use crate::purge::PurgeDelete;
 use crate::{Id, Key, TypeId, Version};
@@ -91,6 +91,26 @@ pub enum VersionRequest {
     },
     /// The write is a retry, so it gets the version that was remembered under this digest.
     Retry(Digest),
+    /// The list that the client named is on the source shard, which has not found the link to delete. Only the answer's
+    /// [`VersionRequest::FOUND`] matters. It is remembered under the digest, if there is one.
+    Found(Option<Digest>),
+    /// The retry of such a delete.
+    RetryFound(Digest),
+}
+
+impl VersionRequest {
+    /// From [`Format::SAFEGUARDS`](crate::format::Format::SAFEGUARDS) on, the destination adds this to its answer if the
+    /// write has removed a link there. No version is so high.
+    pub const FOUND: u64 = 1 << 63;
+
+    /// Completes the source's receipt with the destination's answer.
+    pub fn complete(&self, receipt: Receipt, answer: u64) -> Receipt {
+        let version = match self {
+            VersionRequest::Version { .. } | VersionRequest::Retry(_) => answer & !VersionRequest::FOUND,
+            VersionRequest::Found(_) | VersionRequest::RetryFound(_) => receipt.version,
+        };
+        Receipt { result: receipt.result | u64::from(answer >= VersionRequest::FOUND), version, ..receipt }
+    }
 }
 
 impl OutboxWrite {

@@ -22,6 +22,7 @@ const MAX_RESERVED: usize = 64 << 10;
 
 /// What the driver tells the logic about the connection to one peer.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every event is a message")]
 pub enum ConnectionEvent {
     /// A new connection is open, and the peer may have restarted. Any earlier connection has had its `Down`.
     Up,

@@ -19,6 +19,7 @@ use super::message::Message;
 
 /// What a worker is told about its node's connections.
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every input is a message")]
 pub enum ConnectionInput {
     /// The connection to a peer has come up, gone down, or delivered a message.
     Connection(NodeId, ConnectionEvent),

@@ -29,11 +29,7 @@ impl Applier<'_> {
         let named_list = Key::list(id1, kind.id);
         let is_add = matches!(edit, LinkEdit::Add { .. } | LinkEdit::AddIf { .. });
         let is_retype = matches!(edit, LinkEdit::Retype(_));
-        // A recovery may have left the link on the other shard alone, where a delete must still remove it.
-        let needs_link_here = match edit {
-            LinkEdit::Delete => self.applied.format < Format::SAFEGUARDS,
-            _ => !is_add,
-        };
+        let may_be_one_sided = self.deletes_either_side(&edit);
         let (local, mut remote): (Assignments, Assignments) = self
             .assignments_for(link, edit)?
             .into_iter()
@@ -55,13 +51,16 @@ impl Applier<'_> {
         let receipt = self.receipt(reply.into(), version);
 
         let Some(inverse_shard) = inverse_shard else { return Ok(receipt.into()) };
-        if needs_link_here && !existed {
+        if !is_add && !may_be_one_sided && !existed {
             // The reply still waits for an empty inverse write, since an earlier write to the link may be in the
             // outbox.
             remote.clear();
         }
-        let version_request =
-            if self.is_local(id1) { None } else { Some(VersionRequest::Version { list: named_list, once }) };
+        let version_request = if self.is_local(id1) {
+            (may_be_one_sided && !existed).then_some(VersionRequest::Found(once))
+        } else {
+            Some(VersionRequest::Version { list: named_list, once })
+        };
         let inverse = InverseWrite {
             assignments: remote.into_iter().collect(),
             version_request,
@@ -101,12 +100,22 @@ impl Applier<'_> {
         inverse_shard: Option<ShardId>,
         digest: Digest,
     ) -> CommandResult {
-        let (Some(inverse_shard), Operation::Link { id1, .. }) = (inverse_shard, operation) else {
+        let (Some(inverse_shard), Operation::Link { id1, edit, .. }) = (inverse_shard, operation) else {
             return receipt.into();
         };
-        let version_request = if self.is_local(*id1) { None } else { Some(VersionRequest::Retry(digest)) };
+        let version_request = if self.is_local(*id1) {
+            (self.deletes_either_side(edit) && receipt.result == 0)
+                .then_some(VersionRequest::RetryFound(digest))
+        } else {
+            Some(VersionRequest::Retry(digest))
+        };
         let empty = InverseWrite { version_request, ..InverseWrite::default() };
         self.add_to_outbox(inverse_shard, empty, receipt)
+    }
+
+    /// A recovery may have left the link on the other shard alone, where a delete must still find and remove it.
+    fn deletes_either_side(&self, edit: &LinkEdit) -> bool {
+        *edit == LinkEdit::Delete && self.applied.format >= Format::SAFEGUARDS
     }
 
     fn assignments_for(&self, link: LinkId, edit: LinkEdit) -> Result<Assignments> {

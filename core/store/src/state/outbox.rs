@@ -51,12 +51,14 @@ use std::collections::BTreeMap;
 use liana_model::command::{
     InverseWrite, Lineage, OutboxPayload, OutboxWrite, Outcome, Receipt, VersionRequest,
 };
+use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::{ShardId, Version};
 
 use super::StateMachine;
 use super::applier::Applier;
 use super::entry::{CommandResult, PendingInverse};
+use super::once::FirstAttempt;
 use super::outbox_backlog::OutboxBacklog;
 use super::outbox_cursor::OutboxCursor;
 use crate::engine::Result;
@@ -191,23 +193,30 @@ impl Applier<'_> {
 
     /// Makes the inverse write's assignments, each of which sets or removes one link. Returns a version if the write
     /// asks for one. It does when the list that the client named is on this shard, because the client's reply carries
-    /// that list's version.
+    /// that list's version. The version also says whether a link was [found](VersionRequest::FOUND) here.
     pub fn apply_inverse_write(&mut self, write: InverseWrite) -> Result<Option<Version>> {
         let version = self.next_version();
+        let mut has_removed = false;
         for assignment in write.assignments {
-            if assignment.value.is_some() {
+            let is_add = assignment.value.is_some();
+            if is_add {
                 self.note_inverse_added(assignment.list.id);
             }
-            self.set_or_remove_link(assignment, version)?;
+            has_removed |= self.set_or_remove_link(assignment, version)? && !is_add;
         }
-        match write.version_request {
-            None => Ok(None),
-            Some(VersionRequest::Retry(digest)) => Ok(self.find_once_key(digest)?.map(|first| first.version)),
-            Some(VersionRequest::Version { list, once }) => {
-                let version = self.list_version(list)?;
-                self.save_once_key(once, 0, version);
-                Ok(Some(version))
+        let result = u64::from(has_removed && self.applied.format >= Format::SAFEGUARDS);
+        let answer = |FirstAttempt { result, version }| version | (result.min(1) * VersionRequest::FOUND);
+        let (once, version) = match write.version_request {
+            None => return Ok(None),
+            Some(VersionRequest::Retry(digest)) => return Ok(self.find_once_key(digest)?.map(answer)),
+            // A first attempt from before the upgrade has not asked.
+            Some(VersionRequest::RetryFound(digest)) => {
+                return Ok(Some(self.find_once_key(digest)?.map_or(0, answer)));
             }
-        }
+            Some(VersionRequest::Version { list, once }) => (once, self.list_version(list)?),
+            Some(VersionRequest::Found(once)) => (once, version),
+        };
+        self.save_once_key(once, result, version);
+        Ok(Some(answer(FirstAttempt { result, version })))
     }
 }

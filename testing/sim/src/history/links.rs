@@ -53,7 +53,7 @@ impl Model {
         (id1, kind, id2): (Id, LinkType, Id),
         edit: LinkEdit,
     ) -> Effect {
-        // The near shard decides by its own lists. A list and its inverse disagree only after data was lost.
+        // The near shard decides by its own lists, but a delete may still find the link on the far one. A list and its inverse disagree only after data was lost.
         let is_near = |edit: &ListEdit| self.topology.shard_of(edit.list.id) == shard;
         let present: Vec<_> =
             list_edits((id1, kind, id2), None).filter(is_near).map(|edit| self.find_link(&edit)).collect();
@@ -197,6 +197,9 @@ impl Model {
                 let version = self.next_version(shard);
                 let effect = self.registry.writes[write].effect.take();
                 let mut effect = effect.expect("a write with an inverse has taken effect");
+                let removes =
+                    |edit: &ListEdit| edit.applies && edit.link.is_none() && self.find_link(edit).is_some();
+                effect.result |= u64::from(edits.iter().any(removes));
                 self.apply_edits(&edits, named, version, &mut effect);
                 self.registry.writes[write].effect = Some(Effect { pending: false, ..effect });
             }

@@ -1,5 +1,7 @@
 //! A link whose inverse lies on another shard.
 
+use liana_model::command::LinkAssignment;
+
 use super::*;
 
 /// Alice's id lies on the source shard, and Bob's on the destination.
@@ -106,5 +108,43 @@ fn a_delete_removes_a_link_that_a_recovery_has_left_only_on_the_destination() {
         }
         story.source.deliver_all(&mut story.destination);
         assert_eq!(story.bobs_followers(), expected);
+    }
+}
+
+#[test]
+fn a_delete_that_finds_its_link_only_on_the_destination_answers_1_and_so_does_its_retry() {
+    for names_destination in [false, true] {
+        let mut story = Story::new();
+        story.destination.upgrade();
+        story.source.upgrade();
+        let (alice, bob) = (story.alice, story.bob);
+        let followed_by = LinkType { id: FOLLOWED_BY, inverse: Some(FOLLOWS.id) };
+        let one_side = LinkAssignment {
+            list: Key::list(bob, FOLLOWED_BY),
+            inverse: followed_by.inverse,
+            id2: alice,
+            value: Some((10, Bytes::new())),
+        };
+        let Shard { state, topology, batch, .. } = &mut story.destination;
+        state.applier(topology, batch, &mut Vec::new()).set_or_remove_link(one_side, 1).unwrap();
+
+        let (id1, kind, id2) =
+            if names_destination { (bob, followed_by, alice) } else { (alice, FOLLOWS, bob) };
+        let mut delete = |key| {
+            let operation = Operation::Link { id1, kind, id2, edit: LinkEdit::Delete };
+            let write = Write { operation, once: Some(once_of([key; 16])), expires: Millis::MAX };
+            let CommandResult::AwaitsInverse(pending) = story.source.apply(Command::Write(write)) else {
+                panic!("the delete was answered before its inverse was applied")
+            };
+            let request =
+                pending.write.version_request.clone().expect("only the destination can find the link");
+            let Shard { state, topology, batch, .. } = &mut story.destination;
+            let answer = state.applier(topology, batch, &mut Vec::new()).apply_inverse_write(pending.write);
+            let receipt = request.complete(pending.receipt, answer.unwrap().unwrap());
+            (receipt.result, receipt.version)
+        };
+        let first = delete(1);
+        assert_eq!([first, delete(1), delete(2)], [(1, first.1), first, (0, first.1)]);
+        assert_eq!(first.1 > 0, names_destination);
     }
 }

@@ -11,7 +11,7 @@ and posts the config to those that lack it. It never stops checking on removed n
 
 **Not chosen.** A follower could ask the other followers, but they may all be gone too, and their word is not trusted.
 
-**Tests.** The story `a_region_that_was_retired_while_it_was_cut_off_learns_so_within_five_seconds_of_the_heal`, the planted defect `removed-node-not-told`, and two tests of processes in `outdated_configs.rs`.
+**Tests.** The story `a_region_that_was_retired_while_it_was_cut_off_learns_so_within_five_seconds_of_the_heal`, the planted defect `removed-node-not-told`, and two tests of processes in `outdated_configs.rs`. Each allows five seconds after the heal.
 The simulator now demands after each reconfiguration that every removed follower knows of its removal. It does not model the posts.
 
 **Cost.** One HTTP request to every node after each change of leaders, and up to two attempts a second to reach each removed node's address, for ever.

@@ -14,7 +14,7 @@ Old disks did the same without a recovery. Versions that were ahead of the clock
 - Old disks keep their history and its lane. So a shard whose voters have restarted together checks the later positions as a recovered shard does. And if its versions are over a second ahead of the clock, each new primary leaps by a random distance of up to 67 s.
 
 **What is left.** A clock that nobody outvoted must have been ahead, and the two histories must have the same lane. That takes old disks, a second restore, a recovered history of which no node knows, or a history from before format 10.
-A position then passes if a new change has its version by chance. No shard can do better while its versions follow the clock, as these two executions show.
+A position then passes if a new change has its version by chance (`lost_position_passes_by_chance_on_old_disks.py`). No rule can remove that chance while versions follow the clock, as these two executions show.
 
 1. A shard's disks are in the state S. It continues from S under a fast clock, and gives a consumer the position P. All that followed S is lost. It continues from S again, and gives a change the id P. The consumer asks from P, and must get `TRIMMED`.
 2. The shard's disks are in the state S, and it continues from S only once, exactly as in the second half above. Another consumer has read that change, asks from P, and must be answered.

@@ -62,3 +62,41 @@ fn a_follower_makes_no_write_that_has_waited_in_a_socket_or_a_backlog_through_a_
         reader.try_call::<redis::Value>("OBJ.GET 1").is_ok()
     });
 }
+
+/// The steps of the clock are too short to count as a freeze of the follower.
+#[test]
+fn a_follower_makes_no_keyed_write_that_has_waited_for_its_client_to_read_or_to_send_the_rest() {
+    const READS: usize = 100;
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --threads 1");
+    let mut other = dev.client_of(FROZEN);
+    other.write_with_retries(&format!("OBJ.PUT 2 post {}", "x".repeat(500_000)));
+    other.data("2");
+    let node = dev.node(FROZEN);
+    let connect = |address: &str, text: &str| {
+        let mut socket = TcpStream::connect(address).unwrap();
+        socket.write_all(text.as_bytes()).unwrap();
+        socket.peek(&mut [0]).map(|_| socket).unwrap()
+    };
+    let address = node.client.as_ref().unwrap();
+    let deaf =
+        connect(address, &("OBJ.GET 2\r\n".repeat(READS) + "OBJ.PUT 1 post late ONCE key\r\nQUIT\r\n"));
+    let mut slow = connect(address, "PING\r\nOBJ.PUT 1 post la");
+    let mut idle = connect(address, "PING\r\n");
+    let request = |line: &str| format!("{line} HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    let requests = request("GET /v1/objects/2").repeat(READS) + &request("DELETE /v1/objects/1?once=key");
+    let over_http = connect(&node.http, &requests);
+
+    for seconds in (10..=60).step_by(10) {
+        pretend_suspend(&dev.data_folder(FROZEN), seconds);
+        other.write_with_retries("OBJ.PUT 1 post new");
+    }
+    slow.write_all(b"te ONCE key\r\nQUIT\r\n").unwrap();
+    idle.write_all(b"OBJ.PUT 3 post prompt ONCE key\r\nQUIT\r\n").unwrap();
+
+    assert_eq!(read_until_closed(slow), "+PONG\r\n");
+    assert!(read_until_closed(deaf).ends_with("xxx\r\n"));
+    assert!(!read_until_closed(over_http).contains("\"token\""));
+    assert!(read_until_closed(idle).ends_with("+OK\r\n"));
+    assert_eq!(other.data("1 FRESH").as_deref(), Some("new"));
+}

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
+use std::time::Duration;
 
 use liana_model::cluster::{Edit, Topology};
 use liana_security::{Identity, KeyFolder};
@@ -126,6 +127,14 @@ fn cut_off(cluster: &Cluster, follower: &str) {
     eventually("the leader has given the follower up", || closed() > before);
 }
 
+/// Resumes the follower. Five seconds later it must be current, or refuse, or have stopped.
+fn heal_and_demand_no_old_data(cluster: &Cluster, follower: &str, client: &mut Client) {
+    cluster.signal(follower, Signal::CONT);
+    std::thread::sleep(Duration::from_secs(5));
+    let answer = client.try_call::<(u64, String, String)>("OBJ.GET 1");
+    assert!(answer.as_ref().ok().is_none_or(|(_, _, data)| data == "new"), "{answer:?}");
+}
+
 #[test]
 fn a_follower_that_was_cut_off_while_its_only_leader_was_replaced_is_sent_the_config() {
     let env = TestEnv::new();
@@ -138,7 +147,7 @@ fn a_follower_that_was_cut_off_while_its_only_leader_was_replaced_is_sent_the_co
     cluster.add("a-leader-2", "--replace a-leader-1");
     assert!(cluster.running.get_mut("a-leader-1").unwrap().wait().success());
     first.write_with_retries("OBJ.PUT 1 note new");
-    cluster.signal("a-follower-2", Signal::CONT);
+    heal_and_demand_no_old_data(&cluster, "a-follower-2", &mut second);
     second.await_data(1, "new");
 }
 
@@ -166,9 +175,13 @@ fn a_follower_that_was_removed_while_it_was_cut_off_stops() {
     let env = TestEnv::new();
     let mut cluster = Cluster::start(&env, 1, "nothing");
     cluster.await_health();
+    let (mut first, mut second) = (cluster.client("a-follower-1"), cluster.client("a-follower-2"));
+    first.write_with_retries("OBJ.PUT 1 note old");
+    second.await_data(1, "old");
     cut_off(&cluster, "a-follower-2");
     cluster.attempt("reconfigure remove a-follower-2").unwrap();
-    cluster.signal("a-follower-2", Signal::CONT);
+    first.write_with_retries("OBJ.PUT 1 note new");
+    heal_and_demand_no_old_data(&cluster, "a-follower-2", &mut second);
     assert!(cluster.running.get_mut("a-follower-2").unwrap().wait().success());
 }
 

@@ -1,5 +1,7 @@
 """Runs of answers that a real cluster cannot be made to give on cue."""
 
+import time
+
 import pytest
 
 import liana
@@ -54,6 +56,17 @@ def test_a_refusal_after_an_unknown_outcome_leaves_the_outcome_unknown(calls):
     with pytest.raises(liana.UnknownOutcome) as raised:
         play(calls.write(1, ("OBJ.DEL", 1), "", "key"), liana.UnknownOutcome(), liana.Conflict())
     assert raised.value.once == "key"
+
+
+@pytest.mark.parametrize("clock", ["monotonic", "time"])
+def test_a_write_is_not_retried_after_a_freeze_or_a_suspend_that_outlasts_its_key(calls, monkeypatch, clock):
+    plan = calls.write(1, ("OBJ.DEL", 1), "", "key")
+    next(plan)
+    assert isinstance(plan.send([liana.UnknownOutcome()]), Pause)
+    later = getattr(time, clock)() + 600
+    monkeypatch.setattr(time, clock, lambda: later)
+    with pytest.raises(liana.UnknownOutcome):
+        play(plan, [1, 5, b"t"])
 
 
 def test_queries_of_one_list_go_again_together(calls):

@@ -5,13 +5,26 @@ import { NoAnswer, Overloaded, Unavailable, UnknownOutcome } from "./errors.js";
 
 const FIRST_PAUSE_MS = 20;
 const LONGEST_PAUSE_MS = 1000;
+/** A ONCE key lasts five minutes, so no retry begins later than this, even if the process has been frozen meanwhile. */
+const LAST_RETRY_MS = 270_000;
 const NONE: ReadonlySet<string> = new Set();
+
+/** The monotonic clock may stop with its machine, and the wall clock may be set back, so this goes by both. */
+export class Stopwatch {
+  readonly #steady = performance.now();
+  readonly #wall = Date.now();
+
+  elapsedMs(): number {
+    return Math.max(performance.now() - this.#steady, Date.now() - this.#wall);
+  }
+}
 
 export class Attempts {
   tried: ReadonlySet<string> = NONE;
   /** The first follower to say that it could not reach the cluster. */
   firstCutOff?: string;
   readonly #deadline: number;
+  readonly #began = new Stopwatch();
   #pause = FIRST_PAUSE_MS;
 
   constructor(
@@ -43,6 +56,7 @@ export class Attempts {
     this.#pause = Math.min(this.#pause * 2, LONGEST_PAUSE_MS);
     if (this.refusalsLeft <= 0 || performance.now() + pause > this.#deadline) throw error;
     await sleep(pause);
+    if (this.#began.elapsedMs() > LAST_RETRY_MS) throw error;
   }
 
   /** Copies the deadline and the remaining retries, for a part of a call that is retried separately. */

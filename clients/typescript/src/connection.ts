@@ -2,16 +2,20 @@
 
 import { type Socket, connect, isIP } from "node:net";
 import { type ConnectionOptions, connect as connectTls } from "node:tls";
+import { Stopwatch } from "./attempts.js";
 import { NoAnswer, Overloaded, errorFor } from "./errors.js";
 import type { Progress } from "./monitor.js";
 import { Parser, encode } from "./resp.js";
 import { type Reply, infoField } from "./wire.js";
 
-/** All sockets read into this buffer. A stream's `data` event would allocate 64 KiB for each read. */
+/** All sockets without TLS read into this buffer. A stream's `data` event would allocate 64 KiB for each read. */
 const READ_BUFFER = Buffer.allocUnsafeSlow(64 << 10);
 
 /** Commands are joined only up to about this size, since there is a limit to the length of a string. */
 const PIECE_SIZE = 1 << 20;
+
+/** A retry that has waited this long for the handshake, as through a freeze, might outlive its ONCE key. */
+const HANDSHAKE_MS = 20_000;
 
 export const SOCKET_TIMEOUT_MS = 6000;
 
@@ -67,6 +71,9 @@ export function split(address: string): { host: string; port: number } {
 export class Connection {
   isClosed = false;
   readonly #socket: Socket;
+  /** The same socket, or the one below TLS. */
+  readonly #tcp: Socket;
+  readonly #opened = new Stopwatch();
   readonly #timeout: number;
   #timer?: NodeJS.Timeout;
   /** No command leaves until the handshake is answered, so any that fail before then were not sent. */
@@ -96,10 +103,13 @@ export class Connection {
     const servername = isIP(host) ? undefined : host;
     this.#timeout = socketTimeout;
     this.#handshakeRepliesLeft = handshake.length;
-    const endpoint = { host, port, onread: { buffer: READ_BUFFER, callback: this.#reader() } };
+    const take = this.#reader();
+    // Answers refer to the bytes that they were parsed from, so those need memory of their own.
+    const callback = (length: number) => take(Buffer.from(READ_BUFFER.subarray(0, length)));
+    this.#tcp = connect({ host, port, onread: tls ? undefined : { buffer: READ_BUFFER, callback } });
     this.#socket = tls
-      ? connectTls({ ...endpoint, servername, ...withSeparateLists(tls) })
-      : connect(endpoint);
+      ? connectTls({ host, servername, ...withSeparateLists(tls), socket: this.#tcp }).on("data", take)
+      : this.#tcp;
     this.#socket.setNoDelay().setTimeout(connectTimeout).write(handshake.map(encode).join(""));
     this.#listen();
   }
@@ -129,6 +139,9 @@ export class Connection {
   close(cause: Error, refusal?: Error): void {
     if (this.isClosed) return;
     this.isClosed = true;
+    // A reset makes the kernel drop what it has not delivered. It could otherwise deliver a write after a long
+    // partition, when the write's ONCE key has expired.
+    if (this.#handshakeRepliesLeft === 0 && this.#tcp.readyState === "open") this.#tcp.resetAndDestroy();
     this.#socket.destroy();
     clearTimeout(this.#timer);
     this.progress.replied += this.#waiting.length;
@@ -141,18 +154,15 @@ export class Connection {
     this.#tickets.clear();
   }
 
-  /** Returns the function that takes each read's bytes out of the shared buffer. */
-  #reader(): (length: number) => boolean {
+  /** Returns the function that takes each read's bytes. */
+  #reader(): (chunk: Buffer) => boolean {
     const parser = new Parser((reply, isPush) => {
       if (this.isClosed) return;
       if (this.#handshakeRepliesLeft > 0) this.#takeHandshake(reply);
       else if (isPush) this.#takePush(reply[1], reply[2]);
       else this.#takeReply(reply);
     });
-    return (length) => {
-      // Answers refer to the bytes that they were parsed from, so those need memory of their own.
-      const chunk = Buffer.allocUnsafe(length);
-      READ_BUFFER.copy(chunk, 0, 0, length);
+    return (chunk) => {
       try {
         parser.feed(chunk);
       } catch (error) {
@@ -170,6 +180,7 @@ export class Connection {
 
   #takeHandshake(reply: Reply): void {
     if (reply instanceof Error) return this.close(reply, errorFor(reply.message));
+    if (this.#opened.elapsedMs() > HANDSHAKE_MS) return this.close(new Error("it took too long to connect"));
     if (this.region && this.#handshakeRepliesLeft === 1 && infoField(reply, "region") !== this.region)
       return this.close(new Error(`it is no longer in the region '${this.region}'`));
     if (--this.#handshakeRepliesLeft > 0) return;

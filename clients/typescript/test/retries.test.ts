@@ -52,6 +52,13 @@ test("a refusal after an unknown outcome leaves the outcome unknown", async () =
   await rejects(calls.write(1n, ["OBJ.DEL", 1n], "", "key"), { code: "UNKNOWN", once: "key" });
 });
 
+test("a write is not retried after a suspend that outlasts its key", async (context) => {
+  const { calls, sent } = scripted(new UnknownOutcome(), ["1", "5", "token"]);
+  const now = Date.now();
+  context.mock.method(Date, "now", () => now + (sent.length > DISCOVERY.length ? 600_000 : 0));
+  await rejects(calls.write(1n, ["OBJ.DEL", 1n], "", "key"), { code: "UNKNOWN" });
+});
+
 test("queries of one list go again together", async () => {
   const { calls } = scripted(
     [["5", "1"], new Overloaded()],

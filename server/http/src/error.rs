@@ -21,6 +21,7 @@ pub struct ApiError {
 }
 
 impl ApiError {
+    /// The code decides the response's status.
     pub fn new(code: &str, message: impl Into<String>) -> ApiError {
         let status = match code {
             "ERR" | "EXECABORT" => StatusCode::UNPROCESSABLE_ENTITY,
@@ -48,11 +49,11 @@ impl ApiError {
         ApiError::new(code, message)
     }
 
-    pub fn not_found(message: impl Into<String>) -> ApiError {
+    pub(crate) fn not_found(message: impl Into<String>) -> ApiError {
         ApiError::new("NOTFOUND", message)
     }
 
-    pub fn malformed(message: impl Into<String>) -> ApiError {
+    pub(crate) fn malformed(message: impl Into<String>) -> ApiError {
         ApiError::refused(StatusCode::BAD_REQUEST, message)
     }
 

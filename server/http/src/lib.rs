@@ -35,11 +35,11 @@ use axum::http::StatusCode;
 use axum::{Router, middleware};
 use liana_security::Keyring;
 
-use crate::error::ApiError;
 use crate::gateway::Gateway;
 use crate::survey::NodeClient;
 
 pub use body_limit::{limit_memory, time_allowed_for};
+pub use error::ApiError;
 pub use gateway::{FollowerConnector, FollowerSession};
 pub use login::{Caller, CertificateRole, require_login};
 pub use origin_check::Endpoint;

@@ -5,7 +5,7 @@
 //! connection is dropped once the password that it showed last is removed.
 
 use std::net::{IpAddr, SocketAddr};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
@@ -46,6 +46,8 @@ pub struct Caller {
     /// The user whose password the connection showed last.
     user: Mutex<Option<User>>,
     failed_logins: AtomicU32,
+    /// When the connection's socket last had nothing to read, by the server's steady clock. Its next request was sent later.
+    pub drained_at: AtomicU64,
 }
 
 struct Guard {
@@ -62,6 +64,7 @@ impl Caller {
             place: OnceLock::new(),
             user: Mutex::default(),
             failed_logins: 0.into(),
+            drained_at: 0.into(),
         })
     }
 

@@ -93,7 +93,10 @@ pub fn shift_clock(data: &Path, seconds: i64) {
 
 /// Makes a node that is paused find, when it resumes, that its machine has been suspended for this long.
 pub fn pretend_suspend(data: &Path, seconds: u64) {
-    fs::write(data.with_extension("slept"), seconds.to_string()).unwrap();
+    // The clock would go back for a moment if the file were ever empty.
+    let draft = data.with_extension("draft");
+    fs::write(&draft, seconds.to_string()).unwrap();
+    fs::rename(draft, data.with_extension("slept")).unwrap();
 }
 
 /// Runs `work` while the follower's thread is stopped in mid-iteration, just before it reads from this socket. The

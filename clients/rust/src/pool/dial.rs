@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use redis::aio::MultiplexedConnection;
 use redis::{
@@ -120,7 +121,9 @@ impl Dialer {
         if let Some(password) = &config.password {
             settings = settings.set_password(password);
         }
-        let tcp = info.tcp_settings().clone().set_nodelay(true);
+        // The kernel must drop what a closed connection has not delivered. It could otherwise deliver a write after a long
+        // partition, when the write's key has expired.
+        let tcp = info.tcp_settings().clone().set_nodelay(true).set_linger_time(Duration::ZERO);
         let info = info.set_redis_settings(settings).set_tcp_settings(tcp);
         let uses_tls = config.authority.is_some() || matches!(info.addr(), ConnectionAddr::TcpTls { .. });
         let authority = config.authority.as_deref().unwrap_or_default();

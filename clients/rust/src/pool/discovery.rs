@@ -13,7 +13,7 @@ use crate::routing::Routes;
 type Node = (String, String, String, Option<String>, String);
 
 pub struct Region {
-    name: String,
+    pub name: String,
     /// The region's followers, of which there is at least one.
     pub followers: Vec<Arc<Follower>>,
     pub routes: Routes,

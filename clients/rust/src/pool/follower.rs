@@ -9,7 +9,8 @@ use tokio::sync::OnceCell;
 
 use super::activity::{Activity, Tracked};
 use super::dial::{Command, Connection, Dialer};
-use super::timeouts::ANSWER_WITHIN;
+use super::stopwatch::Stopwatch;
+use super::timeouts::{ANSWER_WITHIN, SEND_WITHIN};
 use crate::error::{Error, Result};
 use crate::reply;
 
@@ -89,8 +90,12 @@ impl Follower {
             if connection_kind == ConnectionKind::Reads { Some(self.activity.track()) } else { None };
         let on_reply = || tracked.iter_mut().for_each(Tracked::note_reply);
         let lazy_connection = self.lazy_connection(connection_kind).clone();
+        let began = Stopwatch::start();
         let dialled = lazy_connection.get_or_init(|| self.dialer.dial()).await.clone();
         let mut connection = dialled.inspect_err(|_| self.disconnect(connection_kind, &lazy_connection))?;
+        if began.elapsed() > SEND_WITHIN {
+            return Err(Error::Unavailable(format!("connecting to {} took too long", self.dialer.address())));
+        }
         let reason = match tokio::time::timeout(timeout, connection.call(command.into(), on_reply)).await {
             Ok(Ok(reply)) => {
                 let outcome = reply::checked(reply);

@@ -10,6 +10,7 @@ mod follower;
 mod hedge;
 mod priority;
 mod revocations;
+mod stopwatch;
 mod tickets;
 mod timeouts;
 mod watch;
@@ -32,8 +33,9 @@ use self::follower::Follower;
 pub use self::hedge::Answer;
 use self::hedge::Attempt;
 pub use self::priority::Priority;
+use self::stopwatch::Stopwatch;
 use self::timeouts::{
-    ANSWER_WITHIN, DISCOVER_EVERY, INITIAL_BACKOFF, MAX_BACKOFF, PROBE_EVERY, READ_TIMEOUT,
+    ANSWER_WITHIN, DISCOVER_EVERY, INITIAL_BACKOFF, LAST_RETRY_WITHIN, MAX_BACKOFF, PROBE_EVERY, READ_TIMEOUT,
 };
 use crate::config::Config;
 use crate::error::{Error, Result};
@@ -172,6 +174,7 @@ impl Pool {
             return Err(Failure { error, has_unknown_attempt: false });
         }
         let deadline = Instant::now() + self.retry_for;
+        let began = Stopwatch::start();
         let mut backoff = INITIAL_BACKOFF;
         let mut tried = Vec::new();
         let mut has_unknown_attempt = false;
@@ -203,6 +206,9 @@ impl Pool {
                 tried.clear();
             }
             sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            if began.elapsed() > LAST_RETRY_WITHIN {
+                return Err(Failure { error, has_unknown_attempt });
+            }
             backoff = MAX_BACKOFF.min(backoff * 2);
         }
     }

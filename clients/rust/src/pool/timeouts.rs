@@ -17,6 +17,12 @@ pub const INITIAL_BACKOFF: Duration = Duration::from_millis(5);
 /// The longest delay between two attempts.
 pub const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
+/// A `ONCE` key lasts five minutes, so no retry begins later than this, even if the process has been frozen meanwhile.
+pub const LAST_RETRY_WITHIN: Duration = Duration::from_secs(270);
+
+/// A command is not sent if it has waited this long for its connection, which only a freeze explains.
+pub const SEND_WITHIN: Duration = Duration::from_secs(20);
+
 /// How often a follower that is suspected of having failed is pinged.
 pub const PROBE_EVERY: Duration = Duration::from_millis(500);
 

@@ -38,7 +38,7 @@ impl Session {
         view: &NodeView,
         thread: &mut ThreadState,
     ) {
-        if self.may_have_old_input {
+        if self.may_have_old_input || (self.may_have_old_keys && request.once.is_some()) {
             self.ended = true;
             return;
         }

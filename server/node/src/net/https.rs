@@ -4,18 +4,19 @@ use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
 use axum::http::{HeaderValue, Request, header};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use liana_health::admin::CONFIG_PATH;
-use liana_http::{Caller, CertificateRole, FollowerSession};
+use liana_http::{ApiError, Caller, CertificateRole, FollowerSession};
 use liana_model::Millis;
 use liana_protocol::resp::Access;
 use liana_security::Keyring;
@@ -27,7 +28,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::strangers::{Strangers, WatchedStream};
-use super::timeouts::{ACCEPT_RETRY_DELAY, HTTP_CONNECTION_LIFETIME, HTTP_TIMEOUT};
+use super::timeouts::{ACCEPT_RETRY_DELAY, HTTP_CONNECTION_LIFETIME, HTTP_TIMEOUT, MAX_INPUT_AGE};
 use crate::clock;
 use crate::context::NodeContext;
 use crate::lifecycle::Lifecycle;
@@ -157,7 +158,8 @@ impl Server {
                 role.may_post_config &= request.uri().path() == CONFIG_PATH && !self.is_removed(certificate);
                 request.extensions_mut().insert(role);
             }
-            handle_request(request, &router, &session)
+            let waited = clock::now().since(caller.drained_at.load(Relaxed));
+            handle_request(request, waited, &router, &session)
         });
         serve_for(HTTP_CONNECTION_LIFETIME, &http, stream, service).await;
     }
@@ -204,15 +206,22 @@ fn role_of(certificate: &CertificateDer) -> CertificateRole {
     }
 }
 
-/// Handles one request. If the follower session behind the connection has broken, the client is told to reconnect.
+/// Handles one request, which has `waited` for no longer than that. If the follower session behind the connection has broken, the client is told to reconnect.
 async fn handle_request(
     mut request: Request<Incoming>,
+    waited: Millis,
     router: &TowerToHyperService<Router>,
     session: &FollowerSession,
 ) -> Result<Response, Infallible> {
     request.extensions_mut().insert(session.clone());
-    let mut response = router.call(request).await?;
-    if session.is_broken().await {
+    let is_late = waited > MAX_INPUT_AGE && !request.method().is_safe();
+    let mut response = if is_late {
+        ApiError::new("UNAVAILABLE", "the request waited too long behind this connection's earlier ones")
+            .into_response()
+    } else {
+        router.call(request).await?
+    };
+    if is_late || session.is_broken().await {
         announce_close(&mut response);
     }
     Ok(response)

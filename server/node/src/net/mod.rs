@@ -16,6 +16,6 @@ mod unauthenticated;
 pub use addresses::{Ports, listen};
 pub use https::serve_http;
 pub use mesh::Mesh;
-pub use socket::{READ_BUFFER_BYTES, Socket};
+pub use socket::{READ_BUFFER_BYTES, Socket, close_if_unreachable};
 pub use tls::Tls;
 pub use unauthenticated::{Arrival, Unauthenticated};

@@ -3,12 +3,14 @@
 
 use std::io::{self, ErrorKind, IoSlice, Write};
 use std::net::{Shutdown, SocketAddr};
+use std::time::Duration;
 
 use liana_security::is_leader;
 use mio::event::Event;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustix::net::{RecvFlags, SendFlags, recv, send};
+use socket2::{SockRef, TcpKeepalive};
 
 use super::tls::Tls;
 
@@ -32,6 +34,14 @@ struct RawSocket {
     /// Whether the other end has closed. If so, reading must continue after a short read, in order to see the end of
     /// the stream.
     hung_up: bool,
+}
+
+/// Makes the kernel end the connection once its other end has been out of reach for 25 s. A client's machine would
+/// otherwise deliver a write after a partition of many minutes, even if the client has given that connection up.
+pub fn close_if_unreachable(stream: &TcpStream) {
+    let probes = TcpKeepalive::new().with_time(Duration::from_secs(10)).with_interval(Duration::from_secs(5));
+    // The call fails on a socket pair, which no network can delay.
+    _ = SockRef::from(stream).set_tcp_keepalive(&probes.with_retries(3));
 }
 
 impl Socket {

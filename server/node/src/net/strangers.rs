@@ -5,6 +5,7 @@
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
@@ -17,6 +18,7 @@ use tokio::time::{Instant, Sleep, sleep};
 
 use super::tls::MAX_HANDSHAKE_BYTES;
 use super::unauthenticated::{Arrival, Unauthenticated};
+use crate::clock;
 use crate::metrics::lock;
 
 /// How many strangers may have sent more than [`MAX_HANDSHAKE_BYTES`].
@@ -57,6 +59,7 @@ impl Strangers {
         caller: Arc<Caller>,
         stall_timeout: Duration,
     ) -> WatchedStream {
+        caller.drained_at.store(clock::now().steady, Relaxed);
         let evicted = Arc::new(Notify::new());
         let among_all = Some(lock(&self.all).add(caller.address.ip(), (caller.clone(), evicted.clone())));
         let strangers = self.clone();
@@ -134,7 +137,11 @@ impl Drop for WatchedStream {
 impl AsyncRead for WatchedStream {
     fn poll_read(mut self: Pin<&mut Self>, task: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
-        ready!(self.socket().poll_read(task, buffer))?;
+        let read = self.socket().poll_read(task, buffer);
+        if read.is_pending() {
+            self.caller.drained_at.store(clock::now().steady, Relaxed);
+        }
+        ready!(read)?;
         self.note_received(buffer.filled().len() - before);
         Poll::Ready(Ok(()))
     }

@@ -9,6 +9,18 @@ from .steps import NoAnswer, Pause
 
 FIRST_PAUSE = 0.02
 LONGEST_PAUSE = 1.0
+# A ONCE key lasts five minutes, so no retry begins later than this, even if the process has been frozen meanwhile.
+LAST_RETRY_SECONDS = 270
+
+
+class Stopwatch:
+    """The monotonic clock may stop with its machine, and the wall clock may be set back, so this goes by both."""
+
+    def __init__(self) -> None:
+        self._started = time.monotonic(), time.time()
+
+    def elapsed(self) -> float:
+        return max(time.monotonic() - self._started[0], time.time() - self._started[1])
 
 
 def is_transient(error: LianaError) -> bool:

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from ..errors import LianaError, UnknownOutcome
-from .attempts import Attempts, is_transient
+from .attempts import LAST_RETRY_SECONDS, Attempts, Stopwatch, is_transient
 from .region import Region
 from .steps import ConnectionKind, NoAnswer, Outcome, Plan, Request, Words
 
@@ -28,6 +28,7 @@ def send_with_retries(region: Region, commands: Sequence[Command], attempts: Att
     # The writes of which some attempt may have taken effect.
     is_outcome_unknown: set[int] = set()
     waiting = list(range(len(commands)))
+    began = Stopwatch()
     while True:
         requests = _route(region, [commands[at] for at in waiting], attempts)
         replies = yield from region.send(requests)
@@ -45,6 +46,8 @@ def send_with_retries(region: Region, commands: Sequence[Command], attempts: Att
         if not waiting or not (pause := attempts.after(outcomes[waiting[0]])):
             break
         yield pause
+        if began.elapsed() > LAST_RETRY_SECONDS:
+            break
 
     if not any(isinstance(outcome, LianaError) for outcome in outcomes):
         region.succeeded(attempts)

@@ -8,7 +8,7 @@ from typing import Any, cast
 from .._core.monitor import Monitor
 from .._core.steps import Pause, Plan, T
 from .forks import PerProcess, keep_from_children
-from .loop import Cancellable, Receiver
+from .loop import NO_LINGER, Cancellable, Receiver
 from .pool import Pool
 from .settings import Settings
 
@@ -58,6 +58,8 @@ class Runner:
                 tls = self._settings.tls_context
                 transport, _ = await loop.create_connection(lambda: protocol, host, port, ssl=tls)
             keep_from_children(transport)
+            if not transport.is_closing():
+                transport.get_extra_info("socket").setsockopt(*NO_LINGER)
         except OSError as error:
             receiver.connection_lost(error)
 

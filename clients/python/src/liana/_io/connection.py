@@ -7,6 +7,7 @@ from typing import Any, cast
 
 import hiredis
 
+from .._core.attempts import Stopwatch
 from .._core.monitor import Progress
 from .._core.region import decode_info
 from .._core.steps import NoAnswer, Origin, Outcome, Request, Words, error_in
@@ -16,6 +17,8 @@ from .settings import Settings
 
 # A follower hangs up on a longer command, which would leave every write on the connection without an outcome.
 MAX_COMMAND_BYTES = 16 << 20
+# A retry that has waited this long for the handshake, as through a freeze, might outlive its ONCE key.
+HANDSHAKE_SECONDS = 20
 
 
 def encode(words: Words) -> bytes:
@@ -89,6 +92,7 @@ class Connection:
         # Each ticket has its item's position in the reply, or None if it replaces the whole reply.
         self._tickets: dict[int, tuple[Attempt, int | None]] = {}
         self._timer: Cancellable | None = None
+        self._opened = Stopwatch()
         host, _, port = origin.address.rpartition(":")
         loop.connect(self, host.strip("[]"), int(port))
 
@@ -160,6 +164,8 @@ class Connection:
     def _take_handshake(self, reply: Any) -> None:
         if isinstance(reply, LianaError):
             return self.close(reply, refusal=reply)
+        if self._opened.elapsed() > HANDSHAKE_SECONDS:
+            return self.close("it took too long to connect")
         if (
             self._region
             and self._handshake_replies_left == 1

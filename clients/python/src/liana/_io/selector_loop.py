@@ -10,7 +10,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 
 from .._core.monitor import TICK_SECONDS
-from .loop import Receiver
+from .loop import NO_LINGER, Receiver
 from .settings import Settings
 
 _WOULD_BLOCK = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
@@ -80,6 +80,7 @@ class SelectorLoop:
         try:
             stream = socket.create_connection((host, port), self._settings.socket_connect_timeout)
             stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            stream.setsockopt(*NO_LINGER)
             if context := self._settings.tls_context:
                 stream = context.wrap_socket(stream, server_hostname=host)
             stream.setblocking(False)

@@ -2,7 +2,7 @@
 //!
 //! A position in the change feed is only a version and a count. A new history starts above every version that a survivor
 //! has seen, but a fast clock may have given the lost changes higher ones, which the new history reaches later. So each
-//! kind of history gives its changes only some of the remainders modulo [`PERIOD`], which are its *lane*. A position
+//! kind of history gives its changes only some of the remainders modulo 16, which are its *lane*. A position
 //! may also be the version just before a change, so the version before a lane belongs to no other.
 //!
 //! Old disks continue their history, and so its lane. If its versions are ahead of the clock, they would go on from the

@@ -126,8 +126,8 @@ impl Model {
                     operation: Operation::AdminCommand { .. } | Operation::Reconfigure { .. },
                     ..
                 }) => {}
-                Command::Write(Write { operation: Operation::Place(placement), expires, .. }) => {
-                    self.place(shard, placement, age <= expires && entry.format >= Format::SAFEGUARDS)
+                Command::Write(Write { operation: Operation::Place(placement), expires, once }) => {
+                    self.place(shard, placement, once, age <= expires && entry.format >= Format::SAFEGUARDS)
                 }
                 Command::Write(Write { operation, expires, once })
                     if age <= expires && self.charge(&operation, &mut cost) =>

@@ -11,9 +11,17 @@ use super::model::Model;
 use crate::violation::Checked;
 
 impl Model {
-    pub(super) fn place(&mut self, shard: ShardId, placement: Placement, is_in_time: bool) {
+    pub(super) fn place(
+        &mut self,
+        shard: ShardId,
+        placement: Placement,
+        once: Option<Once>,
+        is_in_time: bool,
+    ) {
+        let was_made_before_upgrade =
+            once.is_some_and(|once| self.is_placed.contains_key(&(shard, once.digest)));
         if is_in_time {
-            self.is_placed.entry((shard, placement.key)).or_insert(true);
+            self.is_placed.entry((shard, placement.key)).or_insert(!was_made_before_upgrade);
         }
     }
 
@@ -34,6 +42,9 @@ impl Model {
         self.note_key(shard, id, filed);
         if self.registry.writes[id].effect.is_some() {
             self.is_placed.extend(key.map(|key| (key, false)));
+            // Its retries will have another strong digest, once they carry the key's hash.
+            let unhashed = once.filter(|once| may_be_placed && once.key_hash.is_none());
+            self.is_placed.extend(unhashed.map(|once| ((shard, once.digest), false)));
         }
         Ok(true)
     }

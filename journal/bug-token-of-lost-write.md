@@ -35,6 +35,9 @@ A token from before format 10 has no stamp, and only a gap exposes it.
 
 **What was considered.** To refuse the write instead would not have covered joined tokens. No rule for a new primary's first version can put it above the lost ones, since nothing on the old disk says how fast the lost clock was.
 
+**A bug of this fix.** A simulated run refused a valid token. A follower takes a replica's terms before its stream opens, and a lagging replica's list replaced a longer one, although that stream was never used.
+The follower now keeps the longer list, and forgets a list that disagrees with the nonce of its own position.
+
 **Tests.** The stories in `lost_writes.rs`, and the unit tests of `gaps.rs` and `token.rs`.
 
 **Cost.** Format 10. A token has 11 more characters for each exact entry, and still at most 1,024. Signing takes an uncontended lock for each shard in the token, and so does each advance of a stream.

@@ -8,7 +8,7 @@ use liana_model::catalog::Catalog;
 use liana_model::change::{Change, Effect};
 use liana_model::cluster::Topology;
 use liana_model::gaps::{Fate, KnownVersions, VersionGaps};
-use liana_model::history::HistoryId;
+use liana_model::history::ShardPosition;
 use liana_model::subscriptions::{Subscription, Subscriptions};
 use liana_model::token::Entry;
 use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
@@ -143,12 +143,11 @@ impl PartitionView {
         Arc::make_mut(&mut known.gaps).replace_after(version, gaps);
     }
 
-    /// Notes that the stream of this history has sent every gap up to the watermark.
-    pub(crate) fn complete_gaps(&mut self, shard: ShardId, history: HistoryId) -> &KnownVersions {
-        let view = &mut self.shards[usize::from(shard)];
-        view.versions.history = history;
-        view.versions.through = view.watermark.version;
-        &view.versions
+    /// Notes that the stream has sent every gap up to this position.
+    pub(crate) fn complete_gaps(&mut self, shard: ShardId, position: &ShardPosition) -> &KnownVersions {
+        let known = &mut self.shards[usize::from(shard)].versions;
+        known.advance_to(position);
+        known
     }
 
     /// Applies `changes`, which must be all the subscribed changes since the last watermark, and sets the new

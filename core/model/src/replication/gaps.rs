@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::Version;
-use crate::history::HistoryId;
+use crate::history::{HistoryId, ShardPosition};
 
 /// How many ordinary terms are remembered.
 const KEPT: usize = 256;
@@ -84,6 +84,16 @@ impl VersionGaps {
 
     /// Takes the result of [`VersionGaps::news_after`].
     pub fn replace_after(&mut self, version: Version, news: VersionGaps) {
+        // A replica that lags knows no more of a term than that it began, and nothing of the later ones.
+        let is_known = |last: &TermVersions| {
+            let known = self.0.get(self.ending_before(last.first));
+            known.is_some_and(|known| {
+                (known.first, known.nonce) == (last.first, last.nonce) && known.last < last.last
+            })
+        };
+        if news.0.last().is_some_and(is_known) {
+            return;
+        }
         self.0.truncate(self.ending_before(version));
         self.0.extend(news.0);
         self.forget_old_terms();
@@ -153,6 +163,16 @@ pub struct KnownVersions {
 }
 
 impl KnownVersions {
+    /// Notes that the follower's stream has brought it to this position. The terms are forgotten if they disagree with
+    /// it, as when they came from another history whose stream was never opened, since they would refuse valid tokens.
+    pub fn advance_to(&mut self, position: &ShardPosition) {
+        self.history = position.history;
+        self.through = position.version;
+        if self.gaps.term_of(position.version).is_some_and(|term| term.nonce != position.nonce) {
+            self.gaps = Arc::default();
+        }
+    }
+
     /// The stamp of the version, if the history is known to have it.
     pub fn stamp_of(&self, version: Version) -> Option<Stamp> {
         let term =
@@ -200,6 +220,19 @@ mod tests {
         copy.replace_after(5, gaps.news_after(5).unwrap());
         assert_eq!(copy, gaps);
         assert_eq!(gaps.news_after(11), None);
+    }
+
+    #[test]
+    fn terms_from_a_stream_that_was_never_opened_refuse_no_valid_token() {
+        let (lagging, other_history) = (terms([(0, 1), (2, 5)]), terms([(0, 900)]));
+        for (news, skipped) in [(lagging, Fate::Lost), (other_history, Fate::Settled)] {
+            let mut gaps = terms([(0, 1), (2, 5), (6, 9)]);
+            gaps.replace_after(0, news);
+            let mut known = KnownVersions { gaps: gaps.into(), ..KnownVersions::default() };
+            known.advance_to(&ShardPosition { nonce: 2, version: 10, ..ShardPosition::default() });
+            assert_eq!(known.fate_of(10, Some(Stamp { history: 0, nonce: 2 })), Fate::Settled);
+            assert_eq!(known.fate_of(7, None), skipped);
+        }
     }
 
     #[test]

@@ -223,7 +223,7 @@ impl PartitionState {
 
     /// Any thread may sign a token that has an entry for the shard.
     fn publish_versions(&self, shard: ShardId, view: &mut PartitionView) {
-        let known = view.complete_gaps(shard, self.context.source(shard).position().history);
+        let known = view.complete_gaps(shard, &self.context.source(shard).position());
         self.context.shared.set_known_versions(shard, known);
     }
 

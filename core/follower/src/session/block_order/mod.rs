@@ -4,7 +4,7 @@
 //! block goes by way of its coordinator instead, so it could overtake an earlier write, or be overtaken by a later one.
 //!
 //! Writes that enter the same log cannot, because that log and its outbox keep their order. So a write or a block that
-//! follows an unanswered block is [sent along that block's path](reroute). Together they form a *chain*, which the
+//! follows an unanswered block is [sent along that block's path](mod@reroute). Together they form a *chain*, which the
 //! coordinator's queue keeps in order as it does the writes to one object. So a pipeline takes a few round trips, and
 //! not a few for each write.
 //!

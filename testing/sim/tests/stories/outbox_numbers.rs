@@ -206,27 +206,37 @@ fn in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_check
     assert_refuses(&mut story.cluster, id)
 }
 
-/// Writes to one link keep arriving while the restarted primary's probe is answered.
+/// The probe is answered between two writes to one link, while a refusal of the first would still be on its way back.
 #[test]
 fn a_write_that_waits_for_a_probe_is_not_overtaken() -> Checked {
-    let Story { mut cluster, source_leader, source, destination, .. } = Story::new(Format::COMPACT_FEED)?;
+    let Story { mut cluster, source_leader, other_leader, source, destination, .. } =
+        Story::new(Format::COMPACT_FEED)?;
     let id1 = cluster.ids_on(source).next().unwrap();
     let topology = cluster.world.topology().clone();
     let id2 = cluster
         .ids_on(destination)
         .find(|&id2| topology.shards_for_link(id1, FRIEND, id2).0 == source)
         .unwrap();
+    cluster.world.block_packets(&[source_leader], &[other_leader]);
     cluster.world.kill(source_leader);
     cluster.world.start(source_leader)?;
-    cluster.run_for(SECOND)?;
+    cluster.run_for(4 * SECOND)?;
+
     cluster.clients.expect(Expectations { writable: topology.shards().collect(), ..Expectations::default() });
+    cluster.world.block_packets(&[source_leader], &[FOLLOWER]);
     let client = cluster.connect(FOLLOWER);
-    for time in 0..200 {
+    for time in [1, 2] {
         let edit = LinkEdit::Add { time: Some(time), data: time.to_string().into() };
         let write = cluster.model.registry.register(Operation::Link { id1, kind: FRIEND, id2, edit }, false);
         cluster.send_write(client, write.unwrap(), None);
-        cluster.run_for(7 * MS)?;
+        cluster.run_for(10 * MS)?;
+        cluster.world.reconnect(&[source_leader], &[other_leader]);
+        let must_probe = |cluster: &Cluster| {
+            Some(cluster.world.store(source_leader)?.replica(source)?.must_probe_cursors())
+        };
+        assert!(cluster.run_until(2 * SECOND, |cluster| must_probe(cluster) == Some(false))?);
     }
+    cluster.world.reconnect_all();
     cluster.run_for(5 * SECOND)
 }
 

@@ -6,7 +6,7 @@
 //! and lets its election timer run on.
 //!
 //! **A voter takes nothing from a learner.** If every voter has gone back to an old disk, the learner's writes are the
-//! [evidence](crate::replica::recovery::loss) of that. A voter that had taken them would win the election, and the loss
+//! [evidence](crate::replica::recovery) of that. A voter that had taken them would win the election, and the loss
 //! of any later writes would be silent.
 //!
 //! The exchange uses the messages of every format. The request is a [`SnapshotOrder`] that its receiver gives for itself,

@@ -14,5 +14,5 @@ No fix has been tried for those. For the next two, a node sees the same in both 
 
 **`lone_wrong_clock_dates_links.py`.** A standalone server starts, and its clock says Tuesday. In one execution it is Monday, and in the other it is Tuesday. It has no other source of time, and in the second it must date a link Tuesday.
 
-**`old_majority_serves_until_a_witness_is_reached.py`.** A shard's three voters start in a region that is cut off. In one execution they were stopped just after their disks were copied, and in the other they acknowledged
-a write, which only the other region still has, and were then given the copies. Every byte that they can read or receive is the same. In the first, `survive = "node"` lets the region take writes while another is away.
+**`old_majority_serves_until_a_witness_is_reached.py`.** A shard's three voters start, and reach a second region, which was down, but not the third. In one execution they were stopped just after their disks were copied, and in the other they acknowledged
+a write, which only the third region still has, and were then given the copies. Every byte that they can read or receive is the same. In the first, `survive = "node"` lets the region take writes while another is away.

@@ -1,10 +1,11 @@
 """All voters of a shard go back to old disks, while the only nodes that have seen its later write are cut off from them.
+The other region that they can reach was down, and is as old.
 A witness survives, so promise 9 demands a refusal. No voter can tell this from an ordinary restart during a partition.
 """
 
 from harness import *
 
-dev("--regions", "a,b", "--survive", "node", "--shards", 2)
+dev("--regions", "a,b,c", "--survive", "node", "--shards", 3)
 VOTERS = [f"a-leader-{n}" for n in (1, 2, 3)]
 data = lambda node: f"{TMP}/dev/{node}/data"
 
@@ -15,6 +16,7 @@ def must(action, *targets):
 
 
 id = C()("OBJ.ADD", "post", "old", "HOME", "a")[0]
+must("kill", "c")
 must("pause", *VOTERS)
 for node in VOTERS:
     shutil.copytree(data(node), data(node) + ".old")
@@ -26,7 +28,7 @@ must("kill", "a")
 for node in VOTERS:
     shutil.rmtree(data(node))
     os.rename(data(node) + ".old", data(node))
-must("start", "a")
+must("start", "a", "c")
 time.sleep(3)
 end = time.time() + 20
 while isinstance(reply := C()("OBJ.GET", id, "FRESH"), Err) and time.time() < end:

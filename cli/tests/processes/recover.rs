@@ -333,12 +333,20 @@ fn damage_a_table(data: &Path) {
 #[test]
 fn a_damaged_standalone_server_keeps_running_and_salvages_what_can_be_read() {
     let env = TestEnv::new();
-    let mut server = env.serve("");
+    // A recovery would restore the unreadable objects from a log that is still complete.
+    let short_log = "--raft-log-size 1KiB";
+    let mut server = env.serve(short_log);
     let data = |id: u64| incompressible((0..64).map(|n| id * 64 + n));
     Client::connect(&env.address()).write_all((0..2000).map(|id| format!("OBJ.PUT {id} item {}", data(id))));
+    // Logs are cut to size on heartbeat ticks, and a later entry lets the earlier ones go.
+    let mut db = Client::connect(&env.address());
+    for id in 0..20 {
+        db.write_with_retries(&format!("OBJ.PUT {id} item {}", data(id)));
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
     server.stop(Signal::KILL);
     // This start turns the write-ahead log into tables.
-    env.serve("").stop(Signal::TERM);
+    env.serve(short_log).stop(Signal::TERM);
     damage_a_table(&env.path("data"));
 
     let server = env.spawn(&format!("serve --data data --port {}", env.port));

@@ -9,7 +9,7 @@ acknowledgment. A new object, a block's items, and an inverse list of another pa
 
 **The tests.** The story `after_a_fallback_a_writer_is_answered_what_it_deleted_added_or_left_unchanged`, and `cut_region_refuses_unchanged_items.py`. A story and a process test that expected the refusal now expect the written value.
 
-**The cost.** Up to two fetches for each written item that is not cached, only while the stream is remote. An object is still refused if it has been evicted, or if the partition came within a round trip of a late fetch.
+**The cost.** Up to two fetches for each written item that is not cached, only while the stream is remote. An item is still refused if the partition came within a round trip of a late fetch.
 
 **Review.** In five runs on real processes, a reviewer sent 500 random commands through a follower that streamed from another region: writes with and without `ONCE`, retypes, blocks that delete and create one object, and writes from elsewhere.
 The region was then cut off, and every item was read on each connection, and every object over HTTP. With one partition and with several, and with caches of 32 KiB and 64 MiB, no answer was wrong or older than its reader had written or seen.
@@ -21,7 +21,7 @@ About 5% of the lists and a fifth of the objects were refused. In the three runs
 
 **The cause.** A reply names no version of the inverse list, so the shard's watermark stood for it, even if the list had never changed. And a written list could be answered only from its cached first page.
 
-**The fix.** The follower [remembers](../core/follower/src/writes/written_lists.rs) the true version of each list that it fetches for a write, and the changes that the stream then brings. After a fallback it asks the older replica for a
+**The fix.** The follower [remembers](../core/follower/src/writes/kept_items.rs) the true version of each list that it fetches for a write, and the changes that the stream then brings. After a fallback it asks the older replica for a
 few more links than the client wants, and [applies those changes](../core/follower/src/reads/patched_queries.rs). That works at any depth, and after an eviction. An inverse list of another partition is now fetched before the write too.
 
 Fetching each written list whole would have been simpler. But it would send up to 256 KiB across regions for each list, and would still refuse long lists and evicted ones.
@@ -30,3 +30,13 @@ Fetching each written list whole would have been simpler. But it would send up t
 A unit test compares 12,000 patched answers with the newer list's own.
 
 **The cost.** Up to 16 MiB for each follower, only while its region's replica is behind. A list is still refused if a change to it was missed, as a block's is unless the list was cached, or if its changes were merged because it is hot, or if the answer takes several pages.
+
+## Evicted objects
+
+**How it showed.** In `cut_region_refuses_http_after_others_writes.py`, new HTTP connections were refused 40 of 40 objects that their follower had written and then evicted.
+
+**The fix.** An HTTP read must see all that its follower has acknowledged, so the older copy is no answer. The same 16 MiB now also keep the newest state of each written object.
+
+**The test.** The story `after_a_fallback_an_evicted_object_is_answered_as_it_was_written_and_never_older`, which failed without the fix.
+
+**The cost.** One copy of each object that is written while the stream is remote. Once the 16 MiB are full, evicted items are refused as before.

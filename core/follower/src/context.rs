@@ -19,7 +19,7 @@ use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion
 use crate::source::{HeartbeatRequests, Outage, Source};
 use crate::subscriptions::ActiveShards;
 use crate::timeouts::INACTIVE_HEARTBEAT_EVERY;
-use crate::writes::WrittenLists;
+use crate::writes::KeptItems;
 
 /// Once this many bytes have been answered in one iteration, further large reads wait for the next tick.
 const ANSWER_BYTES_PER_ITERATION: usize = 16 << 20;
@@ -60,7 +60,7 @@ pub struct PartitionContext {
     pub written: SeenVersions,
     /// The items that have been added to `written` in this iteration.
     pub just_written: Vec<Key>,
-    pub written_lists: WrittenLists,
+    pub kept_items: KeptItems,
     pub admission: Admission,
     /// Outgoing answers for sessions.
     pub answers: Vec<Answer>,
@@ -103,7 +103,7 @@ impl PartitionContext {
             heartbeat_requests: HeartbeatRequests::default(),
             written: SeenVersions::new(CONNECTION_ITEMS.max(FOLLOWER_ITEMS / shared.partitions())),
             just_written: Vec::new(),
-            written_lists: WrittenLists::new(shared.partitions()),
+            kept_items: KeptItems::new(shared.partitions()),
             admission: Admission::new(shared.settings.window_bytes, shared.partitions()),
             answers: Vec::new(),
             answer_bytes: 0,

@@ -99,7 +99,7 @@ impl ReadJob {
     pub fn min_version(&self, context: &PartitionContext) -> Version {
         let must_see = |seen: SeenVersion| if seen.is_absent { 0 } else { seen.version };
         let version = must_see(self.seen).max(must_see(self.written(context)));
-        context.written_lists.version_at(self.key, version)
+        context.kept_items.version_at(self.key, version)
     }
 
     /// The newest version that this reader must see, and whether that is a deletion.
@@ -149,7 +149,7 @@ impl ReadJob {
         let goes_back = |known: SeenVersion| {
             known.version > state.as_of
                 && !(seen.is_absent && known.is_absent)
-                && context.written_lists.version_at(self.key, known.version) > state.as_of
+                && context.kept_items.version_at(self.key, known.version) > state.as_of
         };
         let written = self.written(context);
         if goes_back(self.seen) || (written.is_absent && goes_back(written)) {

@@ -2,7 +2,7 @@
 //!
 //! The writer, and every HTTP connection, must go on seeing an acknowledged write. If the write went through another
 //! region, the region's own replica may never get it. So the follower caches the items that it writes while its stream is
-//! remote, and after a fallback it answers from those entries. It also [keeps the changes](super::written_lists) of lists.
+//! remote, and after a fallback it answers from those entries. It also [keeps](super::kept_items) what it learns of them, in case they are evicted.
 
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Key, ShardId, Version};
@@ -70,9 +70,9 @@ pub fn fetch_if_remote(key: Key, view: &PartitionView, context: &mut PartitionCo
         return;
     }
     let watermark = view.watermark(shard).version;
-    context.written_lists.track(shard, key, watermark);
+    context.kept_items.track(shard, key, watermark);
     match view.cache.peek(shard, key) {
-        Some(state) => context.written_lists.note_state(key, state, watermark),
+        Some(state) => context.kept_items.note_state(key, state, watermark),
         None => _ = context.send(shard, &Message::Fetch { key, depth: FIRST_PAGE }),
     }
 }

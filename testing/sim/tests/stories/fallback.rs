@@ -379,3 +379,23 @@ fn after_a_fallback_a_written_list_is_answered_at_any_depth_even_if_it_was_evict
     }
     Ok(())
 }
+
+#[test]
+fn after_a_fallback_an_evicted_object_is_answered_as_it_was_written_and_never_older() -> Checked {
+    let (mut cluster, [written, deleted, _]) =
+        streaming_from_another_region(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+    let writer = cluster.connect(FAR.follower);
+    for id in [written, deleted] {
+        save_on(&mut cluster, writer, put(id, "during"))?;
+    }
+    let delete = Operation::Object { id: deleted, if_version: None, edit: ObjectEdit::Delete };
+    save(&mut cluster, HOME.follower, delete)?;
+    cluster.run_for(SECOND)?;
+    assert_eq!(read_on(&mut cluster, writer, deleted)?, "nil");
+    evict_all(&mut cluster, 3)?;
+    fall_back(&mut cluster)?;
+
+    assert_eq!(read_on(&mut cluster, writer, written)?, "during");
+    assert_eq!(read_on(&mut cluster, writer, deleted)?, "UNAVAILABLE");
+    Ok(())
+}

@@ -81,7 +81,7 @@ impl PartitionState {
                     self.context.active_shards.filled(shard);
                 }
                 view.fill(shard, key, &state);
-                self.context.written_lists.note_state(key, &state, have.version);
+                self.context.kept_items.note_state(key, &state, have.version);
                 self.needs_catalog &= key != Key::CATALOG;
                 self.fills.push(Fill { from, key, depth, state, as_of: have.version });
             }
@@ -156,14 +156,14 @@ impl PartitionState {
             self.drop_cache(shard, view);
         }
         if !is_same_history {
-            self.context.written_lists.forget_shard(shard);
+            self.context.kept_items.forget_shard(shard);
         }
         if !is_same_history && shard == view.topology.catalog_shard() {
             view.forget_catalog();
         }
         self.context.ages[usize::from(shard)] = watermark.age;
         let missed = missed.unwrap_or_default();
-        self.context.written_lists.note_changes(&missed);
+        self.context.kept_items.note_changes(&missed);
         view.advance(shard, watermark, &missed, now);
         self.publish_versions(shard, view);
         view.sync_with_source(shard, self.context.source(shard));
@@ -205,7 +205,7 @@ impl PartitionState {
             unsubscribe,
         );
         self.context.ages[usize::from(shard)] = watermark.age;
-        self.context.written_lists.note_changes(changes);
+        self.context.kept_items.note_changes(changes);
         view.advance(shard, watermark, changes, now);
         self.publish_versions(shard, view);
         if self.context.source(shard).is_ideal(now)

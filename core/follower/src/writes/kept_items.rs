@@ -1,4 +1,4 @@
-//! What the follower learns of the lists that it writes through another region, so that it can still answer them after a
+//! What the follower learns of the items that it writes through another region, so that it can still answer them after a
 //! [fallback](crate::source).
 //!
 //! A cached entry is not enough: it may be evicted, and it holds only the newest links. So the follower keeps two things
@@ -7,75 +7,101 @@
 //! - **The list's changes**, which turn the older replica's answer to any query [into the newer one](crate::reads).
 //! - **The list's true version.** A write's reply names no version of an inverse list, so the shard's watermark is recorded
 //!   in its place. The list may be far older than that, as after a delete that found nothing.
+//!
+//! Of an object it keeps the newest state.
 
 use bytes::Bytes;
 use liana_model::change::{Change, Effect};
 use liana_model::list::List;
+use liana_model::object::Object;
 use liana_model::{Key, Map, ShardId, Version};
 
-/// The limit for the whole follower. Beyond it nothing more is kept, and the lists concerned may be refused.
+/// The limit for the whole follower. Beyond it nothing more is kept, and the items concerned may be refused.
 const FOLLOWER_BYTES: usize = 16 << 20;
-/// What a list takes without its changes, in a hash table that may be half empty.
-const LIST_BYTES: usize = 2 * size_of::<(Key, WrittenList)>();
+/// What an item takes without its changes or state, in a hash table that may be half empty.
+const ITEM_BYTES: usize = 2 * size_of::<(Key, KeptItem)>();
 
-pub struct WrittenLists {
-    lists: Map<Key, WrittenList>,
+pub struct KeptItems {
+    items: Map<Key, KeptItem>,
     bytes: usize,
     limit: usize,
 }
 
-struct WrittenList {
+struct KeptItem {
     shard: ShardId,
     /// The list had the version `version` when its shard's watermark was `through`.
     version: Version,
     through: Version,
     changes: Vec<Change>,
-    /// The list may be forgotten once this version is stable.
+    /// An object's newest state.
+    object: Bytes,
+    /// The item may be forgotten once this version is stable.
     needed_until: Version,
 }
 
-impl WrittenLists {
-    pub fn new(partitions: usize) -> WrittenLists {
-        WrittenLists { lists: Map::default(), bytes: 0, limit: FOLLOWER_BYTES / partitions }
+impl KeptItems {
+    pub fn new(partitions: usize) -> KeptItems {
+        KeptItems { items: Map::default(), bytes: 0, limit: FOLLOWER_BYTES / partitions }
     }
 
-    /// Begins to keep what is learned of a list that is written at about this watermark.
+    /// Begins to keep what is learned of an item that is written at about this watermark.
     pub fn track(&mut self, shard: ShardId, key: Key, watermark: Version) {
-        if let Some(list) = self.lists.get_mut(&key) {
-            list.needed_until = list.needed_until.max(watermark + 1);
-        } else if !key.is_object() && self.bytes + LIST_BYTES <= self.limit {
-            self.bytes += LIST_BYTES;
-            let list = WrittenList {
+        if let Some(item) = self.items.get_mut(&key) {
+            item.needed_until = item.needed_until.max(watermark + 1);
+        } else if self.bytes + ITEM_BYTES <= self.limit {
+            self.bytes += ITEM_BYTES;
+            let item = KeptItem {
                 shard,
                 version: 0,
                 through: 0,
                 changes: Vec::new(),
+                object: Bytes::new(),
                 needed_until: watermark + 1,
             };
-            self.lists.insert(key, list);
+            self.items.insert(key, item);
         }
     }
 
     /// Takes an item's state, which is true at `watermark`.
     #[inline]
     pub fn note_state(&mut self, key: Key, state: &[u8], watermark: Version) {
-        if let Some(list) = self.lists.get_mut(&key).filter(|list| list.through < watermark) {
-            (list.version, list.through) = (List::decode(state).version, watermark);
+        let Some(item) = self.items.get_mut(&key) else { return };
+        if !key.is_object() && item.through < watermark {
+            (item.version, item.through) = (List::decode(state).version, watermark);
+        } else if key.is_object() && version_of(state) > version_of(&item.object) {
+            let bytes = self.bytes - item.object.len() + state.len();
+            if bytes <= self.limit {
+                self.bytes = bytes;
+                item.object = Bytes::copy_from_slice(state);
+                item.needed_until = item.needed_until.max(version_of(state));
+            }
         }
+    }
+
+    /// The object's kept state and its version, if that is at least `least`.
+    pub fn object(&self, key: Key, least: Version) -> Option<(Bytes, Version)> {
+        let state = &self.items.get(&key)?.object;
+        (version_of(state) >= least.max(1)).then(|| (state.clone(), version_of(state)))
     }
 
     /// Takes the changes of one advance of a stream. One write may make several changes to a list, which share a version,
     /// so a list keeps all of an advance's changes or none.
     #[inline]
     pub fn note_changes(&mut self, changes: &[Change]) {
-        if self.lists.is_empty() {
+        if self.items.is_empty() {
             return;
         }
         let mut tracked =
-            Vec::from_iter(changes.iter().filter(|change| self.lists.contains_key(&change.key)));
+            Vec::from_iter(changes.iter().filter(|change| self.items.contains_key(&change.key)));
         tracked.sort_by_key(|change| change.key);
         for run in tracked.chunk_by(|one, next| one.key == next.key) {
-            let list = self.lists.get_mut(&run[0].key).expect("the list is tracked");
+            if let Some(Change { key, version, effect: Effect::State(state) }) = run.last()
+                && key.is_object()
+            {
+                self.note_state(*key, state, *version);
+                continue;
+            }
+            let list = self.items.get_mut(&run[0].key).expect("the list is tracked");
             // A stream repeats changes after a fallback.
             let kept = list.changes.last().map_or(0, |last| last.version);
             let new = run.iter().filter(|change| change.version > kept);
@@ -95,32 +121,37 @@ impl WrittenLists {
     /// The version that the item had when its shard's watermark was `watermark`, or else that watermark.
     #[inline]
     pub fn version_at(&self, key: Key, watermark: Version) -> Version {
-        let known = self.lists.get(&key).filter(|list| watermark <= list.through);
+        let known = self.items.get(&key).filter(|list| watermark <= list.through);
         known.map_or(watermark, |list| list.version.min(watermark))
     }
 
     /// The kept changes after `version`, in order. Some may be missing in between.
     pub fn changes_after(&self, key: Key, version: Version) -> &[Change] {
-        let changes = self.lists.get(&key).map_or(&[][..], |list| &list.changes);
+        let changes = self.items.get(&key).map_or(&[][..], |list| &list.changes);
         &changes[changes.partition_point(|change| change.version <= version)..]
     }
 
-    /// Forgets the lists that every local replica has caught up with.
+    /// Forgets the items that every local replica has caught up with.
     pub fn prune(&mut self, stable: impl Fn(ShardId) -> Version) {
-        self.retain(|list| list.needed_until > stable(list.shard));
+        self.retain(|item| item.needed_until > stable(item.shard));
     }
 
     /// A new history may not have the kept changes.
     pub fn forget_shard(&mut self, shard: ShardId) {
-        self.retain(|list| list.shard != shard);
+        self.retain(|item| item.shard != shard);
     }
 
-    fn retain(&mut self, is_kept: impl Fn(&WrittenList) -> bool) {
-        for (_, list) in self.lists.extract_if(|_, list| !is_kept(list)) {
-            self.bytes -= LIST_BYTES + list.changes.iter().map(footprint).sum::<usize>();
+    fn retain(&mut self, is_kept: impl Fn(&KeptItem) -> bool) {
+        for (_, item) in self.items.extract_if(|_, item| !is_kept(item)) {
+            self.bytes -= ITEM_BYTES + item.object.len() + item.changes.iter().map(footprint).sum::<usize>();
         }
-        self.lists.shrink_to(2 * self.lists.len());
+        self.items.shrink_to(2 * self.items.len());
     }
+}
+
+/// An absent object counts as version 0.
+fn version_of(object: &[u8]) -> Version {
+    Object::decode(object).map_or(0, |object| object.version)
 }
 
 /// A vector may have twice the capacity that it needs.
@@ -151,7 +182,7 @@ mod tests {
 
     #[test]
     fn the_changes_of_one_write_are_kept_once_and_whole_and_their_memory_is_given_back() {
-        let mut lists = WrittenLists::new(1);
+        let mut lists = KeptItems::new(1);
         lists.track(0, KEY, 5);
         let write = [add(5, 6, 1), add(6, 6, 1)];
         (0..2).for_each(|_| lists.note_changes(&write));
@@ -160,6 +191,6 @@ mod tests {
         assert_eq!(lists.changes_after(KEY, 5), write);
 
         lists.prune(|_| 6);
-        assert_eq!((lists.lists.len(), lists.bytes), (0, 0));
+        assert_eq!((lists.items.len(), lists.bytes), (0, 0));
     }
 }

@@ -9,12 +9,12 @@ from .steps import NoAnswer, Pause
 
 FIRST_PAUSE = 0.02
 LONGEST_PAUSE = 1.0
-# A ONCE key lasts five minutes, so no retry begins later than this, even if the process has been frozen meanwhile.
+# A ONCE key lasts five minutes, so no retry begins later than this, even after a freeze of the process.
 LAST_RETRY_SECONDS = 270
 
 
 class Stopwatch:
-    """The monotonic clock may stop with its machine, and the wall clock may be set back, so this goes by both."""
+    """The monotonic clock may stop in a suspend, and the wall clock may be set back, so this uses both."""
 
     def __init__(self) -> None:
         self._started = time.monotonic(), time.time()

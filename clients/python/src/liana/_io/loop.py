@@ -5,8 +5,8 @@ import struct
 from collections.abc import Callable
 from typing import Protocol
 
-# With this option, the kernel drops what a closed connection has not delivered. It could otherwise deliver a write
-# after a long partition, when the write's ONCE key has expired.
+# With this option, the kernel drops what a closed connection has not delivered. It could otherwise deliver
+# a write after a long partition, when the write's ONCE key has expired.
 NO_LINGER = socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0)
 
 

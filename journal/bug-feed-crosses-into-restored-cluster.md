@@ -11,3 +11,6 @@
 **Cost.** In a restored cluster, a consumer that is behind costs one more row read for each page, and positions that no change has had are refused.
 
 **Review.** An independent reviewer ran the Python reproduction again, and it held. No new attack was tried.
+
+**A consumer whose positions are all 0** gets no `TRIMMED` from a restored cluster, and that is no bug. It has read nothing, `0` is the start of the shard's history, and a restore loads every row through the feed, so it misses nothing of the streams that it names.
+No node could refuse it either: a new consumer of the restored cluster sends the same command, and must be answered.

@@ -25,3 +25,12 @@ Every node has the same state and gets the same command. Nor can the second run 
 
 **Cost.** Format 10. Versions run ahead of the clock once a shard makes 312,000 changes a second, or 187,000 after a restore, or 125,000 after a recovery. It was a million.
 After all voters have restarted, a consumer that is behind costs one more row read for each page, and a later position that no change has had gets `TRIMMED`. Each failover adds up to 67 s to a lead that a wrong clock has caused.
+
+## A position that no change has had
+
+After an ordinary restart of most voters, such a position gets `TRIMMED`, although nothing is missing (`testing/defects/promises/position_between_changes_is_trimmed_after_restart.py`). No node can tell these two executions apart.
+
+1. A server's disk is copied. Its clock jumps ahead, and it gives a consumer the position P. It restarts on the copy, with the right time, and its versions later pass P. The consumer asks from P, and would skip every new change before it.
+2. The server is stopped at the moment of that copy, and restarts at the same time as above. A consumer makes up the position P.
+
+A refusal is the lesser harm. The ids of entries, the version just before one, and the positions of `XINFO STREAM` are always accepted.

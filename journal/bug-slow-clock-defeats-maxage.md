@@ -6,6 +6,7 @@
 
 **Fix.** A node with too few samples keeps its last bounds, and widens them by 100 ppm for the drift of its steady clock.
 The simulator now excuses only the error that is left after correction, and only that of a primary that is ahead or a follower that is behind. A node that has forgotten its bounds has no excuse.
+That still excused the rest of a run once all clocks had jumped ahead together. So a write must now also be seen once the follower's own time is more than the limit past every time that a primary had read before its acknowledgment.
 
 **Test.** The story `a_follower_whose_slow_clock_was_outvoted_keeps_the_true_time_however_long_it_is_cut_off`, with the planted defect `outvoted-clock-forgotten`.
 

@@ -8,7 +8,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Wrong answers
 
-- A consumer whose positions are all 0 crosses into a restored cluster without `TRIMMED`.
 
 ## Refusals and delays
 

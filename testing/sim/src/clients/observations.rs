@@ -3,6 +3,7 @@
 use liana_model::{Key, Map, Version};
 
 use crate::time::Micros;
+use crate::world::{ClockExcuse, World};
 
 /// A user, who carries one session token from follower to follower. Users are numbered from 0.
 pub type User = usize;
@@ -57,17 +58,17 @@ pub struct Observations {
     pub sessions: [Session; USERS],
     /// The versions that have been acknowledged to any client, or shown by any `FRESH` read.
     pub fresh: MinVersions,
-    /// When each version of each item was acknowledged, for checking `MAXAGE`.
-    acknowledged: Map<Key, Vec<(Micros, Version)>>,
+    /// When each version of each item was acknowledged, and the latest date by then, for checking `MAXAGE`.
+    acknowledged: Map<Key, Vec<(Micros, Micros, Version)>>,
     /// The items of the most recently acknowledged write.
     pub latest: Vec<(Key, Version)>,
 }
 
 impl Observations {
-    pub fn acknowledge(&mut self, items: &[(Key, Version)], now: Micros) {
+    pub fn acknowledge(&mut self, items: &[(Key, Version)], world: &World) {
         self.fresh.raise(items);
         for &(key, version) in items {
-            self.acknowledged.entry(key).or_default().push((now, version));
+            self.acknowledged.entry(key).or_default().push((world.now(), world.latest_date(), version));
         }
         self.latest = items.to_vec();
     }
@@ -83,9 +84,12 @@ impl Observations {
         self.acknowledged.retain(|&key, _| !is_lost(key));
     }
 
-    /// The item's highest version that was acknowledged before `time`.
-    pub fn acknowledged_before(&self, key: Key, time: Micros) -> Version {
-        let earlier = self.acknowledged.get(&key).into_iter().flatten().take_while(|(at, _)| *at < time);
-        earlier.map(|&(_, version)| version).max().unwrap_or(0)
+    /// The item's highest version that a read must see, if it was sent at `sent_at` with a `MAXAGE` of `age`.
+    pub fn older_than(&self, key: Key, sent_at: Micros, age: Micros, excuse: ClockExcuse) -> Version {
+        let all = self.acknowledged.get(&key).into_iter().flatten();
+        let old = all.take_while(|(at, ..)| at + age < sent_at);
+        let owed =
+            old.filter(|(at, date, _)| at + age + excuse.skew < sent_at || date + age < excuse.arrival);
+        owed.map(|&(.., version)| version).max().unwrap_or(0)
     }
 }

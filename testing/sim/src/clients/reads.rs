@@ -94,13 +94,10 @@ impl SentRead {
 
     /// Checks each answer in the reply, and records the versions that it shows. Returns whether every item
     /// was answered.
-    ///
-    /// `skew` is the most that the clocks have disagreed by now, and not by the time of sending, because a
-    /// clock may have jumped while the read was on its way.
     pub fn check(
         &self,
         reply: &Reply,
-        skew: Micros,
+        (follower, world): (NodeId, &World),
         versions: &mut ConnectionVersions,
         observations: &mut Observations,
         model: &Model,
@@ -119,8 +116,14 @@ impl SentRead {
                 );
                 continue;
             }
-            let by_age =
-                |age| observations.acknowledged_before(*key, self.sent_at.saturating_sub(age * MS + skew));
+            let by_age = |age| {
+                observations.older_than(
+                    *key,
+                    self.sent_at,
+                    age * MS,
+                    world.clock_excuse(follower, self.sent_at),
+                )
+            };
             let min_version = min_version.max((options.max_age.map_or(0, by_age), Promise::MaxAge));
             let Some(version) = identify_despite_loss(*key, query, reply, min_version, model)? else {
                 continue;

@@ -12,6 +12,7 @@ use super::observations::{MinVersions, Observations, User};
 use crate::history::{Effect, Model, RegisteredWrite, WriteId, WriteRegistry};
 use crate::time::{MS, Micros};
 use crate::violation::{Checked, Promise, check, violated};
+use crate::world::World;
 
 /// The protocol promises that no token in a reply is longer.
 const MAX_TOKEN_BYTES: usize = 1024;
@@ -176,7 +177,7 @@ impl SentWrite {
         (written, write_order): (&mut MinVersions, &mut WriteOrder),
         observations: &mut Observations,
         registry: &mut WriteRegistry,
-        now: Micros,
+        world: &World,
     ) -> Checked<bool> {
         let id = self.id;
         let write = &registry.writes[id];
@@ -221,7 +222,7 @@ impl SentWrite {
             }
             items.extend(&effect.items);
         }
-        observations.acknowledge(&items, now);
+        observations.acknowledge(&items, world);
         match self.session {
             None => written.raise(&items),
             Some((user, covers)) => {

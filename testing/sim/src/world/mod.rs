@@ -31,6 +31,7 @@ mod state;
 mod transport;
 mod unproven_replicas;
 
+pub use clock_errors::ClockExcuse;
 pub use damage::BadBlock;
 pub use environment::NetworkConditions;
 pub use setup::{Latencies, Setup};

@@ -76,7 +76,7 @@ impl Clients {
             }
             Command::Read(read) => {
                 self.counts.items_read += read.read.items.len() as u64;
-                read.check(&reply, world.excused_skew(), versions, &mut self.observations, model)?
+                read.check(&reply, (*follower, world), versions, &mut self.observations, model)?
             }
             Command::Feed(read) => {
                 let entries = read.check(&reply, sent.must_succeed.is_some(), world.now(), model)?;
@@ -87,7 +87,7 @@ impl Clients {
             Command::Write(write) => {
                 self.counts.writes += 1;
                 let told = (&mut versions.written, write_order);
-                write.check(&reply, told, &mut self.observations, &mut model.registry, world.now())?
+                write.check(&reply, told, &mut self.observations, &mut model.registry, world)?
             }
         };
         if !succeeded {

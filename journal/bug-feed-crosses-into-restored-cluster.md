@@ -12,5 +12,6 @@
 
 **Review.** An independent reviewer ran the Python reproduction again, and it held. No new attack was tried.
 
-**A consumer whose positions are all 0** gets no `TRIMMED` from a restored cluster, and that is no bug. It has read nothing, `0` is the start of the shard's history, and a restore loads every row through the feed, so it misses nothing of the streams that it names.
-No node could refuse it either: a new consumer of the restored cluster sends the same command, and must be answered.
+**A consumer whose positions were all 0** still crossed over. It missed nothing of the streams that it named, since a restore loads every row through the feed, but it never read the additional shards.
+No node can refuse it: a new consumer of the restored cluster sends the same command, and must be answered. So while all of their positions are 0, the three clients and `liana changes` compare the cluster's id after each read,
+at the cost of one `INFO`. Each client has the test "a reader that has seen no change does not cross into another cluster". A stock client must compare `cluster_id` itself.

@@ -203,3 +203,16 @@ async fn a_write_that_is_too_large_fails_alone() -> Result<()> {
     assert!(matches!(client.put_object(2, "post", vec![0; 17 << 20]).await, Err(Error::Invalid(_))));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_reader_that_has_seen_no_change_does_not_cross_into_another_cluster() -> Result<()> {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let config = Config::new(&env.address()).retry_for(Duration::from_secs(30));
+    let mut feed = Client::connect(config).await?.changes(Start::Now).await?;
+    server.stop(rustix::process::Signal::TERM);
+    std::fs::remove_dir_all(env.path("data")).unwrap();
+    let _server = env.serve("");
+    assert!(matches!(feed.poll(Duration::ZERO).await, Err(Error::Trimmed(_))));
+    Ok(())
+}

@@ -7,6 +7,7 @@ import pytest
 import liana
 from liana import query
 from liana._core.calls import Calls
+from liana._core.feed import FeedReader
 from liana._core.steps import Pause
 from liana._core.writes import Write
 from liana.errors import error_for
@@ -95,6 +96,13 @@ def test_a_batch_repeats_only_its_unsettled_writes_and_reports_only_those_as_unk
     (saved, unknown, refused), sent = play(calls.write_batch(writes, ""), *first_round, liana.Conflict())
     assert [request.words for request in sent[3:]] == [sent[1].words]
     assert (saved, unknown.once, type(refused)) == ([1, 5, b"t"], "key1", liana.Conflict)
+
+
+def test_a_reader_that_has_seen_no_change_does_not_cross_into_another_cluster(calls):
+    reader = FeedReader(calls, 10, 6)
+    play(reader.open(None, "beginning"))
+    with pytest.raises(liana.Trimmed):
+        play(reader.fetch(0), None, b"cluster_id:another\r\n")
 
 
 def test_a_read_gives_up_on_the_third_refusal(calls):

@@ -8,9 +8,9 @@
 import { randomInt } from "node:crypto";
 import type { Calls } from "./calls.js";
 import { type Position, decodeCursor, encodeCursor, encodePosition } from "./cursor.js";
-import { InvalidCommand } from "./errors.js";
+import { InvalidCommand, Trimmed } from "./errors.js";
 import { type Change, exact } from "./values.js";
-import { type Reply, type Word, intOption } from "./wire.js";
+import { type Reply, type Word, infoField, intOption } from "./wire.js";
 
 /** The follower would wait four seconds at most. */
 const LONGEST_BLOCK_MS = 3000;
@@ -111,6 +111,12 @@ export class Changes implements AsyncIterable<Change> {
     const options = ["COUNT", this.pageSize, ...intOption("BLOCK", blockMs > 0 ? blockMs : undefined)];
     const ids = this.#positions.map(({ version, sequence }) => `${version}-${sequence}`);
     const reply = await this.#ask(["XREAD", ...options, "STREAMS", ...this.#streams, ...ids]);
+    // Another cluster at the same address refuses every position but the start, and may have more shards.
+    if (
+      ids.every((id) => id === "0-0") &&
+      infoField(await this.#ask(["INFO"]), "cluster_id") !== this.cluster.id
+    )
+      throw new Trimmed("the cluster has been replaced; start again from an export");
     const entries = [...mapOf(reply ?? [])].flatMap(([stream, entries]) => decodeStream(stream, entries));
     // Versions are close to the time, and rise within a shard. So a stable sort keeps each shard's order.
     this.#fetched = entries.sort((a, b) => Number(a.position.version - b.position.version)).reverse();

@@ -107,6 +107,12 @@ test("a trimmed feed is an error of its own, and is not retried", async () => {
   await rejects(feed.poll(), Trimmed);
 });
 
+test("a reader that has seen no change does not cross into another cluster", async () => {
+  const { calls } = scripted(null, "cluster_id:another\r\n");
+  const feed = await Changes.open(calls, undefined, { start: "beginning" }, 6000);
+  await rejects(feed.poll(0), Trimmed);
+});
+
 test("a read gives up on the third refusal", async () => {
   const { calls } = scripted(...Array(3).fill(new Overloaded()));
   await rejects(calls.read([query.obj(1)], PLAIN), Overloaded);

@@ -152,6 +152,15 @@ impl Changes {
             command.arg(position.to_string());
         }
         let mut entries = decode_streams(self.ask(&command).await?, self.positions.len())?;
+        // Another cluster at the same address refuses every position but the start, and may have more shards.
+        if self.positions.iter().all(|&position| position == Position::default()) {
+            let info: String = self.ask(&redis::cmd("INFO")).await?;
+            if info_field(&info, "cluster_id")? != self.cluster_id {
+                return Err(Error::Trimmed(
+                    "the cluster has been replaced; start again from an export".into(),
+                ));
+            }
+        }
         // Versions are close to the time, and rise within a shard. So sorting keeps each shard's order.
         entries.sort_by_key(|entry| entry.position);
         self.fetched = entries.into();

@@ -30,6 +30,12 @@ pub async fn read(cluster: &Cluster, positions: &[FeedId]) -> Result<Vec<Entry>>
     command.arg(cluster.shards.clone().map(stream_name).collect::<Vec<_>>());
     command.arg(positions.iter().map(FeedId::to_string).collect::<Vec<_>>());
     let streams: Option<BTreeMap<String, Vec<Value>>> = cluster.client.call(&command).await?;
+    // Another cluster at the same address refuses every position but the start, and may have more shards.
+    if positions.iter().all(|&position| position == FeedId::START) {
+        let info: String = cluster.client.call(&cmd("INFO")).await?;
+        let is_same = info.lines().any(|line| line.strip_prefix("cluster_id:") == Some(&cluster.id));
+        anyhow::ensure!(is_same, "the cluster has been replaced; start again from a snapshot");
+    }
     let mut entries = Vec::new();
     for (name, stream) in streams.unwrap_or_default() {
         let shard = name.strip_prefix("changes:").and_then(|number| number.parse().ok());

@@ -12,11 +12,12 @@ import time
 from collections import deque
 from typing import Any, Literal
 
-from ..errors import InvalidCommand, LianaError
+from ..errors import InvalidCommand, LianaError, Trimmed
 from ..values import Change
 from .calls import Calls
 from .commands import Command
 from .cursor import Position, decode_cursor, encode_cursor, encode_position
+from .region import decode_info
 from .steps import Plan, Words
 
 Start = Literal["now", "oldest", "beginning"]
@@ -90,9 +91,17 @@ class FeedReader:
             words += ("STREAMS", *self._streams)
             words += [f"{version}-{sequence}" for version, sequence in self._positions]
             [reply] = yield from self._ask([tuple(words)])
+            yield from self._check_cluster()
             self._fetched.extend(_decode_streams(reply or {}))
             if time.monotonic() >= deadline:
                 return
+
+    def _check_cluster(self) -> Plan[None]:
+        """Another cluster at the same address refuses every position but 0, and may have more shards."""
+        if all(position == (0, 0) for position in self._positions):
+            [info] = yield from self._ask([("INFO",)])
+            if decode_info(info).get("cluster_id", "") != self._cluster_id:
+                raise Trimmed("the cluster has been replaced; start again from an export")
 
     def _find_ends(self, start: Start) -> Plan[list[Position]]:
         """XREAD's own `$` would not do, since it tells nothing of the shards that stay quiet."""

@@ -40,7 +40,7 @@ It answers the review's first four points.
 1. **Restarted voters of one region [need an outsider](../core/store/src/replica/recovery/outsiders.rs).** Their unanimous votes and acknowledgments count only while a leader is connected that has no later config. That is
    a leader of another region, or in a single region one that does not vote. The connection must be live, because a primary that was paused throughout the move could otherwise commit with two restored disks.
    A follower's reminder still lets a replica answer reads, but it allows no election, since the follower may be as outdated.
-2. **`liana reconfigure` removes a leader only after that leader has recorded the last arrival.** It is not done while the silent leaders are all of a shard's former voters, unless they are being removed.
+2. **`liana reconfigure` removes a leader only after that leader has recorded the last arrival**, or a fellow voter of each of its shards has. It is not done while the silent leaders are all of a shard's former voters, unless they are being removed.
 3. **A fork does not stop the present voters.** Before the former voters retire, the primary is elected again in [a new era of terms](../core/model/src/cluster/voter_changes.rs), so every position, cursor and Raft message already says under which voters it was
    written. The config records the era, and a version from it. A position of an earlier era with a later version is a fork. It is no evidence, a replica that is on it is quarantined and rebuilt, a follower drops its cache, and no shard takes its deliveries.
    The version matters: a branch that is older than the change was lost by the voters of its time, and promise 9 still demands a refusal.
@@ -53,7 +53,7 @@ heard of the move before it had applied anything, its vote counted among the pre
 
 **Cost.** If most voters of one region restart while it is cut off, or while all other leaders are down, their shards take no writes and no `FRESH` reads until an outsider is back, or until `--trust-disk`. If the region's followers restart too, those shards
 answer no reads either, like the region's other shards. A change of voters pauses the shard's writes for one more election, and terms then have ten digits or more. Format 10 adds up to four records to each shard's placement.
-A leader that cannot write its record needs a new cluster file before it can be removed.
+A leader that cannot write its record may need a new cluster file before it can be removed.
 
 **Left.** The former voters still fork while they are cut off, if they have nobody to wait for:
 

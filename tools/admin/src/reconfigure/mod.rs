@@ -87,7 +87,8 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
         return Ok(());
     }
     let began = Instant::now();
-    let former_voters = records::former_voters(&current, matches!(args.request, Request::Resume));
+    let is_resumed = matches!(args.request, Request::Resume) || current.is_changing();
+    let former_voters = records::FormerVoters::new(&current, is_resumed);
     let await_records = async |config: &Topology| match config.has_moved_shards() {
         true => records::await_records(&args.connect.nodes_of(config.spec())?, config, &former_voters).await,
         false => Ok(()),

@@ -18,25 +18,44 @@ const PATIENCE: Duration = Duration::from_secs(20);
 /// A leader notices a new cluster file within this time.
 const FILE_IS_READ_WITHIN: Duration = Duration::from_secs(2);
 
-/// Each shard's sets of voters from before a change that begins at `config`. If the change is being resumed, it may have
-/// begun in any earlier config, and only the first of those is still known.
-pub fn former_voters(config: &Topology, is_resumed: bool) -> Vec<[Vec<NodeId>; 2]> {
-    let earliest = |shard| if is_resumed { config.first_group(shard) } else { config.group(shard) };
-    config.shards().map(|shard| [earliest(shard), config.group(shard)].map(|it| it.voters.clone())).collect()
+/// The voters from before a change.
+pub struct FormerVoters {
+    /// Each shard's voters when the change began, and when this command did.
+    sets: Vec<[Vec<NodeId>; 2]>,
+    /// The change may have begun in any earlier config, and only the first of those is still known.
+    is_resumed: bool,
+}
+
+impl FormerVoters {
+    /// `config` is the one that this command has found.
+    pub fn new(config: &Topology, is_resumed: bool) -> FormerVoters {
+        let earliest = |shard| if is_resumed { config.first_group(shard) } else { config.group(shard) };
+        let sets =
+            config.shards().map(|shard| [earliest(shard), config.group(shard)].map(|it| it.voters.clone()));
+        FormerVoters { sets: sets.collect(), is_resumed }
+    }
+
+    /// Whether the node is leaving, and never voted without another leader that has a record.
+    fn excuse(&self, node: NodeId, config: &Topology, has_record: impl Fn(NodeId) -> bool) -> bool {
+        let mut own_sets = self.sets.iter().flatten().filter(|set| set.contains(&node));
+        !self.is_resumed
+            && !config.changes().is_staying(node)
+            && own_sets.all(|set| set.iter().any(|&voter| has_record(voter)))
+    }
 }
 
 /// Returns once every leader that answers has recorded the moves of `config`, and fails if one needs the operator.
-pub async fn await_records(
-    nodes: &Nodes,
-    config: &Topology,
-    former_voters: &[[Vec<NodeId>; 2]],
-) -> Result<()> {
+pub async fn await_records(nodes: &Nodes, config: &Topology, former_voters: &FormerVoters) -> Result<()> {
     let began = Instant::now();
     loop {
         let reports = nodes.leaders_reports().await;
         let recorded = |report: &Report| report.config_record.filter(|it| it.epoch >= config.epoch());
-        let lacking = reports.iter().filter(|report| recorded(report).is_none_or(|it| !it.is_recorded));
-        let lacking: Vec<_> = lacking.collect();
+        let lacks = |report: &Report| recorded(report).is_none_or(|it| !it.is_recorded);
+        let has_record = |node| reports.iter().any(|it| it.node == config.node(node).name && !lacks(it));
+        let is_excused = |report: &Report| {
+            config.find_node(&report.node).is_some_and(|node| former_voters.excuse(node, config, has_record))
+        };
+        let lacking: Vec<_> = reports.iter().filter(|report| lacks(report) && !is_excused(report)).collect();
         let have_tried = lacking.iter().all(|report| recorded(report).is_some());
         let is_late = began.elapsed() > PATIENCE;
         if lacking.is_empty() {
@@ -66,10 +85,10 @@ fn lacks_majority(config: &Topology, silent: &BTreeSet<&str>) -> bool {
 
 /// Whether the silent leaders, which may have no record, are all of the voters that some shard used to have. A leader
 /// that is gone for good is excused once the operator removes it.
-fn could_undo(config: &Topology, silent: &BTreeSet<&str>, former_voters: &[[Vec<NodeId>; 2]]) -> bool {
+fn could_undo(config: &Topology, silent: &BTreeSet<&str>, former_voters: &FormerVoters) -> bool {
     let is_awaited =
         |&node: &NodeId| config.changes().is_staying(node) && silent.contains(&*config.node(node).name);
-    config.shards().zip(former_voters).any(|(shard, sets)| {
+    config.shards().zip(&former_voters.sets).any(|(shard, sets)| {
         sets.iter().any(|former| *former != config.group(shard).voters && former.iter().all(is_awaited))
     })
 }
@@ -115,7 +134,7 @@ mod tests {
         let edited = first.edited(&[Edit::Survive(Survive::Node)]).unwrap().unwrap();
         let config = edited.next_step(&BTreeMap::new(), usize::MAX).unwrap();
         let voter = first.group(0).voters[0];
-        let (former, silent) = (former_voters(&config, true), [&*first.node(voter).name].into());
+        let (former, silent) = (FormerVoters::new(&config, true), [&*first.node(voter).name].into());
         assert!(!lacks_majority(&config, &silent) && could_undo(&config, &silent, &former));
         assert!(!could_undo(&config.edited(&[Edit::Remove(voter)]).unwrap().unwrap(), &silent, &former));
     }

@@ -1,6 +1,6 @@
 # A backup made blocks fail
 
-**It is partly fixed.** From format 10 on, no block fails at round trips of 280 ms. Some are still shed between more distant regions, and when a backup needs a second attempt.
+**It is partly fixed.** From format 10 on, no block fails during a backup's first attempt at round trips of 280 ms. Some are still shed between more distant regions, and when a backup needs a second attempt.
 
 **How it showed.** In `backup_makes_blocks_fail.py`, 36 of 409 blocks failed during four backups. A command that was killed could also leave the pause in force for 30 s.
 
@@ -9,13 +9,13 @@
 **Fix.**
 
 - The first attempt opens its views while the outboxes drain, and pauses blocks for four round trips. By the triangle inequality, the parts reach their shards' logs before the views do. The backup does not rely on that: each shard
-  [watches its cut](../core/store/src/state/cut.rs), and reports a part that came after the view, or an inverse for an id that the view shows as being purged. The backup then starts again in the old way.
+  [watches its cut](../core/store/src/state/cut.rs), and reports a part that came after the view, or the inverse of a block's write that adds a link again which the view shows as being purged. The backup then starts again in the old way.
 - Every pause lasts 3 s, and is renewed each second. This needs no format.
 - A block that has waited is sent only if its round trips still fit, so it gets `OVERLOADED` and not `UNKNOWN`.
 
-**What is left.** `backup_sheds_blocks_between_distant_regions.py` shows the refusals at 450 ms. They also come if a list that is being purged keeps gaining links, since the first attempt then fails. No pause at all would need a
+**What is left.** `backup_sheds_blocks_between_distant_regions.py` shows the refusals at 450 ms. They also come if the first attempt fails, as when blocks keep adding purged links again, or add links to an id that has a large purge. No pause at all would need a
 Chandy-Lamport snapshot, in which the backup redoes the parts that were in flight. We did not build that: it cannot know the id that a part's `OBJ.ADD` will get.
 
 **Tests.** `core/store/src/state/tests/cut.rs`, and the process tests of backups under blocks and purges, which now take the new path. No test that CI runs measures the length of the pause.
 
-**Cost.** Two admin commands and a row in format 10. A backup whose first attempt fails takes a few seconds longer, and pauses blocks twice.
+**Cost.** Two admin commands, a row and a kind of outbox row in format 10. A backup whose first attempt fails takes a few seconds longer, and pauses blocks twice.

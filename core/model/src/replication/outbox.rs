@@ -52,6 +52,8 @@ pub enum OutboxPayload {
     /// Asks for an inverse write that repeats this assignment with the link's present value. The sender could not make a
     /// move, because a recovery had left it with another value or with none.
     LinkWanted(LinkAssignment),
+    /// As `Inverse`, for one of a block's writes. A backup must not have the rest of the block without it.
+    InverseOfBlock(InverseWrite),
 }
 
 /// Sets or removes one link, whatever the list held before.
@@ -134,11 +136,20 @@ impl OutboxWrite {
     /// About how many bytes the row takes in a message or a log.
     pub fn size(&self) -> usize {
         match &self.payload {
-            OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } => inverse.size(),
+            OutboxPayload::Inverse(inverse)
+            | OutboxPayload::InverseOfBlock(inverse)
+            | OutboxPayload::Move { inverse, .. } => inverse.size(),
             OutboxPayload::Relayed(write) => write.operation.size(),
             OutboxPayload::PurgeDelete(_) | OutboxPayload::LinkWanted(_) => WRITE_HEADER_BYTES,
             OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.size()).sum(),
         }
+    }
+}
+
+impl OutboxPayload {
+    /// The row for an inverse write that carries its data.
+    pub fn inverse(write: InverseWrite, is_of_block: bool) -> OutboxPayload {
+        if is_of_block { OutboxPayload::InverseOfBlock(write) } else { OutboxPayload::Inverse(write) }
     }
 }
 

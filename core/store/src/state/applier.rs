@@ -32,6 +32,8 @@ pub(super) struct Applier<'a> {
     pub types_reserved_in: &'a mut HistoryId,
     pub purges: &'a mut Purges,
     pub cut: &'a mut Option<Cut>,
+    /// The link that is being written is one of a block's.
+    pub is_in_block: bool,
     pub topology: &'a Topology,
     pub rows: Rows<'a>,
     pub ids: &'a mut UpcomingIds,

@@ -4,30 +4,40 @@
 //! outboxes drain. That is nearly always late enough, and each shard watches for the two things which show that it was not:
 //!
 //! - Before the pause has been ended, the shard makes some of a block or a purge. Other views may have the rest.
-//! - A link's inverse arrives for an id that the view shows as being purged. The backup would leave that link out as
-//!   deleted, although it may have been added again.
+//! - The inverse of a block's write arrives, and adds a link again which the view may show as being purged. The backup would
+//!   leave that link out as deleted. It may leave out a single write, which was not acknowledged before the backup began.
 
-use liana_model::Id;
+use std::collections::BTreeMap;
+
+use liana_model::command::{LinkAssignment, OutboxPayload};
 use liana_model::scan::ReadViewId;
+use liana_model::{Id, Key, Version};
 use serde::{Deserialize, Serialize};
 
 use super::applier::Applier;
 use super::entry::CommandResult;
+use super::purges::is_newer_than_purge;
+use crate::engine::Result;
+
+/// With this many rewritten links, a cut no longer tells them apart from new ones.
+const MAX_REWRITTEN: usize = 256;
 
 /// The shard's latest cut, for as long as that is sound. It is also a row.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) struct Cut {
     view: ReadViewId,
-    /// The ids that had unfinished purges in the view, in order.
-    purged: Vec<Id>,
+    /// The ids that had unfinished purges in the view, each with the version of its last.
+    purged: BTreeMap<Id, Version>,
+    /// The links that the view shows as being purged, and that inverse writes have since removed or replaced.
+    rewritten: Vec<(Key, Id)>,
     is_paused: bool,
 }
 
 impl Applier<'_> {
     pub fn open_cut(&mut self) {
-        let mut purged: Vec<_> = self.purges.unfinished.values().map(|purge| purge.target.id).collect();
-        purged.sort_unstable();
-        self.set_cut(Some(Cut { view: self.applied.index, purged, is_paused: true }));
+        let mut purged = BTreeMap::new();
+        purged.extend(self.purges.unfinished.iter().map(|(&version, purge)| (purge.target.id, version)));
+        self.set_cut(Some(Cut { view: self.applied.index, purged, rewritten: Vec::new(), is_paused: true }));
     }
 
     /// Executes [`AdminCommand::CloseCut`](liana_model::command::AdminCommand::CloseCut).
@@ -52,10 +62,40 @@ impl Applier<'_> {
         }
     }
 
-    pub fn note_inverse_added(&mut self, id: Id) {
-        if self.cut.as_ref().is_some_and(|cut| cut.purged.binary_search(&id).is_ok()) {
+    /// Must be called before a row from another shard's outbox is applied.
+    pub fn note_row(&mut self, payload: &OutboxPayload) -> Result<()> {
+        let (inverse, may_be_of_block) = match payload {
+            OutboxPayload::Inverse(inverse) => (inverse, false),
+            OutboxPayload::InverseOfBlock(inverse) | OutboxPayload::Move { inverse, .. } => (inverse, true),
+            OutboxPayload::BlockPart(_) => {
+                self.note_multi_shard_write();
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        inverse
+            .assignments
+            .iter()
+            .try_for_each(|assignment| self.note_assignment(assignment, may_be_of_block))
+    }
+
+    fn note_assignment(&mut self, assignment: &LinkAssignment, may_be_of_block: bool) -> Result<()> {
+        let LinkAssignment { list, id2, ref value, .. } = *assignment;
+        let Some(&purge) = self.cut.as_ref().and_then(|cut| cut.purged.get(&list.id)) else { return Ok(()) };
+        let is_doomed =
+            self.link_version(list, id2)?.is_some_and(|version| !is_newer_than_purge(version, purge));
+        let cut = self.cut.as_mut().expect("the cut has just been read");
+        let is_full = cut.rewritten.len() == MAX_REWRITTEN;
+        if may_be_of_block
+            && value.is_some()
+            && (is_doomed || is_full || cut.rewritten.contains(&(list, id2)))
+        {
             self.set_cut(None);
+        } else if is_doomed && !is_full {
+            cut.rewritten.push((list, id2));
+            self.rows.save(self.prefix.cut(), cut);
         }
+        Ok(())
     }
 
     fn set_cut(&mut self, cut: Option<Cut>) {

@@ -32,7 +32,14 @@ impl Applier<'_> {
             _ => return self.add_to_outbox(to, write, receipt),
         };
         let sequence = self.push_to_outbox(to, OutboxPayload::Move { inverse: write.clone(), digest });
-        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_move: true })
+        CommandResult::AwaitsInverse(PendingInverse {
+            receipt,
+            to,
+            sequence,
+            write,
+            is_move: true,
+            is_of_block: false,
+        })
     }
 
     /// Returns a version only if the move has been made, since the write must not be acknowledged otherwise.

@@ -99,8 +99,16 @@ impl Applier<'_> {
     /// Saves an inverse write for the shard `to`. `receipt` is the write's result, which the client is sent only once
     /// that shard has applied the inverse write.
     pub fn add_to_outbox(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
-        let sequence = self.push_to_outbox(to, OutboxPayload::Inverse(write.clone()));
-        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_move: false })
+        let is_of_block = self.is_in_block && self.applied.format >= Format::SAFEGUARDS;
+        let sequence = self.push_to_outbox(to, OutboxPayload::inverse(write.clone(), is_of_block));
+        CommandResult::AwaitsInverse(PendingInverse {
+            receipt,
+            to,
+            sequence,
+            write,
+            is_move: false,
+            is_of_block,
+        })
     }
 
     /// Saves a row for the shard `to`, and returns its sequence number.
@@ -157,9 +165,10 @@ impl Applier<'_> {
                 if write.first_number.is_some_and(|number| number <= cursor.received_before_jump) {
                     continue;
                 }
+                self.note_row(&write.payload)?;
                 match write.payload {
                     OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(delete)?,
-                    OutboxPayload::Inverse(inverse) => {
+                    OutboxPayload::Inverse(inverse) | OutboxPayload::InverseOfBlock(inverse) => {
                         cursor.source_version = cursor.source_version.max(inverse.source_version);
                         if let Some(version) = self.apply_inverse_write(inverse)? {
                             versions.push((cursor.received, version));
@@ -175,7 +184,6 @@ impl Applier<'_> {
                         parts.push((cursor.received, self.apply_relayed(*write)?))
                     }
                     OutboxPayload::BlockPart(part) => {
-                        self.note_multi_shard_write();
                         parts.push((cursor.received, self.apply_block_part(part)?))
                     }
                 }
@@ -199,9 +207,6 @@ impl Applier<'_> {
         let mut has_removed = false;
         for assignment in write.assignments {
             let is_add = assignment.value.is_some();
-            if is_add {
-                self.note_inverse_added(assignment.list.id);
-            }
             has_removed |= self.set_or_remove_link(assignment, version)? && !is_add;
         }
         let result = u64::from(has_removed && self.applied.format >= Format::SAFEGUARDS);

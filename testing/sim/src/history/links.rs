@@ -172,7 +172,9 @@ impl Model {
     fn apply_logged_row(&mut self, (from, to): (ShardId, ShardId), payload: OutboxPayload) -> Checked {
         match payload {
             OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(to, delete),
-            OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } => {
+            OutboxPayload::Inverse(inverse)
+            | OutboxPayload::InverseOfBlock(inverse)
+            | OutboxPayload::Move { inverse, .. } => {
                 self.purges.note_delivery(from, to, inverse.source_version);
                 let version = self.next_version(to);
                 self.apply_logged(inverse, version)?;

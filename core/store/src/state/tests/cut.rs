@@ -71,14 +71,33 @@ fn a_block_that_is_made_after_the_pause_has_run_out_spoils_the_cut() {
 }
 
 #[test]
-fn a_link_that_was_added_again_and_that_the_view_shows_as_purged_spoils_the_cut() {
-    let (mut a, mut b) = source_and_destination();
-    a.add_link(a.some_id(), FOLLOWS, b.some_id(), 1);
-    a.deliver_all(&mut b);
-    b.run(Operation::Purge(PurgeTarget { id: b.some_id(), kind: None }));
-    a.add_link(a.some_id(), FOLLOWS, b.some_id(), 2);
-    let view = b.pause_and_open_cut();
-    assert!(b.close_cut(view));
-    a.deliver_all(&mut b);
-    assert!(!b.close_cut(view));
+fn only_a_block_that_adds_a_link_again_which_the_view_shows_as_purged_spoils_the_cut() {
+    let add = || LinkEdit::Add { time: Some(2), data: Bytes::new() };
+    for single_write in [None, Some(LinkEdit::Delete), Some(add())] {
+        for is_same_link in [true, false] {
+            let (mut a, mut b) = source_and_destination();
+            a.upgrade();
+            let (alice, bob) = (a.some_id(), b.some_id());
+            let shards = (a.number(), Some(b.number()));
+            let carol =
+                (alice + 1..).find(|&id| a.topology.shards_for_link(id, FOLLOWS, bob) == shards).unwrap();
+            a.add_link(alice, FOLLOWS, bob, 1);
+            a.deliver_all(&mut b);
+            b.run(Operation::Purge(PurgeTarget { id: bob, kind: None }));
+            if let Some(edit) = single_write.clone() {
+                a.edit_link(alice, FOLLOWS, bob, edit);
+            }
+            let id1 = if is_same_link { alice } else { carol };
+            a.run(Operation::Block(Block(vec![BlockWrite::Link {
+                id1,
+                kind: FOLLOWS,
+                id2: bob,
+                edit: add(),
+            }])));
+            let view = b.pause_and_open_cut();
+            assert!(b.close_cut(view));
+            a.deliver_all(&mut b);
+            assert_eq!(b.close_cut(view), !is_same_link);
+        }
+    }
 }

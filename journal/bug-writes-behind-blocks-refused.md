@@ -3,7 +3,7 @@
 **It is fixed**, from format 10 on. A long chain of writes that must still take turns is shed, which is a known issue.
 
 **How it showed.** `writes_behind_a_block_are_refused.py` had 12 of 20 writes refused, and `pipeline_of_blocks_fails_with_no_fault.py` 5 of 12 blocks. In seeds 30219313, 30904940 and 71023009 a write
-that had waited for one block met a handover.
+that had waited for earlier writes was refused.
 
 **Cause.** A write to one of a block's items waited in its session for that block's reply, while its own five seconds ran.
 
@@ -23,7 +23,7 @@ that needs between 2.8 and 4.2 s can be shed although it might have finished.
 | Relay a whole block to its own coordinator | Its parts then leave from another outbox, and can overtake. Only a retry goes this way, and it flies alone. |
 | Restart the deadline of a write that has waited | The contract allows five seconds. |
 
-**Tests.** The stories in `pipelines.rs`, with and without keys, and `keyed_writes_behind_blocks_are_refused.py`. The seeds no longer reach their handovers, so a story stages one. The planted defect is `delegate-ignored`.
+**Tests.** The stories in `pipelines.rs`, with and without keys, and `keyed_writes_behind_blocks_are_refused.py`. The three seeds pass, but later changes have shifted what they do, so a story stages a handover behind a block. The planted defect is `delegate-ignored`.
 The simulator excuses a refusal only behind two writes that really must take turns, or behind one that a fault has hit. It lets a write fail if a shard by way of which it may go cannot take writes.
 
 **Cost.** A relayed write takes one more commit, and so does a keyed block that is delegated. Both depend on the earlier block's coordinator, and so do that block's retries for as long as its key lasts.

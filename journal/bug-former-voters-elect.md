@@ -41,6 +41,7 @@ It answers the review's first four points.
    a leader of another region, or in a single region one that does not vote. The connection must be live, because a primary that was paused throughout the move could otherwise commit with two restored disks.
    A follower's reminder still lets a replica answer reads, but it allows no election, since the follower may be as outdated.
 2. **`liana reconfigure` removes a leader only after that leader has recorded the last arrival**, or a fellow voter of each of its shards has. It is not done while the silent leaders are all of a shard's former voters, unless they are being removed.
+   It knows the voters from when it began and, if it is resumed with nothing left to move, the first ones. For other former voters only the first rule stands.
 3. **A fork does not stop the present voters.** Before the former voters retire, the primary is elected again in [a new era of terms](../core/model/src/cluster/voter_changes.rs), so every position, cursor and Raft message already says under which voters it was
    written. The config records the era, and a version from it. A position of an earlier era with a later version is a fork. It is no evidence, a replica that is on it is quarantined and rebuilt, a follower drops its cache, and no shard takes its deliveries.
    The version matters: a branch that is older than the change was lost by the voters of its time, and promise 9 still demands a refusal.

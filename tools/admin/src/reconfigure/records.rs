@@ -29,7 +29,11 @@ pub struct FormerVoters {
 impl FormerVoters {
     /// `config` is the one that this command has found.
     pub fn new(config: &Topology, is_resumed: bool) -> FormerVoters {
-        let earliest = |shard| if is_resumed { config.first_group(shard) } else { config.group(shard) };
+        // With nothing left to move, a resumed command is here only for the records of the last moves. Otherwise the first
+        // voters have most likely recorded their departure long ago, and must not hold up every change while they are down.
+        let only_records_remain = is_resumed && !config.is_changing();
+        let earliest =
+            |shard| if only_records_remain { config.first_group(shard) } else { config.group(shard) };
         let sets =
             config.shards().map(|shard| [earliest(shard), config.group(shard)].map(|it| it.voters.clone()));
         FormerVoters { sets: sets.collect(), is_resumed }
@@ -133,6 +137,8 @@ mod tests {
         let first = Topology::new(ClusterSpec::uniform(1, 4, 1, Survive::Nothing)).unwrap();
         let edited = first.edited(&[Edit::Survive(Survive::Node)]).unwrap().unwrap();
         let config = edited.next_step(&BTreeMap::new(), usize::MAX).unwrap();
+        let arrivals = config.moving().map(|shard| (shard, Default::default())).collect();
+        let config = config.next_step(&arrivals, usize::MAX).unwrap();
         let voter = first.group(0).voters[0];
         let (former, silent) = (FormerVoters::new(&config, true), [&*first.node(voter).name].into());
         assert!(!lacks_majority(&config, &silent) && could_undo(&config, &silent, &former));

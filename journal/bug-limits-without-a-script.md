@@ -8,6 +8,7 @@
 | `backlogs_delay_a_waiting_consumer.py` | Beside 64 consumers of a backlog, ten of ten changes took over a second to reach a consumer that had caught up, and the slowest 1.7 s. | A leader's worker sends a limited amount of feed each second, in the order of the requests. |
 | `position_between_changes_is_trimmed_after_restart.py` | After a plain restart of a server, two of three positions between its changes got `TRIMMED`. | Voters that have restarted together may be on old disks, and [such a position may be a lost one](bug-lost-position-reused.md). |
 | `cut_region_refuses_http_after_others_blocks.py` | New HTTP connections were refused 40 of 40 lists that a new Redis connection could read. | An HTTP read must see all that its follower has acknowledged, and the follower keeps no changes of a block. Promise 7 does not yield to that. |
+| `add_to_region_without_shards_is_homed_elsewhere.py` | An object that asked for the region c was homed in a. | No shard has its home there, and the write is not refused. |
 
 No fix has been tried for those. For the next two, a node sees the same in both executions.
 

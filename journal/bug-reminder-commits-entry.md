@@ -28,3 +28,9 @@ The answers in the second are stale, and were all committed. An honest F that wa
 **Cost.** Two messages, a stream event and a row in format 10. Each advance of a stream to a new version takes about 40 more bytes, and so does each entry of a heartbeat
 within a region. A replica that has lost its key to damage, or that restarts within a second of the finalisation, answers only once it has caught up. Until format 10 is finalised,
 any reminder is believed.
+
+**Review.** On real processes, a thief sent a restarted leader later positions with real, empty and random seals, other shards' seals, and replays of old ones. Nothing uncommitted was applied, and
+an honest follower showed the last acknowledged values. The two executions above are indeed the same to the replica.
+
+The fuzzer of followers' messages now also sends runs, relayed and delegated writes, placements, fences, `ONCE` keys and most other kinds of message. The fuzzer of peers had never invented the last
+eight kinds. It then found that a follower would send a leader's impossible position back to it, which the leader takes for an attack. The follower now drops such a position.

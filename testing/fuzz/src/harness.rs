@@ -138,6 +138,18 @@ impl Harness {
         self.reconnect_peers(leader);
     }
 
+    /// Starts the follower again, with a new connection of the client's.
+    pub fn restart_follower(&mut self) {
+        let me = self.nodes() - 1;
+        self.follower = start_follower(&self.topology, me, self.thread_state.now);
+        self.reconnect(SessionConfig::default());
+        for leader in 0..me {
+            self.deliver(me, leader, ConnectionEvent::Down);
+            self.deliver(me, leader, ConnectionEvent::Up);
+            self.deliver(leader, me, ConnectionEvent::Up);
+        }
+    }
+
     /// Runs iterations until no node has anything left to do.
     pub fn run_until_idle(&mut self) {
         assert!((0..MAX_ITERATIONS).any(|_| !self.iterate()), "the nodes never become idle");

@@ -2,7 +2,7 @@
 //! allocation.
 //!
 //! There is one [target](targets) for each kind of input that a node takes from outside: clients' commands,
-//! peers' messages, followers' writes and session tokens. Random bytes would rarely get past a parser, so each target generates
+//! peers' messages, followers' messages and session tokens. Random bytes would rarely get past a parser, so each target generates
 //! valid input and then mutates it. The targets use no coverage feedback, and keep no corpus.
 //!
 //! Inputs come in *rounds*. A round starts from a new cluster and is determined by its seed, so a round that
@@ -46,7 +46,7 @@ enum Target {
     Clients,
     /// Messages between nodes
     Peers,
-    /// Writes that are made with a follower's key
+    /// Messages that are sent with a follower's key
     Followers,
     /// Session tokens
     Tokens,

@@ -1,4 +1,4 @@
-//! Sends a leader writes in a follower's name, which have valid shapes and any values.
+//! Sends a leader messages in a follower's name, which have valid shapes and any values.
 //!
 //! A thief with a follower's key may write to the graph. But whatever it has written, the link types must be unchanged
 //! afterwards, and every shard must still take writes, and give its whole feed and a scan.
@@ -6,12 +6,16 @@
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::cluster::Survive;
-use liana_model::command::{Command, LinkEdit, ObjectEdit, Operation, Write};
+use liana_model::command::{Command, Digest, Fence, LinkEdit, ObjectEdit, Operation, Write};
+use liana_model::once::{Once, Placement, strong_digest};
+use liana_model::pipeline::{Handling, Pipelining, Run};
 use liana_model::purge::PurgeTarget;
+use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::{Message, Proposal};
 use rand::Rng;
 use rand::rngs::SmallRng;
 
+use super::peers::random_message;
 use crate::harness::Harness;
 use crate::mutation::{number, pick};
 use crate::runner::Round;
@@ -20,17 +24,29 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
     let mut harness = Harness::new(Survive::Nothing, false);
     let types = call(&mut harness, "LINK.TYPES");
     let origin = harness.nodes() - 1;
+    (0..2).for_each(|shard| _ = call(&mut harness, &format!("SHARD.FENCE {shard} 1 1")));
+    let mut last = write_with_key(random, None);
     while !round.is_over() {
-        let operation = operation(random);
-        let shard = harness.topology.shards_for(&operation).map_or(random.random_range(0..4), |it| it.0);
-        let command = Command::Write(Write { operation, once: None, expires: u64::MAX });
-        let proposal = Proposal { shard, origin, request: 0, term: None, command };
+        let message = if random.random_ratio(1, 4) {
+            other_message(random)
+        } else {
+            // A retry meets what its first attempt has left, perhaps by another path.
+            let write =
+                if random.random_ratio(1, 4) { last.clone() } else { write_with_key(random, Some(&last)) };
+            let message = proposal(random, write.clone(), origin, &harness);
+            if !matches!(write.operation, Operation::Place(_)) {
+                last = write;
+            }
+            message
+        };
         round.input(|| {
-            let is_accepted = harness.inject(origin, 0, Message::Propose(proposal));
+            let is_accepted = harness.inject(origin, 0, message);
             harness.run_until_idle();
             is_accepted
         });
     }
+    // The follower has been sent the answers to the thief's requests.
+    harness.restart_follower();
     (0..30).for_each(|_| harness.tick());
     call(&mut harness, "LINK.DEFINE a");
     assert_eq!(call(&mut harness, "LINK.TYPES"), types);
@@ -55,16 +71,73 @@ fn call(harness: &mut Harness, command: &str) -> String {
     reply
 }
 
-fn operation(random: &mut SmallRng) -> Operation {
-    match random.random_range(0..8) {
-        0 => Operation::Block(Block((0..random.random_range(0..4)).map(|_| write(random)).collect())),
-        1 => Operation::Purge(PurgeTarget { id: number(random), kind: maybe(random, type_id) }),
-        _ => write(random).to_operation(),
+/// Any message but a write, which could be an admin's here, and a report of a loss, which may stop a shard.
+fn other_message(random: &mut SmallRng) -> Message {
+    loop {
+        match postcard::from_bytes(&random_message(random)).unwrap() {
+            Message::Propose(_) | Message::ProposeAsAdmin(_) => {}
+            Message::FurthestSeen { .. } | Message::Subscribe { .. } | Message::Hedge(_) => {}
+            message => return message,
+        }
     }
 }
 
+fn proposal(random: &mut SmallRng, write: Write, origin: NodeId, harness: &Harness) -> Message {
+    let own = harness.topology.shards_for(&write.operation).map_or(shard(random), |it| it.0);
+    let run = Run { id: number(random), is_first: random.random() };
+    let (shard, handling) = match random.random_range(0..8) {
+        0 => (shard(random), Some(Handling::Delegated)),
+        1 => (shard(random), Some(Handling::Relayed { to: shard(random), expires: expiry(random) })),
+        2 => (own ^ 1, Some(Handling::Relayed { to: own, expires: expiry(random) })),
+        3 => (shard(random), None),
+        4 | 5 => (own, Some(Handling::Own)),
+        _ => (own, None),
+    };
+    let command = match handling {
+        Some(handling) => Command::Pipelined(write, Pipelining { run, handling }),
+        None => Command::Write(write),
+    };
+    Message::Propose(Proposal { shard, origin, request: 0, term: None, command })
+}
+
+fn write_with_key(random: &mut SmallRng, last: Option<&Write>) -> Write {
+    let operation = match random.random_range(0..10) {
+        0 | 1 => Operation::Block(Block((0..random.random_range(0..4)).map(|_| write(random)).collect())),
+        2 => Operation::Purge(PurgeTarget { id: number(random), kind: maybe(random, type_id) }),
+        3 => {
+            let fence = Fence { name: number(random), number: number(random) };
+            Operation::Fenced { fence, write: write(random).into() }
+        }
+        4 => {
+            // A placement can be filed under the key of any write, or of a run.
+            let of_last = last.and_then(|last| Some(strong_digest(last.once?, &last.operation)));
+            Operation::Place(Placement {
+                key_shard: shard(random),
+                key: of_last.filter(|_| random.random_ratio(3, 4)).unwrap_or(digest(random)),
+                shards: (0..random.random_range(0..3)).map(|_| shard(random)).collect(),
+                delegate: maybe(random, shard),
+            })
+        }
+        _ => write(random).to_operation(),
+    };
+    let once = Once { digest: digest(random), key_hash: random.random_ratio(9, 10).then(Default::default) };
+    Write { operation, once: random.random_ratio(3, 4).then_some(once), expires: expiry(random) }
+}
+
+fn digest(random: &mut SmallRng) -> Digest {
+    Run { id: number(random), is_first: false }.digest()
+}
+
+fn expiry(random: &mut SmallRng) -> u64 {
+    if random.random_ratio(1, 8) { number(random) } else { u64::MAX }
+}
+
+fn shard(random: &mut SmallRng) -> ShardId {
+    if random.random() { random.random_range(0..2) } else { number(random) as ShardId }
+}
+
 fn write(random: &mut SmallRng) -> BlockWrite {
-    let shard = number(random) as u16;
+    let shard = shard(random);
     let kind = pick(random, &["t", "t", "t", "", "T\r\n", &"t".repeat(300)]).to_owned();
     let data = pick(random, &["", "{}", "{", "\x02\x01a"]).into();
     match random.random_range(0..8) {

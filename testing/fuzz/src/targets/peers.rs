@@ -95,10 +95,11 @@ impl Samples {
                     command: Command::OutboxWrites { .. } | Command::Delivery { .. },
                     ..
                 }) => vec![body[0], 0],
-                Message::Propose(Proposal {
-                    command: Command::Write(Write { operation: Operation::Block(_), .. }),
-                    ..
-                }) => vec![body[0], 1],
+                Message::Propose(Proposal { command, .. })
+                    if matches!(command.as_write(), Some(Write { operation: Operation::Block(_), .. })) =>
+                {
+                    vec![body[0], 1]
+                }
                 Message::Outcome { outcome: Outcome::BlockDone(_) | Outcome::PartApplied { .. }, .. } => {
                     vec![body[0], 0]
                 }
@@ -117,9 +118,10 @@ impl Samples {
 }
 
 /// Every tag, length and number in a message is a varint, so random varints soon decode as a message.
-fn random_message(random: &mut SmallRng) -> Vec<u8> {
+pub fn random_message(random: &mut SmallRng) -> Vec<u8> {
     loop {
-        let mut body = vec![random.random_range(0..28)];
+        // Any tag of one byte is tried, so that a new kind of message is too.
+        let mut body = vec![random.random_range(0..0x80)];
         (0..40).for_each(|_| body.extend(varint(number(random))));
         if let Ok((_, rest)) = postcard::take_from_bytes::<Message>(&body) {
             return body[..body.len() - rest.len()].to_vec();

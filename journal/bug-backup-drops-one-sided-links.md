@@ -24,5 +24,15 @@ and can be listed. Those that lack the saved side are read again, as `liana chec
 
 **Cost.** 12 MiB, one hash for each side of a link, and one `FRESH` read for each link that was being written while the views opened.
 
-**What is left.** A one-sided link that is repaired, or added again, while the backup runs looks like one that was being added, and is left out. After a recovery, the check that
-comes first covers that.
+## A link that is repaired during the copy
+
+**How it showed.** In the views, a one-sided link looks like one that was being added. If it was repaired or added again before the suspects were read, the backup exited with 0 and lacked it.
+
+**Fix.** Every backup first looks for such links in views that need no pause, with the same table. A link that passes has been repaired before the cut opens. Saving the suspects instead
+would have added writes that are later than their shard's view, such as half of a retype.
+
+**Test.** `a_backup_holds_a_one_sided_link_that_is_repaired_while_it_runs`.
+
+**Cost.** Every backup reads the cluster twice. The first reading writes nothing.
+
+**Review.** The table's unit test fails once a table that is too full is not noticed.

@@ -19,3 +19,7 @@ Chandy-Lamport snapshot, in which the backup redoes the parts that were in fligh
 **Tests.** `core/store/src/state/tests/cut.rs`, and the process tests of backups under blocks and purges, which now take the new path. No test that CI runs measures the length of the pause.
 
 **Cost.** Two admin commands, a row and a kind of outbox row in format 10. A backup whose first attempt fails takes a few seconds longer, and pauses blocks twice.
+
+**Review.** The first attempt could save half of a purge. It counted each shard's writes from that shard's pause, which a failover can delay until after other shards' views. A purge in
+that gap spoiled no cut, and the backup lacked the object but kept 492 of its 1,000 links. The counts are now also read on every shard before any view opens, and must not change
+(`a_backup_holds_no_half_of_a_purge_that_runs_while_its_shard_is_late_to_pause`). That takes no further round trip. Three of the tests in `cut.rs` fail once the shard stops watching, and the fourth is their control.

@@ -16,3 +16,7 @@ A deadline for each write was rejected. It would need the tool's clock to agree 
 **Cost.** A kind of write, an admin command and a row for each mapping in format 10. Each write takes about 16 more bytes and one more cached read. A copy, a process's first batch
 and `--finish` need every shard. Before format 10 is finalised the bug remains, so a new copy still waits six seconds. If a recovery lowers the checkpoint's version below a token,
 the writes are refused until the clock has passed it, or until `SHARD.FENCE` removes the fence.
+
+**Review.** A write raises a fence to at most a minute beyond its shard's version. A clock that is fast for a moment leaves the checkpoint's shard ahead of idle ones, and their fences then stayed
+at the first batch. The tool now raises the fence itself whenever its number is beyond what a write is known to reach: once a minute, or for each batch while the versions are that far apart.
+Those batches need every shard. The test is `each_batch_raises_the_fence_although_the_checkpoints_versions_are_an_hour_ahead`.

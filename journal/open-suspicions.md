@@ -4,7 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data
 
-- A backup [leaves out a one-sided link](bug-backup-drops-one-sided-links.md) that is repaired while it runs, unless a recovery before the backup made it check first.
 
 ## Wrong answers
 

@@ -2,11 +2,13 @@
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 
-use crate::harness::{Client, DevCluster, List, Process, TIMEOUT, TestEnv, eventually, with_link_writes};
+use crate::harness::{
+    Client, DevCluster, List, Process, TIMEOUT, TestEnv, editing_proxy, eventually, with_link_writes,
+};
 
 /// The largest id. A restore keeps its marker in this object, so the tests check that a user's own data there survives.
 const MARKER: u64 = i64::MAX as u64;
@@ -111,6 +113,40 @@ fn a_backup_leaves_out_the_links_that_an_unfinished_purge_has_yet_to_delete() {
     assert_eq!([PERSON, PERSON + 1].map(|id| count(&mut restored, id, "saved")), [0, 50]);
     assert_eq!([69_989, 69_990].map(|fan| count(&mut restored, fan, "follows")), [0, 1]);
     eventually("the purge goes on after the backup", || count(&mut db, PERSON, "fans") == 10);
+}
+
+/// A failover can delay a shard's pause and its view in this way, since the tool then sends both again.
+#[test]
+fn a_backup_holds_no_half_of_a_purge_that_runs_while_its_shard_is_late_to_pause() {
+    const PERSON: u64 = 500;
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    db.write_all((0..1000).map(|fan| format!("LINK.ADD {fan} follows {PERSON}")));
+    db.write(&format!("OBJ.PUT {PERSON} user name"));
+    let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {PERSON}")).0.to_string();
+    let of_shard = move |name: &str| format!("SHARD.{name}\r\n${}\r\n{shard}\r\n", shard.len());
+    let mut views_asked_for = 0;
+    let delay = move |commands: String| {
+        let (pause, open) = (of_shard("PAUSE"), of_shard("OPENCUT"));
+        views_asked_for += commands.matches(&open).count();
+        if views_asked_for < 3 {
+            return commands.replace(&pause, &of_shard("DELAY")).replace(&open, &of_shard("DELAYED"));
+        }
+        if db.data(PERSON).is_some() {
+            db.write(&format!("OBJ.PURGE {PERSON}"));
+            eventually("the purge has deleted the links", || count(&mut db, PERSON, "fans") == 0);
+            // It ends with one more look at the list.
+            std::thread::sleep(Duration::from_secs(1));
+        }
+        commands
+    };
+    let refuse = |replies: String| replies.replace("-ERR unknown command", "-UNAVAILABLE");
+    env.run(&format!("backup --connect {} copy", editing_proxy(env.address(), delay, refuse)));
+
+    let (_second, mut restored) = restored_copy(&env, "copy");
+    assert_eq!((restored.data(PERSON), count(&mut restored, PERSON, "fans")), (None, 0));
 }
 
 #[test]

@@ -5,7 +5,7 @@ use liana_model::list::{Link, Links, List};
 use liana_model::object::Object;
 use rustix::process::Signal;
 
-use crate::harness::{DevCluster, TestEnv, with_link_writes};
+use crate::harness::{DevCluster, TestEnv, editing_proxy, with_link_writes};
 use crate::tools_beside_writers::overtaking_each_add;
 
 const REGIONS: [&str; 3] = ["a", "b", "c"];
@@ -146,24 +146,43 @@ fn a_repair_does_not_bring_back_a_deleted_link_whichever_side_it_lacked() {
 }
 
 /// This is what a leader leaves if an operator wrongly vouches for its old disk. No shard then counts as recovered.
-#[test]
-fn a_backup_fails_while_a_link_lacks_the_side_that_would_be_saved() {
-    let env = TestEnv::new();
-    let start = || DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
+fn cluster_with_a_link_that_lacks_its_saved_side(env: &TestEnv) -> DevCluster<'_> {
+    let start = || DevCluster::start(env, &["a"], 0, "--followers 1 --survive nothing");
     let mut dev = start();
     dev.client("a").call::<()>("LINK.DEFINE likes INVERSE fans");
     dev.client("a").write("LINK.ADD 905 likes 906 TIME 5");
     dev.process.stop(Signal::TERM);
     let (_, id2_of_saved_side) = Topology::ordering_id_first(905, 906);
-    tamper(&env, "a", |row| {
+    tamper(env, "a", |row| {
         edit_head(row, id2_of_saved_side, |list, _| {
             List { version: list.version, ..List::default() }.encode()
         })
     });
-    let _dev = start();
+    start()
+}
 
+#[test]
+fn a_backup_fails_while_a_link_lacks_the_side_that_would_be_saved() {
+    let env = TestEnv::new();
+    let _dev = cluster_with_a_link_that_lacks_its_saved_side(&env);
     let backup = format!("backup backup --connect {}", env.address());
     assert!(env.run_failing(&backup).contains("liana check --repair"));
     env.run(&format!("check --repair --connect {}", env.address()));
     assert!(env.run(&backup).contains("and 1 links"));
+}
+
+#[test]
+fn a_backup_holds_a_one_sided_link_that_is_repaired_while_it_runs() {
+    let env = TestEnv::new();
+    let dev = cluster_with_a_link_that_lacks_its_saved_side(&env);
+    let mut db = dev.client("a");
+    let repair_at_first_page = move |commands: String| {
+        if commands.contains("SHARD.SCAN") {
+            db.write_with_retries("LINK.ADD 905 likes 906 TIME 5");
+        }
+        commands
+    };
+    let address = editing_proxy(env.address(), repair_at_first_page, |replies| replies);
+    let output = env.run(&format!("backup backup --connect {address}"));
+    assert!(output.contains("and 1 links"), "{output}");
 }

@@ -109,7 +109,7 @@ impl<'r> Replicator<'r> {
             }
             if has_changes {
                 let once = format!("{:x}-{:x}-{:x}", progress.copy_id, batch.end.lsn, batch.end.changes);
-                if !checkpoints.has_fence() {
+                if !checkpoints.do_writes_raise_fence() {
                     checkpoints.raise_fence(&self.target.cluster).await?;
                 }
                 let writer_for = |step| Writer::new(self.target, once.clone(), checkpoints.fence(step));

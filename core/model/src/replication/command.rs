@@ -161,6 +161,9 @@ pub struct Fence {
 impl Fence {
     /// How the error for a write that is too late begins.
     pub const REFUSAL: &str = "the write is too late, since the fence";
+    /// A write raises a fence to at most this far beyond its shard's version, so that a hostile one can shut the tool out
+    /// for no longer.
+    pub const MAX_LEAD: Version = 60_000_000;
 }
 
 /// What the tools that copy, check and reconfigure a cluster ask of one shard.
@@ -182,7 +185,7 @@ pub enum AdminCommand {
     /// unfinished purges. A duration of 0 ends the pause, and is answered at once.
     Pause(Millis),
     /// Sets the fence up, or raises it, and is answered once all that the outbox holds has been delivered. The result is
-    /// the fence's number. The number 0 removes the fence.
+    /// the fence's number, and the version is the shard's. The number 0 removes the fence.
     RaiseFence(Fence),
     /// Starts to watch the link to this id in this list. The result is an odd number, which [`LinkEdit::AddIf`] takes in
     /// place of that side's digest, and which is good for half a minute or until that side is next written.

@@ -10,10 +10,6 @@ use super::applier::Applier;
 use super::entry::CommandResult;
 use crate::engine::Result;
 
-/// A fence's numbers are versions of some shard. A write raises it to at most this far beyond the present, so that a
-/// hostile one can shut the tool out for no longer.
-const MAX_LEAD: Version = 60_000_000;
-
 impl Applier<'_> {
     /// Executes [`AdminCommand::RaiseFence`](liana_model::command::AdminCommand::RaiseFence).
     pub fn raise_fence(&mut self, Fence { name, number }: Fence) -> Result<CommandResult> {
@@ -24,7 +20,7 @@ impl Applier<'_> {
         }
         let highest = self.rows.load(row.clone())?.unwrap_or(0).max(number);
         self.rows.save(row, &highest);
-        Ok(self.after_outbox_has_drained(self.receipt(highest, 0)))
+        Ok(self.after_outbox_has_drained(self.receipt(highest, self.applied.watermark.version)))
     }
 
     /// Returns the refusal, if a write with this fence is too late. Only an admin can set a fence up, so that other
@@ -35,7 +31,7 @@ impl Applier<'_> {
         if number < highest {
             return Ok(Some(Outcome::Invalid(format!("{} {name} is at {highest}", Fence::REFUSAL))));
         }
-        let raised = number.min(self.applied.watermark.version.saturating_add(MAX_LEAD));
+        let raised = number.min(self.applied.watermark.version.saturating_add(Fence::MAX_LEAD));
         if raised > highest {
             self.rows.save(row, &raised);
         }

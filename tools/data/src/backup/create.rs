@@ -21,7 +21,7 @@ use crate::files::{OutputFile, json};
 use crate::progress::Progress;
 use crate::row::Row;
 
-/// The copy starts again if no replica of some shard has kept its read view.
+/// A reading starts again if no replica of some shard has kept its read view.
 const ATTEMPTS: usize = 3;
 const REPAIR_ADVICE: &str =
     "the links have not been shown to agree with their inverses; first run: liana check --repair";
@@ -69,18 +69,13 @@ async fn back_up(
     began: u64,
     progress: &Progress,
 ) -> Result<Manifest> {
-    let was_checked = check_inverses_if_recovered(cluster).await?;
-    let mut attempts_left = ATTEMPTS;
-    let counts = loop {
-        attempts_left -= 1;
-        match copy_shards(cluster, folder, progress).await {
-            Err(error) if attempts_left > 0 && matches!(error.downcast_ref(), Some(Error::Invalid(_))) => {}
-            counts => break counts?,
-        }
-    };
+    let was_recovered = follows_lost_history(last_id(cluster).await?);
+    check_links(cluster, was_recovered, progress).await?;
+    let copy = async || read_shards(cluster, Cut::open(cluster).await?, Some(folder), progress).await;
+    let counts = retrying_lost_views(copy).await?;
     // The ids and the link types are read after the rows, so that they cover everything that a row names.
     let last_id = last_id(cluster).await?;
-    ensure!(was_checked || !follows_lost_history(last_id), "a shard has been recovered meanwhile");
+    ensure!(was_recovered || !follows_lost_history(last_id), "a shard has been recovered meanwhile");
     let link_types = cluster.link_types().await?.into_iter().map(|kind| (kind.name, kind.inverse)).collect();
     let manifest = Manifest {
         format: FORMAT,
@@ -96,17 +91,28 @@ async fn back_up(
     Ok(manifest)
 }
 
-/// A backup holds one side of each link, and a recovery may have lost just that side. Returns whether it checked.
+/// A backup holds one side of each link, and a loss may have taken just that side.
 ///
-/// The copy looks for such links too, but it passes one that is repaired meanwhile, as is likely after a recovery.
-async fn check_inverses_if_recovered(cluster: &Cluster) -> Result<bool> {
-    if !follows_lost_history(last_id(cluster).await?) {
-        return Ok(false);
+/// The copy looks for such links too, but it cannot tell one that is repaired meanwhile from one that is being added.
+async fn check_links(cluster: &Cluster, was_recovered: bool, progress: &Progress) -> Result<()> {
+    if was_recovered {
+        eprintln!(
+            "The cluster has been recovered or restored, so first checking that every link has its inverse"
+        );
+        return check_inverses(cluster).await.context(REPAIR_ADVICE);
     }
-    eprintln!(
-        "The cluster has been recovered or restored, so first checking that every link has its inverse"
-    );
-    check_inverses(cluster).await.context(REPAIR_ADVICE).map(|()| true)
+    let look = async || read_shards(cluster, Cut::open_rough(cluster).await?, None, progress).await;
+    retrying_lost_views(look).await.map(drop)
+}
+
+async fn retrying_lost_views<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    for _ in 1..ATTEMPTS {
+        match attempt().await {
+            Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => {}
+            result => return result,
+        }
+    }
+    attempt().await
 }
 
 async fn last_id(cluster: &Cluster) -> Result<Id> {
@@ -114,19 +120,20 @@ async fn last_id(cluster: &Cluster) -> Result<Id> {
     Ok(cluster.for_each_shard(cluster.shards.clone(), ask).await?.into_iter().max().unwrap_or(0))
 }
 
-/// Writes every shard's file, and returns the numbers of objects and links in each.
-async fn copy_shards(
+/// Fails if a link lacks the side that is saved. If given a folder, it writes every shard's file there, and returns the
+/// numbers of objects and links in each.
+async fn read_shards(
     cluster: &Cluster,
-    folder: &BackupFolder,
+    cut: Cut,
+    folder: Option<&BackupFolder>,
     progress: &Progress,
 ) -> Result<Vec<(u64, u64)>> {
-    let cut = Cut::open(cluster).await?;
     progress.bar.set_position(0);
     let unsaved = RefCell::new(UnsavedLinks::new());
     let copy = async {
         let purged = cut.purged_links(cluster).await?;
         let copy_one = async |shard| {
-            copy_shard(cluster.scan_view(cut.views[usize::from(shard)]), &purged, &unsaved, folder, progress)
+            read_shard(cluster.scan_view(cut.views[usize::from(shard)]), &purged, &unsaved, folder, progress)
                 .await
         };
         cluster.for_each_shard(cluster.shards.clone(), copy_one).await
@@ -143,22 +150,24 @@ async fn copy_shards(
     Ok(counts)
 }
 
-/// Writes one shard's file, and returns the numbers of objects and links in it.
-async fn copy_shard(
+/// Does the work of [`read_shards`] for one shard.
+async fn read_shard(
     mut scan: Scan<'_>,
     purged: &PurgedLinks,
     unsaved: &RefCell<UnsavedLinks>,
-    folder: &BackupFolder,
+    folder: Option<&BackupFolder>,
     progress: &Progress,
 ) -> Result<(u64, u64)> {
-    let mut output = OutputFile::create(&folder.rows_path(scan.read_view.shard))?;
+    let mut output = folder.map(|it| OutputFile::create(&it.rows_path(scan.read_view.shard))).transpose()?;
     let mut objects = 0;
     let mut links = 0;
     while let Some(page) = scan.next_page().await? {
-        progress.add_rows(page.rows());
-        for (id, object) in page.objects {
-            json::write(&mut output, Some(&object.kind), &Row::Object { id, data: object.data })?;
-            objects += 1;
+        if let Some(output) = &mut output {
+            progress.add_rows(page.rows());
+            for (id, object) in page.objects {
+                json::write(output, Some(&object.kind), &Row::Object { id, data: object.data })?;
+                objects += 1;
+            }
         }
         for mut list in page.lists {
             let mut unsaved = unsaved.borrow_mut();
@@ -170,14 +179,14 @@ async fn copy_shard(
                 if let Some(sides) = &mut sides {
                     sides.add(link.id2, is_saved);
                 }
-                if is_saved {
-                    json::write(&mut output, Some(&list.kind.name), &Row::link(list.id, link))?;
+                if is_saved && let Some(output) = &mut output {
+                    json::write(output, Some(&list.kind.name), &Row::link(list.id, link))?;
                     links += 1;
                 }
             }
         }
     }
-    OutputFile::finish(output)?;
+    output.map(OutputFile::finish).transpose()?;
     progress.bar.inc(1);
     Ok((objects, links))
 }

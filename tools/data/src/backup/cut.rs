@@ -47,7 +47,7 @@ impl Cut {
     pub async fn open(cluster: &Cluster) -> Result<Cut> {
         let mut is_first_pause = true;
         // An older release does not know the command, and an older format refuses it.
-        if cluster.close_cut(0, 0).await.is_ok() {
+        if cluster.multi_shard_writes(0).await.is_ok() {
             if let Some(cut) = open_early(cluster).await? {
                 return Ok(cut);
             }
@@ -65,6 +65,12 @@ impl Cut {
             }
         }
         bail!("the shards answered too slowly to be copied at a moment when no block or purge was under way")
+    }
+
+    /// Opens the views at nearly the same moment, but pauses nothing. So they may hold parts of blocks and purges.
+    pub async fn open_rough(cluster: &Cluster) -> Result<Cut> {
+        let views = on_every_shard(cluster, async |shard| cluster.open_read_view(shard).await).await?;
+        Ok(Cut { views, has_unfinished_purges: false })
     }
 
     pub async fn purged_links(&self, cluster: &Cluster) -> Result<PurgedLinks> {
@@ -127,13 +133,16 @@ impl PurgedLinks {
 async fn open_early(cluster: &Cluster) -> Result<Option<Cut>> {
     let open = async {
         // Once every shard has committed something, the parts that were issued before the pause are well on their way.
-        on_every_shard(cluster, async |shard| cluster.close_cut(shard, 0).await).await?;
-        on_every_shard(cluster, async |shard| cluster.open_cut(shard).await).await
+        let before = on_every_shard(cluster, async |shard| cluster.multi_shard_writes(shard).await).await?;
+        Ok((before, on_every_shard(cluster, async |shard| cluster.open_cut(shard).await).await?))
     };
-    let (paused, views) = renewing_pause(cluster, try_join(pause_all(cluster, PAUSE), open)).await?;
+    let (paused, (before, views)) =
+        renewing_pause(cluster, try_join(pause_all(cluster, PAUSE), open)).await?;
     let close = async |shard| cluster.close_cut(shard, views[usize::from(shard)].index).await;
     let counts = on_every_shard(cluster, close).await?;
-    if !counts.into_iter().eq(paused.iter().map(|&(writes, _)| Some(writes))) {
+    // A pause that had to be sent again may have begun after other shards' views, so its count alone proves nothing.
+    let was_paused_in_time = paused.iter().map(|(writes, _)| writes).eq(&before);
+    if !was_paused_in_time || !counts.into_iter().eq(before.into_iter().map(Some)) {
         pause_all(cluster, Duration::ZERO).await?;
         return Ok(None);
     }

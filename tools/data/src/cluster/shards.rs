@@ -123,23 +123,23 @@ impl Cluster {
     }
 
     /// Makes every shard refuse the writes that have a lower number of this fence, and waits until those that they have
-    /// taken are complete. Returns false if the cluster's format has no fences.
-    pub async fn raise_fence(&self, name: u64, number: u64) -> Result<bool> {
+    /// taken are complete. Returns the lowest of the shards' versions, or `None` if the cluster's format has no fences.
+    pub async fn raise_fence(&self, name: u64, number: u64) -> Result<Option<Version>> {
         let raise = async |shard| match self
             .client
-            .call::<Value>(cmd("SHARD.FENCE").arg(shard).arg(name).arg(number))
+            .call::<(Value, Version, Value)>(cmd("SHARD.FENCE").arg(shard).arg(name).arg(number))
             .await
         {
-            Err(liana_client::Error::Invalid(_)) => Ok(false),
-            raised => raised.map(|_| true).with_context(|| format!("shard {shard}")),
+            Err(liana_client::Error::Invalid(_)) => Ok(None),
+            raised => raised.map(|(_, version, _)| Some(version)).with_context(|| format!("shard {shard}")),
         };
         let mut answers = stream::iter(self.shards.clone()).map(&raise).buffer_unordered(CONCURRENT_FENCES);
-        while let Some(is_raised) = answers.try_next().await? {
-            if !is_raised {
-                return Ok(false);
-            }
+        let mut lowest = Version::MAX;
+        while let Some(answer) = answers.try_next().await? {
+            let Some(version) = answer else { return Ok(None) };
+            lowest = lowest.min(version);
         }
-        Ok(true)
+        Ok(Some(lowest))
     }
 
     /// Starts to watch one side of a link. The result goes with `IFLINK`, which then fails if that side has been written.
@@ -200,6 +200,12 @@ impl Cluster {
     pub async fn open_cut(&self, shard: Shard) -> Result<ReadView> {
         let (index, version, _): (_, _, Value) = self.client.call(cmd("SHARD.OPENCUT").arg(shard)).await?;
         Ok(ReadView { shard, index, version })
+    }
+
+    /// Returns the same count as [`Cluster::pause`], and changes nothing. It needs format 10.
+    pub async fn multi_shard_writes(&self, shard: Shard) -> Result<u64> {
+        // No cut has the view 0.
+        self.admin_command(cmd("SHARD.CLOSECUT").arg(shard).arg(0)).await
     }
 
     /// Returns the same count as [`Cluster::pause`], or `None` unless the cut is still sound. The first call ends the pause,

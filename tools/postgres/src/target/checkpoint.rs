@@ -3,8 +3,8 @@
 
 use anyhow::{Context, Result, bail};
 use liana_client::{Client, Error, Id, Version, item};
-use liana_data::Cluster;
 use liana_data::sql::IdSpace;
+use liana_data::{Cluster, Fence};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -59,8 +59,8 @@ pub struct CheckpointStore {
     id: Id,
     /// The version that was last read or written. A write fails if another process has written since.
     version: Version,
-    /// Every shard is known to have the fence.
-    has_fence: bool,
+    /// Once every shard is known to have the fence, the highest number to which a write is known to raise it on any.
+    fence_reach: Option<u64>,
 }
 
 impl CheckpointStore {
@@ -68,7 +68,7 @@ impl CheckpointStore {
         let id = IdSpace::TOOLS
             .id(u64::from(xxh3_64(name.as_bytes()) as u32))
             .expect("32 bits fit in an id space");
-        let mut store = CheckpointStore { client: client.clone(), id, version: 0, has_fence: false };
+        let mut store = CheckpointStore { client: client.clone(), id, version: 0, fence_reach: None };
         let Some(object) = client.read(item::object(id)).fresh().await.context("Liana")? else {
             return Ok((store, None));
         };
@@ -98,17 +98,20 @@ impl CheckpointStore {
     /// Makes every shard refuse the writes that were sent before the checkpoint was last saved, if the cluster's format
     /// has fences. Each write also raises the fence on its own shard.
     pub async fn raise_fence(&mut self, cluster: &Cluster) -> Result<()> {
-        self.has_fence = cluster.raise_fence(self.id, self.fence_number(Step::Clear)).await?;
+        let lowest_version = cluster.raise_fence(self.id, self.fence_number(Step::Clear)).await?;
+        self.fence_reach = lowest_version.map(|version| version.saturating_add(Fence::MAX_LEAD));
         Ok(())
     }
 
-    pub fn has_fence(&self) -> bool {
-        self.has_fence
+    /// Whether the writes that follow the last save will raise the fence themselves. They cannot on a shard whose
+    /// versions are far behind those of the checkpoint's shard.
+    pub fn do_writes_raise_fence(&self) -> bool {
+        self.fence_reach >= Some(self.fence_number(Step::Write))
     }
 
     /// The name and the number of the fence for the writes that follow the last save.
     pub fn fence(&self, step: Step) -> Option<(u64, u64)> {
-        self.has_fence.then(|| (self.id, self.fence_number(step)))
+        self.fence_reach.map(|_| (self.id, self.fence_number(step)))
     }
 
     /// Two saves are in two log entries, and each entry takes a version of its own, so the steps fit between them.

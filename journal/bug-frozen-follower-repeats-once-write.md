@@ -40,7 +40,7 @@ Reading the clients showed two more ways. One that was frozen or suspended betwe
 - The follower probes a silent connection, and closes it once the client has been out of reach for 25 s.
 - The three clients begin no retry after 270 s, by either clock, and send nothing on a connection that took 20 s to open. They reset a connection that they give up, so its kernel drops what it holds.
 
-**Tests.** `freezes::a_follower_makes_no_keyed_write_that_has_waited_for_its_client_to_read_or_to_send_the_rest`, the unit test of `input_age.rs`, and a test of the retries in each client. No test drops packets, so none covers the probes or the resets.
+**Tests.** `freezes::a_follower_makes_no_keyed_write_that_has_waited_for_its_client_to_read_or_to_send_the_rest`, the unit test of `input_age.rs`, and a test of the retries in each client. The probes are covered only by `testing/defects/uptime/partition_delays_once_write.py`, and nothing covers the resets.
 
 **Cost.** A connection that keeps its socket full of keyed writes, and gets through less than about 0.5 MiB a second, is closed after 45 s. So is one that takes that long to send one keyed write. The TypeScript client reads TLS through a stream, and no longer through its shared buffer.
 
@@ -52,3 +52,7 @@ Reading the clients showed two more ways. One that was frozen or suspended betwe
 Every node gets the same bytes at the same times. The same holds if the client itself is frozen just before it sends a retry, or if a network holds a stock client's packets while replies to it are unacknowledged, when no probe is sent.
 So the five minutes of a key end where an attempt reaches the follower, and a proxy must give a command up within 45 s. `proxy_delays_once_write_past_its_key.py` shows the first execution.
 A command that carried the time of its sending would differ, but the protocol has no such option, and stock clients would not send it.
+
+**Review.** The argument holds for stock clients, given that a shard cannot keep every key for ever. It does not hold for Liana's own, and a stalled proxy made the Python client write twice (`testing/defects/tools/proxy_delays_clients_write_past_its_key.py`).
+A fix is still to try: each keyed write could carry the client's monotonic time since the handshake, and the follower would close a connection on which that time has fallen 45 s behind its own. It needs no agreement of clocks.
+The bound of 16 MiB was only read. It assumes Linux's usual socket buffers, and larger ones stretch the 45 s in proportion.

@@ -13,7 +13,7 @@ Old disks did the same without a recovery. Versions that were ahead of the clock
   by the lowest bit of their id, which differs from that of the newest history that any survivor knows.
 - Old disks keep their history and its lane. So a shard whose voters have restarted together checks the later positions as a recovered shard does. And if its versions are over a second ahead of the clock, each new primary leaps by a random distance of up to 67 s.
 
-**What is left.** A clock that nobody outvoted must have been ahead, and the two histories must have the same lane. That takes old disks, a second restore, a recovered history of which no node knows, or a history from before format 10.
+**What is left.** The lost versions must have been ahead of the clock, through a clock that nobody outvoted or a burst of changes, and the two histories must have the same lane. That takes old disks, a second restore, a recovered history of which no node knows, or a history from before format 10.
 A position then passes if a new change has its version by chance (`lost_position_passes_by_chance_on_old_disks.py`). No rule can remove that chance while versions follow the clock, as these two executions show.
 
 1. A shard's disks are in the state S. It continues from S under a fast clock, and gives a consumer the position P. All that followed S is lost. It continues from S again, and gives a change the id P. The consumer asks from P, and must get `TRIMMED`.
@@ -34,3 +34,12 @@ After an ordinary restart of most voters, such a position gets `TRIMMED`, althou
 2. The server is stopped at the moment of that copy, and restarts at the same time as above. A consumer makes up the position P.
 
 A refusal is the lesser harm. The ids of entries, the version just before one, and the positions of `XINFO STREAM` are always accepted.
+
+**Review.** Both arguments hold for a consumer that sends only a position, as a stock client does. The first does not hold for Liana's own clients, whose cursor could also hold the nonce of the position's primary, or a hash of its change.
+On a busy shard, 61 of 300 of the Python client's lost cursors passed (`testing/defects/tools/lost_cursor_passes_by_chance_on_old_disks.py`). That fix is still to try.
+
+Versions ran ahead of the clock on four busy cores, by 0.26 s after 2.6 million changes of one shard in 8 s. Such a lead makes floors wait for a barrier, makes a failover leap, and beyond a minute keeps a write from raising a fence fully.
+Keys, the feed's retention and `MAXAGE` go by the shard's age or time, and not by its versions.
+
+**A bug of this fix.** To judge a damaged copy, a replica bounds the version before the copy's last write by allowing each earlier entry one version for each byte. Lanes and leaps take more. So a history that ended just before that write
+could seem to have it, and the only copy of the write would be deleted. That bound is now used only for older formats. The test is in `copies/traces.rs`.

@@ -19,3 +19,5 @@ While the upgrade is finalised, keyed writes wait for a moment, and one that a l
 
 **Review.** An independent reviewer made nine kinds of keyed write and block on the previous release, and retried them through two followers during a rolling upgrade, the finalisation of format 10, moves of homes and failovers.
 All 6,727 acknowledgments of about 1,800 writes agreed with each write's first.
+
+**Review.** With the key hashes, eight kinds of keyed write and block were retried through two followers during a rolling upgrade, the finalisation and failovers. All 2,019 acknowledgments of 978 writes agreed with each write's first.

@@ -42,3 +42,7 @@ The follower now keeps the longer list, and forgets a list that disagrees with t
 
 **Cost.** Format 10. A token has 11 more characters for each exact entry, and still at most 1,024. Signing takes an uncontended lock for each shard in the token, and so does each advance of a stream.
 Every node keeps 32 bytes for each remembered term of a shard: 8 KiB, and 2 MiB at the very most. A session with a lost write stays refused on that shard, however often it writes.
+
+**Review.** Clients wrote through the last release, a rolling upgrade, the finalisation, killed and paused leaders, moves of homes and a restart of every node. None of 38,000 reads with single and joined tokens was refused as lost, and none of 11,000 positions got `TRIMMED`.
+Replacing two leaders refused none either. A token that was refused after old disks, and those derived from it, were answered again once a later loss had been recovered, and after a further restart.
+But while no node knows of a loss, `liana recover` has nothing to do, so only the application can end the refusal, with a new session.

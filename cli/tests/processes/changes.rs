@@ -200,3 +200,17 @@ fn a_snapshot_is_finished_although_the_server_restarts_during_it() {
     assert!(changes.wait().unwrap().success());
     assert_eq!(copy.len() as u64, OBJECTS);
 }
+
+#[test]
+fn the_command_does_not_cross_into_another_cluster_although_it_has_seen_no_change() {
+    let env = TestEnv::new();
+    let mut server = env.serve("");
+    let mut changes =
+        env.spawn(&format!("changes --connect {} --checkpoint at.json --from oldest", env.address()));
+    eventually("the checkpoint is saved", || env.path("at.json").exists());
+    server.stop(Signal::TERM);
+    std::fs::remove_dir_all(env.path("data")).unwrap();
+    let _server = env.serve("");
+    assert!(!changes.wait().success());
+    assert!(changes.output().contains("the cluster has been replaced"));
+}

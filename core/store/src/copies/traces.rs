@@ -90,9 +90,12 @@ fn last_write(log: &[LogEntry], position: Option<ShardPosition>) -> Result<Optio
         let follows_version = highest_version.filter(|_| logged.index == index + 1);
         (index, highest_version) = (logged.index, follows_version);
         let Some(payload) = EntryPayload::decode(&logged.data)? else { continue };
-        // The entry takes one version, and each of its writes, which is longer than a byte, takes one more.
+        // The entry takes one version, and each of its writes, which is longer than a byte, takes one more. That holds only
+        // without lanes and leaps, and the format that has them records where each term ended instead.
         let most_versions = logged.data.len() as Version;
-        highest_version = follows_version.map(|it| it.max(payload.wall_us).saturating_add(most_versions));
+        highest_version = follows_version
+            .filter(|_| payload.format < Format::SAFEGUARDS)
+            .map(|it| it.max(payload.wall_us).saturating_add(most_versions));
         if payload.commands.iter().any(|it| it.may_change_data()) || (position.is_none() && last.is_none()) {
             let entry = LogPosition { term: logged.term, index };
             last =
@@ -126,4 +129,34 @@ fn last_version_in_feed(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Optio
         }
     }
     Ok(Some(low).filter(|&version| version > 0))
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::command::Command;
+    use liana_model::lanes;
+
+    use super::*;
+
+    /// If the bound were lower, a history that ends with the first entry would seem to have the write in the second.
+    #[test]
+    fn the_version_before_a_write_is_not_underestimated_after_a_new_primary_has_leapt() {
+        let (version, wall_us, nonce) = (90_000_000, 30_000_000, 7_000_000);
+        let entry = |index, commands| {
+            let format = Format::SAFEGUARDS;
+            let payload = EntryPayload { format, nonce, wall_us, commands, ..EntryPayload::default() };
+            LogEntry {
+                term: 2,
+                index,
+                data: postcard::to_stdvec(&payload).unwrap().into(),
+                ..LogEntry::default()
+            }
+        };
+        let log = [entry(1, Vec::new()), entry(2, vec![Command::PurgeSteps(Vec::new())])];
+        let position = ShardPosition { version, nonce: 1, ..ShardPosition::default() };
+
+        let write = last_write(&log, Some(position)).unwrap().unwrap();
+        let after_leap = version + lanes::leap(version, wall_us, nonce) + 1;
+        assert!(write.follows_version.is_none_or(|bound| bound >= after_leap));
+    }
 }

@@ -11,3 +11,5 @@
 **Test.** The story `a_small_write_does_not_wait_behind_other_connections_bulk_loads`.
 
 **Cost.** Each write is put in a hash table and a small tree. We did not measure that.
+
+**Review.** The story fails if one connection is always served first. We read how retries return to the front of their lines, and found no way to reorder them.

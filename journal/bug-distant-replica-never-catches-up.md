@@ -12,3 +12,5 @@ A slower round halves the growth. Sizing it by the round trip alone would fill t
 **Test.** The story `a_distant_replica_catches_up_with_a_shard_that_is_written_faster_than_its_usual_window`. We did not try it on real processes at full size.
 
 **Cost.** Up to 36 MiB can be on its way to one peer. Nothing slows the writers for a replica that lacks the bandwidth or the CPU.
+
+**Review.** The story fails if the window never grows. We only read the rest, and found nothing.

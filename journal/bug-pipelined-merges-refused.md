@@ -12,3 +12,5 @@
 **Test.** The story `a_merge_does_not_overtake_one_that_was_turned_away_for_its_cost`. The planted defect is `run-goes-on-after-refusal`.
 
 **Cost.** Each write to an object, block and purge takes about 11 more bytes in the log. One that is not the first of its run looks up a key, which is prefetched.
+
+**Review.** Runs kept their order in `crowded_pipelines.rs`, through failovers and retries. We read every way in which a log turns a write away, and found one that came too late to stop its run: see [writes behind blocks](bug-writes-behind-blocks-refused.md).

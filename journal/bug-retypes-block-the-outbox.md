@@ -12,3 +12,5 @@ source for the link, and the client gets `UNKNOWN`. A limit on the backlog's byt
 **Tests.** `core/store/src/state/tests/moves.rs`. The simulator's model knows moves, and some of its seeds have links that are large enough.
 
 **Cost.** Two kinds of outbox row in format 10. The destination reads the link that it moves. Other clients' inverses still wait while it applies the moves before them.
+
+**Review.** Large retypes raced with purges, relayed writes and failovers in `crowded_pipelines.rs` and on real processes, and both sides always agreed. We only read the path that follows a recovery.

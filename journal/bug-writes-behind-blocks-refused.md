@@ -28,3 +28,8 @@ The simulator excuses a refusal only behind two writes that really must take tur
 
 **Cost.** A relayed write takes one more commit, and so does a keyed block that is delegated. Both depend on the earlier block's coordinator, and so do that block's retries for as long as its key lasts.
 Format 10 gains a command, a kind of outbox row and two outcomes.
+
+**Review.** We ran 400 seeds of the new story in `crowded_pipelines.rs`, and pipelines with keys, fences, purges and retypes on real processes whose leaders were killed. No order, key or token was wrong.
+Reading found that a relayed or delegated write was not checked for its key hash, which a partition leaves out until it has heard of format 10. Such a block would have been filed where no retry looks. Such a write would have been turned away
+by its own shard, and sent again after later ones. The first log now turns both away. No story had noticed when a relayed retry did not fly alone, so one now does. The story of a block that has used up its time no longer made a block wait, and does again.
+The simulator had excused any error code, and writes that are never sent by way of the failed shard. It no longer does.

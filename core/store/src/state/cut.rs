@@ -67,7 +67,7 @@ impl Applier<'_> {
         let (inverse, may_be_of_block) = match payload {
             OutboxPayload::Inverse(inverse) => (inverse, false),
             OutboxPayload::InverseOfBlock(inverse) | OutboxPayload::Move { inverse, .. } => (inverse, true),
-            OutboxPayload::BlockPart(_) => {
+            OutboxPayload::BlockPart(_) | OutboxPayload::PurgeDelete(_) => {
                 self.note_multi_shard_write();
                 return Ok(());
             }

@@ -22,6 +22,8 @@ impl Applier<'_> {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
         }
         let result = match handling {
+            // Only this log can turn a write away together with the rest of its run.
+            _ if write.lacks_key_hash(self.applied.format) => Outcome::Refused(Refusal::Overloaded).into(),
             Handling::Own => self.write(write)?,
             Handling::Delegated => self.write_passed_on(write)?,
             Handling::Relayed { .. } if self.has_expired(&write) => Outcome::Refused(Refusal::Expired).into(),

@@ -69,6 +69,16 @@ pub fn can_share_path(earlier: &Operation, later: &Operation, topology: &Topolog
     can_lead && can_follow && topology.format() >= Format::SAFEGUARDS
 }
 
+/// Whether the write may be sent by way of a shard that it does not write to.
+pub fn may_be_rerouted(operation: &Operation, topology: &Topology) -> bool {
+    let needs_own_shard = match operation {
+        Operation::Block(block) => block.0.iter().any(|write| write.is_conditional()),
+        Operation::Object { edit: ObjectEdit::Merge(_), .. } | Operation::Purge(_) => true,
+        _ => false,
+    };
+    !needs_own_shard && topology.format() >= Format::SAFEGUARDS
+}
+
 /// The shards that may be a block's own coordinator. The follower chooses the shard of a new id.
 pub fn coordinators_of(operation: &Operation, topology: &Topology) -> Vec<ShardId> {
     match operation {

@@ -4,7 +4,7 @@ use liana_model::block::{Block, BlockWrite};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::recovery::CopyState;
 use liana_model::{Id, Key, NodeId};
-use liana_sim::clients::{CommandId, FRIEND, Options, Read};
+use liana_sim::clients::{CommandId, FRIEND, Options, Read, Reply};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
@@ -115,7 +115,8 @@ fn a_pipeline_of_blocks_with_one_coordinator_takes_about_as_long_as_one_block() 
     Ok(())
 }
 
-/// Each block has another coordinator than the one before, and the pipeline meets a handover of both.
+/// Each block has a merge on another shard than the one before, so it waits for that block's answer. One of them is released
+/// with little time left, and then meets a handover.
 #[test]
 fn a_block_that_used_up_its_time_behind_others_does_not_call_its_shard_overloaded() -> Checked {
     for delay in (2000..2800).step_by(100) {
@@ -124,16 +125,25 @@ fn a_block_that_used_up_its_time_behind_others_does_not_call_its_shard_overloade
         let client = cluster.connect(FAR.follower);
         let mut commands = Vec::new();
         for (number, ids) in (0..20).zip([[home, near], [near, home]].into_iter().cycle()) {
-            let write = cluster.model.registry.register(block(ids.map(|id| put(id, number))), false).unwrap();
+            let data = format!(r#"{{"{number}":1}}"#);
+            let edit = ObjectEdit::Merge(data.clone().into());
+            let writes = [Operation::Object { id: ids[0], if_version: None, edit }, put(ids[1], data)];
+            let write = cluster.model.registry.register(block(writes), false).unwrap();
             let command = cluster.send_write(client, write, None);
             commands.push(cluster.keep_reply(command));
         }
         cluster.run_for(delay * MS)?;
         cluster.world.begin_shutdown(HOME.leader);
         cluster.world.begin_shutdown(NEAR.leader);
+        let mut refused = 0;
         for command in commands {
-            assert_ne!(cluster.reply(command)?.code(), Some("OVERLOADED"), "after {delay} ms");
+            if let Reply::Error(text) = cluster.reply(command)? {
+                let blames_shard = text.starts_with("OVERLOADED") && !text.contains("waited too long");
+                assert!(!blames_shard, "{text} after {delay} ms");
+                refused += 1;
+            }
         }
+        assert!(refused > 0, "no block has used up its time");
     }
     Ok(())
 }

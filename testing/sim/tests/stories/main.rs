@@ -7,6 +7,7 @@
 mod blocks;
 mod caches;
 mod clocks;
+mod crowded_pipelines;
 mod damage;
 mod damage_fixtures;
 mod disks;

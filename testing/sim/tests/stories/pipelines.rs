@@ -1,9 +1,11 @@
 //! One connection's writes to the same items, sent without waiting for replies. The model checks their order, and that no
 //! retry takes effect twice.
 
+use liana_follower::StreamPolicy;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{CommandId, FRIEND, LIKES};
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::blocks::{block, far_apart, ids_in_each_region};
@@ -40,7 +42,7 @@ fn codes_of_pipeline(cluster: &mut Cluster, operations: Vec<Operation>, once: bo
     codes(cluster, commands)
 }
 
-fn link(id1: Id, id2: Id, data: impl ToString) -> Operation {
+pub fn link(id1: Id, id2: Id, data: impl ToString) -> Operation {
     Operation::Link {
         id1,
         kind: FRIEND,
@@ -49,7 +51,7 @@ fn link(id1: Id, id2: Id, data: impl ToString) -> Operation {
     }
 }
 
-fn merge(id: Id, number: u64) -> Operation {
+pub fn merge(id: Id, number: u64) -> Operation {
     Operation::Object { id, if_version: None, edit: ObjectEdit::Merge(format!(r#"{{"{number}":1}}"#).into()) }
 }
 
@@ -100,9 +102,11 @@ fn blocks_with_different_coordinators_do_not_wait_for_each_other() -> Checked {
 /// A new write follows each retry, and must not be overtaken by it.
 #[test]
 fn a_delegated_block_takes_effect_once_and_in_order_whichever_way_it_is_retried() -> Checked {
-    for (delay, first_retried) in [200, 450, 750, 3000].into_iter().flat_map(|ms| [(ms, 0), (ms, 1), (ms, 2)])
-    {
-        let (mut cluster, author) = start_cluster(far_apart())?;
+    let stages = [200, 450, 750, 3000].into_iter().flat_map(|ms| [(ms, 0), (ms, 1), (ms, 2)]);
+    // Shard 0 is the delegate. To shard 2, a relayed retry has a longer way than the write behind it.
+    for ((delay, first_retried), authors_shard) in stages.flat_map(|stage| [(stage, 0), (stage, 2)]) {
+        let (mut cluster, _) = start_cluster(far_apart())?;
+        let author = cluster.ids_on(authors_shard).next().unwrap();
         let posts = posts(&cluster, author);
         let writes = register(&mut cluster, posts, true);
         cluster.clients.allow_failures();
@@ -215,4 +219,19 @@ fn a_retype_of_a_large_link_is_acknowledged_from_either_end() -> Checked {
     }
     assert_eq!(codes_of_pipeline(&mut cluster, writes, true)?, ["ok"; 4]);
     cluster.audit()
+}
+
+/// A relayed write expires by the age of its own shard, which the follower has not been watching.
+#[test]
+fn a_write_is_relayed_to_a_shard_that_has_long_been_idle() -> Checked {
+    for stream_policy in [StreamPolicy::AllShards, StreamPolicy::OnDemand { linger: 10_000 }] {
+        let (mut cluster, _) = start_cluster(Setup { stream_policy, workers: 3, ..three_regions() })?;
+        let [home, near, _] = ids_in_each_region(&cluster);
+        for round in 0..3 {
+            let writes = vec![block([put(home, round), put(near, round)]), put(near, round)];
+            assert_eq!(codes_of_pipeline(&mut cluster, writes, true)?, ["ok"; 2]);
+            cluster.run_for(200 * SECOND)?;
+        }
+    }
+    Ok(())
 }

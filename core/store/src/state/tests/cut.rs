@@ -2,7 +2,7 @@
 
 use liana_model::block::{Block, BlockWrite};
 use liana_model::command::{AdminCommand, ObjectEdit, Receipt, Refusal};
-use liana_model::purge::PurgeTarget;
+use liana_model::purge::{PurgeCursor, PurgeStep, PurgeTarget};
 
 use super::*;
 
@@ -100,4 +100,30 @@ fn only_a_block_that_adds_a_link_again_which_the_view_shows_as_purged_spoils_the
             assert_eq!(b.close_cut(view), !is_same_link);
         }
     }
+}
+
+/// The backup would save the link from the first view, and the second view no longer lists it as purged.
+#[test]
+fn a_purges_delete_that_passes_between_two_views_spoils_the_cut() {
+    let (mut a, mut b) = source_and_destination();
+    let (alice, bob) = (a.some_id(), b.some_id());
+    a.add_link(alice, FOLLOWS, bob, 1);
+    a.deliver_all(&mut b);
+    b.run(Operation::Purge(PurgeTarget { id: bob, kind: None }));
+    b.apply(Command::PurgeSteps(vec![PurgeStep {
+        purge: *b.state.purges().unfinished.keys().next().unwrap(),
+        id: bob,
+        from: PurgeCursor::default(),
+        next: None,
+        links: vec![(LinkType { id: FOLLOWED_BY, inverse: Some(FOLLOWS.id) }, vec![alice])],
+        links_left: 0,
+    }]));
+
+    let first = a.pause_and_open_cut();
+    assert_eq!(a.link_times(Key::list(alice, FOLLOWS.id)), [1]);
+    b.deliver_all(&mut a);
+    a.deliver_all(&mut b);
+    let second = b.pause_and_open_cut();
+    assert!(b.link_times(Key::list(bob, FOLLOWED_BY)).is_empty());
+    assert!(!(a.close_cut(first) && b.close_cut(second)));
 }

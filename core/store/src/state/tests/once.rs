@@ -1,7 +1,9 @@
 //! `ONCE` keys, of which all in these tests have the same digest.
 
-use liana_model::command::Receipt;
+use liana_model::block::{Block, BlockWrite};
+use liana_model::command::{ObjectEdit, Receipt, Refusal};
 use liana_model::once::{Placement, strong_digest};
+use liana_model::pipeline::{Handling, Pipelining, Run};
 
 use super::*;
 use crate::timeouts::ONCE_KEY_PERIOD;
@@ -90,4 +92,27 @@ fn two_keys_whose_digests_collide_are_two_writes_and_an_attempt_without_its_keys
     assert_ne!(ids[0], ids[1]);
     assert_eq!([1, 2].map(|key| add(Some([key; 15])).unwrap()), ids);
     assert_eq!(add(None), None);
+}
+
+/// A delegate would file the block where no retry looks. A relayed write would be turned away after its run had gone ahead.
+#[test]
+fn a_write_without_its_key_hash_is_neither_delegated_nor_relayed_and_stops_its_run() {
+    let (mut shard, other) = (Shard::new(0), Shard::new(1));
+    shard.upgrade();
+    let delete = BlockWrite::Object { id: other.some_id(), if_version: None, edit: ObjectEdit::Delete };
+    let attempts = [
+        (delete.to_operation(), Handling::Relayed { to: 1, expires: Millis::MAX }),
+        (Operation::Block(Block(vec![delete])), Handling::Delegated),
+    ];
+    for (id, (operation, handling)) in (0..).zip(attempts) {
+        let mut refusal = |once, is_first| {
+            let write = Write { operation: operation.clone(), once, expires: Millis::MAX };
+            match shard.apply(Command::Pipelined(write, Pipelining { run: Run { id, is_first }, handling })) {
+                CommandResult::Final(Outcome::Refused(refusal)) => Some(refusal),
+                _ => None,
+            }
+        };
+        assert_eq!(refusal(Some(Once { digest: [7; 16], key_hash: None }), true), Some(Refusal::Overloaded));
+        assert_eq!(refusal(None, false), Some(Refusal::OutOfTurn));
+    }
 }

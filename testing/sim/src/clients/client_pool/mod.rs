@@ -15,7 +15,8 @@ use super::feed::{FeedRead, SentFeedRead};
 use super::observations::{Observations, User};
 use super::reads::{SendTime, SentRead};
 use super::writes::{
-    SentWrite, can_share_path, coordinators_of, longest_time_to_commit, must_wait_for, shards_needed,
+    SentWrite, can_share_path, coordinators_of, longest_time_to_commit, may_be_rerouted, must_wait_for,
+    shards_needed,
 };
 use crate::history::{Model, WriteId};
 use crate::violation::Promise;
@@ -60,7 +61,7 @@ pub struct Clients {
     /// The commands whose replies a scenario wants to read, each with its reply once that has arrived.
     pub kept_replies: BTreeMap<CommandId, Option<Reply>>,
     connections: BTreeMap<ClientId, Connection>,
-    /// For each write, the shards by way of which any of its attempts may have been sent.
+    /// For each block with a key, the shards by way of which any of its attempts may have been sent.
     paths: BTreeMap<WriteId, BTreeSet<ShardId>>,
     expectations: Expectations,
     /// The followers that were cut off so soon after a fault that they may still have been streaming from
@@ -167,8 +168,8 @@ impl Clients {
         let topology = world.topology().clone();
         let mut writes_ahead = 0;
         let mut follows_unpromised_write = false;
-        // A retry goes to the shard that an earlier attempt has chosen.
-        let may_pass = self.paths.entry(id).or_default();
+        // A block's retry goes to the shard that an earlier attempt has chosen.
+        let mut may_pass = self.paths.remove(&id).unwrap_or_default();
         let mut blocks_ahead = 0;
         let follower = connection.follower;
         for sent in connection.unanswered() {
@@ -185,7 +186,11 @@ impl Clients {
                 may_pass.extend(coordinators_of(operation, &topology));
             }
         }
-        let may_pass = may_pass.clone();
+        if !may_be_rerouted(&write.operation, &topology) {
+            may_pass.clear();
+        } else if write.once && matches!(write.operation, Operation::Block(_)) {
+            self.paths.insert(id, may_pass.clone());
+        }
         let (token, covers) = user.map(|user| self.observations.sessions[user].token()).unzip();
         let once = write.once.then_some(id);
         let words = if let Operation::Block(block) = &write.operation {

@@ -127,5 +127,6 @@ fn is_refused_for_waiting(write: &SentWrite, reply: &Reply, waited: Micros) -> b
     const SHORTEST_QUEUE: u64 = 2;
     (write.writes_ahead >= SHORTEST_QUEUE || write.follows_unpromised_write)
         && waited + (write.time_to_commit + SLACK).max(LEAST_TIME_TO_COMMIT) >= TIMEOUT
+        && matches!(reply.code(), Some("OVERLOADED" | "UNAVAILABLE"))
         && matches!(reply, Reply::Error(text) if text.contains(" the write waited too long"))
 }

@@ -22,3 +22,5 @@ A follower that is short of `--client-memory` still drops everything but the flo
 **The test.** `a_million_dropped_items_stand_for_hardly_any_other_and_more_take_no_further_memory`, which failed without the fix.
 
 **The cost.** Up to 4 MiB for such a connection, within `--client-memory`. The limit has moved and is not gone, since no bounded memory can name any number of items: one other item in a hundred is refused after two million.
+
+**Review of the larger filters.** A test's bound rose from 256 KiB to 1 MiB, which is exactly the four filters that its items fill. A connection's filters count towards `--client-memory`, so that bound is as it was. Each partition's own table can take 4 MiB more, out of the margin.

@@ -40,3 +40,11 @@ A unit test compares 12,000 patched answers with the newer list's own.
 **The test.** The story `after_a_fallback_an_evicted_object_is_answered_as_it_was_written_and_never_older`, which failed without the fix.
 
 **The cost.** One copy of each object that is written while the stream is remote. Once the 16 MiB are full, evicted items are refused as before.
+
+## Review of the kept items
+
+**A patched answer could lack the reader's own write.** It counted as being of the watermark at which it arrived, but a leader's answer may be as old as its query. If the region caught up meanwhile, the follower forgot the kept changes, and
+passed the old list off as new. That broke promises 2 and 8. The query now remembers the version that it must reach, and is sent again if the answer falls short and the watermark has passed that version.
+
+The story `an_answer_that_was_to_be_patched_is_not_taken_for_a_new_one_after_a_heal` failed without that, and so did `random_reads_after_random_writes_and_a_fallback_are_exact`. The latter makes random adds, deletes, retypes and blocks, with
+small caches and hot lists, and has the simulator's model judge every kind of query through two fallbacks and heals. In 150 runs, 17,149 reads of a region that was cut off were exact, and 851 were refused.

@@ -32,3 +32,5 @@ That is a lack of disk, for which the contract has `OVERLOADED`.
 
 **The cost.** 26 more threads, which are mostly idle. In a backlog, gets are made one by one and not by `MultiGet`. The benchmarks have not been run on this change.
 More misses than a follower's window can carry in 4.6 s, which is about 90,000 at 50 ms, are still shed.
+
+**Review of the 32 readers.** By reading alone: the first 192 reads may hold as much as before, and the 26 further batches up to 3 MiB each. No leader's margin was measured again.

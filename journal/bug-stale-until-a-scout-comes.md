@@ -22,5 +22,7 @@ The local replica also [catches up](bug-two-cut-regions-refuse.md) with that pos
 
 **The tests.** The story `a_follower_serves_nothing_stale_when_no_shard_has_a_primary_after_a_short_partition` failed without the fix. `a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_primary` fails without the reports.
 
-**The cost.** One more small message for each shard without a primary, within the region, four times a second. It is a `LastReported`, which a follower of the last release ignores, so no format changes.
-If the local leader is down, cut off or of the last release, a shard without a primary is refused until its turns have come.
+**The cost.** One more small message for each shard without a primary, within the region, four times a second. It is a `LastReported`.
+If the local leader is down or cut off, or format 10 has not been finalised, a shard without a primary is refused until its turns have come.
+
+**Review.** The report was sent in the older formats too, and [now waits for format 10](bug-two-cut-regions-refuse.md). The rule for holding reads was only read.

@@ -5,7 +5,7 @@
 **The cause.** All four traces end alike. A follower reaches a replica in the other region that is ahead of its own, has restarted, and may not answer. The follower then [holds its reads](bug-stale-beside-a-recovering-replica.md), because it
 cannot tell this partition from a heal after which a voter is slow to start. In seed 50002209 the replica was ahead by one empty entry, and in 50001552 and 50002175 the follower had itself fallen back from that very position.
 
-**The fix.** The newer data satisfies both promises, so it now has two ways to the follower. Neither needs a format.
+**The fix.** The newer data satisfies both promises, so it now has two ways to the follower. Both need format 10.
 
 1. [A replica without a primary catches up from a peer](../core/store/src/replica/replication/catch_up.rs) that has reported a later position for a second. What a replica has applied was committed, however old its disk is.
 2. [A follower streams from the restarted replica](../core/follower/src/source/rule/mod.rs) if it knew that replica before, and finds that it holds all that it had reported, as promise 7 allows. In a small cluster a follower asks each replica once, so that it knows them all.
@@ -22,8 +22,17 @@ The first serves followers that never knew the replica, as in a large cluster. T
 **The tests.** In `stale_followers.rs`, the stories `of_two_regions_that_are_cut_off_together_one_catches_up_from_the_others_restarted_replica`, `a_follower_streams_from_a_newer_restarted_replica_that_it_knew_until_it_is_cut_off` and
 `a_learner_catches_up_from_a_learner_but_a_voter_does_not` each failed without the fix. A unit test of the rule covers the proof. The story that demands the refusal now stalls the local disk and restarts the follower, so that both ways are closed.
 
-**The cost.** While a shard has no primary, a replica that is behind may fetch its log or a snapshot from another region. A leader of the last release declines the request and opens no such stream, so the refusal remains beside one.
+**The cost.** While a shard has no primary, a replica that is behind may fetch its log or a snapshot from another region. The refusal remains until format 10 is finalised.
 The model in `testing/model-check` does not have this step.
 
 **What is left.** The refusal remains if both ways are closed: the follower never knew the replica, and its own replica is stalled, is rebuilding, or is a voter while the other is a learner.
 `voter_behind_a_learner_refuses_reads.py` shows the last case, which **is still open**.
+
+**Review.** Two faults were found and fixed.
+
+- **A stream that a follower vouched for carried seals.** With a follower's stolen key, one `Subscribe` fetched the seal of an old disk's position, and one reminder then made that disk answer everybody. Such a stream now has no seals.
+  `a_stream_that_a_follower_vouches_for_brings_no_seal_of_an_old_disk` failed before.
+- **The messages were sent in formats 8 and 9 too**, with meanings that the last release does not know. They now wait for format 10, as `the_messages_of_a_catch_up_wait_for_their_format` checks.
+
+A random story put the voters on old disks, let them write a longer branch, and offered each branch to the learners without a primary, by log and by snapshot. In 200 runs the witness kept its writes and the loss was reported.
+Votes, terms, truncation and syncs were only read, and follow the rules of an ordinary append. A snapshot is now declined if the config shows it to be of a fork, which has no test.

@@ -7,6 +7,7 @@ use std::ops::RangeBounds;
 pub struct Random(fastrand::Rng);
 
 impl Random {
+    /// Equal seeds give equal draws.
     pub fn new(seed: u64) -> Random {
         Random(fastrand::Rng::with_seed(seed))
     }
@@ -16,6 +17,7 @@ impl Random {
         Random::new(self.in_range(..))
     }
 
+    /// Draws evenly from the range.
     pub fn in_range(&mut self, range: impl RangeBounds<u64>) -> u64 {
         self.0.u64(range)
     }
@@ -25,6 +27,7 @@ impl Random {
         self.in_range(..times) == 0
     }
 
+    /// Draws one of the choices, which must not be empty.
     pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
         choices[self.0.usize(..choices.len())]
     }

@@ -6,9 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use liana_model::{Map, Millis, ShardId};
+use liana_model::{Map, Millis, Now, ShardId};
 
-use super::FreshnessQueue;
+use super::{FreshnessQueue, Misses};
 use crate::context::PartitionContext;
 use crate::job::{ClientId, ReadJob};
 use crate::timeouts::GIVE_UP_FOR;
@@ -32,19 +32,36 @@ impl DeepPipelines {
         self.0.retain(|_, &mut at| now.since(at) < GIVE_UP_FOR);
         let stuck =
             Vec::from_iter(shards.iter().copied().filter(|&shard| context.source(shard).is_stuck(now)));
-        let mut counts = Map::<ClientId, usize>::default();
-        for read in stuck.iter().flat_map(|&shard| queues[usize::from(shard)].reads()) {
-            *counts.entry(read.client).or_default() += 1;
-        }
-        self.0.extend(
-            counts
-                .into_iter()
-                .filter(|&(_, count)| count >= MANY_READS)
-                .map(|(client, _)| (client, now.steady)),
-        );
+        self.note_waiting(stuck.iter().flat_map(|&shard| queues[usize::from(shard)].reads()), now);
         for shard in stuck {
             queues[usize::from(shard)].fail_if(|read| self.0.contains_key(&read.client), context);
         }
+    }
+
+    /// Must be called on each tick. Returns a test for the misses that must fail. They need no current replica, so they
+    /// wait for as long as any replica may yet answer them.
+    pub fn review_misses(
+        &mut self,
+        misses: &Misses,
+        context: &PartitionContext,
+    ) -> impl Fn(&ReadJob) -> bool + use<'_> {
+        let now = context.now;
+        let is_stranded = |&shard: &ShardId| context.source(shard).is_stranded(now);
+        let mut stranded = BTreeSet::new();
+        if misses.len() >= MANY_READS || !self.0.is_empty() {
+            stranded.extend(context.active_shards.shards().filter(is_stranded));
+        }
+        if !stranded.is_empty() {
+            self.note_waiting(misses.reads().filter(|read| stranded.contains(&read.shard)), now);
+        }
+        move |read| stranded.contains(&read.shard) && self.0.contains_key(&read.client)
+    }
+
+    fn note_waiting<'a>(&mut self, reads: impl Iterator<Item = &'a ReadJob>, now: Now) {
+        let mut counts = Map::<ClientId, usize>::default();
+        reads.for_each(|read| *counts.entry(read.client).or_default() += 1);
+        let deep = counts.into_iter().filter(|&(_, count)| count >= MANY_READS);
+        self.0.extend(deep.map(|(client, _)| (client, now.steady)));
     }
 
     /// Whether the read must fail, and not wait for its shard's watermark.

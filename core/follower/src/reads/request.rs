@@ -1,6 +1,6 @@
 //! Tracks a miss's request to its source, and picks the error for a miss that times out.
 
-use liana_model::{Now, ShardId};
+use liana_model::ShardId;
 use liana_protocol::peer::Message;
 use liana_protocol::resp::{Code, Error};
 
@@ -39,19 +39,11 @@ pub fn unanswered(shard: ShardId, context: &PartitionContext) -> Error {
     }
 }
 
-/// Fails the read if it has passed its deadline, and returns whether it did.
-pub(super) fn expire(
-    read: &ReadJob,
-    status: RequestStatus,
-    context: &mut PartitionContext,
-    now: Now,
-) -> bool {
-    if now.steady < read.deadline {
-        return false;
-    }
+/// Fails a read that can wait no longer.
+pub(super) fn fail_unanswered(read: &ReadJob, status: RequestStatus, context: &mut PartitionContext) {
     let error = if status != RequestStatus::Unsent && context.source(read.shard).node().is_some() {
         unanswered(read.shard, context)
-    } else if context.source(read.shard).is_catching_up(now) {
+    } else if context.source(read.shard).is_catching_up(context.now) {
         catching_up(read.shard)
     } else {
         let shard = read.shard;
@@ -59,5 +51,4 @@ pub(super) fn expire(
             .because(format!("no copy of shard {shard} that has caught up can be reached; try again"))
     };
     read.fail(&error, context);
-    true
 }

@@ -68,7 +68,7 @@ impl Source {
         self.knows_current_replica(now) || (has_local_copy && self.reads_held().contains(&now.steady))
     }
 
-    fn knows_current_replica(&self, now: Now) -> bool {
+    pub(super) fn knows_current_replica(&self, now: Now) -> bool {
         self.replicas.iter().any(|replica| replica.is_current(now))
     }
 }

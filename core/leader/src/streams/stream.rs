@@ -118,12 +118,11 @@ impl Stream {
             return;
         }
         let ReplayBuffer { watermark, applied, .. } = self.buffer;
-        let health = replica.health(now);
+        let (health, may_answer) = (replica.health(now), replica.may_answer(now));
         for (follower, request) in std::mem::take(&mut self.pending_subscribers) {
             // Histories are compared first, because a later history supersedes whatever the follower has seen.
             let required = (request.from.history, request.at_least.max(1));
-            let may_answer = replica.may_answer(now) || request.vouches_for_replica();
-            if !may_answer
+            if !(may_answer || request.vouches_for_replica())
                 || (replica.history(), watermark.version) < required
                 || pacer.is_over_budget(follower)
             {
@@ -139,11 +138,13 @@ impl Stream {
             if let Some(gaps) = gaps_for(&from, replica) {
                 self.buffer.send(follower, gaps, context.connections);
             }
-            self.buffer.send_seal(follower, context.connections);
+            if may_answer {
+                self.buffer.send_seal(follower, context.connections);
+            }
             let opened = StreamEvent::Opened { stream, watermark, applied, missed, health };
             self.buffer.send(follower, opened, context.connections);
             self.buffer.send(follower, StreamEvent::Primary(primary), context.connections);
-            self.subscribers.add(follower, watermark.version, subscriptions);
+            self.subscribers.add(follower, watermark.version, subscriptions, may_answer);
         }
     }
 

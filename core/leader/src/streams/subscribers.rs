@@ -37,6 +37,8 @@ pub struct Subscriber {
     unsent_changes_after: Option<Version>,
     /// The shard has been confirmed to be idle since the last update, so the watermark has a later wall time.
     has_unsent_confirmation: bool,
+    /// A stream that was opened on the follower's word alone has no seals, which would turn that word into a proof.
+    gets_seals: bool,
 }
 
 #[derive(Default)]
@@ -66,7 +68,13 @@ impl Subscribers {
         followers.iter().any(|follower| self.subscribers[follower].subscriptions.has(key))
     }
 
-    pub fn add(&mut self, follower: NodeId, sent_version: Version, subscriptions: Subscriptions) {
+    pub fn add(
+        &mut self,
+        follower: NodeId,
+        sent_version: Version,
+        subscriptions: Subscriptions,
+        gets_seals: bool,
+    ) {
         assert!(!self.contains(follower), "a follower's old stream is closed before its new one opens");
         for slot in subscriptions.slots() {
             self.by_slot.entry(slot).or_default().push(follower);
@@ -80,6 +88,7 @@ impl Subscribers {
             subscriptions,
             unsent_changes_after: None,
             has_unsent_confirmation: false,
+            gets_seals,
         };
         self.subscribers.insert(follower, subscriber);
     }
@@ -207,7 +216,7 @@ impl Subscriber {
                 None => Vec::new(),
             };
             invalidate_excess(&mut changes);
-            if self.sent_version < watermark.version {
+            if self.gets_seals && self.sent_version < watermark.version {
                 buffer.send_seal(follower, context.connections);
             }
             let advance =

@@ -1,9 +1,11 @@
 //! A follower's reminder counts only for a replica that has restarted, and only with that replica's seal.
 
 use liana_model::NodeId;
+use liana_model::history::ShardPosition;
 use liana_model::seal::{SealKey, SealedPosition};
-use liana_protocol::peer::Message;
+use liana_model::subscriptions::Subscriptions;
 use liana_protocol::peer::raft::{GroupMessage, RaftMessageKind};
+use liana_protocol::peer::{Message, StreamEvent};
 
 use super::cluster::*;
 
@@ -84,4 +86,26 @@ fn an_old_disk_answers_on_no_invented_position_and_on_no_old_seal_that_a_later_o
     cluster.loses = |_| false;
     cluster.wait(5000);
     assert!(cluster.may_answer(SECONDARY, 0));
+}
+
+/// A follower may ask a restarted replica for a stream on its own word. Its seals would turn that word into a proof.
+#[test]
+fn a_stream_that_a_follower_vouches_for_brings_no_seal_of_an_old_disk() {
+    let mut cluster = Cluster::three_regions();
+    let old_disk = cluster.copy_disk(SECONDARY);
+    cluster.write(put(cluster.an_id(), "newer"));
+    cluster.loses = |_| true;
+    cluster.restart(SECONDARY, old_disk);
+    cluster.take_messages(ITS_FOLLOWER);
+
+    let (from, subscriptions) = (ShardPosition::default(), Subscriptions::new(8));
+    let subscribe = Message::Subscribe { shard: 0, stream: 1, from, at_least: 1, subscriptions };
+    cluster.send(ITS_FOLLOWER, SECONDARY, subscribe);
+    cluster.wait(500);
+    for message in cluster.take_messages(ITS_FOLLOWER) {
+        if let Message::Stream { event: StreamEvent::Sealed(sealed), .. } = message {
+            remind(&mut cluster, sealed);
+        }
+    }
+    assert!(!cluster.may_answer(SECONDARY, 0));
 }

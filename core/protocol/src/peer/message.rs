@@ -167,7 +167,7 @@ pub enum Message {
     /// A follower reminds a restarted replica of what the replica reported before the restart. The replica may have
     /// forgotten that so much was committed. If its log still reaches that far, it may answer reads again.
     ///
-    /// A replica without a primary sends one to its region's followers before each heartbeat, with the furthest position
+    /// From format 10, a replica without a primary sends one to its region's followers before each heartbeat, with the furthest position
     /// that its peers in other regions have reported.
     LastReported {
         /// The replica's shard.

@@ -275,3 +275,23 @@ fn a_miss_whose_deadline_comes_just_after_a_fault_is_not_told_of_a_load() -> Che
     assert_eq!(answers, ["UNAVAILABLE", "nil"]);
     Ok(())
 }
+
+#[test]
+fn a_deep_pipeline_of_misses_fails_with_time_to_spare_if_no_replica_can_be_reached() -> Checked {
+    for cut_off_for in [0, SECOND, 3 * SECOND, 10 * SECOND] {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        cluster.clients.allow_failures();
+        cluster.world.isolate(&FAR.nodes());
+        cluster.world.kill(FAR.leader);
+        cluster.run_for(cut_off_for)?;
+        let client = cluster.connect(FAR.follower);
+        let began = cluster.world.now();
+        for _window in 0..3 {
+            let last = (0..200).map(|id| cluster.send_read(client, get(id))).max().expect("a read was sent");
+            cluster.keep_reply(last);
+            assert_eq!(data_or_error(cluster.reply(last)?), "UNAVAILABLE");
+        }
+        assert!(cluster.world.now() - began < 4 * SECOND, "after {cut_off_for} microseconds");
+    }
+    Ok(())
+}

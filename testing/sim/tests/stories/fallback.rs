@@ -6,9 +6,9 @@ use liana_model::cluster::Survive;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::{Id, Key, NodeId};
 use liana_protocol::peer::{Message, StreamEvent};
-use liana_sim::clients::{LIKES, Options, Read, ReadQuery, Reply};
-use liana_sim::world::Setup;
-use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_sim::clients::{FRIEND, LIKES, Options, Read, ReadQuery, Reply};
+use liana_sim::world::{Latencies, Setup, World};
+use liana_sim::{Checked, Cluster, MS, Random, SECOND};
 
 use crate::blocks::block;
 use crate::fixtures::*;
@@ -398,4 +398,117 @@ fn after_a_fallback_an_evicted_object_is_answered_as_it_was_written_and_never_ol
     assert_eq!(read_on(&mut cluster, writer, written)?, "during");
     assert_eq!(read_on(&mut cluster, writer, deleted)?, "UNAVAILABLE");
     Ok(())
+}
+
+/// The older replica's answer is slow, and the region catches up meanwhile, so the follower forgets the kept changes.
+#[test]
+fn an_answer_that_was_to_be_patched_is_not_taken_for_a_new_one_after_a_heal() -> Checked {
+    let mut setup = three_regions();
+    setup.leader.cache_bytes = 4 << 10;
+    let latencies = setup.latencies;
+    let (mut cluster, id) = start_cluster(setup)?;
+    let liked: Vec<_> = cluster.ids_on(SHARD).skip(1).take(120).collect();
+    liked.iter().try_for_each(|&id2| save(&mut cluster, HOME.follower, add_like(id, id2)))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.block_packets(&[HOME.leader], &FAR.nodes());
+    cluster.run_for(8 * SECOND)?;
+    let writer = cluster.connect(FAR.follower);
+    save_on(&mut cluster, writer, like(id, liked[110], LinkEdit::Delete))?;
+    fall_back(&mut cluster)?;
+    cluster.run_for(2 * SECOND)?;
+
+    cluster.world.set_latencies(FAR.leader, Latencies { read: 4 * SECOND, ..latencies });
+    let items = vec![(Key::list(id, LIKES.id), ReadQuery::Range { offset: 110, limit: 5 })];
+    let read = cluster.send_read(writer, Read { items, options: Options::default() });
+    cluster.keep_reply(read);
+    cluster.run_for(100 * MS)?;
+    cluster.world.heal()?;
+    let reply = cluster.reply(read)?;
+    assert_eq!(reply.parts().get(1), Some(&Reply::Integer(119)), "{reply:?}");
+    Ok(())
+}
+
+/// The simulator checks each answer against its model: it must be exactly the item at a version that the reader may be shown.
+#[test]
+fn random_reads_after_random_writes_and_a_fallback_are_exact() -> Checked {
+    let (mut answered, mut refused) = (0, 0);
+    for seed in 0..12 {
+        let mut random = Random::new(seed);
+        let follower_cache_bytes = random.pick(&[4 << 10, 16 << 10, 1 << 20]);
+        let mut setup = Setup { follower_cache_bytes, ..three_regions() };
+        setup.leader.cache_bytes = random.pick(&[4 << 10, 1 << 20]);
+        setup.leader.hot_threshold = random.pick(&[2, 1000]);
+        let latencies = setup.latencies;
+        let mut cluster = Cluster::new(World::new(setup, seed));
+        cluster.boot()?;
+        let ids: Vec<_> = (0..3).flat_map(|shard| cluster.ids_on(shard).take(30)).collect();
+        let owners = [ids[0], ids[1], ids[30]];
+        let clients = [HOME, FAR, FAR].map(|region| cluster.connect(region.follower));
+        let write = |cluster: &mut Cluster, random: &mut Random, client| -> Checked {
+            let one = |random: &mut Random| random_write(random, &owners, &ids, cluster.world.now());
+            let (first, second) = (one(random), one(random));
+            let operation = if random.one_in(8) { block([first, second]) } else { first };
+            if let Some(write) = cluster.model.registry.register(operation, false) {
+                let command_id = cluster.send_write(client, write, None);
+                cluster.reply(command_id)?;
+            }
+            Ok(())
+        };
+        (0..200).try_for_each(|_| write(&mut cluster, &mut random, clients[0]))?;
+        for _fallback in 0..2 {
+            cluster.world.block_packets(&[HOME.leader], &FAR.nodes());
+            cluster.run_for(8 * SECOND)?;
+            for _ in 0..random.in_range(1..40) {
+                let client = random.pick(&clients);
+                write(&mut cluster, &mut random, client)?;
+            }
+            fall_back(&mut cluster)?;
+            cluster.run_for(2 * SECOND)?;
+            for _ in 0..60 {
+                let command_id =
+                    cluster.send_read(random.pick(&clients[1..]), random_read(&mut random, &owners, &ids));
+                *if cluster.reply(command_id)?.code().is_some() { &mut refused } else { &mut answered } += 1;
+            }
+            let read = random.in_range(0..4 * SECOND);
+            cluster.world.set_latencies(FAR.leader, Latencies { read, ..latencies });
+            for _ in 0..20 {
+                cluster.send_read(random.pick(&clients[1..]), random_read(&mut random, &owners, &ids));
+            }
+            cluster.run_for(50 * MS)?;
+            cluster.world.heal()?;
+            cluster.run_for(5 * SECOND)?;
+            cluster.await_healthy()?;
+        }
+        cluster.audit()?;
+    }
+    assert!(answered > refused, "{answered} reads were answered, and {refused} refused");
+    Ok(())
+}
+
+fn random_write(random: &mut Random, owners: &[Id], ids: &[Id], now: u64) -> Operation {
+    let (owner, other) = (random.pick(owners), random.pick(ids));
+    let (id1, id2) = if random.one_in(4) { (other, owner) } else { (owner, other) };
+    let edit = match random.in_range(0..12) {
+        0 => return put(owner, format!("{now}{other}")),
+        1 => return Operation::Object { id: owner, if_version: None, edit: ObjectEdit::Delete },
+        2..=4 => LinkEdit::Delete,
+        5 => LinkEdit::Retype(FRIEND),
+        _ => LinkEdit::Add { time: Some(random.in_range(0..20)), data: format!("{now:200}").into() },
+    };
+    like(id1, id2, edit)
+}
+
+fn random_read(random: &mut Random, owners: &[Id], ids: &[Id]) -> Read {
+    let id = random.pick(owners);
+    let key = Key::list(id, random.pick(&[LIKES.id, LIKES.id, LIKES.id + 1, FRIEND.id]));
+    let (time, limit) = (random.in_range(0..22), random.in_range(1..8));
+    let item = match random.in_range(0..7) {
+        0 => (Key::object(id), ReadQuery::Object),
+        1 => (key, ReadQuery::Count),
+        2 => (key, ReadQuery::TimeRange { high: time, low: time / 2, limit }),
+        3 => (key, ReadQuery::Page { time, id2: random.pick(ids), limit }),
+        4 => (key, ReadQuery::Links(vec![random.pick(ids)])),
+        _ => (key, ReadQuery::Range { offset: random.in_range(0..30), limit }),
+    };
+    Read { items: vec![item], options: Options::default() }
 }

@@ -6,6 +6,7 @@
 
 mod blocks;
 mod caches;
+mod catch_up;
 mod clocks;
 mod crowded_pipelines;
 mod damage;

@@ -187,7 +187,8 @@ impl PartitionState {
         self.fetch_catalog(view);
         self.recent_floors.tick(view, &mut self.context, now);
         self.review_queued(view, now);
-        self.misses.tick(view, &mut self.context, now);
+        let is_given_up = self.deep_pipelines.review_misses(&self.misses, &self.context);
+        self.misses.tick(is_given_up, view, &mut self.context, now);
         self.writes.tick(view, &mut self.context, now);
         self.scans.tick(&mut self.context, now);
         self.feed_reads.tick(&mut self.context);

@@ -220,7 +220,7 @@ impl Replica {
         }
         if primary != self.node.id {
             self.raft.offer_snapshot(primary, term, &snapshot);
-        } else if self.may_take_from(sender, position, context.now) {
+        } else if self.may_take_from(sender, position, context.now) && !self.is_fork(&snapshot.position()) {
             self.raft.restore_committed(term, &snapshot);
         }
         self.update_role();

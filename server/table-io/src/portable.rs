@@ -10,7 +10,8 @@ pub fn environment() -> Result<Env, Error> {
     Env::new()
 }
 
-/// Returns the default options. A compaction that has run out of space may then block others until the next restart.
+/// Returns the default options. A compaction that has run out of space may then block others until the next restart,
+/// and a flush may block a stalled write.
 pub fn options_for_full_disks() -> Result<Options, Error> {
     Ok(Options::default())
 }

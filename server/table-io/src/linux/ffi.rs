@@ -26,7 +26,8 @@ pub fn environment() -> Result<Env, Error> {
     Ok(unsafe { Env::from_raw(liana_table_env()) })
 }
 
-/// Returns options under which a compaction that runs out of space fails alone, and may be tried again at once.
+/// Returns options under which a compaction that runs out of space fails alone, and may be tried again at once. Any other
+/// error lasts until the database is opened again.
 pub fn options_for_full_disks() -> Result<Options, Error> {
     static REGISTERED: Once = Once::new();
     REGISTERED.call_once(|| liana_register_compaction_errors());

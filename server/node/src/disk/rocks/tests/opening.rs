@@ -385,3 +385,24 @@ fn saved_replicas_are_opened_concurrently() {
     open(2).bootstrap(liana_model::history::HistoryId(9)).unwrap();
     assert_eq!(open(0).replicas().count(), 2);
 }
+
+/// RocksDB's own recovery would deadlock with a stalled write, which no test can arrange reliably.
+#[test]
+#[cfg(target_os = "linux")]
+fn after_a_flush_has_run_out_of_space_writes_fail_until_the_store_is_opened_again() {
+    let mut disk = TestDisk::new();
+    let rocks = disk.open();
+    disk.write_all(&rocks, 1);
+    let tables = Vec::from_iter((1..200).map(|number| disk.path(STORE).join(format!("{number:06}.sst"))));
+    tables.iter().for_each(|table| std::os::unix::fs::symlink("/dev/full", table).unwrap());
+    rocks.flush();
+    tables.iter().for_each(|table| _ = fs::remove_file(table));
+
+    // RocksDB would try to recover every five seconds.
+    std::thread::sleep(std::time::Duration::from_secs(7));
+    let values = [((Space::Graph, key(0, 0)), None)].into_iter().collect();
+    let written = rocks.write(Batch { values, cleared: Vec::new() }.into());
+    assert!(matches!(written, Err(DiskError::Failed(_))), "{written:?}");
+    drop(rocks);
+    disk.assert_intact(&disk.open());
+}

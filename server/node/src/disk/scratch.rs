@@ -5,6 +5,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 const PREFIX: &str = "scratch-";
+/// The folder of an unfinished large batch outlives a crash. An earlier release, which would write past it, deletes it as
+/// a scratch folder.
+pub const LARGE_BATCH_PREFIX: &str = "scratch-large-batch-";
 
 /// A temporary folder, which is deleted when this value is dropped, or after a crash at the next start.
 pub struct ScratchFolder(PathBuf);
@@ -32,7 +35,8 @@ impl ScratchFolder {
     pub fn delete_all(data: &Path) -> io::Result<()> {
         for entry in fs::read_dir(data)? {
             let entry = entry?;
-            if ScratchFolder::is_name(&entry.file_name().to_string_lossy()) {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            if ScratchFolder::is_name(&name) && !name.starts_with(LARGE_BATCH_PREFIX) {
                 drop(ScratchFolder(entry.path()));
             }
         }

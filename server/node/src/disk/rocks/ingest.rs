@@ -1,4 +1,4 @@
-//! Writes the rows of a Raft snapshot, or of a very large batch, directly to table files, and has RocksDB ingest those files.
+//! Writes the rows of a Raft snapshot directly to table files, and has RocksDB ingest those files.
 //!
 //! An ingested table bypasses the write-ahead log, on which the [inspection](super::recovery::inspect) relies to
 //! detect lost writes. Three rules keep the inspection exact:
@@ -12,7 +12,7 @@
 //!    log that has lost its end is still noticed.
 
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
@@ -34,8 +34,6 @@ use crate::slow_steps::SlowStepTimer;
 pub const MIN_FILE_BYTES: usize = 1 << 20;
 /// This must stay well below the ten seconds of silence after which a snapshot's sender gives up on the receiver.
 const MAX_WAIT_FOR_COMPACTION: Duration = Duration::from_secs(5);
-/// An ingested batch is written again in pieces of this size.
-const PIECE_BYTES: usize = 2 << 20;
 
 self_cell::self_cell!(
     struct OpenFile {
@@ -122,53 +120,11 @@ impl TableFile for StagedTable {
     }
 
     fn ingest(&self) -> Result<()> {
-        upgrade(&self.engine)?.ingest_file(self)
+        upgrade(&self.engine)?.ingest_file(self.space(), &self.path())
     }
 }
 
 impl RocksEngine {
-    /// Writes a batch of the graph atomically, and with little memory. An ordinary write would copy all of it twice, for
-    /// the write-ahead log and for the memtable.
-    pub(super) fn write_through_table(&self, batch: &Batch) -> Result<()> {
-        let mut rows = Vec::from_iter(&batch.values);
-        rows.sort_unstable_by_key(|&(key, _)| key);
-        let key_at = |at: usize| rows[at].0.1.clone();
-        let folder = ScratchFolder::create(&self.data).map_err(io_failure)?;
-        let engine = self.weak_self.clone();
-        let table = StagedTable { engine, folder, first_key: key_at(0), last_key: key_at(rows.len() - 1) };
-        let options = self.view().instance.options_for_new_table(Space::Graph, &self.memory)?;
-        let mut writer = SstFileWriter::create(&options);
-        writer.open(table.path()).map_err(write_failure)?;
-        // As in a batch, the deleted ranges do not affect the table's own rows.
-        for (_, range) in batch.cleared.iter().filter(|(_, range)| !range.is_empty()) {
-            writer.delete_range(&range.start, &range.end).map_err(write_failure)?;
-        }
-        for ((_, key), value) in &rows {
-            match value {
-                Some(value) => writer.put(key, value),
-                None => writer.delete(key),
-            }
-            .map_err(write_failure)?;
-        }
-        writer.finish().map_err(write_failure)?;
-        self.ingest_file(&table)?;
-
-        // A salvage takes an ingested table for older than all others, so the rows are written once more. That changes
-        // nothing that can be read, and so need not be atomic.
-        let mut piece = Batch::default();
-        let mut bytes = 0;
-        for (key, value) in rows {
-            bytes += value.as_ref().map_or(0, Bytes::len);
-            piece.values.insert(key.clone(), value.clone());
-            if bytes >= PIECE_BYTES {
-                self.write_in_memory(&std::mem::take(&mut piece))?;
-                crate::memory::return_freed();
-                bytes = 0;
-            }
-        }
-        self.write_in_memory(&piece)
-    }
-
     /// Slows the transfer of a snapshot while level 0 is crowded. An ingested table goes to level 0 if it overlaps
     /// every other level, and with too many tables there RocksDB would slow the clients' writes.
     fn wait_for_compaction(&self) {
@@ -178,13 +134,14 @@ impl RocksEngine {
         }
     }
 
-    fn ingest_file(&self, table: &StagedTable) -> Result<()> {
+    /// Moves a table file into the store, durably.
+    pub(super) fn ingest_file(&self, space: Space, table: &Path) -> Result<()> {
         let _timer = SlowStepTimer::for_writes("an ingestion of a table");
         let mut may_flush = false;
         for _ in 0..MAX_REPAIRS {
             let mut write_lock = self.lock_out_writes()?;
             let view = self.view();
-            match ingest_in_order(&view.instance, table, may_flush) {
+            match ingest_in_order(&view.instance, space, table, may_flush) {
                 Ok(true) => {
                     drop(write_lock);
                     return self.sync();
@@ -193,10 +150,10 @@ impl RocksEngine {
                     // Flush outside the lock, because RocksDB would stop all writes if the ingestion did the flush.
                     // If the flush fails, the next attempt reports the error.
                     drop(write_lock);
-                    _ = view.instance.db.flush_cf(view.instance.family(table.space()));
+                    _ = view.instance.db.flush_cf(view.instance.family(space));
                     may_flush = true;
                 }
-                Err(DiskError::Damaged(message)) if message.contains(&*table.path().to_string_lossy()) => {
+                Err(DiskError::Damaged(message)) if message.contains(&*table.to_string_lossy()) => {
                     return Err(DiskError::Failed(format!("a new table cannot be read back: {message}")));
                 }
                 Err(DiskError::Damaged(message)) => {
@@ -212,18 +169,14 @@ impl RocksEngine {
 
 /// Ingests the table by the three rules above. The caller must hold the write lock exclusively, and sync afterwards.
 /// Returns false if the memtable has keys in the table's range, and so must be flushed first.
-fn ingest_in_order(instance: &Instance, table: &StagedTable, may_flush: bool) -> Result<bool> {
+fn ingest_in_order(instance: &Instance, space: Space, table: &Path, may_flush: bool) -> Result<bool> {
     instance.sync()?;
     // RocksDB gives a table a sequence number whenever a snapshot is open.
     let _snapshot = instance.db.snapshot();
     let mut options = IngestExternalFileOptions::default();
     options.set_move_files(true);
     options.set_allow_blocking_flush(may_flush);
-    match instance.db.ingest_external_file_cf_opts(
-        instance.family(table.space()),
-        &options,
-        vec![table.path()],
-    ) {
+    match instance.db.ingest_external_file_cf_opts(instance.family(space), &options, vec![table]) {
         Err(error) if error.kind() == ErrorKind::InvalidArgument && !may_flush => return Ok(false),
         result => result.map_err(classify)?,
     }
@@ -240,6 +193,6 @@ fn upgrade(engine: &Weak<RocksEngine>) -> Result<Arc<RocksEngine>> {
 }
 
 /// Converts an error in writing a new file. The file is not yet part of the store, so the error is never damage.
-fn write_failure(error: rocksdb::Error) -> DiskError {
+pub(super) fn write_failure(error: rocksdb::Error) -> DiskError {
     DiskError::Failed(error.into_string())
 }

@@ -20,7 +20,8 @@
 //! The first four rows cost only the affected shards. `journal/damaged-tables.md` describes the alternatives. Each
 //! layer below uses only the layers under it:
 //!
-//! - [`RocksEngine`], with [`snapshot`], [`ingest`], [`online_repair`], [`scrub`] and [`full_compaction`]: the running engine.
+//! - [`RocksEngine`], with [`snapshot`], [`ingest`], [`large_batch`], [`online_repair`], [`scrub`] and
+//!   [`full_compaction`]: the running engine.
 //! - [`recovery`]: inspects a store's folder, and replaces it with a repaired or salvaged folder.
 //! - [`database`]: one open RocksDB database, its options, and its list of unreadable ranges.
 //! - [`mod@format`]: reads and patches RocksDB's files without opening the database.
@@ -31,6 +32,7 @@ mod format;
 mod full_compaction;
 mod ingest;
 mod keys;
+mod large_batch;
 mod online_repair;
 mod probe_file;
 mod recovery;
@@ -123,7 +125,7 @@ impl RocksEngine {
             (view, Some(synced_position.map_err(io_failure)?))
         };
         metrics.unreadable_ranges.set(view.unreadable.ranges().len() as i64);
-        Ok(Arc::new_cyclic(|weak_self| RocksEngine {
+        let engine = Arc::new_cyclic(|weak_self| RocksEngine {
             reports_at_start: view.pending_reports(),
             probe_file: ProbeFile::open(view.instance.path()),
             view: RwLock::new(view.into()),
@@ -133,7 +135,11 @@ impl RocksEngine {
             memory,
             metrics,
             weak_self: weak_self.clone(),
-        }))
+        });
+        if !read_only {
+            engine.finish_large_batches()?;
+        }
+        Ok(engine)
     }
 
     /// Adapts the block cache and the use of the page cache to the graph's size. Call this every few seconds.

@@ -124,7 +124,7 @@ fn run_repair_tool(folder: &StagingFolder) -> Result<()> {
 /// The repair tool rejects an ingested table, because such a table names no column family. So an empty database
 /// ingests the table, and compacts it. The table's sequence number was lost with the MANIFEST, so its rows now count
 /// as older than all others. That is correct, because a snapshot's rows are the first that are written under their
-/// copy's key prefix, and those of a large batch have been written once more.
+/// copy's key prefix, and those of a [large batch](crate::disk::rocks::large_batch) are written once more.
 fn rewrite_ingested_table(data: &Path, table: TableFile, folder: &StagingFolder) -> Result<()> {
     let Some(first_key) = TableReader::new(data)?.first_key(table)? else { return Ok(()) };
     let scratch = ScratchFolder::create(data).map_err(io_failure)?;

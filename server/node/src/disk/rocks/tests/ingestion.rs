@@ -31,19 +31,19 @@ fn a_gap_that_a_table_leaves_in_the_write_ahead_log_is_no_loss() {
 }
 
 /// Rewrites some rows of shard 1 with so much data that they go through a table, and deletes others.
-fn write_large_batch(disk: &mut TestDisk, rocks: &RocksEngine) {
+fn large_batch() -> Batch {
     let large = Bytes::from(vec![7; LARGE_BATCH_BYTES / 90]);
     let puts = (0..100).map(|row| ((Space::Graph, key(1, row)), Some(large.clone())));
     let deletes = (100..200).map(|row| ((Space::Graph, key(1, row)), None));
     let cleared = vec![(Space::Graph, key(1, 50)..key(1, 150))];
-    disk.write(rocks, Batch { values: puts.chain(deletes).collect(), cleared });
+    Batch { values: puts.chain(deletes).collect(), cleared }
 }
 
 #[test]
 fn a_large_batch_that_goes_through_a_table_has_the_effect_of_any_other() {
     let mut disk = TestDisk::with_two_versions();
     let rocks = disk.open();
-    write_large_batch(&mut disk, &rocks);
+    disk.write(&rocks, large_batch());
     disk.assert_intact(&rocks);
     drop(rocks);
     disk.assert_intact(&disk.open());
@@ -54,7 +54,7 @@ fn a_salvage_keeps_the_rows_of_a_large_batch_and_not_those_that_it_replaced() {
     let mut disk = TestDisk::with_two_versions();
     let rocks = disk.open();
     compact(&rocks);
-    write_large_batch(&mut disk, &rocks);
+    disk.write(&rocks, large_batch());
     drop(rocks);
     disk.files("MANIFEST").into_iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
 
@@ -62,6 +62,49 @@ fn a_salvage_keeps_the_rows_of_a_large_batch_and_not_those_that_it_replaced() {
     assert_eq!(reported_damage(&rocks), Some(StoreDamage::Salvaged));
     for key in (0..ROWS).map(|row| key(1, row)) {
         assert!(rocks.get(Space::Graph, &key).unwrap().as_ref() == disk.expected.get(&(Space::Graph, key)));
+    }
+}
+
+#[test]
+fn a_salvage_keeps_the_whole_of_a_large_batch_that_a_crash_has_interrupted() {
+    for restarts_first in [false, true] {
+        let mut disk = TestDisk::with_two_versions();
+        let rocks = disk.open();
+        disk.expect(&large_batch());
+        rocks.ingest_batch(&large_batch()).unwrap();
+        drop(rocks);
+        if restarts_first {
+            let rocks = disk.open();
+            disk.assert_intact(&rocks);
+            let later = [((Space::Graph, key(1, 7)), Some(Bytes::from("later")))].into_iter().collect();
+            disk.write(&rocks, Batch { values: later, cleared: Vec::new() });
+        }
+        for _ in 0..2 {
+            disk.files("MANIFEST").into_iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
+            let rocks = disk.open();
+            for key in (0..ROWS).map(|row| key(1, row)) {
+                assert!(
+                    rocks.get(Space::Graph, &key).unwrap().as_ref()
+                        == disk.expected.get(&(Space::Graph, key))
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn damage_to_the_files_of_an_interrupted_large_batch_is_like_any_other() {
+    for (name, offset) in [("keys", 0), ("keys", 30), ("table", 100)] {
+        let mut disk = TestDisk::with_two_versions();
+        let rocks = disk.open();
+        disk.expect(&large_batch());
+        let folder = rocks.ingest_batch(&large_batch()).unwrap();
+        drop(rocks);
+        flip_bit(&folder.join(name), offset, 7);
+        let rocks = disk.open();
+        scrub(&rocks);
+        disk.assert_right_or_refused(&rocks);
+        assert!(!folder.exists());
     }
 }
 

@@ -96,6 +96,11 @@ impl TestDisk {
     }
 
     fn write(&mut self, rocks: &RocksEngine, batch: Batch) {
+        self.expect(&batch);
+        rocks.write(batch.into()).unwrap();
+    }
+
+    fn expect(&mut self, batch: &Batch) {
         for (space, range) in &batch.cleared {
             self.expected.retain(|(range_space, key), _| range_space != space || !range.contains(key));
         }
@@ -105,7 +110,6 @@ impl TestDisk {
                 None => self.expected.remove(key),
             };
         }
-        rocks.write(batch.into()).unwrap();
     }
 
     fn ingest(&mut self, rocks: &RocksEngine, shard: u16, rows: Range<u32>, version: u32) {

@@ -13,3 +13,11 @@
 - **Tests.** `the_evidence_that_a_read_only_leader_cannot_save_outlives_its_restart`, `a_learner_exposes_an_old_disk_that_has_become_read_only`, and the planted defect *unsaved-evidence-not-passed-on*.
 - **Cost.** One small message for each heartbeat and shard, while a leader is read-only and behind.
 - **What remains.** If no other replica can save the verdict, and the leader and all of its followers are down at once, nothing that survives shows the loss. A follower saves no positions, as it saves none of those that it has seen itself.
+
+## A file that cannot be read
+
+- **How it showed.** By reading. A read error made the file count as empty, and damage to the newer slot brought back older evidence. The shard then served from its old disk.
+- **Fix.** The evidence is written to both slots, which are read separately, and a start rewrites a slot that differs. A leader that can read neither does not start.
+- **Tests.** `damage_to_either_slot_loses_no_evidence_even_twice_in_a_row` and `a_file_that_cannot_be_read_is_not_taken_for_an_empty_one`.
+- **Cost.** A second sync when the evidence changes. A file that is wholly unreadable must be moved away by an operator.
+- **What remains.** A file that is deleted, or has garbage in both slots, is a witness that has not survived.

@@ -57,7 +57,7 @@ pub fn run(
     let assignment = WorkerAssignment::balanced(&context.topology, context.me, context.options.workers);
     let poll = Poll::new()?;
     let (node, inboxes) = LeaderNode::open(context, rocks, &assignment, settings, &poll)?;
-    let evidence = EvidenceFile::open(folder.path());
+    let evidence = EvidenceFile::open(folder.path()).map_err(|error| DiskError::Failed(error.to_string()))?;
     node.leaders.iter().try_for_each(|leader| leader.lock().restore_evidence(evidence.evidence()))?;
     let mesh = Mesh::new(context, poll.registry(), Some(listener.try_clone()?))?;
     let key_files = TokenKeyFiles::load(folder.path(), &node.token_keys)

@@ -10,3 +10,5 @@
   with a copy from `ddrescue`. The zeros in that copy are repaired like any other damage. Leaders must reach each other's HTTP addresses, and the health report has one more field.
 - **Not chosen.** Reading the kept originals again, once every voter has given up. Compactions erase the sequence numbers that say whether such a row is the newest.
 - **What remains.** A leader of an older release gives up without asking.
+
+**Review.** The script was run again. The handshake was read for a leader that gives up between another's question and its report, and for repairs that run outside the write lock. Neither can happen.

@@ -6,4 +6,7 @@
   A first fix did that only if all of the state was unreadable.
 - **Tests.** `a_recovery_rebuilds_the_rows_of_a_lost_table_from_a_log_that_is_complete` and `a_recovery_replays_a_complete_log_although_most_of_the_copy_can_be_read`.
 - **Cost.** None.
-- **What remains.** `liana recover` still lists the unreadable rows of such a copy as a loss. Logs are complete only in shards that have had few writes.
+- **What remains.** Logs are complete only in shards that have had few writes. Before format 10, a copy whose position is unreadable may be said to lack writes that its log restores.
+
+**Review.** `liana recover` listed the restored rows as a loss. It no longer does, and takes the copy's position from its second record. A recovery that counted on the log also went ahead if the log was damaged while it ran,
+and then deleted the readable rows in the lost ranges too. It is now declined. The tests are `rows_that_the_log_restores_are_not_listed_as_a_loss` and `a_recovery_that_counted_on_the_log_is_declined_if_the_log_is_damaged_meanwhile`.

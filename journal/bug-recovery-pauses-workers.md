@@ -7,3 +7,5 @@
 - **Tests.** `a_recovery_scans_its_copy_without_the_store` and `a_copy_stays_while_a_recovery_reads_it_and_is_not_promoted_if_the_shard_works_by_then`.
 - **Cost.** One more thread.
 - **What remains.** The waiting inverse writes are still renumbered while the workers are paused. The scans are repeated in that pause if the copy's bookkeeping loses further rows between the two steps.
+
+**Review.** Damage between the steps found [one fault](bug-recovery-ignores-complete-log.md), which is fixed. A change of config between them was only read: the last step takes the voters, the term and the catalog's config from the newest one.

@@ -63,7 +63,7 @@ pub struct CopyReport {
     /// How many changes the copy has had, with the writes in the rest of its log. Earlier releases do not report it.
     #[serde(default)]
     pub changes: Option<u64>,
-    /// The parts of the copy that are damaged.
+    /// The parts of the copy that are damaged, and that its log cannot restore.
     pub unreadable: Vec<Unreadable>,
 }
 

@@ -7,7 +7,7 @@ use liana_model::command::Command;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::{CopyReport, CopyState, Unreadable};
 
-use super::Inventory;
+use super::{Inventory, can_replay_whole_log, read_position};
 use crate::engine::{CopyPrefix, Read, ReadableRows, Result, Space};
 use crate::raft::{LogEntry, log};
 use crate::state::{EntryPayload, StateMachine};
@@ -15,12 +15,13 @@ use crate::state::{EntryPayload, StateMachine};
 /// Describes the live copy, and then each quarantined copy.
 pub fn report(rows: &ReadableRows, inventory: &Inventory, topology: &Topology) -> Result<Vec<CopyReport>> {
     let state = if inventory.rebuilding { CopyState::Rebuilding } else { CopyState::Live };
-    let mut reports = vec![describe(rows, inventory.live(), state, inventory.history, topology)?];
+    let mut reports = vec![describe(rows, (inventory.live(), false), state, inventory.history, topology)?];
     for copy in inventory.quarantined() {
         let history = copy.position.history;
         let is_superseded = history != HistoryId::UNKNOWN && history < inventory.history;
         let state = if is_superseded { CopyState::Superseded } else { CopyState::Damaged };
-        let mut report = describe(rows, inventory.prefix_of(copy.number), state, history, topology)?;
+        let prefix = inventory.prefix_of(copy.number);
+        let mut report = describe(rows, (prefix, copy.unverified), state, history, topology)?;
         if copy.unverified {
             report.unreadable.push(Unreadable::Unverified);
         }
@@ -31,28 +32,35 @@ pub fn report(rows: &ReadableRows, inventory: &Inventory, topology: &Topology) -
 
 fn describe(
     rows: &ReadableRows,
-    prefix: CopyPrefix,
+    (prefix, is_unverified): (CopyPrefix, bool),
     copy_state: CopyState,
     history: HistoryId,
     topology: &Topology,
 ) -> Result<CopyReport> {
     let state = StateMachine::open(rows, prefix, topology)?;
-    let tail = unapplied_entries(rows, &state)?;
+    let (position, tail) = if can_replay_whole_log(rows, prefix, is_unverified)? {
+        let position = read_position(rows, prefix, topology)?;
+        (position, log::read_tail(rows, prefix, position.entry.index)?)
+    } else {
+        (state.position(), unapplied_entries(rows, &state)?)
+    };
+    // The second copy of the position has no time, but a version is close to one.
+    let wall_us = if position == state.position() { state.watermark().wall_us } else { position.version };
     let last_entry = tail.last().map(|entry| LogPosition { term: entry.term, index: entry.index });
     Ok(CopyReport {
         shard: prefix.shard,
         number: prefix.copy,
         state: copy_state,
-        position: ShardPosition { history, ..state.position() },
-        wall_us: state.watermark().wall_us,
+        position: ShardPosition { history, ..position },
+        wall_us,
         unapplied: tail.len() as u64,
-        last_entry: last_entry.unwrap_or(state.position().entry),
+        last_entry: last_entry.unwrap_or(position.entry),
         term: log::read_term(rows, prefix)?,
         highest_cursor: state.highest_cursor(),
         highest_type: state.highest_type(rows)?,
         failovers: state.failover_log().clone(),
         changes: Some(count_changes(rows, &state, &tail)?),
-        unreadable: unreadable_parts(rows, prefix),
+        unreadable: unreadable_parts(rows, prefix, is_unverified)?,
     })
 }
 
@@ -81,9 +89,17 @@ fn has_lost_applied_index(rows: &ReadableRows, state: &StateMachine) -> Result<b
     Ok(state.applied().index == 0 && rows.has_rows(Space::Graph, &state.prefix().all())?)
 }
 
-/// Translates the copy's unreadable keys into what an operator would lose by choosing it.
-pub fn unreadable_parts(rows: &ReadableRows, prefix: CopyPrefix) -> Vec<Unreadable> {
+/// Translates the copy's unreadable keys into what an operator would lose by choosing it. That is nothing if the log
+/// restores them.
+pub fn unreadable_parts(
+    rows: &ReadableRows,
+    prefix: CopyPrefix,
+    is_unverified: bool,
+) -> Result<Vec<Unreadable>> {
     let mut parts = Vec::new();
+    if can_replay_whole_log(rows, prefix, is_unverified)? {
+        return Ok(parts);
+    }
     for range in rows.skipped_in(Space::Graph, &prefix.all()) {
         if let Some(items) = prefix.items_in(&range) {
             parts.push(Unreadable::Items { first: items.start().id, last: items.end().id });
@@ -102,5 +118,5 @@ pub fn unreadable_parts(rows: &ReadableRows, prefix: CopyPrefix) -> Vec<Unreadab
     if lacks_applied_state || !rows.skipped_in(Space::Log, &prefix.all()).is_empty() {
         parts.push(Unreadable::Log);
     }
-    parts
+    Ok(parts)
 }

@@ -46,7 +46,8 @@ pub struct CommittedChange {
     pub nonces: Option<Vec<u32>>,
 }
 
-/// Must be in the same batch as the entries that the state machine has applied.
+/// Must reach the engine with or after the entries that the state machine has applied, and before the log drops them. A crash
+/// after a large entry can leave it behind, so it is only a lower bound.
 pub fn save_second_position(state: &StateMachine, batch: &mut WriteBatch) {
     if state.format() >= Format::SAFEGUARDS {
         batch.save(Space::Log, state.prefix().second_position(), &state.position());

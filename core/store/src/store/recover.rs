@@ -44,7 +44,7 @@ impl PendingRecovery {
     pub fn mend_copy(&mut self, now: Now) -> Result<()> {
         if self.is_quarantined {
             self.mended = ReadableRows::with(&*self.engine, |rows| {
-                if self.has_more_damage(rows) {
+                if self.has_more_damage(rows)? {
                     return Ok(None);
                 }
                 Ok(Some((self.mend(rows, now)?, self.skipped(rows))))
@@ -61,8 +61,9 @@ impl PendingRecovery {
         rows.skipped_in(Space::Graph, &self.prefix.all())
     }
 
-    fn has_more_damage(&self, rows: &ReadableRows) -> bool {
-        !copies::unreadable_parts(rows, self.prefix).iter().all(|part| self.accepted.contains(part))
+    fn has_more_damage(&self, rows: &ReadableRows) -> Result<bool> {
+        let parts = copies::unreadable_parts(rows, self.prefix, self.is_unverified)?;
+        Ok(!parts.iter().all(|part| self.accepted.contains(part)))
     }
 }
 
@@ -135,7 +136,7 @@ impl Store {
         let (mut damage, ranges, is_replayable) = ReadableRows::with(&*engine, |rows| {
             let ranges = prefix.kept_by_recovery().map(|kept| rows.skipped_in(Space::Graph, &kept));
             let is_replayable = copies::can_replay_whole_log(rows, prefix, is_unverified)?;
-            Ok((copies::unreadable_parts(rows, prefix), ranges.concat(), is_replayable))
+            Ok((copies::unreadable_parts(rows, prefix, is_unverified)?, ranges.concat(), is_replayable))
         })?;
         if Unreadable::digest(&damage) != order.accepted_damage {
             return Ok(None);
@@ -167,7 +168,7 @@ impl Store {
             inventory.reinstate(order.copy);
         }
         ReadableRows::with(&**self.batch.engine(), |rows| {
-            if recovery.has_more_damage(rows) {
+            if recovery.has_more_damage(rows)? {
                 return Ok(None);
             }
             let mended = match recovery.mended.take() {

@@ -1,11 +1,47 @@
 //! What a recovery makes of a damaged copy, and what may happen while it reads that copy.
 
 use liana_leader::operator;
+use liana_model::NodeId;
 use liana_model::recovery::{CopyState, Declined, Recovery, Unreadable};
-use liana_sim::{Checked, SECOND};
+use liana_sim::{Checked, Cluster, SECOND};
+use liana_store::PendingRecovery;
+use liana_store::engine::Space;
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
+
+/// Takes the first step of a recovery from the node's quarantined copy.
+fn begin_recovery(cluster: &mut Cluster, node: NodeId) -> Checked<PendingRecovery> {
+    let copy = cluster.world.copies(node, SHARD)?.remove(1);
+    let order = Recovery {
+        shard: SHARD,
+        copy: copy.number,
+        above_history: copy.position.history,
+        above_term: copy.term,
+        above_version: copy.position.version,
+        above_cursor: 0,
+        above_type: 0,
+        accepted_damage: Unreadable::digest(&copy.unreadable),
+    };
+    let now = cluster.world.clocks(node);
+    let mut pending = None;
+    let begun = cluster.world.run_operator_command(node, "begins a recovery", |workers| {
+        Ok(operator::begin_recovery(workers, order, now)?.map(|recovery| pending = Some(recovery)))
+    });
+    assert_eq!(begun?, Ok(()));
+    Ok(pending.expect("it has begun"))
+}
+
+fn finish_recovery(
+    cluster: &mut Cluster,
+    node: NodeId,
+    recovery: PendingRecovery,
+) -> Checked<Result<(), Declined>> {
+    let now = cluster.world.clocks(node);
+    cluster.world.run_operator_command(node, "finishes it", |workers| {
+        operator::finish_recovery(workers, recovery, now)
+    })
+}
 
 #[test]
 fn a_recovery_replays_a_complete_log_although_most_of_the_copy_can_be_read() -> Checked {
@@ -20,6 +56,38 @@ fn a_recovery_replays_a_complete_log_although_most_of_the_copy_can_be_read() -> 
 }
 
 #[test]
+fn rows_that_the_log_restores_are_not_listed_as_a_loss() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    save(&mut cluster, HOME.follower, put(id, "only in the log"))?;
+    cluster.run_for(SECOND)?;
+    let before = cluster.world.copies(HOME.leader, SHARD)?.remove(0).position;
+    let progress = rows(&cluster, HOME.leader, SHARD, Space::Graph).remove(0);
+    flip_bit(&mut cluster, HOME.leader, Space::Graph, &progress);
+    assert_refuses(&mut cluster, id)?;
+
+    let copy = cluster.world.copies(HOME.leader, SHARD)?.remove(1);
+    assert_eq!(copy.unreadable, []);
+    assert!(copy.position.version >= before.version && copy.last_entry >= before.entry);
+    Ok(())
+}
+
+#[test]
+fn a_recovery_that_counted_on_the_log_is_declined_if_the_log_is_damaged_meanwhile() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    save(&mut cluster, HOME.follower, put(id, "only in the log"))?;
+    let progress = rows(&cluster, HOME.leader, SHARD, Space::Graph).remove(0);
+    let last_entry = rows(&cluster, HOME.leader, SHARD, Space::Log).pop().expect("the log has entries");
+    flip_bit(&mut cluster, HOME.leader, Space::Graph, &progress);
+    assert_refuses(&mut cluster, id)?;
+
+    let mut recovery = begin_recovery(&mut cluster, HOME.leader)?;
+    flip_bit(&mut cluster, HOME.leader, Space::Log, &last_entry);
+    recovery.mend_copy(cluster.world.clocks(HOME.leader)).expect("the disk works");
+    assert_eq!(finish_recovery(&mut cluster, HOME.leader, recovery)?, Err(Declined::MoreDamage));
+    Ok(())
+}
+
+#[test]
 fn a_copy_stays_while_a_recovery_reads_it_and_is_not_promoted_if_the_shard_works_by_then() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "saved"))?;
@@ -28,33 +96,12 @@ fn a_copy_stays_while_a_recovery_reads_it_and_is_not_promoted_if_the_shard_works
     while find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged).is_none() {
         cluster.run_for(SECOND / 1000)?;
     }
-    let copy = cluster.world.copies(FAR.leader, SHARD)?.remove(1);
-    let order = Recovery {
-        shard: SHARD,
-        copy: copy.number,
-        above_history: copy.position.history,
-        above_term: copy.term,
-        above_version: copy.position.version,
-        above_cursor: 0,
-        above_type: 0,
-        accepted_damage: Unreadable::digest(&copy.unreadable),
-    };
-    let now = cluster.world.clocks(FAR.leader);
-    let mut pending = None;
-    let begun = cluster.world.run_operator_command(FAR.leader, "begins a recovery", |workers| {
-        Ok(operator::begin_recovery(workers, order, now)?.map(|recovery| pending = Some(recovery)))
-    });
-    assert_eq!(begun?, Ok(()));
+    let mut recovery = begin_recovery(&mut cluster, FAR.leader)?;
 
     cluster.run_for(10 * SECOND)?;
-    assert_eq!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged), Some(copy.number));
-    let mut recovery = pending.expect("it has begun");
-    recovery.mend_copy(now).expect("the disk works");
-    let now = cluster.world.clocks(FAR.leader);
-    let finished = cluster.world.run_operator_command(FAR.leader, "finishes it", |workers| {
-        operator::finish_recovery(workers, recovery, now)
-    });
-    assert_eq!(finished?, Err(Declined::ShardIsWorking));
+    assert_eq!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged), Some(recovery.order().copy));
+    recovery.mend_copy(cluster.world.clocks(FAR.leader)).expect("the disk works");
+    assert_eq!(finish_recovery(&mut cluster, FAR.leader, recovery)?, Err(Declined::ShardIsWorking));
     cluster.run_for(5 * SECOND)?;
     assert_eq!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged), None);
     cluster.audit()

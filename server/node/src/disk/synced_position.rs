@@ -19,13 +19,13 @@
 //!
 //! The position is therefore never ahead of what is durable, so it raises no false alarm, and never behind what was
 //! acknowledged. The other voters cannot stand in for step 3, since one power cut may damage the end of every log. A
-//! background thread syncs the other file once a second, and at a clean stop.
+//! background thread syncs the other file once the position has rested for a second, and at a clean stop.
 //!
 //! There are two files, so that losing one loses nothing. Each file has two checksummed slots in different pages:
 //!
 //! ```text
 //! offset 0      latest slot    overwritten after every sync of the store
-//! offset 4096   durable slot   overwritten and synced once a second or more, in one file at a time
+//! offset 4096   durable slot   overwritten and synced in one file at a time
 //! ```
 //!
 //! A power cut can tear only slots that are being written, so at least one of the four stays valid. The highest
@@ -171,10 +171,15 @@ impl Shared {
     }
 
     fn sync_periodically(&self, stopped: &Receiver<()>) {
+        let mut seen = SyncedPosition::Unknown;
         loop {
             let is_stopping = stopped.recv_timeout(SYNC_INTERVAL) != Err(RecvTimeoutError::Timeout);
-            // After a failure the next round tries again. The store's own syncs report a disk that has stopped working.
-            _ = self.files.iter().try_for_each(|_| self.save_in_older_file());
+            // While the position moves, the commits sync the files in turn, and must not have to wait for this thread.
+            let latest = *self.latest.lock().expect("no holder panics");
+            if std::mem::replace(&mut seen, latest) == latest || is_stopping {
+                // After a failure the next round tries again. The store's own syncs report a disk that has stopped working.
+                _ = self.files.iter().try_for_each(|_| self.save_in_older_file());
+            }
             if is_stopping {
                 return;
             }

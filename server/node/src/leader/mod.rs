@@ -29,7 +29,7 @@
 //! | `network` | one | [`network`] |
 //! | `worker` | one for each worker; none if there is only one worker, which the network thread runs | [`worker`] |
 //! | `write` | one for each worker | [`crate::disk::WriteQueue`] |
-//! | `sync` | one | [`disk_threads`] |
+//! | `sync`, `confirm` | one each | [`disk_threads`] |
 //! | `read`, `slow-read`, `page-read`, `snapshot` | a pool for cache misses and prefetches; one for long reads; one for the feed, purges and scans; a few for snapshots | [`disk_threads`] |
 //! | `maintenance`, `scrub` | one each | [`disk_threads`], [`crate::disk::Scrub`] |
 //! | `orders` | one, for an operator's orders | [`orders`] |

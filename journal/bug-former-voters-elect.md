@@ -64,4 +64,19 @@ A leader that cannot write its record may need a new cluster file before it can 
   `outdated_outsider_lets_former_voters_fork` shows the fork.
 
 A fork is still taken for a loss, and the shard refuses, before format 10, if the fork's clock is earlier than the move, if another shard has applied its deliveries, or if the voters have changed four more times since.
-A consumer of the feed that has followed a fork is not told so by these rules.
+
+## The second review
+
+**Review.** A second reviewer staged forks with wrong clocks, with a recovery, with another shard's cursor and with a consumer of the feed, and disabled the rules whose tests nobody had seen fail.
+
+- **A consumer that had followed a fork silently skipped the shard's changes up to its position.** A shard now checks positions once its voters have changed, as it does after a restart of most voters, and answers `TRIMMED`.
+  The story is `a_consumer_of_the_feed_that_has_followed_a_fork_is_told_so`. The cost is that a made-up position between two changes is refused after a move too.
+- **The third rule can hide a loss, which is open** (`loss_before_a_move_passes_for_a_fork`). It takes a fast clock that was not outvoted, old disks, and a move while every witness is away. The simulator could not find it,
+  because its operator recorded the highest version that the model knew, which no real command does. It now asks only replicas that have arrived.
+  Once the clocks have passed the lost versions, a witness that was switched off meanwhile holds exactly what a fork at that time would have left. Before that, or if the present history knows the branch's nonce, the two could be told apart.
+  But followers and learners judge by the config alone, which has neither. We kept the rule, because without it a restore needs no wrong clock to stop the shard, and a replica's copy is only quarantined.
+- **The three forks that still stop the present voters now have scripts.** The first and the third could be closed where most voters have never restarted together, since nothing can then have been lost.
+- The scripts `retired_region_forks_on_old_disks` and `voter_that_was_down_at_done_forks_on_old_disk` ended at "not done". They now take the step that the command asks for, restore the disks, and still hold.
+- Nothing else broke. A shard whose fork is in a cursor stays recovered, a region that is cut off survives the loss of each voter in turn, and no term is ever narrowed below 64 bits. A recovery takes a term above the last arrival, so its history is no fork.
+  The rule that a forked copy's feed is no evidence matters only if that copy is also damaged, and has no test.
+- The reviewer agrees that the first leaders cannot tell a restore from a power cut, provided that no follower of theirs has outlived it.

@@ -9,3 +9,5 @@
 **Test.** The story `a_stopping_primary_passes_over_a_successor_that_is_stopping_too`.
 
 **Cost.** Writes wait that long for each voter that is stopping too.
+
+**Review.** The story fails if the primary never gives up on its successor. A voter that was merely slow is passed over too, which costs nothing if another takes over, and an election at worst.

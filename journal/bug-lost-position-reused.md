@@ -33,7 +33,7 @@ After an ordinary restart of most voters, such a position gets `TRIMMED`, althou
 1. A server's disk is copied. Its clock jumps ahead, and it gives a consumer the position P. It restarts on the copy, with the right time, and its versions later pass P. The consumer asks from P, and would skip every new change before it.
 2. The server is stopped at the moment of that copy, and restarts at the same time as above. A consumer makes up the position P.
 
-A refusal is the lesser harm. The ids of entries, the version just before one, and the positions of `XINFO STREAM` are always accepted.
+The same holds after a change of voters, since P may come from [their fork](bug-former-voters-elect.md#the-second-review). A refusal is the lesser harm. The ids of entries, the version just before one, and the positions of `XINFO STREAM` are always accepted.
 
 **Review.** Both arguments hold for a consumer that sends only a position, as a stock client does. The first does not hold for Liana's own clients, whose cursor could also hold the nonce of the position's primary, or a hash of its change.
 On a busy shard, 61 of 300 of the Python client's lost cursors passed (`testing/defects/tools/lost_cursor_passes_by_chance_on_old_disks.py`). That fix is still to try.

@@ -44,3 +44,6 @@ that has seen the write reaches B or C, and the hypervisor gives no sign. They d
 **Cost.** Format 10 adds a row of about 30 bytes for each neighbour, which is rewritten twice a second, and four fields to the introduction. A leader that only others could hear is heard one round trip later after the heal.
 
 **Left.** A sighting is up to a second old, and a power cut can lose two more seconds of them. A snapshot within that time of the last sighting is not noticed. Closing that would take a count in every acknowledgment, and would still not help a peer that was cut off.
+
+**Review.** A second reviewer read the confirmation of sightings for lost, repeated and overtaken introductions and for restarts of either side, and found no fault. The two executions hold.
+They do not cover a snapshot within a second of the last sighting, which now has a script (`recent_snapshot_passes_peer`).

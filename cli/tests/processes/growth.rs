@@ -179,6 +179,23 @@ fn a_grown_server_is_stopped_by_its_peers_even_if_it_was_given_no_port_for_them(
     );
 }
 
+/// The peers dial a port that the server no longer has, as if it had grown under a release whose default was random.
+#[test]
+fn a_grown_server_whose_port_for_peers_has_changed_is_stopped_over_http() {
+    let env = TestEnv::new();
+    let flags = format!("--http-port {} {SMALL}", env.port + 1);
+    let mut server = env.serve(&format!("--peer-port {} {flags}", env.port + 2));
+    assert!(!server.output().contains("ERROR"), "a new server has lost nothing: {}", server.output());
+    let _nodes = add_region(&env, 1);
+    for request in ["resume", "drain local"] {
+        let refusal = reconfigure_failing(&env, request);
+        assert!(refusal.contains("the change is not done"), "{refusal}");
+    }
+    server.stop(Signal::KILL);
+    let output = env.run_failing(&format!("serve --data empty --port {} {flags}", env.port));
+    assert!(output.contains("whose nodes are dialling this server"), "{output}");
+}
+
 /// A leader's certificate from before format 10 names no role either, so a follower's stands in for it.
 #[test]
 fn a_server_with_keys_is_stopped_by_any_node_of_its_former_cluster_and_by_no_stranger() {

@@ -1,6 +1,7 @@
 """A region whose leaders cannot write beside their cluster files, as under systemd or Kubernetes, is retired. `liana reconfigure` asks only the remaining
 leaders for a record of the moves. The retired region later comes back on disks from before, and is cut off. Its leaders elect one of themselves, answer
-`FRESH` with replaced values, and acknowledge writes that the cluster never gets. CONTROL=1 lets them write their records."""
+`FRESH` with replaced values, and acknowledge writes that the cluster never gets. CONTROL=1 lets them write their records.
+If the command asks for a new cluster file, the script takes that step before the restore."""
 
 from operator_tools import *
 
@@ -22,7 +23,9 @@ assert healthy(), "set-up: the region did not come back"
 rc, out = tool("reconfigure", "retire-region", "a", port=other)
 if rc:
     assert "the change is not done" in out, "set-up: " + out
-    verdict(False, "the change is not done without a record at the retired leaders")
+    file = must(tool("reconfigure", "file", port=other))
+    open("cluster.toml", "w").write(file)
+    assert until(lambda: tool("reconfigure", "resume", port=other)[0] == 0, 30), "set-up: the change was never done"
 put(other, IDS, "new")
 until(lambda: all(cluster.running[name].poll() is not None for name in REGION), 10)
 cluster.kill(*REGION)

@@ -29,7 +29,7 @@ struct TermVersions {
     /// It is the highest possible version until the term has ended.
     last: Version,
     nonce: u32,
-    /// Most voters had restarted, perhaps on old disks.
+    /// Most voters had restarted, perhaps on old disks. The first change of voters counts too, since the former ones may.
     follows_restart: bool,
 }
 

@@ -36,13 +36,21 @@ async fn take_config(
     Json(spec): Json<ClusterSpec>,
 ) -> Result<Json<u64>, (StatusCode, String)> {
     let own = lifecycle.config();
-    if spec.id != own.spec().id && spec.nodes.first().is_some_and(|first| first.name == own.node(0).name) {
-        lifecycle.note_claim(spec.id.clone());
-    }
-    let offered = Topology::new(spec).and_then(|offered| own.check_successor(&offered).map(|()| offered));
+    let offered = Topology::new(spec).and_then(|offered| {
+        if claims_server(&offered, &own) {
+            lifecycle.note_claim(offered.spec().id.clone());
+        }
+        own.check_successor(&offered).map(|()| offered)
+    });
     let offered = offered.map_err(|invalid| (StatusCode::CONFLICT, format!("{invalid}\n")))?;
     lifecycle.observe_config(&Arc::new(offered));
     Ok(Json(lifecycle.config().epoch()))
+}
+
+/// Whether the config is of another cluster, in which a standalone server of this name still has a part. A removed node is
+/// sent configs for ever, and its address may since have been given to a new server.
+fn claims_server(offered: &Topology, own: &Topology) -> bool {
+    offered.spec().id != own.spec().id && offered.node(0).name == own.node(0).name && !offered.is_removed(0)
 }
 
 /// Runs for the life of the process.
@@ -81,4 +89,30 @@ async fn inform(id: NodeId, config: &Topology, client: &NodeClient) -> Option<No
         client.post_within::<u64>(POST_TIMEOUT, &node.http, CONFIG_PATH, config.spec()).await.ok()?;
     }
     Some(id)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use liana_model::cluster::{Edit, Survive};
+
+    use super::*;
+
+    #[test]
+    fn a_cluster_that_has_removed_its_first_server_does_not_stop_a_new_one_at_that_address() {
+        let cluster = |id: &str| {
+            Topology::new(ClusterSpec { id: id.into(), ..ClusterSpec::uniform(1, 2, 1, Survive::Nothing) })
+                .unwrap()
+        };
+        let (grown, new) = (cluster("grown"), cluster("new"));
+        assert!(claims_server(&grown, &new));
+
+        let mut config = grown.edited(&[Edit::Remove(0)]).unwrap().unwrap();
+        while !config.is_removed(0) {
+            let arrivals: BTreeMap<_, _> = config.moving().map(|shard| (shard, Default::default())).collect();
+            config = config.next_step(&arrivals, usize::MAX).unwrap();
+        }
+        assert!(!claims_server(&config, &new));
+    }
 }

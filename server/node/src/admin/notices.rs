@@ -7,6 +7,7 @@ use liana_health::{Report, explain_loss, name_shards};
 use liana_model::cluster::Role;
 use liana_model::recovery::Loss;
 
+use crate::disk::DataFolder;
 use crate::metrics::Metrics;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -23,11 +24,19 @@ enum Need {
 
 /// Logs each change in what the node needs. A standalone server passes its client address, so that the message can
 /// give the exact command, and need not mention voters.
-pub async fn log_needed_actions(metrics: Arc<Metrics>, standalone_address: Option<String>) {
+pub async fn log_needed_actions(
+    metrics: Arc<Metrics>,
+    folder: Arc<DataFolder>,
+    standalone_address: Option<String>,
+) {
     let (mut announced, mut previous) = (Need::Nothing, Need::Nothing);
     let mut clock_error = None;
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
+        // A new server's shards look lost until it has bootstrapped them.
+        if standalone_address.is_some() && folder.awaits_bootstrap() {
+            continue;
+        }
         let Some((role, report)) = metrics.reports.latest().next() else { continue };
         if std::mem::replace(&mut clock_error, report.clock_error()) != report.clock_error() {
             announce_clock(&report);

@@ -159,7 +159,7 @@ async fn supervise(
         running.spawn(run_tier(context, tier.ports, folder.clone(), acceptor.clone(), may_be_dialled));
     }
     let client_address = standalone.as_ref().map(|addresses| addresses.clients.clone());
-    tokio::spawn(admin::log_needed_actions(context.metrics.clone(), client_address));
+    tokio::spawn(admin::log_needed_actions(context.metrics.clone(), folder.clone(), client_address));
     tokio::spawn(admin::push_configs(context.clone()));
     tokio::spawn(announce_when_ready(context.clone(), standalone));
 

@@ -112,8 +112,10 @@ impl Operator {
                     return;
                 }
                 Some(&[Reply::Integer(index @ 1..), Reply::Integer(term), _]) => {
-                    let version = latest_version(*shard, cluster);
-                    arrivals.insert(*shard, Arrival { entry: LogPosition { term, index }, version });
+                    let entry = LogPosition { term, index };
+                    if let Some(version) = version_since(entry, *shard, cluster) {
+                        arrivals.insert(*shard, Arrival { entry, version });
+                    }
                 }
                 Some(_) => {}
             }
@@ -170,11 +172,11 @@ impl Operator {
     }
 }
 
-/// The real command asks the shard for this. The model does not follow a fork, so the replicas are asked too.
-fn latest_version(shard: ShardId, cluster: &Cluster) -> Version {
-    let version_at = |node| Some(cluster.world.store(node)?.replica(shard)?.watermark().version);
-    let versions = cluster.world.tier(Role::Leader).into_iter().filter_map(version_at);
-    versions.fold(cluster.model.counters(shard).0, Version::max)
+/// The real command asks the shard for this, so it knows of no version that only a lost branch has.
+fn version_since(entry: LogPosition, shard: ShardId, cluster: &Cluster) -> Option<Version> {
+    let position_at = |node| Some(cluster.world.store(node)?.replica(shard)?.position());
+    let positions = cluster.world.tier(Role::Leader).into_iter().filter_map(position_at);
+    positions.filter(|position| position.entry >= entry).map(|position| position.version).max()
 }
 
 /// An edit that adds a node to the region, under a name that is not yet in use.

@@ -237,3 +237,22 @@ fn a_voter_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_has_only_he
     }
     Ok(())
 }
+
+/// Sightings change twice a second, so [`FAR`]'s leader has the same one before and after the snapshot.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_voter_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_has_heard_it_only_just_since() -> Checked
+{
+    let snapshot = hang(&mut start_cluster(three_regions())?.0, NEAR.leader)?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.world.block_packets(&[HOME.leader], &[FAR.leader]);
+    save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
+    cluster.run_for(200 * MS)?;
+
+    cluster.world.cut_power(HOME.leader);
+    cluster.world.exchange_machine(snapshot);
+    cluster.world.reconnect_all();
+    let is_elected = |cluster: &Cluster| cluster.world.primary_of(SHARD).is_some();
+    assert!(!cluster.run_until(20 * SECOND, is_elected)?, "the defect: the primary lacks a write");
+    Ok(())
+}

@@ -1,7 +1,7 @@
 //! A shard that has lost writes uses its outbox numbers again, and only another shard's cursor can show that. The model
 //! fails a story in which a link is acknowledged without its other side.
 
-use liana_model::cluster::{ClusterSpec, Survive};
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::format::Format;
 use liana_model::recovery::CopyState;
@@ -9,7 +9,7 @@ use liana_model::{Id, NodeId, ShardId};
 use liana_protocol::peer::Health;
 use liana_sim::clients::{Expectations, FRIEND, NEW};
 use liana_sim::world::Setup;
-use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_sim::{Checked, Cluster, MS, SECOND, add_node};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -338,5 +338,56 @@ fn a_catalog_that_is_lost_again_waits_for_the_shard_that_has_stored_a_later_type
     story.cluster.run_for(5 * SECOND)?;
     assert_eq!(story.define("newer")?, None);
     assert!(story.cluster.catalog().unwrap().find(b"newer").unwrap().id > NEW.id);
+    Ok(())
+}
+
+/// The source's leader is replaced while the other is cut off. Its old machine then returns beside that other one, which
+/// applies a link of its fork. Returns the story after the heal, with the new leader as the source's.
+fn deliver_link_of_fork() -> Checked<Story> {
+    let mut story = Story::new(Format::SAFEGUARDS)?;
+    std::mem::swap(&mut story.source_leader, &mut story.other_leader);
+    (story.source, story.destination) = (1, story.source);
+    let (former, other, destination) = (story.source_leader, story.other_leader, story.destination);
+    story.save_links(destination, 1)?;
+    let cluster = &mut story.cluster;
+    let (old_disk, old_file) = (back_up(cluster, &[former]), cluster.world.topology().clone());
+    cluster.clients.allow_failures();
+    cluster.world.kill(other);
+    reconfigure(cluster, &[add_node(&old_file, 0, Role::Leader), Edit::Remove(former)], 30 * SECOND)?;
+    let present = cluster.world.topology().group(story.source).voters[0];
+    assert!(old_file.group(story.source).voters == [former] && ![former, other].contains(&present));
+
+    cluster.world.isolate(&[present]);
+    cluster.world.kill(FOLLOWER);
+    [FOLLOWER, other].into_iter().for_each(|node| cluster.world.restore_cluster_file(node, old_file.clone()));
+    restore_old_disks(cluster, old_disk)?;
+    [FOLLOWER, other].into_iter().try_for_each(|node| cluster.world.start(node))?;
+    cluster.run_for(5 * SECOND)?;
+    story.save_links(destination, 1)?;
+
+    story.source_leader = present;
+    story.cluster.world.heal()?;
+    story.cluster.run_for(5 * SECOND)?;
+    story.link_to(destination)?;
+    story.cluster.run_for(5 * SECOND)?;
+    Ok(story)
+}
+
+#[test]
+fn a_shard_whose_fork_has_reached_another_shards_cursor_stays_recovered() -> Checked {
+    let mut story = deliver_link_of_fork()?;
+    let nodes = story.cluster.world.nodes();
+    assert!(story.cluster.lost_shards(&nodes).contains(&story.source));
+    story.recover(CopyState::Live, &nodes)?;
+    assert!(!story.cluster.lost_shards(&nodes).contains(&story.source));
+    story.save_links(story.destination, 2)
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_fork_that_has_reached_another_shards_cursor_does_not_stop_the_present_voters() -> Checked {
+    let story = deliver_link_of_fork()?;
+    let lost = story.cluster.lost_shards(&story.cluster.world.nodes());
+    assert!(!lost.contains(&story.source), "the defect: the present voters refuse");
     Ok(())
 }

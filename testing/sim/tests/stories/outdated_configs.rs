@@ -1,8 +1,10 @@
 //! Nodes that have missed a change of the cluster, or have forgotten it with their disks.
 
-use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, Topology};
+use liana_model::feed::FeedId;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
+use liana_sim::clients::FeedRead;
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND, Stage, add_node};
 use liana_store::engine::MemoryEngine;
@@ -151,6 +153,24 @@ fn voters_that_restart_while_their_region_is_cut_off_answer_reads_and_take_write
     save(&mut cluster, follower, put(id, "after the heal"))
 }
 
+#[test]
+fn a_region_that_is_cut_off_takes_writes_within_five_seconds_of_losing_each_voter_in_turn() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Node))?;
+    let follower = cluster.world.tier(Role::Follower)[0];
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&cluster.world.region(0));
+    for voter in cluster.world.topology().group(SHARD).voters.repeat(2) {
+        cluster.world.cut_power(voter);
+        cluster.run_for(4 * SECOND)?;
+        let data = cluster.world.now().to_string();
+        save(&mut cluster, follower, put(id, &data))?;
+        cluster.world.start(voter)?;
+        cluster.run_for(3 * SECOND)?;
+        assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), data);
+    }
+    Ok(())
+}
+
 /// The restored machines know of no other region, so nothing can keep them from forking while they are cut off.
 #[test]
 fn a_fork_of_former_voters_is_quarantined_and_does_not_stop_the_present_voters() -> Checked {
@@ -231,11 +251,15 @@ fn two_regions_that_are_restored_together_take_no_writes_while_they_are_cut_off(
 
 type Disks = Vec<(NodeId, MemoryEngine)>;
 
-/// A cluster of one region that has grown to three, the first leaders' disks from before that, and an id.
-fn grown_from(survive: Survive) -> Checked<(Cluster, Disks, Id)> {
+fn one_region(survive: Survive) -> Setup {
     let mut setup = Setup::standard(1, survive);
     setup.spec = ClusterSpec { shards: 3, planned_regions: Some(3), ..setup.spec };
-    let (mut cluster, id) = start_cluster(setup)?;
+    setup
+}
+
+/// A cluster of one region that has grown to three, the first leaders' disks from before that, and an id.
+fn grown_from(survive: Survive) -> Checked<(Cluster, Disks, Id)> {
+    let (mut cluster, id) = start_cluster(one_region(survive))?;
     let old_disks = back_up(&cluster, &cluster.world.tier(Role::Leader));
     grow_to_three_regions(&mut cluster)?;
     cluster.clients.allow_failures();
@@ -284,5 +308,102 @@ fn a_voter_that_the_former_voters_have_elected_recovers_again_when_it_hears_of_t
     cluster.world.heal()?;
     cluster.run_for(10 * SECOND)?;
     assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "on two disks");
+    Ok(())
+}
+
+/// Restores the first region's machines, with their clocks off by `skew`, and writes to their fork. They stay cut off.
+fn fork_first_region(cluster: &mut Cluster, old_disks: Disks, id: Id, skew: i64) -> Checked {
+    let first_file = Topology::new(one_region(Survive::Nothing).spec).expect("the file is valid");
+    cluster.world.isolate(&HOME.nodes());
+    for node in HOME.nodes() {
+        cluster.world.kill(node);
+        cluster.world.set_clock(node, skew);
+    }
+    cluster.world.restore_cluster_file(HOME.follower, first_file.into());
+    restore_old_disks(cluster, old_disks)?;
+    cluster.world.start(HOME.follower)?;
+    cluster.run_for(5 * SECOND)?;
+    save(cluster, HOME.follower, put(id, "on a fork"))
+}
+
+#[test]
+fn a_consumer_of_the_feed_that_has_followed_a_fork_is_told_so() -> Checked {
+    let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
+    save(&mut cluster, FAR.follower, put(id, "missed by the consumer"))?;
+    let kept = cluster.model.feed(SHARD).entries[0].entry.id;
+    fork_first_region(&mut cluster, old_disks, id, 0)?;
+    let fork = cluster.world.store(HOME.leader).and_then(|it| it.replica(SHARD)).expect("the leader runs");
+    let lost = FeedId { version: fork.watermark().version, sequence: 0 };
+
+    cluster.world.heal()?;
+    cluster.run_for(10 * SECOND)?;
+    save(&mut cluster, FAR.follower, put(id, "after the heal"))?;
+    for follower in [HOME.follower, FAR.follower] {
+        for (position, code) in [(lost, Some("TRIMMED")), (kept, None)] {
+            let read = FeedRead::after(SHARD, position);
+            let reply = cluster.call(follower, |cluster, client| cluster.send_feed_read(client, read))?;
+            assert_eq!(reply.code(), code);
+        }
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_fork_whose_clocks_are_from_before_the_move_does_not_stop_the_present_voters() -> Checked {
+    let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
+    let back_to_the_copy = -(cluster.world.now() as i64);
+    fork_first_region(&mut cluster, old_disks, id, back_to_the_copy)?;
+    cluster.world.heal()?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(!cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the voters refuse");
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_fork_does_not_stop_the_present_voters_however_often_they_have_changed_since() -> Checked {
+    let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
+    fork_first_region(&mut cluster, old_disks, id, 0)?;
+    HOME.nodes().into_iter().for_each(|node| cluster.world.kill(node));
+    for _ in 0..4 {
+        let config = cluster.world.topology().clone();
+        let leaving = *config.group(SHARD).voters.iter().find(|&&it| config.region_of(it) == 2).unwrap();
+        reconfigure(&mut cluster, &[add_node(&config, 2, Role::Leader), Edit::Remove(leaving)], 60 * SECOND)?;
+        assert!(cluster.world.topology().is_removed(leaving));
+    }
+    cluster.world.heal()?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(!cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the voters refuse");
+    Ok(())
+}
+
+/// The only witness is a follower that is cut off from before the loss until after the move.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn writes_that_a_fast_clock_dated_and_that_were_lost_before_a_move_are_not_taken_for_a_fork() -> Checked {
+    let mut setup = single_server();
+    setup.spec = ClusterSpec { shards: 3, ..ClusterSpec::uniform(1, 1, 2, Survive::Nothing) };
+    let (mut cluster, id) = start_cluster(setup)?;
+    let [leader, follower, witness] = [0, 1, 2];
+    let old_disk = back_up(&cluster, &[leader]);
+    set_all_clocks(&mut cluster, 600 * SECOND as i64)?;
+    save(&mut cluster, witness, put(id, "lost"))?;
+    cluster.run_for(SECOND)?;
+
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&[witness]);
+    cluster.world.kill(follower);
+    cluster.world.nodes().into_iter().for_each(|node| cluster.world.set_clock(node, 0));
+    restore_old_disks(&mut cluster, old_disk)?;
+    cluster.world.start(follower)?;
+    cluster.run_for(5 * SECOND)?;
+    let add = add_node(cluster.world.topology(), 0, Role::Leader);
+    reconfigure(&mut cluster, &[add, Edit::Remove(leader)], 30 * SECOND)?;
+    assert!(cluster.world.topology().is_removed(leader));
+
+    cluster.world.heal()?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the loss is silent");
     Ok(())
 }

@@ -32,3 +32,8 @@ The simulator's operator now discards a copy only if the true history lacks its 
 
 **Why an unapplied write stops nothing.** In one execution a voter logs a write, the primary dies before the commit, and the voter's disk is damaged. In the other the write is committed, and the other voters go back to disks from just before it. All disks are
 the same in both, and promise 1 demands that the first serves on.
+
+**Review.** A copy was still deleted with a write that it alone had, if the clocks were behind. Its versions were taken to show that the write was committed, but in format 10 a new primary's versions leap. The bound on versions now spans only entries of older formats
+(`a_damaged_copy_is_kept_if_it_alone_has_a_write_that_follows_a_leap`). The reviewer agrees that an unapplied write can stop nothing.
+Two changes had left the simulator less strict than it could be. Its operator discarded any copy of an older format whose term had ended, and now leaves it to the node if the versions show the write. And nothing was checked after a recovery from a salvaged
+copy without a position, whose objects and links must now all have been true at some time.

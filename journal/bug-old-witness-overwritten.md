@@ -14,3 +14,5 @@ From format 10 on, the log remembers 1,024 terms, and each term also leaves [a r
 
 **Still open before format 10.** A term that ended in an older format leaves no row, and those formats may store nothing more (`old_format_ignores_witness_after_256_terms.py`). A healthy replica that was away for 256 terms, and one with writes that the voters lost before
 those terms, both have a nonce that the voters do not know and a version below all that they remember. To refuse both would let one healthy replica stop its shard, which promise 1 forbids. The copy is kept.
+
+**Review.** A reviewer read the rows of ended terms, and their use by snapshots and recoveries, and found no fault.

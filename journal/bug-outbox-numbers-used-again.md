@@ -17,7 +17,7 @@ A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-ou
 ## A cursor was consulted only by a delivery
 
 - **Symptom.** A fork that sent nothing to the only shard that had seen its lost writes served on, and `liana status` passed (`fork_serves_until_its_first_delivery.py`).
-- **Fix.** A replica that was opened, or has met a restarted voter in an election, [probes every other shard](../core/leader/src/outbox/probes.rs) once it is the primary. A probe is a delivery of no writes with an impossible number, so it needs no
+- **Fix.** A replica that was opened, or has met a restarted voter in an election, or has no majority without restarted voters, [probes every other shard](../core/leader/src/outbox/probes.rs) once it is the primary. A probe is a delivery of no writes with an impossible number, so it needs no
   format, changes nothing, and is answered from the destination's log. It is repeated until it is answered. A cursor is now also compared with the numbers for its own destination, and not with the highest for any.
 - **Tests.** `a_cursor_shows_the_loss_although_nothing_is_delivered_to_it`, and the planted defect *cursors-not-probed*.
 - **Cost.** After a cold start, one small command for each pair of shards, at 640 a second for each worker. After a restart of one leader, the same for its own primaries. A single server sends none.
@@ -30,7 +30,7 @@ A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-ou
 - **Fix.** The probes work in the older formats too. There a restarted primary also [numbers nothing for a destination](../core/store/src/store/probes.rs) until that one has answered, so no write can pass for a duplicate.
   Such a write is held. At first it was refused, and a later write to the same link could then go ahead of its retry, which failed it after an ordinary handover (`a_write_that_waits_for_a_probe_is_not_overtaken`).
 - **Test.** `in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_checked`, and the planted defect *numbers-used-before-probe*.
-- **Cost.** In those formats, the first link to each shard after a restart waits for a tick or two and a round trip. Purges wait until every shard has answered.
+- **Cost.** In those formats, the first link to each shard after a restart waits for a tick or two and a round trip. So does a purge for the shards of its links, and its shard's other purges may wait with it. While a destination is out of reach, a follower's other writes to the shard may wait up to 2 s behind a held one.
 - **Still open.** If the fork's numbers for other shards pass the cursor before it can be reached, no write is dropped, but the loss goes unnoticed (`old_format_fork_passes_unreachable_cursor.py`). These formats store only the cursor's number,
   and the source's highest number for any destination. In one execution, the source delivers 1 to 3 to D, and 4 to 10 to E. In the other it delivers 1 to 3 to D, goes back to an old disk, and delivers 1 to 10 to E. After a further restart, it has the number 10 and D has 3 in
   both. Before that restart, a primary could compare the cursor with the number at which its term began. That was not done, since a former primary may deliver the new term's rows, and a false loss stops a healthy shard.
@@ -44,3 +44,15 @@ A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-ou
 - **Cost.** A recovered shard delivers the rows that it has inherited only once its voters are back.
 - **What remains is a refusal.** Suppose that the cursor returns only after the clock has passed its id, and that replica has restarted or is not the primary. In one execution, history A begins at 12:00 with a clock that says 12:30, delivers, and is replaced from an empty disk by B at 12:10.
   In the other, B begins at 12:10, is replaced from an empty disk by A at 12:30, which delivers, and then B's disk is put back. In both, the voter has B, and the cursor has A with the id 12:30. The second has lost writes, so the shard stops, and one more recovery ends that.
+
+## Review of the probes
+
+**Review.** Stories found three faults, which are fixed.
+
+- **A healthy shard was stopped for good**, before format 10. A former primary that still held a reply delivered rows that the new primary had committed, but not yet applied, so the cursor seemed to be ahead. Such a cursor is now judged again after each entry
+  that was committed by then (`a_cursor_that_is_ahead_of_a_primary_with_a_slow_disk_shows_no_loss`).
+- **A loss went unnoticed** if the primary was paused while its peers elected another, and then went back to disks from its term. It carried on without an election, and so sent no probes. A primary now also probes once it has no majority without
+  restarted voters (`a_primary_that_was_paused_while_its_peers_went_back_to_old_disks_probes_the_cursors`). That also ends its belief that no later history can exist.
+- **After a restart, one absent shard stopped every purge**, before format 10. A purge now waits only for the shards of its links (`a_purge_does_not_wait_for_the_probe_of_a_shard_that_it_does_not_need`).
+
+On real processes, a leader of the last release answered the probes, and its cursor exposed an old disk. The reviewer agrees that the two executions of a replaced history cannot be told apart.

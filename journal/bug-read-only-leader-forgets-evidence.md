@@ -14,6 +14,8 @@
 - **Cost.** One small message for each heartbeat and shard, while a leader is read-only and behind.
 - **What remains.** If no other replica can save the verdict, and the leader and all of its followers are down at once, nothing that survives shows the loss. A follower saves no positions, as it saves none of those that it has seen itself.
 
+**Review.** A reviewer read the change, and found no fault. A node that saves nothing cannot tell a restart after it has seen the evidence from one before. Evidence that only followers hold could be kept if they saved positions, which they never do.
+
 ## A file that cannot be read
 
 - **How it showed.** By reading. A read error made the file count as empty, and damage to the newer slot brought back older evidence. The shard then served from its old disk.

@@ -35,10 +35,6 @@ impl Store {
         let topology = &self.node.topology;
         let replica = self.replicas.get(&shard).filter(|it| it.must_probe_cursors() && it.is_primary());
         let Some(replica) = replica.filter(|_| topology.format() < Format::SAFEGUARDS) else { return false };
-        // A purge may reach any shard, and can wait.
-        if matches!(command, Command::PurgeSteps(_)) {
-            return true;
-        }
         let mut awaited = destinations(command, topology);
         awaited.retain(|&other| other != shard && !replica.has_probed(other));
         self.awaited_probes.extend(awaited.iter().map(|&other| (shard, other)));
@@ -62,6 +58,10 @@ fn destinations(command: &Command, topology: &Topology) -> Vec<ShardId> {
                 _ => Vec::new(),
             };
             writes.iter().flat_map(|write| of_payload(&write.payload)).collect()
+        }
+        Command::PurgeSteps(steps) => {
+            let lists = steps.iter().flat_map(|step| &step.links).filter(|(kind, _)| kind.inverse.is_some());
+            lists.flat_map(|(_, ids)| ids).map(|&id2| topology.shard_of(id2)).collect()
         }
         _ => Vec::new(),
     }

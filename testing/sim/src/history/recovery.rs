@@ -58,7 +58,8 @@ impl ReplicaChecker {
         let replica = store.replica(shard).expect("the node has recovered the shard");
         // A salvage may have dropped the progress row altogether, and left the rows that it had counted.
         let is_position_gone = position.version == 0 && report.unreadable.contains(&Unreadable::Unverified);
-        let is_checkable = self.is_on_true_history(shard, &position) && !is_position_gone;
+        let is_on_true_history = self.is_on_true_history(shard, &position);
+        let is_checkable = is_on_true_history && !is_position_gone;
 
         let ShardPosition { entry, version, nonce, .. } = replica.position();
         let mut log = vec![CommittedEntry { at: now, ..CommittedEntry::default() }; entry.index as usize];
@@ -70,6 +71,8 @@ impl ReplicaChecker {
         let recovered = read_shard(&store.reader(), replica, model)?;
         if is_checkable {
             self.expected_copy(report, (position, entry.index - 1), model).check(&recovered)?;
+        } else if is_on_true_history && !model.data_loss.may_fork.contains(&shard) && report.unapplied == 0 {
+            check_nothing_is_invented(&model.former[&(shard, position.history)], &recovered)?;
         }
         for (key, State { version, value, .. }) in recovered {
             model.items.set(key, version, value, now);
@@ -83,7 +86,7 @@ impl ReplicaChecker {
         Ok(())
     }
 
-    /// A copy that has replayed its whole log has come to `last_applied`, which its report could not tell.
+    /// A copy that has replayed its whole log has come to `last_applied`, which its report could not tell without its position.
     fn expected_copy<'a>(
         &self,
         report: &'a CopyReport,
@@ -92,7 +95,9 @@ impl ReplicaChecker {
     ) -> ExpectedCopy<'a> {
         let history = (report.shard, position.history);
         let applied = position.entry;
-        let unapplied = report.last_entry.index.max(last_applied).saturating_sub(applied.index) as usize;
+        let is_end_unknown = report.unreadable.contains(&Unreadable::Bookkeeping);
+        let end = report.last_entry.index.max(if is_end_unknown { last_applied } else { 0 });
+        let unapplied = end.saturating_sub(applied.index) as usize;
         // If the copy knows of no later term, the end of its log came from the primary of its last applied
         // entry.
         let tail = self.former[&history][applied.index as usize + 1..].iter().take(unapplied);
@@ -106,6 +111,23 @@ impl ReplicaChecker {
             has_unknown_entries: known.count() < unapplied,
         }
     }
+}
+
+/// Nothing says how far the copy had come, but each of its objects and links must have been so at some time.
+fn check_nothing_is_invented(items: &Items, recovered: &BTreeMap<Key, State>) -> Checked {
+    for (&key, found) in recovered {
+        let states = items.states(key);
+        let was_true = match key.is_object() {
+            true => states.iter().any(|it| (it.version, &it.value) == (found.version, &found.value)),
+            false => found.links().iter().all(|link| states.iter().any(|it| it.links().contains(link))),
+        };
+        check!(
+            was_true,
+            Promise::NoSilentLoss,
+            "{key:?} is {found:?} after a recovery, and never was before"
+        );
+    }
+    Ok(())
 }
 
 impl ExpectedCopy<'_> {

@@ -219,6 +219,36 @@ fn a_damaged_copy_is_kept_if_it_alone_has_a_write_that_it_had_not_applied() -> C
     Ok(())
 }
 
+/// The clocks are behind, so a new primary's versions leap. The voter has applied none of that primary's entries.
+#[test]
+fn a_damaged_copy_is_kept_if_it_alone_has_a_write_that_follows_a_leap() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "on every disk"))?;
+    set_clocks(&mut cluster, -100)?;
+    let graph = rows(&cluster, FAR.leader, SHARD, Space::Graph);
+    let latencies = three_regions().latencies;
+    cluster.world.set_latencies(FAR.leader, Latencies { read: 1000 * SECOND, ..latencies });
+    save(&mut cluster, HOME.follower, put(id, "holds up the voter"))?;
+    cluster.world.kill(HOME.leader);
+    cluster.world.start(HOME.leader)?;
+    cluster.run_for(10 * SECOND)?;
+
+    let old_disks = back_up(&cluster, &[HOME.leader, NEAR.leader]);
+    save(&mut cluster, HOME.follower, put(id, "never applied"))?;
+    cluster.run_for(500 * MS)?;
+    cluster.world.kill(FAR.leader);
+    cluster.world.set_latencies(FAR.leader, latencies);
+    flip_bit(&mut cluster, FAR.leader, Space::Graph, graph.last().unwrap());
+    restore_old_disks(&mut cluster, old_disks)?;
+    restart_followers(&mut cluster)?;
+    cluster.world.start(FAR.leader)?;
+    cluster.world.scrub(FAR.leader);
+    cluster.run_for(20 * SECOND)?;
+    assert_eq!(cluster.health(FAR.leader, SHARD), Some(Health::Current));
+    assert!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged).is_some());
+    Ok(())
+}
+
 /// The follower that has seen the lost write restarts, and then the leader does.
 #[test]
 fn the_evidence_that_a_read_only_leader_cannot_save_outlives_its_restart() -> Checked {

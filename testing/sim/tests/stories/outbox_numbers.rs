@@ -4,12 +4,13 @@
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::format::Format;
+use liana_model::purge::PurgeTarget;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId, ShardId};
 use liana_protocol::peer::Health;
 use liana_sim::clients::{Expectations, FRIEND, NEW};
-use liana_sim::world::Setup;
-use liana_sim::{Checked, Cluster, MS, SECOND, add_node};
+use liana_sim::world::{Latencies, Setup};
+use liana_sim::{Checked, Cluster, MS, Micros, SECOND, add_node};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -238,6 +239,127 @@ fn a_write_that_waits_for_a_probe_is_not_overtaken() -> Checked {
     }
     cluster.world.reconnect_all();
     cluster.run_for(5 * SECOND)
+}
+
+#[test]
+fn a_purge_does_not_wait_for_the_probe_of_a_shard_that_it_does_not_need() -> Checked {
+    let mut story = Story::new(Format::COMPACT_FEED)?;
+    story.save_links(story.neighbour, 3)?;
+    let id = story.id();
+    let Story { mut cluster, source_leader, other_leader, .. } = story;
+    cluster.world.block_packets(&[source_leader], &[other_leader]);
+    cluster.world.kill(source_leader);
+    cluster.world.start(source_leader)?;
+    cluster.run_for(4 * SECOND)?;
+
+    save(&mut cluster, FOLLOWER, Operation::Purge(PurgeTarget { id, kind: None }))?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(cluster.model.doomed_links(), 0);
+    Ok(())
+}
+
+/// Two shards that have three voters each, of which they share none.
+struct Groups {
+    cluster: Cluster,
+    follower: NodeId,
+    source: ShardId,
+    destination: ShardId,
+}
+
+impl Groups {
+    fn new(format: Format) -> Checked<Groups> {
+        let spec = ClusterSpec { format, shards: 12, ..ClusterSpec::uniform(1, 9, 1, Survive::Node) };
+        let cluster = Cluster::ready(Setup { spec, ..single_server() })?;
+        let topology = cluster.world.topology();
+        let catalog = topology.catalog_shard();
+        let are_apart = |one, other| topology.group(one).replicas().all(|it| !topology.group(other).has(it));
+        let mut pairs = (0..catalog).flat_map(|source| (0..catalog).map(move |other| (source, other)));
+        let (source, destination) =
+            pairs.find(|&(source, other)| are_apart(source, other) && are_apart(source, catalog)).unwrap();
+        Ok(Groups { follower: cluster.world.tier(Role::Follower)[0], cluster, source, destination })
+    }
+
+    fn link(&self, number: usize) -> Operation {
+        let topology = self.cluster.world.topology();
+        let id1 = self.cluster.ids_on(self.source).next().unwrap();
+        let is_ordered_by_source = |&id2: &Id| topology.shards_for_link(id1, FRIEND, id2).0 == self.source;
+        let id2 = self.cluster.ids_on(self.destination).filter(is_ordered_by_source).nth(number).unwrap();
+        let edit = LinkEdit::Add { time: Some(id2), data: id2.to_string().into() };
+        Operation::Link { id1, kind: FRIEND, id2, edit }
+    }
+
+    /// Sends a link, and lets `time` pass without waiting for the reply.
+    fn send_link(&mut self, number: usize, time: Micros) -> Checked {
+        let write = self.cluster.model.registry.register(self.link(number), false).unwrap();
+        let client = self.cluster.connect(self.follower);
+        self.cluster.send_write(client, write, None);
+        self.cluster.run_for(time)
+    }
+
+    fn primary(&self) -> NodeId {
+        self.cluster.world.primary_of(self.source).unwrap()
+    }
+
+    fn voters(&self, shard: ShardId) -> Vec<NodeId> {
+        self.cluster.world.topology().group(shard).voters.to_vec()
+    }
+}
+
+/// The other voters go back to disks from the primary's own term, so it carries on without an election.
+#[test]
+fn a_primary_that_was_paused_while_its_peers_went_back_to_old_disks_probes_the_cursors() -> Checked {
+    let mut groups = Groups::new(Format::SAFEGUARDS)?;
+    let (primary, link) = (groups.primary(), groups.link(0));
+    let peers: Vec<_> = groups.voters(groups.source).into_iter().filter(|&it| it != primary).collect();
+    let Groups { cluster, follower, source, .. } = &mut groups;
+    cluster.clients.allow_failures();
+    let old_disks = back_up(cluster, &peers);
+    cluster.world.pause(primary);
+    cluster.world.isolate(&[primary]);
+    cluster.run_for(5 * SECOND)?;
+    save(cluster, *follower, link)?;
+
+    cluster.world.kill(*follower);
+    restore_old_disks(cluster, old_disks)?;
+    cluster.world.break_all_connections(primary);
+    cluster.world.reconnect_all();
+    cluster.world.resume(primary);
+    cluster.world.start(*follower)?;
+    let id = cluster.ids_on(*source).next().unwrap();
+    assert_refuses(cluster, id)
+}
+
+/// A former primary that still holds a reply delivers the new primary's rows too, and may have applied them first. Delays
+/// are random, so each run makes the primary wait for its disk at another moment.
+#[test]
+fn a_cursor_that_is_ahead_of_a_primary_with_a_slow_disk_shows_no_loss() -> Checked {
+    for delay in (0..200).step_by(20) {
+        let mut groups = Groups::new(Format::COMPACT_FEED)?;
+        let (preferred, far) = (groups.primary(), groups.voters(groups.destination));
+        groups.cluster.clients.allow_failures();
+        groups.cluster.world.pause(preferred);
+        groups.cluster.run_for(4 * SECOND)?;
+        let former = groups.primary();
+        // This opens the connection on which that leader will go on sending.
+        groups.send_link(3, 2 * SECOND)?;
+        groups.cluster.world.resume(preferred);
+        groups.cluster.world.block_packets(&far, &[former]);
+        groups.send_link(0, 1350 * MS)?;
+        assert_eq!(groups.primary(), preferred);
+
+        groups.cluster.world.block_packets(&[preferred], &far);
+        groups.send_link(1, (10 + delay) * MS)?;
+        let latencies = groups.cluster.world.setup().latencies;
+        groups.cluster.world.set_latencies(preferred, Latencies { read: 900 * MS, ..latencies });
+        groups.send_link(2, 20 * MS)?;
+        groups.cluster.world.reconnect(&far, &[former]);
+        groups.cluster.run_for(400 * MS)?;
+        groups.cluster.world.set_latencies(preferred, latencies);
+        groups.cluster.world.reconnect_all();
+        groups.cluster.run_for(5 * SECOND)?;
+        assert!(groups.cluster.lost_shards(&groups.cluster.world.nodes()).is_empty());
+    }
+    Ok(())
 }
 
 #[test]

@@ -9,6 +9,7 @@ use liana_model::history::{Relation, ShardPosition};
 use liana_model::{Now, ShardId};
 use liana_protocol::peer::Health;
 
+use super::evidence::CursorAhead;
 use crate::replica::Replica;
 
 /// A history's id is the time at which it began. One that is this far in the future came from a wrong clock.
@@ -28,14 +29,14 @@ pub enum CursorVerdict {
 }
 
 /// What a replica knows, since it was opened, of whether its voters may have gone back to old disks. They can have done so
-/// only if they have restarted, and have then held an election.
+/// only if they have restarted, and have then held an election, or have left their primary without a majority.
 #[derive(Default)]
 pub struct Continuity {
-    /// No such election is known since every cursor was found to show no loss.
+    /// No such restart is known since every cursor was found to show no loss.
     is_probed: bool,
     /// Until then, the shards whose cursors have been found so.
     probed: BTreeSet<ShardId>,
-    /// An operator began the history from this replica, and there has been no such election since, nor a change of voters.
+    /// An operator began the history from this replica, and there has been no such restart since, nor a change of voters.
     is_unbroken: bool,
 }
 
@@ -75,9 +76,9 @@ impl Replica {
         self.continuity.is_unbroken = false;
     }
 
-    /// A voter that has restarted is a candidate, or has voted for this replica. All voters of a new cluster count as
-    /// restarted, so an election before the first entry is left out.
-    pub(crate) fn note_election_with_restarted_voter(&mut self) {
+    /// A voter that has restarted is a candidate, or has voted for this replica, or this primary has no majority without such
+    /// voters. All voters of a new cluster count as restarted, so the time before the first entry is left out.
+    pub(crate) fn note_restarted_voters(&mut self) {
         if self.applied().index > 0 {
             self.continuity = Continuity::default();
         }
@@ -117,9 +118,24 @@ impl Replica {
     pub(crate) fn check_cursor(&mut self, destination: ShardId, received: u64) -> bool {
         let is_possible = received <= self.outbox_backlog(destination).issued;
         if !is_possible && self.is_primary() && self.applied().term == self.raft.term() {
-            let next = LogPosition { term: self.raft.term(), index: self.raft.last_index() + 1 };
-            self.evidence.note_cursor_ahead(next);
+            let next_entry = LogPosition { term: self.raft.term(), index: self.raft.last_index() + 1 };
+            let committed = self.raft.commit_index();
+            self.evidence.cursor_ahead.get_or_insert(CursorAhead {
+                destination,
+                received,
+                committed,
+                next_entry,
+            });
         }
-        is_possible && !self.evidence.has_cursor_ahead()
+        is_possible && self.evidence.cursor_ahead.is_none()
+    }
+
+    /// Forgets a cursor that was ahead only of what this replica had applied. It must be called after each entry.
+    pub(crate) fn review_cursor_ahead(&mut self) {
+        let state = &self.state;
+        self.evidence.cursor_ahead.take_if(|cursor| {
+            state.applied().index <= cursor.committed
+                && cursor.received <= state.outbox_backlog(cursor.destination).issued
+        });
     }
 }

@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::NodeId;
 use liana_model::cluster::LogPosition;
 use liana_model::history::{Relation, ShardPosition};
+use liana_model::{NodeId, ShardId};
 
 /// A replica keeps one unreached position for each primary's nonce, and at most this many. It ignores the positions of
 /// further nonces, which their senders will repeat.
@@ -20,11 +20,21 @@ pub struct LossEvidence {
     /// primary's nonce. A single position would not do, since after a divergence, a position from the new writes would
     /// replace the one that shows the lost writes.
     unreached: BTreeMap<u32, UnreachedPosition>,
-    /// Another shard's outbox cursor was above every number that this primary had used, and this was to be its next entry.
-    /// Either a later primary has used those numbers, and the entry will never be committed, or they have been lost.
-    cursor_ahead_at: Option<LogPosition>,
+    pub cursor_ahead: Option<CursorAhead>,
     /// A reported position that the replica had already gone past without passing through it.
     pub proof: Option<ShardPosition>,
+}
+
+/// Another shard's outbox cursor, which was above every number that this primary had used.
+#[derive(Clone, Copy)]
+pub struct CursorAhead {
+    pub destination: ShardId,
+    pub received: u64,
+    /// The commit index then. A former primary may have applied that far already, and delivered the rows.
+    pub committed: u64,
+    /// What was to be the primary's next entry. If no committed entry has used the numbers, either a later primary has, and
+    /// this entry will never be committed, or they have been lost.
+    pub next_entry: LogPosition,
 }
 
 struct UnreachedPosition {
@@ -48,15 +58,7 @@ impl LossEvidence {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.rebuilding_peers.is_empty() && self.unreached.is_empty() && !self.has_cursor_ahead()
-    }
-
-    pub fn has_cursor_ahead(&self) -> bool {
-        self.cursor_ahead_at.is_some()
-    }
-
-    pub fn note_cursor_ahead(&mut self, next_entry: LogPosition) {
-        self.cursor_ahead_at.get_or_insert(next_entry);
+        self.rebuilding_peers.is_empty() && self.unreached.is_empty() && self.cursor_ahead.is_none()
     }
 
     pub fn has_unreached_positions(&self) -> bool {
@@ -96,8 +98,8 @@ impl LossEvidence {
         applied: LogPosition,
         relation_to: impl Fn(&ShardPosition) -> Relation,
     ) -> bool {
-        self.cursor_ahead_at.take_if(|entry| entry.term < applied.term);
-        let mut has_diverged = self.cursor_ahead_at.is_some_and(|entry| entry <= applied);
+        self.cursor_ahead.take_if(|cursor| cursor.next_entry.term < applied.term);
+        let mut has_diverged = self.cursor_ahead.is_some_and(|cursor| cursor.next_entry <= applied);
         self.unreached.retain(|_, UnreachedPosition { position, must_precede }| {
             let relation = relation_to(position);
             let is_overdue =

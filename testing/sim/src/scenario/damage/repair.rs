@@ -149,8 +149,16 @@ fn may_have_own_write(cluster: &Cluster, node: NodeId, copy: &CopyReport) -> boo
         let true_term = |index| cluster.replica_checker.committed_term(copy.shard, index);
         let replica = cluster.world.store(node).and_then(|store| store.replica(copy.shard));
         let has_term_ended = replica.is_some_and(|replica| replica.applied().term > entry.term);
+        // The versions still show it if the term went on beyond all that the unapplied entries before it can have used.
+        let do_versions_show_it = position.is_some_and(|position| {
+            let earlier =
+                (position.entry.index + 1..entry.index).map(|index| read(&key(&index.to_be_bytes())));
+            let bytes: Option<u64> = earlier.map(|row| Some(row?.len() as u64)).sum();
+            let versions = cluster.replica_checker.versions_at_and_after(copy.shard, entry.index);
+            is_log_whole && bytes.zip(versions).is_some_and(|(bytes, (own, last))| last >= own + bytes)
+        });
         true_term(entry.index) != Some((entry.term, payload.nonce))
-            || (payload.format < Format::SAFEGUARDS && has_term_ended)
+            || (payload.format < Format::SAFEGUARDS && has_term_ended && !do_versions_show_it)
     })
 }
 

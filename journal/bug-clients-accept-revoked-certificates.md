@@ -14,3 +14,5 @@ client then opens the TLS connection itself.
 
 **What is left.** A follower that is not yet revoked sees the admin's password. Signed commands would hide it only from Liana's own tools, since a stock client sends `AUTH` before
 `LINK.DEFINE`. That needs a second kind of credential, and has not been tried.
+
+**Review.** The Python test fails once the list is no longer checked.

@@ -4,6 +4,8 @@ import socket
 import threading
 from contextlib import closing, suppress
 
+import pytest
+
 import liana
 from liana import query
 from liana._core.reads import Reads
@@ -73,6 +75,15 @@ def test_a_write_that_cannot_be_sent_fails_alone_however_late_in_its_batch(conne
     batch.put_object(id, "post", "fine")
     kinds = [liana.Changed] * 1000 + [liana.InvalidCommand] * 3 + [liana.Put]
     assert list(map(type, batch.send())) == kinds
+
+
+def test_arguments_that_hiredis_would_crash_on_or_garble_are_refused(connect, id):
+    batch = connect().session().batch()
+    batch.delete_object(id, if_version=1 << 20_000)
+    batch.put_object(id, "post", memoryview(b"abcd")[::2])
+    with pytest.raises(liana.InvalidCommand):
+        batch.delete_object(1 << 20_000)
+    assert list(map(type, batch.send())) == [liana.InvalidCommand] * 2
 
 
 def test_a_batch_of_large_writes_is_sent_a_few_megabytes_at_a_time():

@@ -94,6 +94,8 @@ class _Collector(Writes[None, None, None, None, None]):
     def _submit(self, write: Write) -> None:
         if not isinstance(write.id, int):
             raise InvalidCommand(f"an id must be an int, not {write.id!r}")
+        if write.id.bit_length() > 64:
+            raise InvalidCommand("an id is over 64 bits")
         for word in write.words:
             if not isinstance(word, bytes | str | int | memoryview):
                 raise InvalidCommand(f"arguments must be bytes, text or numbers, not {type(word).__name__}")

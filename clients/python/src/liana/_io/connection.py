@@ -22,6 +22,13 @@ HANDSHAKE_SECONDS = 20
 
 
 def encode(words: Words) -> bytes:
+    # hiredis crashes on a number that is too long for Python to print, and ignores a view's stride.
+    for word in words:
+        if isinstance(word, int):
+            if word.bit_length() > 64:
+                raise InvalidCommand("a number is over 64 bits")
+        elif isinstance(word, memoryview) and not word.c_contiguous:
+            raise InvalidCommand("a memoryview must be contiguous")
     try:
         return cast(bytes, hiredis.pack_command(cast(Any, words)))
     except (TypeError, ValueError, BufferError) as error:

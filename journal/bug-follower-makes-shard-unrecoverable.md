@@ -29,3 +29,4 @@ the reports must show.
 | [Remind a restarted replica](bug-reminder-commits-entry.md) | Nothing is needed, since a reminder must be sealed. |
 
 `a_thief_that_has_used_the_last_type_number_and_stopped_the_catalog_cannot_prevent_new_types` tries the first two.
+It fails once `NUMBER` is ignored.

@@ -1,5 +1,6 @@
 use liana_model::NodeId;
-use liana_model::command::{Outcome, Refusal};
+use liana_model::block::{Block, BlockWrite};
+use liana_model::command::{ObjectEdit, Operation, Outcome, Refusal};
 use liana_protocol::peer::{ConnectionEvent, Message, Proposal};
 
 use super::cluster::*;
@@ -55,4 +56,17 @@ fn followers_are_told_when_a_forwarded_write_may_be_lost_and_the_next_write_is_r
 
     cluster.propose(REMOTE_FOLLOWER, REMOTE_LEADER, put(cluster.an_id(), "next"));
     assert_eq!(cluster.take_outcome(REMOTE_FOLLOWER), NO_PRIMARY);
+}
+
+#[test]
+fn a_faulty_leaders_block_that_names_no_shard_stops_nothing() {
+    let mut cluster = Cluster::three_regions();
+    let id = cluster.an_id();
+    let delete = BlockWrite::Object { id, if_version: Some(0), edit: ObjectEdit::Delete };
+    let block = Operation::Block(Block(vec![
+        delete,
+        BlockWrite::Add { shard: 999, kind: "post".into(), data: "".into() },
+    ]));
+    cluster.send(REMOTE_LEADER, LEADER, Message::Propose(cluster.proposal(REMOTE_FOLLOWER, block)));
+    cluster.write(put(id, "after"));
 }

@@ -167,6 +167,8 @@ impl Catalog {
 
     fn set(&mut self, id: TypeId, name: String, inverse: Option<TypeId>) {
         if !name.is_empty() {
+            // Only a faulty leader names the type 0, which is the object.
+            let inverse = inverse.filter(|&inverse| inverse != 0);
             self.by_name.insert(name.as_bytes().into(), LinkType { id, inverse });
         }
         self.types.resize(self.types.len().max(id.into()), Default::default());

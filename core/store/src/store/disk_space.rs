@@ -97,7 +97,12 @@ impl Store {
             sets.try_for_each(|voters| self.check_other_voters(voters))
         };
         match &write.operation {
-            Operation::Block(block) => block.shards(&topology).into_iter().try_for_each(check),
+            // Only a faulty leader names a shard that does not exist. The block is refused as it is applied.
+            Operation::Block(block) => block
+                .shards(&topology)
+                .into_iter()
+                .filter(|it| topology.shards().contains(it))
+                .try_for_each(check),
             operation => {
                 let shards = topology.shards_for(operation).into_iter();
                 shards.flat_map(|(own, other)| other.into_iter().chain([own])).try_for_each(&mut check)

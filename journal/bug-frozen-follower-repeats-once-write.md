@@ -37,22 +37,25 @@ Reading the clients showed two more ways. One that was frozen or suspended betwe
 - The follower bounds the age of each connection's oldest input. Input that arrives at an empty socket is new. While the socket is left unread, the next 16 MiB may be as old as the input before them. Once that bound passes 45 s,
   the connection is closed at its next keyed write. This covers a client that reads slowly, and a command that has half arrived.
 - Over HTTP, a write is refused if its socket has not been empty for 45 s.
-- The follower probes a silent connection, and closes it once the client has been out of reach for 25 s.
+- The follower probes a silent connection, and closes any connection once the client has been out of reach for 45 s.
 - The three clients begin no retry after 270 s, by either clock, and send nothing on a connection that took 20 s to open. They reset a connection that they give up, so its kernel drops what it holds.
 
-**Tests.** `freezes::a_follower_makes_no_keyed_write_that_has_waited_for_its_client_to_read_or_to_send_the_rest`, the unit test of `input_age.rs`, and a test of the retries in each client. The probes are covered only by `testing/defects/uptime/partition_delays_once_write.py`, and nothing covers the resets.
+**Tests.** `freezes::a_follower_makes_no_keyed_write_that_has_waited_for_its_client_to_read_or_to_send_the_rest`, the unit test of `input_age.rs`, and a test of the retries in each client. The unit test of `socket.rs` checks only the options, and `testing/defects/uptime/partition_delays_once_write.py` drops the packets. Nothing covers the resets.
 
-**Cost.** A connection that keeps its socket full of keyed writes, and gets through less than about 0.5 MiB a second, is closed after 45 s. So is one that takes that long to send one keyed write. The TypeScript client reads TLS through a stream, and no longer through its shared buffer.
+**Cost.** A connection that keeps its socket full of keyed writes, and gets through less than about 0.5 MiB a second, is closed after 45 s. So is one that takes that long to send one keyed write, or that leaves its buffers full of replies for that long. The TypeScript client reads TLS through a stream, and no longer through its shared buffer.
 
 ### What no follower can tell
 
 1. A client sends a keyed write through a proxy, which holds it. The client gives up, makes the write through another connection, and then writes a newer value. After a quarter of an hour the proxy opens a connection, and delivers the write. It must not be made.
 2. The same, but the proxy drops the write. After a quarter of an hour the client sends the same command with the same key, as a new write. The key has expired, so it must be made.
 
-Every node gets the same bytes at the same times. The same holds if the client itself is frozen just before it sends a retry, or if a network holds a stock client's packets while replies to it are unacknowledged, when no probe is sent.
+Every node gets the same bytes at the same times. The same holds if the client itself is frozen just before it sends a retry.
 So the five minutes of a key end where an attempt reaches the follower, and a proxy must give a command up within 45 s. `proxy_delays_once_write_past_its_key.py` shows the first execution.
 A command that carried the time of its sending would differ, but the protocol has no such option, and stock clients would not send it.
 
 **Review.** The argument holds for stock clients, given that a shard cannot keep every key for ever. It does not hold for Liana's own, and a stalled proxy made the Python client write twice (`testing/defects/tools/proxy_delays_clients_write_past_its_key.py`).
 A fix is still to try: each keyed write could carry the client's monotonic time since the handshake, and the follower would close a connection on which that time has fallen 45 s behind its own. It needs no agreement of clocks.
 The bound of 16 MiB was only read. It assumes Linux's usual socket buffers, and larger ones stretch the 45 s in proportion.
+
+**A bug of this fix.** The kernel sends no probe while a reply is unacknowledged, which is the usual state of a busy connection. So a partition could still hold a write for a quarter of an hour. This was thought to be beyond the follower,
+but its kernel knows how long a reply has waited, and `TCP_USER_TIMEOUT` now ends the connection. The Python client's reset was tried by hand in a partition, and its write was not made.

@@ -6,14 +6,16 @@ from harness import *
 
 assert not subprocess.check_output(["ip", "route"]), "set-up: this is not an empty network namespace"
 assert serve().ok
-c = C()
-c("PING")
+idle, busy = C(), C()
+idle("PING")
+# The partition begins while this reply is due. The follower's kernel sends no probes while it waits for an acknowledgment.
+busy.s.sendall(enc("XREAD", "BLOCK", 1000, "STREAMS", "changes:0", "$"))
+time.sleep(0.5)
 subprocess.run(["ip", "link", "set", "lo", "down"], check=True)
-c.s.sendall(enc("OBJ.PUT", 1, "t", "late", "ONCE", "key"))
-time.sleep(32)
+for id, c in enumerate((idle, busy)):
+    c.s.sendall(enc("OBJ.PUT", id + 1, "t", "late", "ONCE", "key"))
+time.sleep(50)
 subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-try:
-    reply = c.read()
-except ConnectionError as error:
-    reply = error
-verdict(C()("OBJ.GET", 1, "FRESH"), f"after the partition, the write got: {reply}")
+time.sleep(15)
+made = [name for id, name in enumerate(("idle", "busy")) if C()("OBJ.GET", id + 1, "FRESH")]
+verdict(made, f"after the partition, the writes of these connections were made: {made}")

@@ -47,3 +47,7 @@ that has seen the write reaches B or C, and the hypervisor gives no sign. They d
 
 **Review.** A second reviewer read the confirmation of sightings for lost, repeated and overtaken introductions and for restarts of either side, and found no fault. The two executions hold.
 They do not cover a snapshot within a second of the last sighting, which now has a script (`recent_snapshot_passes_peer`).
+
+**A sighting that never grew old.** In seed 82002209 a restarted leader was never admitted, so a move never ended. Its previous process had been read-only, and had saved no incarnation, so its neighbours waited for that process to fall silent.
+Leaders that were not its neighbours had admitted the new process, but went on relaying their sighting of the old one, with the age of the new one's last message. A sighting is now relayed only if it is of the incumbent.
+The unit test `hearing_a_new_process_does_not_keep_the_sighting_of_the_old_one_fresh` failed without that.

@@ -196,7 +196,8 @@ impl Fence {
     fn sightings_for(&self, leader: NodeId) -> Vec<(NodeId, Sighting, Millis)> {
         let sighting = |&node: &NodeId| {
             let (sighting, age) = self.peers.get(&node)?.recent_sighting(self.ticks)?;
-            Some((node, sighting, age))
+            // The age is that of the incumbent's last message, which says nothing of an earlier process.
+            (self.known.of(node) == Some(sighting.incarnation)).then_some((node, sighting, age))
         };
         self.peers[&leader].unheard().iter().filter_map(sighting).collect()
     }
@@ -295,5 +296,32 @@ mod tests {
             fence.receive(1, &introduction, &mut mux);
             assert_eq!(fence.admits(1, &message), is_heard);
         }
+    }
+
+    /// Only neighbours repeat their introductions, so a stranger's last sighting may be of an earlier process than it hears.
+    #[test]
+    fn hearing_a_new_process_does_not_keep_the_sighting_of_the_old_one_fresh() {
+        let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 3, 1, Survive::Node)).unwrap());
+        let mut fence = Fence::new(0, Default::default(), 0, 0, Now::default());
+        let mut mux = Multiplexer::new(0, topology, 1, Arc::default());
+        let introduction = |number, unheard| Introduction {
+            incarnation: Incarnation { number, nonce: 0 },
+            predecessor: None,
+            received: 0,
+            known: Vec::new(),
+            objection: None,
+            unheard,
+            sightings: Vec::new(),
+            to_confirm: None,
+            confirmed: None,
+        };
+        fence.tick(&mut mux);
+        fence.receive(2, &introduction(5, vec![1]), &mut mux);
+        (0..2).for_each(|_| fence.receive(1, &introduction(10, Vec::new()), &mut mux));
+        assert_eq!(fence.sightings_for(2).len(), 1);
+
+        fence.receive(1, &introduction(20, Vec::new()), &mut mux);
+        assert!(fence.admits(1, &Message::Ping));
+        assert!(fence.sightings_for(2).is_empty());
     }
 }

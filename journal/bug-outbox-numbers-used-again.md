@@ -56,3 +56,6 @@ A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-ou
 - **After a restart, one absent shard stopped every purge**, before format 10. A purge now waits only for the shards of its links (`a_purge_does_not_wait_for_the_probe_of_a_shard_that_it_does_not_need`).
 
 On real processes, a leader of the last release answered the probes, and its cursor exposed an old disk. The reviewer agrees that the two executions of a replaced history cannot be told apart.
+
+**Open: the probes bring back the collapse of a cold start** (`scale/cold_start_collapses.py`). With 200 nodes and a limit on packets, 161 of 256 shards had a primary after 14 s. Without the paced probes, all replicas were current after 2 s.
+With them, a leader had about 130 connections in place of 84, and about four times the traffic to other leaders.

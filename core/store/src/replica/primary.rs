@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::{Millis, NodeId};
+use liana_model::{Millis, NodeId, Now};
 
 use super::Replica;
 use super::election::handover::Handover;
@@ -12,6 +12,7 @@ use super::replication::catch_up_window::CatchUpWindow;
 use super::replication::idle::HeartbeatRounds;
 use super::snapshot::orders::SnapshotOrders;
 use crate::state::Members;
+use crate::timeouts::MIN_TIME_AS_PRIMARY;
 
 /// A peer counts as caught up if it has what was committed this many heartbeat ticks ago, which is about a second.
 const COMMIT_INDEXES_KEPT: usize = 4;
@@ -57,6 +58,11 @@ impl PrimaryState {
             let latest = self.peer_timestamps.entry(from).or_default();
             *latest = timestamp.max(*latest);
         }
+    }
+
+    /// Whether the writes that waited for the election have had time to go through, so that a handover may follow.
+    pub fn is_settled(&self, now: Now) -> bool {
+        self.first_entry_at.is_some_and(|at| now.since(at) >= MIN_TIME_AS_PRIMARY)
     }
 
     /// Must be called on each heartbeat tick.

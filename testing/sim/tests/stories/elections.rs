@@ -62,11 +62,6 @@ fn set_sync_time(cluster: &mut Cluster, nodes: &[NodeId], sync: Micros) {
     nodes.iter().for_each(|&node| cluster.world.set_latencies(node, latencies));
 }
 
-fn term(cluster: &Cluster) -> Option<u64> {
-    let primary = cluster.world.store(cluster.world.primary_of(SHARD)?)?.replica(SHARD)?;
-    Some(primary.primary()?.term)
-}
-
 /// Each sync takes between a quarter of the time given and all of it, and most wait for an earlier one too.
 #[test]
 fn voters_whose_syncs_take_seconds_elect_a_primary_and_keep_it() -> Checked {

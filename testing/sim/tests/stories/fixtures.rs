@@ -86,3 +86,9 @@ pub fn set_all_clocks(cluster: &mut Cluster, skew: i64) -> Checked {
     assert!(cluster.world.nodes().into_iter().all(|node| cluster.world.clocks(node).wall_us == expected));
     Ok(())
 }
+
+/// The term of [`SHARD`]'s primary.
+pub fn term(cluster: &Cluster) -> Option<u64> {
+    let primary = cluster.world.store(cluster.world.primary_of(SHARD)?)?.replica(SHARD)?;
+    Some(primary.primary()?.term)
+}

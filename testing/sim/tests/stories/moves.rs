@@ -1,4 +1,4 @@
-//! Planned moves and restarts do not slow reads, because no miss waits for another region.
+//! Planned moves and restarts do not slow reads, because no miss waits for another region. They pause writes only briefly.
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::{Id, NodeId};
@@ -111,6 +111,31 @@ fn the_only_leader_of_a_region_answers_misses_for_as_long_as_it_hands_over() -> 
             readers.miss_once(&mut cluster)?;
         }
         assert!(cluster.run_until(1200 * MS, |cluster| cluster.world.is_ready_to_stop(leader))?);
+    }
+    Ok(())
+}
+
+/// Each handover pauses writes, so two in a row could use up a write's time.
+#[test]
+fn a_move_lets_writes_through_between_its_handovers() -> Checked {
+    let mut cluster = five_regions(1)?;
+    let mut operator = Operator::new(cluster.world.now(), &cluster);
+    operator.edits = vec![add_node(cluster.world.topology(), 0, Role::Leader), Edit::Remove(HOME.leader)];
+    let began = cluster.world.now();
+    let mut elections: Vec<(u64, Micros)> = Vec::new();
+    while !operator.is_done(cluster.world.topology()) {
+        assert!(cluster.world.now() < began + 60 * SECOND, "the change never ends");
+        operator.act(&mut cluster)?;
+        cluster.run_for(LOCAL)?;
+        if let Some(term) = term(&cluster)
+            && elections.last().is_none_or(|&(last, _)| last != term)
+        {
+            elections.push((term, cluster.world.now()));
+        }
+    }
+    assert!(elections.len() >= 3, "the move takes a handover and a new era: {elections:?}");
+    for pair in elections[1..].windows(2) {
+        assert!(pair[1].1 - pair[0].1 >= 1500 * MS, "{elections:?}");
     }
     Ok(())
 }

@@ -30,6 +30,7 @@ impl Replica {
         let applied = self.state.applied();
         let has_applied_last_change =
             applied.term == primary.term && applied.index >= primary.membership_change_index;
+        let is_settled = primary.is_settled(now);
         if !has_applied_last_change || primary.handover.is_some() || self.config_is_older_than_members() {
             return;
         }
@@ -39,7 +40,9 @@ impl Replica {
         }
         let Some(next) = self.next_members().filter(|next| next != self.members()) else { return };
         if self.era_to_begin().is_some() {
-            self.begin_handover_to(self.node.id, now);
+            if is_settled {
+                self.begin_handover_to(self.node.id, now);
+            }
         } else if let Some(primary) = &mut self.as_primary {
             primary.next_members = Some(next);
             primary.is_entry_due = true;

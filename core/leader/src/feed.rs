@@ -1,13 +1,14 @@
 //! Serves pages of the [change feed](liana_model::feed) to followers.
 //!
 //! A leader never waits for a change on behalf of a consumer: it answers each request with what it has. A consumer that
-//! has caught up is answered from memory. Other requests join one bounded queue, from which only a few batches are read
+//! has caught up is answered from memory. Other requests join a bounded queue, from which only a few batches are read
 //! at a time, and at a limited rate. So consumers with a backlog leave the disk and the connections to the cache misses.
+//! The requests for recent changes have a queue and a rate of their own, so they do not wait behind a backlog either.
 
 use std::collections::VecDeque;
 
 use liana_model::feed::{EarlierEnd, FeedEntry, FeedId, FeedPage, FeedQuery};
-use liana_model::{NodeId, Now, ShardId};
+use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Message};
 use liana_store::engine::Result;
 use liana_store::{FeedView, Reader, Store};
@@ -16,9 +17,11 @@ use crate::damage::unless_damaged;
 
 /// Further requests are refused, and their followers ask again.
 const MAX_QUEUED: usize = 4096;
-/// No batch is started once the pages of this tick have this size. That is 40 MiB a second for each worker.
+/// No batch is started once the pages of this tick have this size. That is 40 MiB a second for each queue.
 const BYTES_PER_TICK: usize = 2 << 20;
 const MAX_RUNNING_BATCHES: usize = 2;
+/// A consumer has a backlog if it lacks a change that is older than this. It must outlast a few round trips between regions.
+const RECENT: Millis = 2000;
 /// A batch ends with the request that brings it to this many pages, or to this many requested bytes.
 const BATCH_PAGES: usize = 8;
 const BATCH_BYTES: u32 = 1 << 20;
@@ -36,49 +39,92 @@ pub struct PageRequest {
 /// A worker's requests for pages that must come from the disk.
 #[derive(Default)]
 pub struct FeedReads {
+    recent: Queue,
+    backlog: Queue,
+}
+
+#[derive(Default)]
+struct Queue {
     queued: VecDeque<PageRequest>,
     running_batches: usize,
     /// The size of the pages that have been sent, less the allowance of the ticks since then.
-    recent_bytes: usize,
+    sent_bytes: usize,
 }
 
 /// Some pages to be read from one snapshot of the engine, on any thread.
 pub struct FeedBatch {
+    is_recent: bool,
     reader: Reader,
     requests: Vec<(PageRequest, FeedView)>,
 }
 
 /// The result of a [`FeedBatch`]. A page is `None` if its read met damage.
-pub struct FeedResults(Vec<(PageRequest, Option<FeedPage>)>);
+pub struct FeedResults {
+    is_recent: bool,
+    pages: Vec<(PageRequest, Option<FeedPage>)>,
+}
 
 impl FeedReads {
     /// Answers the request at once if that needs no disk, and otherwise queues it.
     pub fn request(&mut self, request: PageRequest, store: &Store, connections: &mut Connections, now: Now) {
         let page = readable_feed(store, request.shard, now).and_then(|feed| feed.empty_page(request.query));
+        let queue = self.queue(page.is_none() && request.is_recent(store, now));
         if let FeedQuery::Range { after: FeedId::END, .. } = request.query
             && let Some((page, earlier)) = page.clone().zip(earlier_ends(store, request.shard, now))
         {
             let reply = Message::FeedEnd { request: request.request, page: page.into(), earlier };
             request.send(&reply, connections);
-        } else if page.is_some() || self.queued.len() >= MAX_QUEUED || request.max_bytes() > MAX_PAGE_BYTES {
+        } else if page.is_some() || queue.queued.len() >= MAX_QUEUED || request.max_bytes() > MAX_PAGE_BYTES {
             request.answer(page, connections);
         } else {
-            self.queued.push_back(request);
+            queue.queued.push_back(request);
         }
     }
 
     pub fn tick(&mut self) {
-        self.recent_bytes = self.recent_bytes.saturating_sub(BYTES_PER_TICK);
+        for queue in [&mut self.recent, &mut self.backlog] {
+            queue.sent_bytes = queue.sent_bytes.saturating_sub(BYTES_PER_TICK);
+        }
     }
 
     /// Must be called straight after the store's flush, when its replicas and its engine agree.
-    pub fn start_batch(
+    pub fn start_batches(
         &mut self,
         store: &Store,
         connections: &mut Connections,
         now: Now,
-    ) -> Option<FeedBatch> {
-        if self.running_batches >= MAX_RUNNING_BATCHES || self.recent_bytes >= BYTES_PER_TICK {
+    ) -> Vec<FeedBatch> {
+        let start = |is_recent| {
+            let requests = self.queue(is_recent).start_batch(store, connections, now)?;
+            Some(FeedBatch { is_recent, reader: store.reader(), requests })
+        };
+        [true, false].into_iter().filter_map(start).collect()
+    }
+
+    pub fn finish(&mut self, results: FeedResults, connections: &mut Connections) {
+        let queue = self.queue(results.is_recent);
+        assert!(queue.running_batches > 0, "a batch of feed pages was finished that was never started");
+        queue.running_batches -= 1;
+        for (request, page) in results.pages {
+            queue.sent_bytes +=
+                page.iter().flat_map(|page| &page.entries).map(FeedEntry::size).sum::<usize>();
+            request.answer(page, connections);
+        }
+    }
+
+    fn queue(&mut self, is_recent: bool) -> &mut Queue {
+        if is_recent { &mut self.recent } else { &mut self.backlog }
+    }
+}
+
+impl Queue {
+    fn start_batch(
+        &mut self,
+        store: &Store,
+        connections: &mut Connections,
+        now: Now,
+    ) -> Option<Vec<(PageRequest, FeedView)>> {
+        if self.running_batches >= MAX_RUNNING_BATCHES || self.sent_bytes >= BYTES_PER_TICK {
             return None;
         }
         let mut requests = Vec::new();
@@ -99,21 +145,16 @@ impl FeedReads {
             return None;
         }
         self.running_batches += 1;
-        Some(FeedBatch { reader: store.reader(), requests })
-    }
-
-    pub fn finish(&mut self, FeedResults(results): FeedResults, connections: &mut Connections) {
-        assert!(self.running_batches > 0, "a batch of feed pages was finished that was never started");
-        self.running_batches -= 1;
-        for (request, page) in results {
-            self.recent_bytes +=
-                page.iter().flat_map(|page| &page.entries).map(FeedEntry::size).sum::<usize>();
-            request.answer(page, connections);
-        }
+        Some(requests)
     }
 }
 
 impl PageRequest {
+    fn is_recent(&self, store: &Store, now: Now) -> bool {
+        let FeedQuery::Range { after, .. } = self.query else { return false };
+        store.replica(self.shard).is_some_and(|replica| after >= replica.feed_end_before(RECENT, now))
+    }
+
     fn max_bytes(&self) -> u32 {
         match self.query {
             FeedQuery::Range { max_bytes, .. } => max_bytes,
@@ -134,12 +175,12 @@ impl PageRequest {
 
 impl FeedBatch {
     pub fn run(self) -> Result<FeedResults> {
-        let mut results = Vec::new();
+        let mut pages = Vec::new();
         for (request, feed) in self.requests {
             let page = unless_damaged(feed.page(&self.reader, request.query))?;
-            results.push((request, page));
+            pages.push((request, page));
         }
-        Ok(FeedResults(results))
+        Ok(FeedResults { is_recent: self.is_recent, pages })
     }
 }
 

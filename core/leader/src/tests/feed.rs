@@ -1,0 +1,36 @@
+use liana_model::feed::{FeedId, FeedQuery};
+use liana_protocol::peer::Message;
+
+use super::cluster::*;
+
+fn read_after(request: u64, after: FeedId) -> Message {
+    let query = FeedQuery::Range { after, through: FeedId::END, count: 1, max_bytes: 1 << 20 };
+    Message::ReadFeed { request, shard: 0, query }
+}
+
+fn take_pages(cluster: &mut Cluster) -> Vec<u64> {
+    let request_of = |message| match message {
+        Message::FeedPage { request, page: Some(page) } if page.entries.len() == 1 => Some(request),
+        _ => None,
+    };
+    cluster.take_messages(FOLLOWER).into_iter().filter_map(request_of).collect()
+}
+
+#[test]
+fn a_consumer_that_has_caught_up_does_not_wait_behind_backlogs() {
+    let mut cluster = Cluster::one_region();
+    let post = cluster.an_id();
+    let end = FeedId::end_of(cluster.write(put(post, &"x".repeat(800_000))).version);
+    cluster.wait(3000);
+
+    (0..20).for_each(|request| cluster.send(FOLLOWER, LEADER, read_after(request, FeedId::START)));
+    let sent_at_once = take_pages(&mut cluster).len();
+    assert!(sent_at_once < 5, "a backlog is read at a limited rate");
+
+    cluster.write(put(post, "news"));
+    cluster.send(FOLLOWER, LEADER, read_after(20, end));
+    assert_eq!(take_pages(&mut cluster), [20]);
+
+    cluster.wait(1000);
+    assert_eq!(take_pages(&mut cluster).len(), 20 - sent_at_once);
+}

@@ -5,10 +5,8 @@
 | Script | How it shows | The cause |
 |---|---|---|
 | `failover_on_slow_disks_is_late.py` | With syncs of 1.4 s, a write that was sent 6.8 s after the loss of its primary failed. With syncs of 1 s, the last to fail was sent after 3.8 s. Since [every voter syncs twice for each commit](bug-last-second-lost-silently.md), writes fail with no loss at all: one of three at 0.7 s, and all at 1 s. | The votes, the new term's first entry and the write each wait for a sync, one after another. |
-| `backlogs_delay_a_waiting_consumer.py` | Beside 64 consumers of a backlog, ten of ten changes took over a second to reach a consumer that had caught up, and the slowest 1.7 s. | A leader's worker sends a limited amount of feed each second, in the order of the requests. |
 | `position_between_changes_is_trimmed_after_restart.py` | After a plain restart of a server, two of three positions between its changes got `TRIMMED`. | Voters that have restarted together may be on old disks, and [such a position may be a lost one](bug-lost-position-reused.md). |
 | `cut_region_refuses_http_after_others_blocks.py` | New HTTP connections were refused 40 of 40 lists that a new Redis connection could read. | An HTTP read must see all that its follower has acknowledged, and the follower keeps no changes of a block. Promise 7 does not yield to that. |
-| `add_to_region_without_shards_is_homed_elsewhere.py` | An object that asked for the region c was homed in a. | No shard has its home there, and the write is not refused. |
 
 No fix has been tried for those. For the next two, a node sees the same in both executions.
 
@@ -16,3 +14,8 @@ No fix has been tried for those. For the next two, a node sees the same in both 
 
 **`old_majority_serves_until_a_witness_is_reached.py`.** A shard's three voters start, and reach a second region, which was down, but not the third. In one execution they were stopped just after their disks were copied, and in the other they acknowledged
 a write, which only the third region still has, and were then given the copies. Every byte that they can read or receive is the same. In the first, `survive = "node"` lets the region take writes while another is away.
+
+**Review.** An independent reviewer agrees with both arguments, within these bounds. The first covers a node with no other clock, and a cluster in which most clocks are wrong alike. The script's server could notice
+afterwards that its clock has gone back, but cannot tell which reading was wrong, and the contract makes a link's default time the present time. The second shows that promise 9 conflicts with promise 6 and with the writes of a home region:
+refusing would keep promise 9, but only by refusing after every restart of the voters while any region is away. Its script uses `survive = "node"`. With `survive = "region"` the same two executions need a majority on old disks
+and the third region cut off, and promise 6 demands writes in the first.

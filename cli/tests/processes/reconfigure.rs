@@ -294,3 +294,31 @@ fn every_node_is_restarted_one_after_another_and_no_write_fails() {
         tokio::runtime::Runtime::new().unwrap().block_on(writers).unwrap();
     });
 }
+
+#[test]
+fn a_region_without_shards_is_refused_as_a_home_but_a_retry_gets_its_first_id() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &REGIONS, 10, "--shards 3 --followers 1");
+    let mut db = dev.client("a");
+    let add = "OBJ.ADD post data HOME c ONCE early";
+    let block = ["OBJ.PUT 1 post kept", "OBJ.NEWID HOME c ONCE early"];
+    let ids_of = |replies: Vec<(u64, u64, String)>| Vec::from_iter(replies.into_iter().map(|reply| reply.0));
+    let first_id = db.write_with_retries(add).0;
+    let first_ids = ids_of(db.block(block).unwrap());
+
+    reconfigure(&env, "home a 2");
+    eventually("the follower knows of the move", || !homes(&mut db).contains(&"c".into()));
+    for write in ["OBJ.ADD post data HOME c", "OBJ.NEWID HOME c", "OBJ.ADD post data HOME c ONCE late"] {
+        assert_eq!(db.error_code(write), "UNAVAILABLE");
+        let error = db.block::<redis::Value>(["OBJ.PUT 1 post refused", write]).unwrap_err();
+        assert!(error.to_string().contains("no shard has its home"), "{error}");
+    }
+    assert_eq!(db.write_with_retries(add).0, first_id);
+    assert_eq!(ids_of(db.block(block).unwrap()), first_ids);
+    assert_eq!(db.data("1 FRESH").unwrap(), "kept");
+
+    // The refusal has not used up the key.
+    reconfigure(&env, "home c 0");
+    let id = db.write_with_retries("OBJ.ADD post data HOME c ONCE late").0;
+    assert_eq!(db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).1, "c");
+}

@@ -2,6 +2,7 @@
 
 use liana_model::ShardId;
 use liana_model::command::{Digest, Operation};
+use liana_model::format::Format;
 use liana_protocol::resp::ObjectPlacement;
 
 use super::thread_state::ThreadState;
@@ -17,6 +18,8 @@ pub(super) struct NewIds {
     has_moved: bool,
     /// Whether the first new id is on a key shard.
     is_first_keyed: bool,
+    /// Whether some `HOME` names a region that has no shard.
+    lacks_home: bool,
 }
 
 impl NewIds {
@@ -34,7 +37,12 @@ impl NewIds {
                 self.shards.extend(once.map(|_| topology.shard_of(id)));
                 return topology.shard_of(id);
             }
-            Some(ObjectPlacement::Home(region)) => region,
+            Some(ObjectPlacement::Home(region)) => {
+                // In an older format, the retry of a write that was made cannot be told from a first attempt.
+                let may_refuse = once.is_none() || topology.format() >= Format::SAFEGUARDS;
+                self.lacks_home |= may_refuse && !topology.is_home_to_a_shard(region);
+                region
+            }
             None => topology.region_of(view.me()),
         };
         thread.placement_counter = thread.placement_counter.wrapping_add(1);
@@ -48,8 +56,13 @@ impl NewIds {
         key_shard
     }
 
+    pub fn lacks_home(&self) -> bool {
+        self.lacks_home
+    }
+
     pub fn placing(self, operation: &Operation) -> Placing {
         match operation {
+            _ if self.lacks_home => Placing::Proposed(Box::default()),
             _ if self.has_moved => Placing::Proposed(self.shards.into()),
             Operation::Block(block) if self.is_first_keyed && block.0[0].is_new_id() => {
                 Placing::DirectByNewId

@@ -53,16 +53,22 @@ impl Session {
             self.reply().error(&WriteJob::has_no_room());
             return;
         }
+        let (shard, inverse_shard) = match view.topology().shards_for(&request.operation) {
+            Some(shards) => shards,
+            None => (new_ids.place(request.place, request.once.map(|once| once.digest), view, thread), None),
+        };
+        // A write with a key may be a retry, which only its key shard can tell.
+        if new_ids.lacks_home() && request.once.is_none() {
+            thread.activity.wrote(0, Some(Code::Unavailable));
+            self.reply().error(&WriteJob::has_no_home());
+            return;
+        }
         let reply_id = self.output.reserve_for_write(request.operation.size());
         if matches!(request.operation, Operation::Define { .. } | Operation::DefineLost { .. }) {
             self.defines.insert(reply_id);
         } else if blocks_later_reads {
             self.own_writes.insert(reply_id);
         }
-        let (shard, inverse_shard) = match view.topology().shards_for(&request.operation) {
-            Some(shards) => shards,
-            None => (new_ids.place(request.place, request.once.map(|once| once.digest), view, thread), None),
-        };
         let block_shards = match &request.operation {
             Operation::Block(block) => block.shards(view.topology()).into(),
             _ => Box::default(),

@@ -240,6 +240,11 @@ impl Topology {
         start(shard.into())..start(usize::from(shard) + 1)
     }
 
+    /// Whether any shard has its home in the region.
+    pub fn is_home_to_a_shard(&self, region: RegionId) -> bool {
+        !self.homed[usize::from(region)].is_empty()
+    }
+
     /// Uses the number `choice` to pick one of the shards whose home is the region. If the region has none, it picks
     /// one of the region's key shards.
     pub fn shard_in(&self, home: RegionId, choice: u64) -> ShardId {

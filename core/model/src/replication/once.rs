@@ -13,6 +13,9 @@
 //! proposes a shard that is. The key shard remembers the first proposal in place of a reply, and answers every later
 //! attempt with it. The follower then makes the write on that shard, with the same key.
 //!
+//! If `HOME` names a region that has no shard, the placement proposes none. The write is then refused, unless an earlier
+//! attempt has been placed or made.
+//!
 //! A block is placed as a whole, by the coordinator that it has while all of its new ids are on their key shards.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};

@@ -33,3 +33,4 @@ Format 10 gains a command, a kind of outbox row and two outcomes.
 Reading found that a relayed or delegated write was not checked for its key hash, which a partition leaves out until it has heard of format 10. Such a block would have been filed where no retry looks. Such a write would have been turned away
 by its own shard, and sent again after later ones. The first log now turns both away. No story had noticed when a relayed retry did not fly alone, so one now does. The story of a block that has used up its time no longer made a block wait, and does again.
 The simulator had excused any error code, and writes that are never sent by way of the failed shard. It no longer does.
+A second review agreed with these changes, and gave the simulator's model the same rule for key hashes.

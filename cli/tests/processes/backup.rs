@@ -149,6 +149,50 @@ fn a_backup_holds_no_half_of_a_purge_that_runs_while_its_shard_is_late_to_pause(
     assert_eq!((restored.data(PERSON), count(&mut restored, PERSON, "fans")), (None, 0));
 }
 
+/// The other shards' first views have the links, and the purged list has lost them by the time of its own.
+fn assert_backup_holds_no_purged_link_that_is_deleted_late(open: &'static str, close: &'static str) {
+    const PERSON: u64 = 50_000;
+    const FANS: u64 = 20_000;
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    db.write_all((0..FANS).map(|fan| format!("LINK.ADD {fan} follows {PERSON}")));
+    let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {PERSON}")).0.to_string();
+    db.write_all([format!("LINK.CLEAR {PERSON} fans"), format!("SHARD.PAUSE {shard} 30000")]);
+
+    let of_shard = move |name: &str| format!("SHARD.{name}\r\n${}\r\n{shard}\r\n", shard.len());
+    let (mut is_paused, mut views_asked_for, mut is_deleted) = (false, 0, false);
+    let delay = move |commands: String| {
+        let commands = commands.replace("SHARD.CLOSECUT", &format!("SHARD.{close}"));
+        is_paused |= commands.contains("SHARD.PAUSE");
+        views_asked_for += commands.matches(&of_shard(open)).count() * usize::from(is_paused);
+        if (1..3).contains(&views_asked_for) {
+            return commands.replace(&of_shard(open), &of_shard(&"X".repeat(open.len())));
+        }
+        if views_asked_for > 0 && !std::mem::replace(&mut is_deleted, true) {
+            db.pipeline::<redis::Value>((0..FANS).map(|fan| format!("LINK.DEL {fan} follows {PERSON}")));
+        }
+        commands
+    };
+    let refuse = |replies: String| replies.replace("-ERR unknown command 'SHARD.X", "-UNAVAILABLE '");
+    env.run(&format!("backup --connect {} copy", editing_proxy(env.address(), delay, refuse)));
+
+    let (_second, mut restored) = restored_copy(&env, "copy");
+    assert_eq!(count(&mut restored, PERSON, "fans"), 0);
+}
+
+#[test]
+fn a_backup_holds_no_purged_link_that_a_client_deletes_while_the_views_open() {
+    assert_backup_holds_no_purged_link_that_is_deleted_late("OPENCUT", "CLOSECUT");
+}
+
+/// Without the commands of a cut, the tool takes the way of its later attempts.
+#[test]
+fn a_backup_holds_no_purged_link_that_a_client_deletes_while_the_views_of_a_later_attempt_open() {
+    assert_backup_holds_no_purged_link_that_is_deleted_late("READVIEW", "DISABLED");
+}
+
 #[test]
 fn nothing_is_written_from_a_damaged_backup_or_to_a_cluster_in_use() {
     let env = TestEnv::new();

@@ -54,6 +54,15 @@ pub enum OutboxPayload {
     LinkWanted(LinkAssignment),
     /// As `Inverse`, for one of a block's writes. A backup must not have the rest of the block without it.
     InverseOfBlock(InverseWrite),
+    /// The retry of a retype of a large link. Its move may have failed, so the destination must show that it has the link.
+    MoveCheck {
+        /// It has no assignments.
+        inverse: InverseWrite,
+        /// The destination's side of the link under its new type, without a value.
+        link: LinkAssignment,
+        /// As in a move.
+        digest: u64,
+    },
 }
 
 /// Sets or removes one link, whatever the list held before.
@@ -128,7 +137,7 @@ impl OutboxWrite {
                 part.writes.iter().filter(|(_, write)| write.is_retype()).count()
             }
             OutboxPayload::Relayed(write) => write.operation.retypes(),
-            OutboxPayload::Move { .. } => 1,
+            OutboxPayload::Move { .. } | OutboxPayload::MoveCheck { .. } => 1,
             _ => 0,
         }
     }
@@ -138,7 +147,8 @@ impl OutboxWrite {
         match &self.payload {
             OutboxPayload::Inverse(inverse)
             | OutboxPayload::InverseOfBlock(inverse)
-            | OutboxPayload::Move { inverse, .. } => inverse.size(),
+            | OutboxPayload::Move { inverse, .. }
+            | OutboxPayload::MoveCheck { inverse, .. } => inverse.size(),
             OutboxPayload::Relayed(write) => write.operation.size(),
             OutboxPayload::PurgeDelete(_) | OutboxPayload::LinkWanted(_) => WRITE_HEADER_BYTES,
             OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.size()).sum(),

@@ -138,12 +138,12 @@ impl Applier<'_> {
         if let Some(digest) = once
             && let Some(first) = self.find_once_key(digest)?
         {
-            return Ok(self.answer_retry(
+            return self.answer_retry(
                 self.receipt(first.result, first.version),
                 &operation,
                 inverse_shard,
                 digest,
-            ));
+            );
         }
         let result = match operation {
             Operation::Add { kind, data } => self.add_object(&kind, &data, &[])?.into(),

@@ -145,7 +145,7 @@ impl Applier<'_> {
         let Some(digest) = once else { return Ok(Outcome::Unknown.into()) };
         let Some(first) = self.find_once_key(digest)? else { return Ok(Outcome::Unknown.into()) };
         let receipt = self.receipt(first.result, first.version);
-        Ok(self.answer_retry(receipt, &write.to_operation(), write.shards(self.topology).1, digest))
+        self.answer_retry(receipt, &write.to_operation(), write.shards(self.topology).1, digest)
     }
 }
 

@@ -99,9 +99,9 @@ impl Applier<'_> {
         operation: &Operation,
         inverse_shard: Option<ShardId>,
         digest: Digest,
-    ) -> CommandResult {
-        let (Some(inverse_shard), Operation::Link { id1, edit, .. }) = (inverse_shard, operation) else {
-            return receipt.into();
+    ) -> Result<CommandResult> {
+        let (Some(inverse_shard), Operation::Link { id1, id2, edit, .. }) = (inverse_shard, operation) else {
+            return Ok(receipt.into());
         };
         let version_request = if self.is_local(*id1) {
             (self.deletes_either_side(edit) && receipt.result == 0)
@@ -110,7 +110,10 @@ impl Applier<'_> {
             Some(VersionRequest::Retry(digest))
         };
         let empty = InverseWrite { version_request, ..InverseWrite::default() };
-        self.add_to_outbox(inverse_shard, empty, receipt)
+        if let LinkEdit::Retype(new_kind) = *edit {
+            return self.add_retried_retype_to_outbox(inverse_shard, (*id1, new_kind, *id2), empty, receipt);
+        }
+        Ok(self.add_to_outbox(inverse_shard, empty, receipt))
     }
 
     /// A recovery may have left the link on the other shard alone, where a delete must still find and remove it.

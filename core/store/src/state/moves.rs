@@ -8,6 +8,7 @@ use liana_model::format::Format;
 use liana_model::{Key, ShardId, Version};
 
 use super::applier::Applier;
+use super::assignments::{LinkId, both_directions};
 use super::entry::{CommandResult, PendingInverse};
 use crate::engine::Result;
 
@@ -31,7 +32,41 @@ impl Applier<'_> {
             }
             _ => return self.add_to_outbox(to, write, receipt),
         };
-        let sequence = self.push_to_outbox(to, OutboxPayload::Move { inverse: write.clone(), digest });
+        self.await_move(to, OutboxPayload::Move { inverse: write.clone(), digest }, write, receipt)
+    }
+
+    /// As [`Applier::add_to_outbox`], for the empty inverse write of a retype's retry. `link` has the new type.
+    pub fn add_retried_retype_to_outbox(
+        &mut self,
+        to: ShardId,
+        link: LinkId,
+        write: InverseWrite,
+        receipt: Receipt,
+    ) -> Result<CommandResult> {
+        let side = |is_local| {
+            both_directions(link, None).into_iter().find(|side| self.is_local(side.list.id) == is_local)
+        };
+        if self.applied.format >= Format::SAFEGUARDS
+            && receipt.result == 1
+            && let (Some(local), Some(link)) = (side(true), side(false))
+            && let Some((time, data)) = self.find_link(local.list, local.id2)?
+            && data.len() > MAX_SENT_BYTES
+        {
+            let digest = link_digest(Some((time, &data)));
+            let check = OutboxPayload::MoveCheck { inverse: write.clone(), link, digest };
+            return Ok(self.await_move(to, check, write, receipt));
+        }
+        Ok(self.add_to_outbox(to, write, receipt))
+    }
+
+    fn await_move(
+        &mut self,
+        to: ShardId,
+        row: OutboxPayload,
+        write: InverseWrite,
+        receipt: Receipt,
+    ) -> CommandResult {
+        let sequence = self.push_to_outbox(to, row);
         CommandResult::AwaitsInverse(PendingInverse {
             receipt,
             to,
@@ -62,6 +97,24 @@ impl Applier<'_> {
         let version = self.apply_inverse_write(write)?.unwrap_or(0);
         self.rows.write_feed_ahead()?;
         Ok(Some(version))
+    }
+
+    /// Returns a version only if this shard has the link, and otherwise asks for it.
+    pub fn check_move(
+        &mut self,
+        from: ShardId,
+        write: InverseWrite,
+        link: LinkAssignment,
+        digest: u64,
+    ) -> Result<Option<Version>> {
+        let found = self.find_link(link.list, link.id2)?;
+        let unasked = write.version_request.is_none().then_some(0);
+        let version = self.apply_inverse_write(write)?.or(unasked);
+        if link_digest(found.as_ref().map(|(time, data)| (*time, &data[..]))) != digest {
+            self.push_to_outbox(from, OutboxPayload::LinkWanted(link));
+            return Ok(None);
+        }
+        Ok(version)
     }
 
     /// Sends the shard `to` its side of a link, as this shard has it now.

@@ -179,6 +179,10 @@ impl Applier<'_> {
                         versions
                             .extend(self.apply_move(from, inverse, digest)?.map(|it| (cursor.received, it)));
                     }
+                    OutboxPayload::MoveCheck { inverse, link, digest } => {
+                        let version = self.check_move(from, inverse, link, digest)?;
+                        versions.extend(version.map(|it| (cursor.received, it)));
+                    }
                     OutboxPayload::LinkWanted(wanted) => self.send_wanted_link(from, wanted)?,
                     OutboxPayload::Relayed(write) => {
                         parts.push((cursor.received, self.apply_relayed(*write)?))

@@ -145,6 +145,9 @@ impl Model {
             if let OutboxPayload::Move { inverse, digest } = &mut logged.payload {
                 self.complete_move((from, to), inverse, *digest);
             }
+            if let OutboxPayload::MoveCheck { link, digest, .. } = &logged.payload {
+                self.check_move((from, to), link, *digest);
+            }
             if number > base {
                 let mut pending = self.outboxes[&(from, to)].issued[&number].clone();
                 if let (Pending::BlockPart { writes, .. }, OutboxPayload::BlockPart(part)) =
@@ -174,7 +177,8 @@ impl Model {
             OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(to, delete),
             OutboxPayload::Inverse(inverse)
             | OutboxPayload::InverseOfBlock(inverse)
-            | OutboxPayload::Move { inverse, .. } => {
+            | OutboxPayload::Move { inverse, .. }
+            | OutboxPayload::MoveCheck { inverse, .. } => {
                 self.purges.note_delivery(from, to, inverse.source_version);
                 let version = self.next_version(to);
                 self.apply_logged(inverse, version)?;

@@ -1,5 +1,6 @@
 //! How the model follows a retype whose inverse has been sent without its data.
 
+use bytes::Bytes;
 use liana_model::command::{InverseWrite, LinkAssignment, link_digest};
 use liana_model::{Key, ShardId};
 
@@ -15,15 +16,25 @@ impl Model {
         write: &mut InverseWrite,
         digest: u64,
     ) {
-        let old = &write.assignments[0];
-        let found = self.find_link(&ListEdit { list: old.list, id2: old.id2, link: None, applies: true });
-        let value = found.map(|link| (link.time, self.registry.link_data(link.data).clone()));
-        if link_digest(value.as_ref().map(|(time, data)| (*time, &data[..]))) == digest {
-            write.assignments[1].value = value;
+        if let Some(value) = self.value_with_digest(&write.assignments[0], digest) {
+            write.assignments[1].value = Some(value);
         } else {
             let wanted = write.assignments.remove(1);
             self.enqueue(to, from, Pending::LinkWanted(wanted));
         }
+    }
+
+    /// The retry of a retype asks for the data again, if the destination still lacks it.
+    pub(super) fn check_move(&mut self, (from, to): (ShardId, ShardId), link: &LinkAssignment, digest: u64) {
+        if self.value_with_digest(link, digest).is_none() {
+            self.enqueue(to, from, Pending::LinkWanted(link.clone()));
+        }
+    }
+
+    fn value_with_digest(&self, side: &LinkAssignment, digest: u64) -> Option<(u64, Bytes)> {
+        let link = self.find_link(&ListEdit { list: side.list, id2: side.id2, link: None, applies: true })?;
+        let data = self.registry.link_data(link.data);
+        (link_digest(Some((link.time, data))) == digest).then(|| (link.time, data.clone()))
     }
 
     pub(super) fn send_wanted_link(&mut self, (from, shard): (ShardId, ShardId), wanted: LinkAssignment) {

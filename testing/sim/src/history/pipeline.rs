@@ -25,7 +25,9 @@ impl Model {
         if !run.is_first && self.broken_runs.contains(&(shard, run.id)) {
             return Ok(());
         }
+        let format = self.shards[usize::from(shard)].format;
         let is_taken = self.is_in_time(shard, &write)
+            && !format.is_some_and(|format| write.lacks_key_hash(format))
             && match handling {
                 Handling::Own => {
                     self.charge(&write.operation, entry_cost)

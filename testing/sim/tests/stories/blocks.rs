@@ -115,6 +115,29 @@ fn a_pipeline_of_blocks_with_one_coordinator_takes_about_as_long_as_one_block() 
     Ok(())
 }
 
+/// Each block has another coordinator than the one before, and the pipeline meets a handover of both.
+#[test]
+fn a_pipeline_of_blocks_that_meets_two_handovers_is_not_shed() -> Checked {
+    for delay in (0..2800).step_by(100) {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        let [home, near, _] = ids_in_each_region(&cluster);
+        let client = cluster.connect(FAR.follower);
+        let mut commands = Vec::new();
+        for (number, ids) in (0..20).zip([[home, near], [near, home]].into_iter().cycle()) {
+            let write = cluster.model.registry.register(block(ids.map(|id| put(id, number))), false).unwrap();
+            let command = cluster.send_write(client, write, None);
+            commands.push(cluster.keep_reply(command));
+        }
+        cluster.run_for(delay * MS)?;
+        cluster.world.begin_shutdown(HOME.leader);
+        cluster.world.begin_shutdown(NEAR.leader);
+        for command in commands {
+            assert_ne!(cluster.reply(command)?.code(), Some("OVERLOADED"), "after {delay} ms");
+        }
+    }
+    Ok(())
+}
+
 /// Each block has a merge on another shard than the one before, so it waits for that block's answer. One of them is released
 /// with little time left, and then meets a handover.
 #[test]

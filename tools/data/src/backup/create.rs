@@ -158,7 +158,8 @@ async fn read_shard(
     folder: Option<&BackupFolder>,
     progress: &Progress,
 ) -> Result<(u64, u64)> {
-    let mut output = folder.map(|it| OutputFile::create(&it.rows_path(scan.read_view.shard))).transpose()?;
+    let shard = scan.read_view.shard;
+    let mut output = folder.map(|it| OutputFile::create(&it.rows_path(shard))).transpose()?;
     let mut objects = 0;
     let mut links = 0;
     while let Some(page) = scan.next_page().await? {
@@ -172,8 +173,9 @@ async fn read_shard(
         for mut list in page.lists {
             let mut unsaved = unsaved.borrow_mut();
             let mut sides = unsaved.sides_of(list.id, &list.kind);
-            for link in
-                std::mem::take(&mut list.links).into_iter().filter(|link| !purged.contains(&list, link.id2))
+            for link in std::mem::take(&mut list.links)
+                .into_iter()
+                .filter(|link| !purged.contains(shard, &list, link.id2))
             {
                 let is_saved = is_saved_side(&list, link.id2);
                 if let Some(sides) = &mut sides {

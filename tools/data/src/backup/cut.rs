@@ -9,7 +9,9 @@
 //! Blocks cannot wait that long between distant regions. So the first attempt opens the views while the outboxes drain, and
 //! the shards say afterwards whether that was too early.
 //!
-//! A purge may go on for minutes, so it is not awaited. The cut lists the links that it has yet to delete instead.
+//! A purge may go on for minutes, so it is not awaited. The cut lists the links that it has yet to delete instead. A
+//! client's write can take a link off that list after the view of the shard that orders the link. So step 2 then opens two
+//! views of every shard. Whatever the first ones no longer list has changed before any of the second ones, which are copied.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -36,12 +38,20 @@ const END_OF_SHARD: &str = "18446744073709551615:65535:0:0";
 pub struct Cut {
     /// By shard.
     pub views: Vec<ReadView>,
-    has_unfinished_purges: bool,
+    /// By shard, if a purge is unfinished. They were all opened before any of `views`.
+    earlier_views: Vec<ReadView>,
 }
 
-/// For each list that is being purged, by its type and its id1, the sorted id2 of the links that are yet to be deleted.
+/// The links that purges have yet to delete, in the views that are copied and in the earlier ones.
 #[derive(Default)]
-pub struct PurgedLinks(HashMap<String, HashMap<Id, Vec<Id>>>);
+pub struct PurgedLinks {
+    present: PurgedLists,
+    earlier: PurgedLists,
+}
+
+/// For each list that is being purged, by its type and its id1, its shard and the sorted id2 of its doomed links.
+#[derive(Default)]
+struct PurgedLists(HashMap<String, HashMap<Id, (Shard, Vec<Id>)>>);
 
 impl Cut {
     pub async fn open(cluster: &Cluster) -> Result<Cut> {
@@ -69,35 +79,24 @@ impl Cut {
 
     /// Opens the views at nearly the same moment, but pauses nothing. So they may hold parts of blocks and purges.
     pub async fn open_rough(cluster: &Cluster) -> Result<Cut> {
-        let views = on_every_shard(cluster, async |shard| cluster.open_read_view(shard).await).await?;
-        Ok(Cut { views, has_unfinished_purges: false })
+        Ok(Cut { views: open_views(cluster).await?, earlier_views: Vec::new() })
+    }
+
+    /// Must be called during the pause, with the first views that were opened in it.
+    async fn complete(cluster: &Cluster, first_views: Vec<ReadView>, paused: &[(u64, u64)]) -> Result<Cut> {
+        Ok(if has_unfinished_purges(paused) {
+            Cut { views: open_views(cluster).await?, earlier_views: first_views }
+        } else {
+            Cut { views: first_views, earlier_views: Vec::new() }
+        })
     }
 
     pub async fn purged_links(&self, cluster: &Cluster) -> Result<PurgedLinks> {
-        let mut purged = PurgedLinks::default();
-        if !self.has_unfinished_purges {
-            return Ok(purged);
+        if self.earlier_views.is_empty() {
+            return Ok(PurgedLinks::default());
         }
-        let read_shard = async |shard| {
-            let mut lists = Vec::new();
-            let mut scan = cluster.scan_purged_links(self.views[usize::from(shard)]);
-            while let Some(page) = scan.next_page().await? {
-                lists.extend(page.lists.into_iter().map(|list| {
-                    (
-                        list.kind.name,
-                        list.id,
-                        list.links.iter().rev().map(|link| link.id2).collect::<Vec<_>>(),
-                    )
-                }));
-            }
-            Ok(lists)
-        };
-        for (kind, id1, ids) in
-            cluster.for_each_shard(cluster.shards.clone(), read_shard).await?.into_iter().flatten()
-        {
-            purged.0.entry(kind).or_default().entry(id1).or_default().extend(ids);
-        }
-        Ok(purged)
+        let present = PurgedLists::read(cluster, &self.views).await?;
+        Ok(PurgedLinks { present, earlier: PurgedLists::read(cluster, &self.earlier_views).await? })
     }
 
     /// Keeps the views open on every replica, so that a scan that starts late, or that loses its replica, can go on.
@@ -110,34 +109,66 @@ impl Cut {
         };
         loop {
             tokio::time::sleep(KEEP_OPEN_EVERY).await;
-            stream::iter(&self.views).for_each_concurrent(CONCURRENT_KEEP_OPENS, &touch).await;
+            stream::iter(self.views.iter().chain(&self.earlier_views))
+                .for_each_concurrent(CONCURRENT_KEEP_OPENS, &touch)
+                .await;
         }
     }
 }
 
 impl PurgedLinks {
-    /// Whether a purge of either of the link's two lists will delete it.
-    pub fn contains(&self, list: &ScannedList, id2: Id) -> bool {
-        let is_listed = |kind: &String, id1: Id, id2: Id| {
-            self.0
-                .get(kind)
-                .and_then(|lists| lists.get(&id1))
-                .is_some_and(|ids| ids.binary_search(&id2).is_ok())
+    /// Whether a purge of either of the link's two lists will delete it. The list lies on `shard`.
+    pub fn contains(&self, shard: Shard, list: &ScannedList, id2: Id) -> bool {
+        let find_inverse = |lists: &PurgedLists| lists.find(list.kind.inverse.as_ref()?, id2, list.id);
+        self.present.find(&list.kind.name, list.id, id2).is_some()
+            || find_inverse(&self.present).is_some()
+            // A block that stays on one shard is not paused, and may have added the link again between the two views.
+            || find_inverse(&self.earlier).is_some_and(|other| other != shard)
+    }
+}
+
+impl PurgedLists {
+    async fn read(cluster: &Cluster, views: &[ReadView]) -> Result<PurgedLists> {
+        let read_shard = async |shard| {
+            let mut lists = Vec::new();
+            let mut scan = cluster.scan_purged_links(views[usize::from(shard)]);
+            while let Some(page) = scan.next_page().await? {
+                lists.extend(page.lists.into_iter().map(|list| {
+                    let ids: Vec<_> = list.links.iter().rev().map(|link| link.id2).collect();
+                    (shard, list.kind.name, list.id, ids)
+                }));
+            }
+            Ok(lists)
         };
-        is_listed(&list.kind.name, list.id, id2)
-            || list.kind.inverse.as_ref().is_some_and(|inverse| is_listed(inverse, id2, list.id))
+        let mut purged = PurgedLists::default();
+        for (shard, kind, id1, ids) in
+            cluster.for_each_shard(cluster.shards.clone(), read_shard).await?.into_iter().flatten()
+        {
+            purged.0.entry(kind).or_default().entry(id1).or_insert((shard, Vec::new())).1.extend(ids);
+        }
+        Ok(purged)
+    }
+
+    /// Returns the list's shard if the link is doomed.
+    fn find(&self, kind: &str, id1: Id, id2: Id) -> Option<Shard> {
+        let (shard, ids) = self.0.get(kind)?.get(&id1)?;
+        ids.binary_search(&id2).is_ok().then_some(*shard)
     }
 }
 
 /// Returns `None` if the views are no consistent cut.
 async fn open_early(cluster: &Cluster) -> Result<Option<Cut>> {
-    let open = async {
+    let open_cuts = async {
         // Once every shard has committed something, the parts that were issued before the pause are well on their way.
         let before = on_every_shard(cluster, async |shard| cluster.multi_shard_writes(shard).await).await?;
         Ok((before, on_every_shard(cluster, async |shard| cluster.open_cut(shard).await).await?))
     };
-    let (paused, (before, views)) =
-        renewing_pause(cluster, try_join(pause_all(cluster, PAUSE), open)).await?;
+    let open = async {
+        let (paused, (before, views)) = try_join(pause_all(cluster, PAUSE), open_cuts).await?;
+        let cut = Cut::complete(cluster, views.clone(), &paused).await?;
+        anyhow::Ok((paused, before, views, cut))
+    };
+    let (paused, before, views, cut) = renewing_pause(cluster, open).await?;
     let close = async |shard| cluster.close_cut(shard, views[usize::from(shard)].index).await;
     let counts = on_every_shard(cluster, close).await?;
     // A pause that had to be sent again may have begun after other shards' views, so its count alone proves nothing.
@@ -148,19 +179,26 @@ async fn open_early(cluster: &Cluster) -> Result<Option<Cut>> {
     }
     // The inverses of the blocks' links have all arrived by now.
     let is_sound = on_every_shard(cluster, close).await?.iter().all(Option::is_some);
-    Ok(is_sound.then_some(Cut { views, has_unfinished_purges: paused.iter().any(|&(_, purges)| purges > 0) }))
+    Ok(is_sound.then_some(cut))
 }
 
 /// Also returns how many writes of the paused kinds each shard had made.
 async fn open_when_drained(cluster: &Cluster) -> Result<(Cut, Vec<u64>)> {
     let paused = pause_all(cluster, PAUSE).await?;
-    let has_unfinished_purges = paused.iter().any(|&(_, purges)| purges > 0);
-    if has_unfinished_purges {
+    if has_unfinished_purges(&paused) {
         // A block's part may have added a link again, and a purged list must have had the inverse of that write.
         pause_all(cluster, PAUSE).await?;
     }
-    let views = on_every_shard(cluster, async |shard| cluster.open_read_view(shard).await).await?;
-    Ok((Cut { views, has_unfinished_purges }, paused.into_iter().map(|(writes, _)| writes).collect()))
+    let cut = Cut::complete(cluster, open_views(cluster).await?, &paused).await?;
+    Ok((cut, paused.into_iter().map(|(writes, _)| writes).collect()))
+}
+
+fn has_unfinished_purges(paused: &[(u64, u64)]) -> bool {
+    paused.iter().any(|&(_, purges)| purges > 0)
+}
+
+async fn open_views(cluster: &Cluster) -> Result<Vec<ReadView>> {
+    on_every_shard(cluster, async |shard| cluster.open_read_view(shard).await).await
 }
 
 async fn pause_all(cluster: &Cluster, time: Duration) -> Result<Vec<(u64, u64)>> {

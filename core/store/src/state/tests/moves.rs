@@ -20,8 +20,28 @@ fn retyped(is_delivered: bool) -> (Shard, Shard) {
         source.deliver_all(&mut destination);
     }
     source.apply(Command::TrimOutbox { to: destination.number(), through: u64::MAX });
-    source.edit_link(alice, FOLLOWS, bob, LinkEdit::Retype(MUTES));
+    retype(&mut source, &destination);
     (source, destination)
+}
+
+/// Every call after the first is a retry.
+fn retype(source: &mut Shard, destination: &Shard) -> CommandResult {
+    let (id1, id2) = (source.some_id(), destination.some_id());
+    let operation = Operation::Link { id1, kind: FOLLOWS, id2, edit: LinkEdit::Retype(MUTES) };
+    source.apply(Command::Write(Write { operation, once: Some(once_of([7; 16])), expires: Millis::MAX }))
+}
+
+/// Retries the retype, and returns whether its leader would acknowledge it.
+fn is_retry_acknowledged(source: &mut Shard, destination: &mut Shard) -> bool {
+    let CommandResult::AwaitsInverse(pending) = retype(source, destination) else { panic!() };
+    let first = pending.sequence;
+    let write = source.batch.load(source.state.prefix.outbox_write(pending.to, first)).unwrap().unwrap();
+    let delivery =
+        Command::OutboxWrites { from: source.number(), confirmed: first - 1, first, writes: vec![write] };
+    let CommandResult::Final(Outcome::OutboxApplied { versions, .. }) = destination.apply(delivery) else {
+        panic!()
+    };
+    !pending.is_move || !versions.is_empty()
 }
 
 fn assert_is_moved(source: &Shard, destination: &Shard) {
@@ -58,4 +78,18 @@ fn a_destination_that_has_lost_the_link_does_not_confirm_the_move_and_asks_for_t
     destination.deliver_all(&mut source);
     source.deliver_all(&mut destination);
     assert_is_moved(&source, &destination);
+}
+
+#[test]
+fn the_retry_of_a_retype_is_acknowledged_only_once_the_destination_has_the_link() {
+    for is_delivered in [true, false] {
+        let (mut source, mut destination) = retyped(is_delivered);
+        source.deliver_all(&mut destination);
+        assert_eq!(is_retry_acknowledged(&mut source, &mut destination), is_delivered);
+
+        destination.deliver_all(&mut source);
+        source.deliver_all(&mut destination);
+        assert!(is_retry_acknowledged(&mut source, &mut destination));
+        assert_is_moved(&source, &destination);
+    }
 }

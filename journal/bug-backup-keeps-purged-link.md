@@ -11,4 +11,5 @@ A link that is no longer in that list was changed before any second view. Within
 
 **Tests.** The two process tests `a_backup_holds_no_purged_link_that_a_client_deletes_while…`, for the first attempt and for later ones. Both failed without the fix.
 
-**Cost.** Only while a purge is unfinished: blocks that span shards wait for two more round trips, so [they are shed](bug-backup-fails-blocks.md) between nearer regions, and the tool reads and holds the doomed links twice.
+**Cost.** Only while a purge is unfinished: the tool reads and holds the doomed links twice, and its later attempts pause blocks for two more round trips. The first attempt once did so too, and
+`backup_makes_blocks_fail.py` then saw 1 of 563 blocks fail. It now sends the second views together with the end of the pause, and checks by their log indexes that they came no later.

@@ -192,7 +192,7 @@ pub enum AdminCommand {
     WatchLink(Key, Id),
     /// As `OpenReadView`. The shard then watches for writes that show the view to be no part of a consistent cut.
     OpenCut,
-    /// Reports on the cut with this read view. The result is that of `Pause`, and the version is 1 if the cut is still
+    /// Reports on the cut with this read view. The result is that of `Pause`, and the version is the log index if the cut is still
     /// sound. The first such command ends the pause, and is answered once the outbox has been delivered. The second ends the
     /// watch. For any other view it changes nothing, and the version is 0.
     CloseCut(u64),

@@ -30,24 +30,28 @@ pub(super) struct Cut {
     purged: BTreeMap<Id, Version>,
     /// The links that the view shows as being purged, and that inverse writes have since removed or replaced.
     rewritten: Vec<(Key, Id)>,
-    is_paused: bool,
+    /// The index of the entry that has ended the pause. A read view of that entry is still part of the cut.
+    closed_at: Option<u64>,
 }
 
 impl Applier<'_> {
     pub fn open_cut(&mut self) {
         let mut purged = BTreeMap::new();
         purged.extend(self.purges.unfinished.iter().map(|(&version, purge)| (purge.target.id, version)));
-        self.set_cut(Some(Cut { view: self.applied.index, purged, rewritten: Vec::new(), is_paused: true }));
+        self.set_cut(Some(Cut { view: self.applied.index, purged, rewritten: Vec::new(), closed_at: None }));
     }
 
     /// Executes [`AdminCommand::CloseCut`](liana_model::command::AdminCommand::CloseCut).
     pub fn close_cut(&mut self, view: ReadViewId) -> CommandResult {
         let cut = self.cut.take_if(|cut| cut.view == view);
-        let receipt = self.receipt(self.applied.pause.multi_shard_writes, cut.is_some().into());
+        let receipt = self.receipt(
+            self.applied.pause.multi_shard_writes,
+            if cut.is_some() { self.applied.index } else { 0 },
+        );
         match cut {
-            Some(cut) if cut.is_paused => {
+            Some(cut) if cut.closed_at.is_none() => {
                 self.applied.pause.until = self.applied.watermark.age;
-                self.set_cut(Some(Cut { is_paused: false, ..cut }));
+                self.set_cut(Some(Cut { closed_at: Some(self.applied.index), ..cut }));
                 return self.after_outbox_has_drained(receipt);
             }
             Some(_) => self.set_cut(None),
@@ -56,8 +60,12 @@ impl Applier<'_> {
         receipt.into()
     }
 
+    pub fn is_closing_cut(&self) -> bool {
+        self.cut.as_ref().is_some_and(|cut| cut.closed_at == Some(self.applied.index))
+    }
+
     pub fn note_multi_shard_write(&mut self) {
-        if self.cut.as_ref().is_some_and(|cut| cut.is_paused) {
+        if self.cut.as_ref().is_some_and(|cut| cut.closed_at.is_none()) || self.is_closing_cut() {
             self.set_cut(None);
         }
     }

@@ -48,7 +48,7 @@ impl Applier<'_> {
 
     /// Returns false if a write that concerns several shards must be refused. Otherwise counts it.
     pub fn admit_multi_shard_write(&mut self) -> bool {
-        let is_admitted = self.applied.watermark.age >= self.applied.pause.until;
+        let is_admitted = self.applied.watermark.age >= self.applied.pause.until && !self.is_closing_cut();
         self.applied.pause.multi_shard_writes += u64::from(is_admitted);
         if is_admitted {
             self.note_multi_shard_write();

@@ -82,13 +82,13 @@ impl Cut {
         Ok(Cut { views: open_views(cluster).await?, earlier_views: Vec::new() })
     }
 
-    /// Must be called during the pause, with the first views that were opened in it.
-    async fn complete(cluster: &Cluster, first_views: Vec<ReadView>, paused: &[(u64, u64)]) -> Result<Cut> {
-        Ok(if has_unfinished_purges(paused) {
-            Cut { views: open_views(cluster).await?, earlier_views: first_views }
-        } else {
+    /// `second_views` is empty unless a purge is unfinished.
+    fn new(first_views: Vec<ReadView>, second_views: Vec<ReadView>) -> Cut {
+        if second_views.is_empty() {
             Cut { views: first_views, earlier_views: Vec::new() }
-        })
+        } else {
+            Cut { views: second_views, earlier_views: first_views }
+        }
     }
 
     pub async fn purged_links(&self, cluster: &Cluster) -> Result<PurgedLinks> {
@@ -158,28 +158,31 @@ impl PurgedLists {
 
 /// Returns `None` if the views are no consistent cut.
 async fn open_early(cluster: &Cluster) -> Result<Option<Cut>> {
-    let open_cuts = async {
+    let open = async {
         // Once every shard has committed something, the parts that were issued before the pause are well on their way.
         let before = on_every_shard(cluster, async |shard| cluster.multi_shard_writes(shard).await).await?;
         Ok((before, on_every_shard(cluster, async |shard| cluster.open_cut(shard).await).await?))
     };
-    let open = async {
-        let (paused, (before, views)) = try_join(pause_all(cluster, PAUSE), open_cuts).await?;
-        let cut = Cut::complete(cluster, views.clone(), &paused).await?;
-        anyhow::Ok((paused, before, views, cut))
-    };
-    let (paused, before, views, cut) = renewing_pause(cluster, open).await?;
+    let (paused, (before, views)) =
+        renewing_pause(cluster, try_join(pause_all(cluster, PAUSE), open)).await?;
     let close = async |shard| cluster.close_cut(shard, views[usize::from(shard)].index).await;
-    let counts = on_every_shard(cluster, close).await?;
+    // The second views go just ahead of the end of the pause, and must not have been overtaken by it.
+    let (second_views, closed) =
+        try_join(open_second_views(cluster, &paused), on_every_shard(cluster, close)).await?;
+    let are_in_time = second_views
+        .iter()
+        .zip(&closed)
+        .all(|(view, closed)| closed.is_some_and(|(_, index)| view.index <= index));
+    let counts = closed.into_iter().map(|closed| closed.map(|(writes, _)| writes));
     // A pause that had to be sent again may have begun after other shards' views, so its count alone proves nothing.
     let was_paused_in_time = paused.iter().map(|(writes, _)| writes).eq(&before);
-    if !was_paused_in_time || !counts.into_iter().eq(before.into_iter().map(Some)) {
+    if !was_paused_in_time || !are_in_time || !counts.eq(before.into_iter().map(Some)) {
         pause_all(cluster, Duration::ZERO).await?;
         return Ok(None);
     }
     // The inverses of the blocks' links have all arrived by now.
     let is_sound = on_every_shard(cluster, close).await?.iter().all(Option::is_some);
-    Ok(is_sound.then_some(cut))
+    Ok(is_sound.then(|| Cut::new(views, second_views)))
 }
 
 /// Also returns how many writes of the paused kinds each shard had made.
@@ -189,12 +192,16 @@ async fn open_when_drained(cluster: &Cluster) -> Result<(Cut, Vec<u64>)> {
         // A block's part may have added a link again, and a purged list must have had the inverse of that write.
         pause_all(cluster, PAUSE).await?;
     }
-    let cut = Cut::complete(cluster, open_views(cluster).await?, &paused).await?;
+    let cut = Cut::new(open_views(cluster).await?, open_second_views(cluster, &paused).await?);
     Ok((cut, paused.into_iter().map(|(writes, _)| writes).collect()))
 }
 
 fn has_unfinished_purges(paused: &[(u64, u64)]) -> bool {
     paused.iter().any(|&(_, purges)| purges > 0)
+}
+
+async fn open_second_views(cluster: &Cluster, paused: &[(u64, u64)]) -> Result<Vec<ReadView>> {
+    if has_unfinished_purges(paused) { open_views(cluster).await } else { Ok(Vec::new()) }
 }
 
 async fn open_views(cluster: &Cluster) -> Result<Vec<ReadView>> {

@@ -208,12 +208,12 @@ impl Cluster {
         self.admin_command(cmd("SHARD.CLOSECUT").arg(shard).arg(0)).await
     }
 
-    /// Returns the same count as [`Cluster::pause`], or `None` unless the cut is still sound. The first call ends the pause,
-    /// and waits for the outbox to drain.
-    pub async fn close_cut(&self, shard: Shard, view: u64) -> Result<Option<u64>> {
-        let (writes, is_sound, _): (u64, u64, Value) =
+    /// Returns the same count as [`Cluster::pause`] and the log index of the command, or `None` unless the cut is still sound.
+    /// The first call ends the pause, and waits for the outbox to drain.
+    pub async fn close_cut(&self, shard: Shard, view: u64) -> Result<Option<(u64, u64)>> {
+        let (writes, index, _): (u64, u64, Value) =
             self.client.call(cmd("SHARD.CLOSECUT").arg(shard).arg(view)).await?;
-        Ok((is_sound == 1).then_some(writes))
+        Ok((index > 0).then_some((writes, index)))
     }
 
     /// Reads the page at `cursor`. The options are those of `SHARD.SCAN`.

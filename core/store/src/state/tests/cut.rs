@@ -25,7 +25,7 @@ impl Shard {
     }
 
     fn close_cut(&mut self, view: u64) -> bool {
-        self.admin(AdminCommand::CloseCut(view)).version == 1
+        self.admin(AdminCommand::CloseCut(view)).version > 0
     }
 
     fn block_with(&mut self, other: &Shard) -> CommandResult {
@@ -48,6 +48,23 @@ fn a_cut_is_sound_if_the_parts_of_earlier_blocks_came_before_it_and_blocks_go_on
     assert!(matches!(b.block_with(&a), CommandResult::AwaitsBlock(_)));
     a.block_with(&b);
     a.deliver_all(&mut b);
+    assert!(b.close_cut(view));
+}
+
+/// The backup may open a second view in that entry.
+#[test]
+fn the_entry_that_closes_a_cut_makes_no_block() {
+    let (a, mut b) = source_and_destination();
+    let view = b.pause_and_open_cut();
+    let delete = |id| BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Delete };
+    let operations = [
+        Operation::AdminCommand { shard: b.number(), admin_command: AdminCommand::CloseCut(view) },
+        Operation::Block(Block(vec![delete(b.some_id()), delete(a.some_id())])),
+    ];
+    let write = |operation| Command::Write(Write { operation, once: None, expires: Millis::MAX });
+    let results =
+        b.apply_entry(EntryPayload { commands: operations.map(write).into(), ..EntryPayload::default() });
+    assert!(matches!(results[1], CommandResult::Final(Outcome::Refused(Refusal::Overloaded))));
     assert!(b.close_cut(view));
 }
 

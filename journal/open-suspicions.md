@@ -7,7 +7,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Wrong answers
 
-- `lagging_follower_serves_stale_hits.py` once got an answer that was 7.1 s stale, on four cores that it shared with three other clusters. It held in ten other runs under such load.
+- A backup can hold a link that an unfinished purge should have left out, if a client deletes that link after the view of the shard that orders it, and the inverse arrives before the purged list's view. The second view must be late, as in a failover.
 
 ## Refusals and delays
 

@@ -49,6 +49,7 @@ impl Partition {
             is_unflushed: true,
             cache_share: CacheShare::default(),
         };
+        partition.view.note_tick(now);
         partition.publish();
         partition
     }
@@ -87,12 +88,15 @@ impl Partition {
     #[inline]
     pub fn submit(&mut self, job: PartitionJob, now: Now) {
         self.is_unflushed = true;
+        self.hold_reads_after_a_stall(now);
         self.state.submit(job, &self.view, now);
     }
 
     /// Runs the timers, and adjusts the cache's share of memory. Call this every [`TICK`](crate::TICK).
     pub fn tick(&mut self, now: Now) {
         self.is_unflushed = true;
+        self.hold_reads_after_a_stall(now);
+        self.view.note_tick(now);
         self.state.tick(&self.view, now);
         let shared = self.shared.clone();
         if let Some(limit) = self.cache_share.next_limit(&self.view.cache, self.state.usage(), &shared) {
@@ -145,6 +149,18 @@ impl Partition {
     /// The present status of this partition's shards.
     pub fn status(&self, now: Now) -> Status {
         self.state.status(&self.view, now)
+    }
+
+    /// The sources take a long silence for a network partition, in which the cache must answer. But a thread that has not
+    /// run has not listened.
+    #[inline]
+    fn hold_reads_after_a_stall(&mut self, now: Now) {
+        if self.view.is_unattended(now) {
+            let (state, view) = self.withdraw();
+            state.note_stall(view, now);
+            view.note_tick(now);
+            self.publish();
+        }
     }
 
     fn withdraw(&mut self) -> (&mut PartitionState, &mut PartitionView) {

@@ -7,9 +7,9 @@
 use std::ops::Range;
 
 use liana_cache::Hint;
-use liana_model::ShardId;
 use liana_model::query::Query;
 use liana_model::slot::{Slot as HashSlot, slot_of};
+use liana_model::{Now, ShardId};
 use liana_protocol::resp::{CommandId, ReadRequest};
 use smallvec::SmallVec;
 
@@ -150,12 +150,13 @@ impl<'a> BatchedRead<'a> {
     /// The shard of the item at that position, or `None` if the item cannot be a hit. Also prefetches a later
     /// item.
     #[inline]
-    pub fn shard(&self, position: usize) -> Option<(ShardId, &'a ShardFreshness)> {
+    pub fn shard(&self, position: usize, now: Now) -> Option<(ShardId, &'a ShardFreshness)> {
         if let Some(later) = self.prefetched.get(position + PREFETCH_DISTANCE) {
             later.fetch();
         }
         let PrefetchedItem { found, shard, .. } = self.prefetched[position];
-        Some((shard, found?.0.shard(shard)))
+        let (view, _) = found.filter(|(view, _)| !view.is_unattended(now))?;
+        Some((shard, view.shard(shard)))
     }
 
     /// The cached state of the item at that position.

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use liana_cache::Cache;
 use liana_model::catalog::Catalog;
@@ -16,6 +17,7 @@ use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
 use crate::source::Source;
 use crate::source::seen_versions::SeenVersion;
 use crate::subscriptions::UnsubscribePolicy;
+use crate::timeouts::SILENT_AFTER;
 
 /// The part of a partition that sessions may read. Every entry that the cache returns is its item's state at
 /// the shard's watermark.
@@ -36,6 +38,8 @@ pub struct PartitionView {
     /// For each shard, the versions that were streamed before a fallback, and are known to belong to the
     /// present history.
     before_fallback: Vec<StreamedVersions>,
+    /// When the partition last ran its timers. It is atomic so that a tick need not withdraw the view.
+    ticked_at: AtomicU64,
 }
 
 /// An item's state, and a version of its shard at which the item had that state.
@@ -104,7 +108,19 @@ impl PartitionView {
             subscriptions: vec![Subscriptions::new(unsubscribe_policy.items_per_slot); shards],
             unsubscribe_policy,
             before_fallback: vec![StreamedVersions::default(); shards],
+            ticked_at: AtomicU64::new(0),
         }
+    }
+
+    pub(crate) fn note_tick(&self, now: Now) {
+        self.ticked_at.store(now.steady, Relaxed);
+    }
+
+    /// Whether the partition's thread has been kept from running. Changes may then be waiting for it, and nothing in the
+    /// view shows that.
+    #[inline]
+    pub(crate) fn is_unattended(&self, now: Now) -> bool {
+        now.since(self.ticked_at.load(Relaxed)) >= SILENT_AFTER
     }
 
     pub(crate) fn adopt_config(&mut self, topology: Arc<Topology>) {

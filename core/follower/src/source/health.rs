@@ -22,6 +22,11 @@ impl Source {
         start..self.newer_seen_at.max(self.known_behind_at()).map_or(0, |at| at + FALL_BACK_AFTER)
     }
 
+    /// The follower has been kept from running, so it assumes that it is behind until it has had time to find out.
+    pub fn note_stall(&mut self, now: Now) {
+        self.newer_seen_at = Some(now.steady);
+    }
+
     /// When the follower last knew both that some replica is ahead of it, and that its region is not cut off. That
     /// replica need not be current, or allowed to answer: whatever it has applied was committed.
     fn known_behind_at(&self) -> Option<Millis> {

@@ -295,3 +295,25 @@ fn a_deep_pipeline_of_misses_fails_with_time_to_spare_if_no_replica_can_be_reach
     }
     Ok(())
 }
+
+/// A thread that gets no CPU does not apply its stream, and must not take that silence for a network partition.
+#[test]
+fn a_follower_that_has_not_run_for_seconds_serves_no_hit_until_it_has_caught_up() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, 7))?;
+    let reader = cluster.connect(NEAR.follower);
+    assert_eq!(data_or_error(cluster.read(NEAR.follower, get_fresh(id))?), "7");
+
+    // The cut stands for a change that waits behind others in the follower's input.
+    cluster.world.pause(NEAR.follower);
+    cluster.world.isolate(&[NEAR.follower]);
+    save(&mut cluster, HOME.follower, put(id, 8))?;
+    cluster.run_for(6 * SECOND)?;
+    cluster.world.resume(NEAR.follower);
+    let read = cluster.send_read(reader, get(id));
+    cluster.keep_reply(read);
+    cluster.run_for(100 * MS)?;
+    cluster.world.heal()?;
+    assert_eq!(data_or_error(cluster.reply(read)?), "8");
+    Ok(())
+}

@@ -194,6 +194,14 @@ impl PartitionState {
         self.feed_reads.tick(&mut self.context);
     }
 
+    pub fn note_stall(&mut self, view: &mut PartitionView, now: Now) {
+        self.context.now = now;
+        for (shard, source) in (0..).zip(&mut self.context.sources) {
+            source.note_stall(now);
+            view.sync_with_source(shard, source);
+        }
+    }
+
     /// Whether some work has been deferred to the next iteration.
     pub fn is_busy(&self) -> bool {
         self.context.admission.may_have_next() || self.large_hits.len() > 0 || !self.overdue.is_empty()

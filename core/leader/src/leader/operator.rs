@@ -51,7 +51,7 @@ pub fn recover(workers: &mut [&mut Leader], order: Recovery, now: Now) -> Operat
         Ok(recovery) => recovery,
         Err(declined) => return Ok(Err(declined)),
     };
-    recovery.mend_copy(now)?;
+    recovery.repair_copy(now)?;
     finish_recovery(workers, recovery, now)
 }
 

@@ -2,7 +2,7 @@
 //!
 //! A restarted replica learns from its followers how much of its log was committed, but a follower's key may be stolen.
 //! So a leader *seals* each position that it reports with a message authentication code, whose key never leaves its
-//! disk. A disk that has lost the key has nothing that a follower could vouch for.
+//! disk. A disk that has lost the key has nothing that a follower could confirm.
 
 use std::fmt;
 use std::hash::Hasher;

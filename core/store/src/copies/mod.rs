@@ -37,6 +37,6 @@ mod report;
 mod traces;
 
 pub(crate) use inventory::{Inventory, QuarantinedCopy};
-pub(crate) use promote::{Mended, can_replay_whole_log};
+pub(crate) use promote::{RepairedCopy, can_replay_whole_log};
 pub(crate) use report::{report, unreadable_parts};
 pub(crate) use traces::{CommittedChange, LoggedWrite, Traces, read_position, save_second_position};

@@ -213,7 +213,7 @@ mod tests {
 
         let mut recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
         assert!(engine.1.swap(0, Relaxed) < 10);
-        recovery.mend_copy(Now::default()).unwrap();
+        recovery.repair_copy(Now::default()).unwrap();
         assert!(engine.1.swap(0, Relaxed) > 900);
         assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Ok(()));
         assert!(engine.1.swap(0, Relaxed) < 10);

@@ -1,7 +1,7 @@
 //! Carries out `liana recover`, in three steps, so that the node's workers need not wait while a large copy is read.
 //!
 //! 1. [`Store::begin_recovery`] checks the order, and pins the copy.
-//! 2. [`PendingRecovery::mend_copy`] reads and mends the copy, on any thread.
+//! 2. [`PendingRecovery::repair_copy`] reads and repairs the copy, on any thread.
 //! 3. [`Store::finish_recovery`] checks the order again, and [promotes](crate::copies) the copy.
 
 use std::ops::Range;
@@ -14,7 +14,7 @@ use liana_protocol::peer::Health;
 
 use super::operator::has_quarantined;
 use super::{OperatorResult, Store};
-use crate::copies::{self, Inventory, Mended};
+use crate::copies::{self, Inventory, RepairedCopy};
 use crate::engine::{CopyPrefix, Engine, RawKey, ReadableRows, Result, Space, WriteBatch};
 use crate::raft::MAX_COUNTER;
 use crate::replica::Replica;
@@ -29,8 +29,8 @@ pub struct PendingRecovery {
     is_unverified: bool,
     /// The damage that the operator has accepted, and that the copy still has.
     accepted: Vec<Unreadable>,
-    /// The mended copy, and the ranges of its graph that were unreadable at the time.
-    mended: Option<(Mended, Vec<Range<RawKey>>)>,
+    /// The repaired copy, and the ranges of its graph that were unreadable at the time.
+    repaired: Option<(RepairedCopy, Vec<Range<RawKey>>)>,
 }
 
 impl PendingRecovery {
@@ -41,20 +41,27 @@ impl PendingRecovery {
 
     /// Does the work whose time grows with the copy's size. A live copy may still change, so it is left to the last
     /// step. It is intact, and so needs no scan.
-    pub fn mend_copy(&mut self, now: Now) -> Result<()> {
+    pub fn repair_copy(&mut self, now: Now) -> Result<()> {
         if self.is_quarantined {
-            self.mended = ReadableRows::with(&*self.engine, |rows| {
+            self.repaired = ReadableRows::with(&*self.engine, |rows| {
                 if self.has_more_damage(rows)? {
                     return Ok(None);
                 }
-                Ok(Some((self.mend(rows, now)?, self.skipped(rows))))
+                Ok(Some((self.repair(rows, now)?, self.skipped(rows))))
             })?;
         }
         Ok(())
     }
 
-    fn mend(&self, rows: &ReadableRows, now: Now) -> Result<Mended> {
-        Mended::new((&self.engine, rows), self.prefix, self.is_unverified, &self.order, &self.topology, now)
+    fn repair(&self, rows: &ReadableRows, now: Now) -> Result<RepairedCopy> {
+        RepairedCopy::new(
+            (&self.engine, rows),
+            self.prefix,
+            self.is_unverified,
+            &self.order,
+            &self.topology,
+            now,
+        )
     }
 
     fn skipped(&self, rows: &ReadableRows) -> Vec<Range<RawKey>> {
@@ -93,7 +100,7 @@ impl Store {
             is_quarantined: inventory.live().copy != order.copy,
             is_unverified: inventory.is_unverified(order.copy),
             accepted,
-            mended: None,
+            repaired: None,
         }))
     }
 
@@ -171,11 +178,11 @@ impl Store {
             if recovery.has_more_damage(rows)? {
                 return Ok(None);
             }
-            let mended = match recovery.mended.take() {
-                Some((mended, skipped)) if skipped == recovery.skipped(rows) => mended,
-                _ => recovery.mend(rows, now)?,
+            let repaired = match recovery.repaired.take() {
+                Some((repaired, skipped)) if skipped == recovery.skipped(rows) => repaired,
+                _ => recovery.repair(rows, now)?,
             };
-            mended.promote(rows, inventory.clone(), &order, (self.node.id, self.topology()), now).map(Some)
+            repaired.promote(rows, inventory.clone(), &order, (self.node.id, self.topology()), now).map(Some)
         })
     }
 

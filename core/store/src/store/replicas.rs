@@ -47,7 +47,7 @@ impl Store {
         self.set_node(LocalNode { topology: topology.clone(), ..(*self.node).clone() });
         self.save_seal_key();
         topology.shards().try_for_each(|shard| self.quarantine_if_forked(shard))?;
-        self.replicas.values_mut().for_each(Replica::doubt_election_by_former_voters);
+        self.replicas.values_mut().for_each(Replica::distrust_election_by_former_voters);
         if topology.epoch() > 0 && self.is_writable() {
             let unwanted = self.replicas.values().filter(|replica| replica.should_be_deleted());
             for shard in unwanted.map(Replica::shard).collect::<Vec<_>>() {

@@ -92,7 +92,7 @@ impl<'a> OrderHandler<'a> {
             Ok(recovery) => recovery,
             Err(declined) => return Ok(Err(declined)),
         };
-        recovery.mend_copy(clock::now())?;
+        recovery.repair_copy(clock::now())?;
         node.with_all_workers(|workers| {
             if node.outcome.get().is_some() {
                 return Err(DiskError::Failed("the store was closed during a recovery".into()));

@@ -18,7 +18,7 @@ impl Replica {
 
     /// Must be called with each new config. A replica stops recovering when it wins an election. If the config now shows that
     /// those were the former voters, its disk is old after all, even if it has written no fork yet.
-    pub(crate) fn doubt_election_by_former_voters(&mut self) {
+    pub(crate) fn distrust_election_by_former_voters(&mut self) {
         fail::fail_point!("former-voters-election-trusted", |_| ());
         let has_only_won = self.term_won_while_recovering >= self.applied().term.max(1);
         if has_only_won && !self.includes_last_move(self.raft.last_position()) {

@@ -106,7 +106,7 @@ fn a_link_in_an_intact_head_outweighs_its_stale_rows() {
     shard.batch.write().unwrap();
 
     shard.salvage_unverified();
-    let mended = shard.head(list);
-    assert!(Head::decode(&mended).links().take(2).eq(Head::decode(&intact).links()));
-    assert_eq!(Head::decode(&mended).list.count, 100);
+    let repaired = shard.head(list);
+    assert!(Head::decode(&repaired).links().take(2).eq(Head::decode(&intact).links()));
+    assert_eq!(Head::decode(&repaired).list.count, 100);
 }

@@ -82,7 +82,7 @@ fn a_recovery_that_counted_on_the_log_is_declined_if_the_log_is_damaged_meanwhil
 
     let mut recovery = begin_recovery(&mut cluster, HOME.leader)?;
     flip_bit(&mut cluster, HOME.leader, Space::Log, &last_entry);
-    recovery.mend_copy(cluster.world.clocks(HOME.leader)).expect("the disk works");
+    recovery.repair_copy(cluster.world.clocks(HOME.leader)).expect("the disk works");
     assert_eq!(finish_recovery(&mut cluster, HOME.leader, recovery)?, Err(Declined::MoreDamage));
     Ok(())
 }
@@ -100,7 +100,7 @@ fn a_copy_stays_while_a_recovery_reads_it_and_is_not_promoted_if_the_shard_works
 
     cluster.run_for(10 * SECOND)?;
     assert_eq!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged), Some(recovery.order().copy));
-    recovery.mend_copy(cluster.world.clocks(FAR.leader)).expect("the disk works");
+    recovery.repair_copy(cluster.world.clocks(FAR.leader)).expect("the disk works");
     assert_eq!(finish_recovery(&mut cluster, FAR.leader, recovery)?, Err(Declined::ShardIsWorking));
     cluster.run_for(5 * SECOND)?;
     assert_eq!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged), None);

@@ -20,7 +20,7 @@ A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-ou
 - **Fix.** A replica that was opened, or has met a restarted voter in an election, or has no majority without restarted voters, [probes every other shard](../core/leader/src/outbox/probes.rs) once it is the primary. A probe is a delivery of no writes with an impossible number, so it needs no
   format, changes nothing, and is answered from the destination's log. It is repeated until it is answered. A cursor is now also compared with the numbers for its own destination, and not with the highest for any.
 - **Tests.** `a_cursor_shows_the_loss_although_nothing_is_delivered_to_it`, and the planted defect *cursors-not-probed*.
-- **Cost.** After a cold start, one small command for each pair of shards, at 640 a second for each worker. After a restart of one leader, the same for its own primaries. A single server sends none.
+- **Cost.** After a cold start, one small command for each pair of shards, at up to 640 a second for each worker. After a restart of one leader, the same for its own primaries. A single server sends none.
 - **Not chosen.** The shard could refuse until every shard has answered. One shard that is away would then keep all others from starting.
 - **Left.** A probe asks a shard's present voters. If they have gone back in time too, and that shard is later recovered from a learner, its cursor is judged at the next delivery or the next restart.
 
@@ -57,5 +57,10 @@ A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-ou
 
 On real processes, a leader of the last release answered the probes, and its cursor exposed an old disk. The reviewer agrees that the two executions of a replaced history cannot be told apart.
 
-**Open: the probes bring back the collapse of a cold start** (`scale/cold_start_collapses.py`). With 200 nodes and a limit on packets, 161 of 256 shards had a primary after 14 s. Without the paced probes, all replicas were current after 2 s.
-With them, a leader had about 130 connections in place of 84, and about four times the traffic to other leaders.
+## The probes brought back the collapse of a cold start
+
+- **Symptom.** With 200 nodes and a limit on packets, 161 of 256 shards had a primary after 14 s (`scale/cold_start_collapses.py`). A leader had about 130 connections in place of 84, and about four times the traffic to other leaders.
+- **Cause.** The pace counted probes, but the cost is a log entry for each destination. A leader with three primaries reached 200 destinations a second, and each further pass went through other replicas, over new connections.
+- **Fix.** The leaders share 320 destinations a second, and a worker has at least 2.5. A probe for which a write waits is still sent at once. It changes its replica every six ticks, since a pass may now be long.
+- **Test.** `after_a_cold_start_each_of_many_leaders_probes_few_shards_at_a_time_and_all_in_the_end`. In the script, all replicas are current after 2 to 3 s.
+- **Cost.** A large cluster finds a loss later if only a cursor shows it, and nothing is delivered there. With 255 shards a pass takes at least 8 s with 10 leaders and 64 s with 80, and a probe that finds no connection waits for the next pass.

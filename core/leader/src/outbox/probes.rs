@@ -10,8 +10,9 @@
 //! The catalog's shard has no outbox. What the other shards know of its lost history is the link types that they have
 //! stored, so after a recovery its probes ask for the highest of those.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use liana_model::cluster::Role;
 use liana_model::command::Command;
 use liana_model::format::Format;
 use liana_model::history::ShardPosition;
@@ -24,13 +25,21 @@ use crate::forwarding::{OutboxRequest, Router};
 use crate::timeouts::OUTBOX_RESEND;
 
 const PROBES_PER_TICK: usize = 64;
+/// A destination's probes cost an entry in its log, and so packets to all of its replicas. After a cold start every leader
+/// probes, while the elections need the network. So the leaders share this many destinations in a tick.
+const DESTINATIONS_PER_TICK: usize = 32;
+/// A worker's share shrinks no further in a larger cluster, which has more machines to carry the packets.
+const MAX_SHARES: usize = 128;
+/// A probe for which a write waits is sent on each tick, and through another replica after this many.
+const AWAITED_TICKS_PER_ATTEMPT: u16 = 6;
 
 /// The probes of all of a worker's primaries.
 #[derive(Default)]
 pub struct Probes {
     sources: BTreeMap<ShardId, Progress>,
     /// Each destination comes before its source, so that its probes are sent together and share a log entry.
-    unanswered: BTreeSet<(ShardId, ShardId)>,
+    /// The value is the number of ticks for which writes have waited for the probe.
+    unanswered: BTreeMap<(ShardId, ShardId), u16>,
     /// Where the present pass over `unanswered` goes on.
     next: (ShardId, ShardId),
     next_pass_at: Millis,
@@ -38,6 +47,8 @@ pub struct Probes {
     pause: Millis,
     /// Counts the passes, each of which goes through another replica.
     attempt: u16,
+    /// What earlier ticks have left over of this worker's share, which may be less than one destination.
+    credit: usize,
 }
 
 /// How far one primary has come.
@@ -55,27 +66,48 @@ impl Probes {
         for (source, destination) in router.store.take_awaited_probes() {
             // An answer counts only for a pair that is listed, which one that shares a disk is not at first.
             let Some(progress) = self.sources.get_mut(&source) else { continue };
-            progress.unanswered += usize::from(self.unanswered.insert((destination, source)));
+            let waited = self.unanswered.entry((destination, source)).or_insert_with(|| {
+                progress.unanswered += 1;
+                0
+            });
+            *waited = waited.wrapping_add(1);
             self.send((source, destination), None, router, now);
         }
         if now.steady < self.next_pass_at || self.unanswered.is_empty() {
             return;
         }
-        let due: Vec<_> = self.unanswered.range(self.next..).take(PROBES_PER_TICK + 1).copied().collect();
-        for &(destination, source) in due.iter().take(PROBES_PER_TICK) {
-            self.send((source, destination), None, router, now);
+        let destinations = self.take_share(router);
+        let mut rest = self.unanswered.range(self.next..).map(|(&key, _)| key).peekable();
+        let mut probes = 0;
+        for _ in 0..destinations {
+            let Some(&(destination, _)) = rest.peek() else { break };
+            while let Some((_, source)) = rest.next_if(|key| key.0 == destination && probes < PROBES_PER_TICK)
+            {
+                self.send((source, destination), None, router, now);
+                probes += 1;
+            }
         }
-        self.next = due.get(PROBES_PER_TICK).copied().unwrap_or_default();
-        if due.len() <= PROBES_PER_TICK {
+        let next = rest.next();
+        self.next = next.unwrap_or_default();
+        if next.is_none() {
             self.pause = (2 * self.pause).clamp(2 * TICK, OUTBOX_RESEND);
             self.next_pass_at = now.steady + self.pause;
             self.attempt = self.attempt.wrapping_add(1);
         }
     }
 
+    /// How many destinations this worker may probe on this tick.
+    fn take_share(&mut self, router: &Router) -> usize {
+        let leaders = router.topology.present_nodes().filter(|node| node.role == Role::Leader).count();
+        let shares = leaders.clamp(1, MAX_SHARES);
+        let credit = self.credit + DESTINATIONS_PER_TICK;
+        self.credit = credit % shares;
+        credit / shares
+    }
+
     /// The destination has answered, and shows no loss. `highest_type` is 0 unless the catalog has asked.
     pub fn settle(&mut self, (source, destination): ShardPair, highest_type: TypeId, router: &mut Router) {
-        if !self.unanswered.remove(&(destination, source)) {
+        if self.unanswered.remove(&(destination, source)).is_none() {
             return;
         }
         let progress = self.sources.get_mut(&source).expect("every probe has its source");
@@ -92,7 +124,7 @@ impl Probes {
     /// Forgets the probes of a replica that is no longer the same primary.
     pub fn abandon(&mut self, source: ShardId) {
         if self.sources.remove(&source).is_some() {
-            self.unanswered.retain(|&(_, other)| other != source);
+            self.unanswered.retain(|&(_, other), _| other != source);
         }
     }
 
@@ -107,7 +139,9 @@ impl Probes {
             true => Command::HighestType,
             false => delivery(replica, router.topology.format(), numbers, Vec::new(), replaced),
         };
-        let request = OutboxRequest { source, attempt: self.attempt, is_probe: true };
+        let waited = self.unanswered.get(&(destination, source)).unwrap_or(&0);
+        let attempt = self.attempt.wrapping_add(waited / AWAITED_TICKS_PER_ATTEMPT);
+        let request = OutboxRequest { source, attempt, is_probe: true };
         router.send_from_outbox(destination, request, command, now);
     }
 
@@ -142,7 +176,7 @@ impl Probes {
         let destinations =
             topology.shards().filter(|&other| ![source, catalog].contains(&other) && !shares_fate(other));
         let before = self.unanswered.len();
-        self.unanswered.extend(destinations.map(|destination| (destination, source)));
+        self.unanswered.extend(destinations.map(|destination| ((destination, source), 0)));
         let progress = Progress { term, unanswered: self.unanswered.len() - before, highest_type: 0 };
         if progress.unanswered == 0 {
             return progress.finish(source, router);

@@ -1,13 +1,15 @@
 //! A shard that has lost writes uses its outbox numbers again, and only another shard's cursor can show that. The model
 //! fails a story in which a link is acknowledged without its other side.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::format::Format;
 use liana_model::purge::PurgeTarget;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId, ShardId};
-use liana_protocol::peer::Health;
+use liana_protocol::peer::{Health, Message};
 use liana_sim::clients::{Expectations, FRIEND, NEW};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND, add_node};
@@ -255,6 +257,40 @@ fn a_purge_does_not_wait_for_the_probe_of_a_shard_that_it_does_not_need() -> Che
     save(&mut cluster, FOLLOWER, Operation::Purge(PurgeTarget { id, kind: None }))?;
     cluster.run_for(5 * SECOND)?;
     assert_eq!(cluster.model.doomed_links(), 0);
+    Ok(())
+}
+
+/// Each destination costs an entry in its log, and the elections of a large cluster fail if all of them come at once.
+#[test]
+fn after_a_cold_start_each_of_many_leaders_probes_few_shards_at_a_time_and_all_in_the_end() -> Checked {
+    let spec = ClusterSpec { shards: 40, ..ClusterSpec::uniform(1, 40, 1, Survive::Node) };
+    let mut cluster = Cluster::ready(Setup { spec, ..single_server() })?;
+    let leaders = cluster.world.tier(Role::Leader);
+    leaders.iter().for_each(|&leader| cluster.world.kill(leader));
+    leaders.iter().try_for_each(|&leader| cluster.world.start(leader))?;
+    let must_probe = |cluster: &Cluster| {
+        let mut replicas = leaders.iter().flat_map(|&it| cluster.world.store(it).unwrap().replicas());
+        let catalog = cluster.world.topology().catalog_shard();
+        replicas.any(|it| it.shard() != catalog && it.is_primary() && it.must_probe_cursors())
+    };
+
+    cluster.world.take_captured();
+    let mut most = 0;
+    for _ in 0..30 {
+        cluster.run_for(SECOND)?;
+        let mut probed = BTreeMap::<NodeId, BTreeSet<ShardId>>::new();
+        for (from, _, message) in cluster.world.take_captured() {
+            if let Message::Propose(proposal) = message
+                && proposal.origin == from
+                && leaders.contains(&from)
+            {
+                probed.entry(from).or_default().insert(proposal.shard);
+            }
+        }
+        most = probed.values().map(BTreeSet::len).fold(most, usize::max);
+    }
+    assert!((1..=10).contains(&most), "a leader probed {most} shards in a second");
+    assert!(!must_probe(&cluster));
     Ok(())
 }
 

@@ -71,7 +71,7 @@ A fork is still taken for a loss, and the shard refuses, before format 10, if th
 
 - **A consumer that had followed a fork silently skipped the shard's changes up to its position.** A shard now checks positions once its voters have changed, as it does after a restart of most voters, and answers `TRIMMED`.
   The story is `a_consumer_of_the_feed_that_has_followed_a_fork_is_told_so`. The cost is that a made-up position between two changes is refused after a move too.
-- **The third rule can hide a loss, which is open** (`loss_before_a_move_passes_for_a_fork`). It takes a fast clock that was not outvoted, old disks, and a move while every witness is away. The simulator could not find it,
+- **The third rule could hide a loss**, which [the third fix](#the-third-fix) answers. It takes a fast clock that was not outvoted, old disks, and a move while every witness is away. The simulator could not find it,
   because its operator recorded the highest version that the model knew, which no real command does. It now asks only replicas that have arrived.
   Once the clocks have passed the lost versions, a witness that was switched off meanwhile holds exactly what a fork at that time would have left. Before that, or if the present history knows the branch's nonce, the two could be told apart.
   But followers and learners judge by the config alone, which has neither. We kept the rule, because without it a restore needs no wrong clock to stop the shard, and a replica's copy is only quarantined.
@@ -80,3 +80,24 @@ A fork is still taken for a loss, and the shard refuses, before format 10, if th
 - Nothing else broke. A shard whose fork is in a cursor stays recovered, a region that is cut off survives the loss of each voter in turn, and no term is ever narrowed below 64 bits. A recovery takes a term above the last arrival, so its history is no fork.
   The rule that a forked copy's feed is no evidence matters only if that copy is also damaged, and has no test.
 - The reviewer agrees that the first leaders cannot tell a restore from a power cut, provided that no follower of theirs has outlived it.
+
+## The third fix
+
+The config still decides what a follower or a replica leaves. But it no longer has the last word on whether that was a fork. A follower keeps the position that it has left, and tells each replica of a later era
+how long it has had it. It does so before it has the config too, since it could otherwise follow the replica and forget. A leader judges its quarantined copy once it is rebuilt.
+[The shard refuses](../core/store/src/replica/recovery/forks.rs) if any of these holds:
+
+- The witness has had the position since before the change, by its steady clock.
+- The position's version was over two seconds in the future when the witness is first known to have had it.
+- The shard's own history has the position's primary. A fork begins with an election, so it has another.
+
+We rejected recognizing forks only where most voters have never restarted together. That hides nothing, but every server that has grown has restarted, so its old disk would stop the cluster again.
+
+**Tests.** The story that showed the bug, four more that each need one of the rules, and the planted defect `loss-taken-for-fork`.
+
+**Cost.** Format 10 adds the message `SeenInEarlierEra`. A real fork now stops the present voters if its versions are ahead of their clocks, or if a primary that was paused throughout the move has written it.
+
+**Left.** The witness is a leader that was last started after the clocks had passed the lost versions, and the old disks lack the lost term (`loss_passes_for_a_fork_if_its_witness_was_down`). In one execution, the clocks are an hour fast at noon.
+The voter restarts and writes, a learner gets that and is switched off, and the voter goes back to its disk from before noon, with a right clock. The shard moves at half past twelve, and the learner returns at two.
+In the other, the voter merely restarts at noon, and the shard moves likewise. At one, copies of both machines from before noon are started while they are cut off, and make the same write. The learner returns at two.
+All disks and inputs are then the same, and in the second execution the present voters have lost nothing. A witness that had run in between, while it was cut off, could have saved the age, and does not. The copy stays in quarantine, and its leader logs an error that says that the shard lacks its writes.

@@ -45,6 +45,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
     use Message::*;
     match message {
         Ping | Certificate(_) | HeartbeatRequest { .. } | LastReported { .. } | FurthestSeen { .. } => Ok(()),
+        SeenInEarlierEra { .. } => Ok(()),
         SealedReminder { .. } | ClockRequest { .. } | ClockReading { .. } => Ok(()),
         Subscribe { .. } | Unsubscribe { .. } | AwaitWatermark { .. } | DropSubscription { .. } => Ok(()),
         Fetch { .. } | Query { .. } | Hedge(_) | ReadFeed { .. } => Ok(()),

@@ -9,7 +9,7 @@
 //! | Streams | `Subscribe`, `Unsubscribe`, `AwaitWatermark`, `DropSubscription` | `Stream` |
 //! | Misses | `Fetch`, `Query`, `Hedge` | `Stream`, `HedgeAnswer` |
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
-//! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen` | `Seals`, `FurthestSeen` |
+//! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen`, `SeenInEarlierEra` | `Seals`, `FurthestSeen` |
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage`, `FeedEnd` |
 //!
@@ -264,6 +264,17 @@ pub enum Message {
         page: Box<FeedPage>,
         /// Where the feed has lately ended, oldest first.
         earlier: Vec<EarlierEnd>,
+    },
+
+    /// `FurthestSeen` for a replica of a later [era](liana_model::cluster::VoterChanges), which needs the position's age
+    /// to tell a loss from a fork. Only [`Format::SAFEGUARDS`](liana_model::format::Format::SAFEGUARDS) has eras.
+    SeenInEarlierEra {
+        /// The replica's shard.
+        shard: ShardId,
+        /// The furthest position of that era that any replica has shown to the follower.
+        position: ShardPosition,
+        /// How long ago the follower was first shown it.
+        age: Millis,
     },
 }
 

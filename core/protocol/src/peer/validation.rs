@@ -28,9 +28,9 @@ pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
         Message::Subscribe { shard, subscriptions, .. } => {
             subscriptions.is_valid(|slot| is_slot_of(slot, *shard, topology))
         }
-        Message::FurthestSeen { position, .. } | Message::LastReported { reported: position, .. } => {
-            position.is_possible()
-        }
+        Message::FurthestSeen { position, .. }
+        | Message::SeenInEarlierEra { position, .. }
+        | Message::LastReported { reported: position, .. } => position.is_possible(),
         Message::SealedReminder { reported, .. } => reported.position.is_possible(),
         _ => true,
     }

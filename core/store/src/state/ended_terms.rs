@@ -54,6 +54,11 @@ impl StateMachine {
         }
     }
 
+    /// See [`FailoverLog::has_ended_before`](liana_model::history::FailoverLog::has_ended_before).
+    pub fn has_ended_term_before(&self, position: &ShardPosition) -> bool {
+        self.failover_log.has_ended_before(position)
+    }
+
     /// Whether this copy is known to have applied the entry that the primary with this nonce proposed at `wall_us`.
     pub fn has_applied(
         &self,

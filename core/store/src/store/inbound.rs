@@ -2,7 +2,7 @@
 
 use liana_model::cluster::Role;
 use liana_model::history::{HistoryId, ShardPosition};
-use liana_model::{NodeId, Now, ShardId};
+use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
 use liana_protocol::peer::raft::GroupMessage;
 
@@ -77,6 +77,15 @@ impl Store {
             replica.mark_diverged();
         }
         replica.observe_position(position);
+        if self.is_writable() {
+            self.needs_flush.insert(shard);
+        }
+    }
+
+    /// Takes a position that a follower was shown `age` ago. If the config takes it for a fork, it may still show a loss.
+    pub fn doubt_fork(&mut self, shard: ShardId, position: ShardPosition, age: Millis, now: Now) {
+        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        replica.doubt_fork(&position, age, now);
         if self.is_writable() {
             self.needs_flush.insert(shard);
         }

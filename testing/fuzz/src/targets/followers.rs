@@ -77,6 +77,7 @@ fn other_message(random: &mut SmallRng) -> Message {
         match postcard::from_bytes(&random_message(random)).unwrap() {
             Message::Propose(_) | Message::ProposeAsAdmin(_) => {}
             Message::FurthestSeen { .. } | Message::Subscribe { .. } | Message::Hedge(_) => {}
+            Message::SeenInEarlierEra { .. } => {}
             message => return message,
         }
     }

@@ -378,9 +378,81 @@ fn a_fork_does_not_stop_the_present_voters_however_often_they_have_changed_since
     Ok(())
 }
 
-/// The only witness is a follower that is cut off from before the loss until after the move.
+/// What keeps the only witness of a loss away.
+#[derive(Clone, Copy)]
+enum Witness {
+    CutOff(NodeId),
+    Down(NodeId),
+}
+
+/// A sole voter loses a write that a clock had dated two minutes ahead, and the shard moves. The witness returns `wait` after
+/// that. If `has_own_term`, the old disk lacks the write's term.
+fn lose_write_before_a_move(witness: Witness, has_own_term: bool, wait: u64) -> Checked {
+    let (Witness::CutOff(away) | Witness::Down(away)) = witness;
+    let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Nothing))?;
+    reconfigure(&mut cluster, &[Edit::Drain(2)], 30 * SECOND)?;
+    let mut old_disks = back_up(&cluster, &cluster.world.tier(Role::Leader));
+    old_disks.retain(|&(node, _)| node != away);
+    cluster.clients.allow_failures();
+    if has_own_term {
+        cluster.world.kill(HOME.leader);
+        cluster.world.start(HOME.leader)?;
+        cluster.await_healthy()?;
+    }
+    set_all_clocks(&mut cluster, 120 * SECOND as i64)?;
+    save(&mut cluster, FAR.follower, put(id, "lost"))?;
+    cluster.run_for(SECOND)?;
+
+    match witness {
+        Witness::CutOff(node) => cluster.world.isolate(&[node]),
+        Witness::Down(node) => cluster.world.kill(node),
+    }
+    let others = cluster.world.others(&[away]);
+    others.iter().for_each(|&node| cluster.world.kill(node));
+    cluster.world.nodes().into_iter().for_each(|node| cluster.world.set_clock(node, 0));
+    restore_old_disks(&mut cluster, old_disks)?;
+    let followers = cluster.world.tier(Role::Follower);
+    followers.into_iter().filter(|&node| node != away).try_for_each(|node| cluster.world.start(node))?;
+    cluster.run_for(5 * SECOND)?;
+    reconfigure(&mut cluster, &[Edit::Drain(0)], 60 * SECOND)?;
+    assert!(!cluster.world.topology().placement(SHARD).voter_changes.is_empty());
+    cluster.run_for(wait)?;
+    assert!(!cluster.lost_shards(&others).contains(&SHARD), "the story needs a single witness");
+
+    cluster.world.heal()?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(cluster.lost_shards(&others).contains(&SHARD), "the defect: the loss is silent");
+    Ok(())
+}
+
+#[test]
+fn a_loss_before_a_move_is_not_taken_for_a_fork_if_a_follower_has_run_since_it_saw_the_write() -> Checked {
+    lose_write_before_a_move(Witness::CutOff(FAR.follower), true, 70 * SECOND)
+}
+
+#[test]
+fn a_loss_before_a_move_is_not_taken_for_a_fork_if_a_learner_has_run_since_it_saw_the_write() -> Checked {
+    lose_write_before_a_move(Witness::CutOff(FAR.leader), true, 70 * SECOND)
+}
+
+#[test]
+fn a_loss_before_a_move_is_not_taken_for_a_fork_while_its_versions_are_in_the_future() -> Checked {
+    lose_write_before_a_move(Witness::Down(FAR.leader), true, 0)
+}
+
+#[test]
+fn a_loss_before_a_move_is_not_taken_for_a_fork_if_the_shard_knows_its_primary() -> Checked {
+    lose_write_before_a_move(Witness::Down(FAR.leader), false, 70 * SECOND)
+}
+
 #[test]
 #[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_loss_before_a_move_is_not_taken_for_a_fork_however_long_its_witness_was_down() -> Checked {
+    lose_write_before_a_move(Witness::Down(FAR.leader), true, 70 * SECOND)
+}
+
+/// The only witness is a follower that is cut off from before the loss until after the move.
+#[test]
 fn writes_that_a_fast_clock_dated_and_that_were_lost_before_a_move_are_not_taken_for_a_fork() -> Checked {
     let mut setup = single_server();
     setup.spec = ClusterSpec { shards: 3, ..ClusterSpec::uniform(1, 1, 2, Survive::Nothing) };

@@ -2,18 +2,69 @@
 //!
 //! A fork's positions are no evidence of a loss, and no other shard takes its deliveries. A replica that finds itself on a
 //! fork is quarantined and rebuilt. Its copy may be the last one of the fork's writes, so only an operator deletes it.
+//!
+//! The config knows a fork by its version, so writes that a fast clock had dated, and that were lost before the change, look
+//! like one too. Whoever leaves a supposed fork therefore still shows its position to a replica, which knows more.
 
-use liana_model::NodeId;
 use liana_model::cluster::TERMS_PER_ERA;
 use liana_model::format::Format;
 use liana_model::history::ShardPosition;
+use liana_model::{Millis, NodeId, Now, Version};
 use liana_protocol::peer::raft::{GroupMessage, RaftMessageKind};
 
 use crate::replica::Replica;
 
+/// A version that is this far in the future came from a wrong clock.
+const MAX_VERSION_LEAD_US: u64 = 2_000_000;
+
+/// Since when this process has had the versions of its copies.
+#[derive(Clone, Copy, Default)]
+pub struct VersionAges {
+    live: Option<(Version, Millis)>,
+    /// The copy that was quarantined as a fork.
+    forked: Option<(Version, Millis)>,
+}
+
 impl Replica {
     pub(crate) fn is_fork(&self, position: &ShardPosition) -> bool {
         self.node.topology.is_fork(self.shard, position)
+    }
+
+    /// Must be called on each tick.
+    pub(crate) fn date_version(&mut self, now: Now) {
+        let version = self.position().version;
+        self.version_ages.live.take_if(|(dated, _)| *dated != version);
+        self.version_ages.live.get_or_insert((version, now.steady));
+    }
+
+    pub(crate) fn version_ages(&self) -> VersionAges {
+        self.version_ages
+    }
+
+    /// This replica takes the place of one that was on a fork.
+    pub(crate) fn succeed_fork(&mut self, ages: VersionAges) {
+        self.version_ages.forked = ages.live;
+    }
+
+    pub(super) fn doubt_forked_copy(&mut self, position: &ShardPosition, now: Now) {
+        let dated = self.version_ages.forked.filter(|&(version, _)| version == position.version);
+        self.doubt_fork(position, dated.map_or(0, |(_, since)| now.since(since)), now);
+    }
+
+    /// Reports a loss if the config takes the position for a fork, but it may be older than the change of voters. A fork
+    /// begins with an election, so its primary is none of this history's, and only a wrong clock dates it in the future.
+    /// The position is known to have existed for `age`.
+    pub(crate) fn doubt_fork(&mut self, position: &ShardPosition, age: Millis, now: Now) {
+        fail::fail_point!("loss-taken-for-fork", |_| ());
+        let present = now.wall_us.max(self.watermark().version);
+        let seen_at = present.saturating_sub(age.saturating_mul(1000));
+        let may_be_older = !self.is_fork(&ShardPosition { version: seen_at, ..*position })
+            || self.state.has_ended_term_before(position)
+            || position.version > seen_at.saturating_add(MAX_VERSION_LEAD_US);
+        if self.is_fork(position) && position.history == self.history() && may_be_older {
+            self.evidence.proof = Some(*position);
+            self.mark_diverged();
+        }
     }
 
     /// Must be called with each new config. A replica stops recovering when it wins an election. If the config now shows that

@@ -23,7 +23,7 @@
 mod acknowledgments;
 pub mod cursors;
 pub mod evidence;
-mod forks;
+pub mod forks;
 mod loss;
 mod outsiders;
 pub mod quarantined;

@@ -22,6 +22,7 @@ impl Replica {
                 continue;
             };
             if self.is_fork(&copy.position) {
+                self.doubt_forked_copy(&copy.position, context.now);
                 continue;
             }
             let is_of_this_history = copy.position.history == self.history()

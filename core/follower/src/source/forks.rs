@@ -1,0 +1,56 @@
+//! Leaves a [fork](liana_model::cluster::VoterChanges) of the shard's former voters.
+//!
+//! Writes that a fast clock had dated, and that were lost before the voters changed, look like a fork in the config. This
+//! follower may be their only witness, so it keeps their position, and lets the replicas judge it.
+
+use liana_model::cluster::{TERMS_PER_ERA, Topology};
+use liana_model::history::ShardPosition;
+use liana_model::{NodeId, Now};
+use liana_protocol::peer::{Connections, Message};
+
+use super::Source;
+
+impl Source {
+    /// Closes the stream, and starts afresh, if any replica has shown a position that the config reveals to be on a fork.
+    /// Returns whether it did.
+    pub fn leave_fork(
+        &mut self,
+        topology: &Topology,
+        me: NodeId,
+        connections: &mut Connections,
+        now: Now,
+    ) -> bool {
+        let shard = self.shard;
+        let is_fork = |position: &ShardPosition| topology.is_fork(shard, position);
+        let mut seen =
+            self.replicas.iter().map(|replica| replica.reported).chain([self.position, self.furthest]);
+        if !seen.any(|position| is_fork(&position)) {
+            return false;
+        }
+        if is_fork(&self.furthest) {
+            self.supposed_fork = Some((self.furthest, self.furthest_at));
+        }
+        self.close(connections);
+        let fresh = Source::new(topology, shard, me, self.keeps_remote_connections, now);
+        *self = Source { streams_opened: self.streams_opened, supposed_fork: self.supposed_fork, ..fresh };
+        true
+    }
+
+    /// Shows a replica that is at `theirs` what the follower has seen in earlier eras, and when. This includes a branch that
+    /// the follower has not left, since it may follow the replica before it has the config.
+    pub(super) fn send_earlier_eras(
+        &self,
+        replica: NodeId,
+        theirs: &ShardPosition,
+        connections: &mut Connections,
+        now: Now,
+    ) {
+        for (position, seen_at) in self.supposed_fork.into_iter().chain([(self.furthest, self.furthest_at)]) {
+            let is_earlier = position.entry.term / TERMS_PER_ERA < theirs.entry.term / TERMS_PER_ERA;
+            if is_earlier && position.history == theirs.history && position.is_possible() {
+                let age = now.since(seen_at);
+                connections.send(replica, &Message::SeenInEarlierEra { shard: self.shard, position, age });
+            }
+        }
+    }
+}

@@ -193,6 +193,42 @@ fn a_backup_holds_no_purged_link_that_a_client_deletes_while_the_views_of_a_late
     assert_backup_holds_no_purged_link_that_is_deleted_late("READVIEW", "DISABLED");
 }
 
+/// The late view has a part of a block that was made after the pause, and the other shards' views lack the rest.
+#[test]
+fn a_backup_holds_no_part_of_a_block_that_overtakes_a_second_view() {
+    const PERSON: u64 = 50_000;
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE follows INVERSE fans");
+    db.write_all((0..20_000).map(|fan| format!("LINK.ADD {fan} follows {PERSON}")));
+    let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {PERSON}")).0.to_string();
+    db.write_all([format!("LINK.CLEAR {PERSON} fans"), format!("SHARD.PAUSE {shard} 30000")]);
+
+    let ids = PERSON..PERSON + 8;
+    let puts = ids.clone().map(|id| format!("OBJ.PUT {id} user new"));
+    let mut block = Some(["MULTI".into()].into_iter().chain(puts).chain(["EXEC".into()]));
+    let of_shard = move |name: &str| format!("SHARD.{name}\r\n${}\r\n{shard}\r\n", shard.len());
+    let (mut is_paused, mut views_asked_for) = (false, 0);
+    let delay = move |commands: String| {
+        is_paused |= commands.contains("SHARD.PAUSE");
+        views_asked_for += commands.matches(&of_shard("READVIEW")).count() * usize::from(is_paused);
+        if (1..3).contains(&views_asked_for) {
+            return commands.replace(&of_shard("READVIEW"), &of_shard("XXXXXXXX"));
+        }
+        if let Some(block) = block.take_if(|_| views_asked_for > 0) {
+            db.pipeline::<redis::Value>(block);
+        }
+        commands
+    };
+    let refuse = |replies: String| replies.replace("-ERR unknown command 'SHARD.X", "-UNAVAILABLE '");
+    env.run(&format!("backup --connect {} copy", editing_proxy(env.address(), delay, refuse)));
+
+    let (_second, mut restored) = restored_copy(&env, "copy");
+    let held = ids.filter(|&id| restored.data(id).is_some()).count();
+    assert!(held == 0 || held == 8, "the backup holds {held} of the block's 8 writes");
+}
+
 #[test]
 fn nothing_is_written_from_a_damaged_backup_or_to_a_cluster_in_use() {
     let env = TestEnv::new();

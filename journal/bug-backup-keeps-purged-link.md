@@ -13,3 +13,10 @@ A link that is no longer in that list was changed before any second view. Within
 
 **Cost.** Only while a purge is unfinished: the tool reads and holds the doomed links twice, and its later attempts pause blocks for two more round trips. The first attempt once did so too, and
 `backup_makes_blocks_fail.py` then saw 1 of 563 blocks fail. It now sends the second views together with the end of the pause, and checks by their log indexes that they came no later.
+
+**Review.** The check of the log indexes had no test. `a_backup_holds_no_part_of_a_block_that_overtakes_a_second_view` now covers it, and without the check the backup held 2 of a block's 8 writes. `the_entry_that_closes_a_cut_makes_no_block` fails without its rule.
+The tool backed up a standalone server of the last release during blocks and an unfinished purge, and the restored block was whole.
+
+One case is **open**. The tool may leave out a write that adds a doomed link again, but a `LINK.RETYPE` to the purged type also removes the link's old type, and the copied view has that half. The backup then lacks a link that was acknowledged before it began.
+To see it, add 20,000 `follows` and 200 `likes` from the same ids to one id, clear the inverse of `follows`, and pause that shard. Let a proxy retype the 200 to `follows` just before the first `SHARD.READVIEW` that follows `SHARD.OPENCUT`. The backup succeeded with 95 of the 200.
+By reading, a single view had the same fault while the retype's inverse was on its way, and the second views widen that to the time between the two. A fix could treat a retype as a block of two writes: pause and count it, and let its inverse spoil the cut.

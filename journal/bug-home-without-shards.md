@@ -15,3 +15,5 @@ and must then get its first id. So it sends its key shard a [placement](bug-keye
 
 **Still open.** An add with neither `HOME` nor `NEAR`, through a follower of such a region, is homed elsewhere too (`add_through_region_without_shards_is_homed_elsewhere.py`). The same refusal would cover it, but would stop
 every plain add in that region, also while it is being added. That has not been tried. Refusing the move that empties a region is another way.
+
+**Review.** By reading only: the empty placement was followed through a first attempt, a retry that was made, placed or delegated, and a refusal. Nothing was found. Keyed blocks that are pipelined during a failover were not run.

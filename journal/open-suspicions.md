@@ -4,10 +4,9 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data
 
+- A backup can succeed and lack a link under both of its types, if `LINK.RETYPE` moves it over a link that an unfinished purge has yet to delete while the views open. [This has been reproduced](bug-backup-keeps-purged-link.md), and has neither a fix nor a script.
 
 ## Wrong answers
-
-- A backup can hold a link that an unfinished purge should have left out, if a client deletes that link after the view of the shard that orders it, and the inverse arrives before the purged list's view. The second view must be late, as in a failover.
 
 ## Refusals and delays
 

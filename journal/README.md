@@ -155,57 +155,53 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../README.md#known-issues) list what is still open, [another page](open-suspicions.md) what is only suspected, and
 [the list of promises](../testing/promises/PROMISES.md) says which promises are still broken.
 
-### Open, or fixed in part (27)
+### Open, or fixed in part (14)
 
-- [A backup makes blocks fail](bug-backup-fails-blocks.md)
-- [Bulk writers get another client's writes refused](bug-bulk-writers-refuse-others.md)
-- [A damaged copy whose position was unreadable was deleted, although it could be the last](bug-copy-without-position-deleted.md)
+- [A backup made blocks fail](bug-backup-fails-blocks.md)
+- [A backup kept a link that had been purged](bug-backup-keeps-purged-link.md)
 - [A region that was cut off refused unchanged lists, and refused HTTP all that its follower had written](bug-cut-region-refuses-written-items.md)
-- [A deep pipeline of `FRESH` reads in a cut-off region was answered after 9 s or more](bug-deep-pipeline-fails-in-rounds.md)
-- [`XREAD ... $` skipped changes that were made after the command](bug-dollar-skips-changes.md)
-- [A delayed write of `liana follow` overtakes a new copy](bug-follow-late-write.md)
 - [Disks from before a change of voters elected a second primary](bug-former-voters-elect.md)
 - [A follower that woke from a long freeze or a suspend made a `ONCE` write again](bug-frozen-follower-repeats-once-write.md)
-- [A server that had grown started a second graph on an empty disk](bug-grown-server-second-graph.md)
-- [A leader whose disk hung kept its primaries, so their shards took no writes](bug-hung-disk-keeps-primaries.md)
+- [`HOME` for a region without shards was homed in another](bug-home-without-shards.md)
+- [Limits that broke a promise and had no script](bug-limits-without-a-script.md)
 - [With slow disks, reads were shed for longer than promise 4 allows](bug-long-shedding-on-slow-disks.md)
-- [A lost position in the feed passes if a new change gets its version](bug-lost-position-reused.md)
-- [Merges in blocks stalled every leader for up to half a minute](bug-merges-in-blocks-stall-leaders.md)
-- [After a recovery of the catalog, a new link type listed a lost type's links](bug-new-link-type-inherits-lost-links.md)
+- [A lost position in the feed passed if a new change got its version](bug-lost-position-reused.md)
 - [After 256 terms, the only witness of a loss was ignored and overwritten](bug-old-witness-overwritten.md)
-- [Two different commands could share a `ONCE` digest, and the second was dropped](bug-once-digests-collide.md)
 - [A shard used its outbox numbers again, and links were acknowledged with one side missing](bug-outbox-numbers-used-again.md)
-- [Pipelined merges into a large object fail with no fault](bug-pipelined-merges-refused.md)
-- [A follower's key makes a restarted replica apply an uncommitted entry](bug-reminder-commits-entry.md)
-- [Four blocks of retypes took a leader to 1.5 GiB, and again at each start](bug-retype-blocks-exhaust-leader.md)
-- [Blocks of large retypes hold up other clients' links](bug-retypes-block-the-outbox.md)
-- [A follower served stale data although a recovering replica had shown it a newer position](bug-stale-beside-a-recovering-replica.md)
-- [The token of a write that was rolled back got the older value](bug-token-of-lost-write.md)
-- [`check --repair` and `import --keep-existing` could overwrite a client's write](bug-tools-overwrite-a-clients-link.md)
+- [Two regions that were cut off together refused a shard, if one had a newer replica that had restarted](bug-two-cut-regions-refuse.md)
 - [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bug-two-processes-one-voter.md)
-- [Writes and blocks that follow a block fail in a healthy cluster](bug-writes-behind-blocks-refused.md)
+- [Writes and blocks that followed a block failed in a healthy cluster](bug-writes-behind-blocks-refused.md)
 
-### Fixed (111)
+### Fixed (142)
+
+Many of these fixes are in force only once format 10 is finalised.
 
 - [`liana reconfigure add-region` never returned for some round trips, and committed configs without end](bug-add-region-never-returns.md)
+- [Backlogs of the feed delayed a consumer that had caught up](bug-backlogs-delay-waiting-consumer.md)
 - [A backup left out the links whose inverse a recovery had lost](bug-backup-drops-one-sided-links.md)
 - [A replica that was damaged before its first entry obeyed a second request to bootstrap](bug-bootstrap-after-damage.md)
 - [`liana bootstrap` accepted the file of a reconfigured cluster, and wedged the cluster](bug-bootstrap-from-saved-file.md)
+- [Bulk writers got another client's writes refused](bug-bulk-writers-refuse-others.md)
 - [`liana changes` exited if Liana restarted during its snapshot](bug-changes-exits-in-snapshot.md)
 - [`liana changes` stalled silently in a region that was cut off](bug-changes-stalls-in-cut-off-region.md)
 - [A client returned an older value after a `FRESH` read](bug-client-goes-back-after-fresh-read.md)
 - [A client could send a write again in another region, where it took effect twice](bug-client-writes-twice-in-another-region.md)
+- [Clients accepted a revoked certificate](bug-clients-accept-revoked-certificates.md)
 - [The loss of a region, or a cold start, collapsed a large cluster](bug-collapse-at-scale.md)
 - [A block's condition did not see the block's own `OBJ.ADD`](bug-condition-misses-added-object.md)
 - [A conditional block of 49 KB needed over 1 GiB on every replica, and again at each restart](bug-conditional-block-exhausts-leaders.md)
 - [The cookbook's search index skipped changes after an error](bug-cookbook-search-index-skips-changes.md)
 - [The last copy of a write was deleted, if its position was unreadable and the clocks were behind](bug-copy-deleted-while-clocks-are-behind.md)
+- [A damaged copy whose position was unreadable was deleted, although it could be the last](bug-copy-without-position-deleted.md)
 - [A node that missed its removal, or the replacement of its leaders, served old data for ever](bug-cut-off-node-never-told.md)
 - [A connection was refused a list that it had never been shown](bug-cut-region-refuses-list-never-shown.md)
 - [A connection that had looked up many absent objects was refused whole shards](bug-cut-region-refuses-whole-shards.md)
 - [Reads at deep offsets delayed the change feed by over ten seconds](bug-deep-offsets-starve-the-feed.md)
+- [A deep pipeline of `FRESH` reads in a cut-off region was answered after more than 5 s](bug-deep-pipeline-fails-in-rounds.md)
 - [`LINK.DEL` left a link that a recovery had left on one side](bug-delete-spares-one-sided-link.md)
+- [A distant replica never caught up with a busy leader](bug-distant-replica-never-catches-up.md)
 - [The container recipe lets a web page read the graph](bug-dns-rebinding-in-containers.md)
+- [`XREAD ... $` skipped changes that were made after the command](bug-dollar-skips-changes.md)
 - [Two bad bytes in one table made a leader repair its store for ever](bug-endless-repair.md)
 - [The metric that proves that deleted bytes are gone moved with no compaction](bug-erased-through-moves.md)
 - [One failed sync of the MANIFEST deleted acknowledged data](bug-failed-manifest-sync.md)
@@ -216,6 +212,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [A year of five digits stopped `liana follow`](bug-follow-five-digit-year.md)
 - [`liana follow` lost the changes that were made while a table was out of the publication](bug-follow-gap-in-publication.md)
 - [`liana follow` ignored the rows of child tables](bug-follow-inherited-rows.md)
+- [A delayed write of `liana follow` overtook a new copy](bug-follow-late-write.md)
 - [`liana follow` exited if Liana restarted during its scan](bug-follow-lost-read-view.md)
 - [`liana follow` skipped new transactions after PostgreSQL went back to a snapshot](bug-follow-postgresql-restored.md)
 - [`liana follow` kept the values of a column that another had replaced](bug-follow-replaced-column.md)
@@ -229,35 +226,45 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [Leaders do not check the values in a follower's writes](bug-follower-writes-unchecked.md)
 - [A follower's key could install a cluster config](bug-followers-config.md)
 - [A cursor from a forgotten term blocked every link between two shards for good](bug-forgotten-term-blocks-outbox.md)
+- [A disk that was full for a moment could stop a leader for good](bug-full-disk-deadlocks-stalled-write.md)
 - [The tests of full disks passed without running](bug-full-disk-tests-skipped.md)
+- [A server that had grown started a second graph on an empty disk](bug-grown-server-second-graph.md)
+- [Two handovers in a row failed a write during a move of voters](bug-handovers-back-to-back.md)
 - [Writes that waited behind a block were not counted, and took a follower to gigabytes](bug-held-writes-exhaust-follower.md)
 - [An HTTP error quotes the whole request, outside any budget](bug-http-error-echo.md)
 - [The HTTP API refused some large whole numbers that had a decimal point](bug-http-large-whole-number.md)
 - [A parsed HTTP body takes fifteen times what the budget counted](bug-http-parsed-bodies.md)
+- [HTTP requests failed at a follower's start, and at the end of a connection's lifetime](bug-http-request-at-start-or-end.md)
 - [A slow HTTP client keeps the memory for large requests for minutes](bug-http-slow-bodies.md)
 - [HTTP responses under 256 KiB are charged to no budget](bug-http-small-responses.md)
+- [A leader whose disk hung kept its primaries, so their shards took no writes](bug-hung-disk-keeps-primaries.md)
 - [`liana import` dropped quotes from text, and swallowed rows of a file with tabs](bug-import-drops-quotes.md)
 - [A moving shard stayed without a primary, if its new voter was rebuilding and had the longer log](bug-incoming-voter-never-campaigns.md)
 - [`OBJ.ADD ... HOME a ONCE` was homed in another region after a home had moved](bug-keyed-add-homed-elsewhere.md)
 - [A leader copied the 64 MiB of a block of retypes once for each follower](bug-large-update-for-each-follower.md)
-- [A sole voter could lose its last second of writes without noticing](bug-last-second-lost-silently.md)
+- [A power cut could lose the last second of writes without anyone noticing](bug-last-second-lost-silently.md)
 - [A late recovery order superseded a history that was already taking writes](bug-late-recovery-order.md)
 - [The only process of a leader stopped for good, because a predecessor had had a fast clock](bug-leader-falsely-replaced.md)
+- [Two leaders that stopped together handed nothing over](bug-leaders-stop-together.md)
 - [A start loaded up to a gigabyte of MANIFEST into memory](bug-long-manifest-memory.md)
-- [A read error that passed after more than 30 seconds cost a sole voter its rows](bug-long-read-error.md)
+- [A read error that passed after more than 30 seconds cost the rows](bug-long-read-error.md)
 - [`MAXAGE` returned stale data after a busy follower was paused](bug-maxage-after-pause.md)
 - [`MAXAGE` returned stale data after a follower's machine was suspended](bug-maxage-after-suspend.md)
+- [Merges in blocks stalled every leader for up to half a minute](bug-merges-in-blocks-stall-leaders.md)
 - [A returning leader deleted the last copy of a lost shard, because the shard had moved away](bug-moved-replica-was-last-copy.md)
 - [A moving shard with an intact voter was called lost](bug-moving-shard-called-lost.md)
+- [After a recovery of the catalog, a new link type listed a lost type's links](bug-new-link-type-inherits-lost-links.md)
 - [An intact store was taken for damaged after RocksDB had begun a new MANIFEST](bug-new-manifest-looks-damaged.md)
 - [A node would refuse a cluster file that named a format which the cluster had left](bug-old-cluster-file-format.md)
 - [With many shards, a disk that was rolled back by up to 100 seconds passed for intact](bug-old-disk-passes-with-many-shards.md)
+- [Two different commands could share a `ONCE` digest, and the second was dropped](bug-once-digests-collide.md)
 - [A purge that waited for an unreachable shard stopped all other purges of its own shard](bug-one-stuck-purge-stops-the-others.md)
 - [One single write made all of a connection's later blocks wait for each other](bug-one-write-serializes-blocks.md)
 - [Other users of the machine can read the data, and run programs through `liana dev`](bug-open-file-modes.md)
 - [Links that another shard ordered filled a nearly full disk](bug-other-shards-fill-disk.md)
 - [A leader with an outdated config refused the leaders that were added since](bug-outdated-leader-refuses-peers.md)
 - [A read error that passed was taken for permanent damage](bug-passing-read-errors.md)
+- [Pipelined merges into a large object failed with no fault](bug-pipelined-merges-refused.md)
 - [A throttled connection's acknowledged writes took effect out of order](bug-pipelined-writes-reordered.md)
 - [The placement of a keyed add could expire before the key of the write that followed it](bug-placement-expires-before-its-key.md)
 - [Pipelined purges behind links took cubic time](bug-purges-take-cubic-time.md)
@@ -266,30 +273,43 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [A quiet server needed two more gigabytes after a week](bug-quiet-server-memory.md)
 - [A read-only leader forgot the evidence of a loss when it restarted](bug-read-only-leader-forgets-evidence.md)
 - [A reader's connections make a healthy node fail its liveness probe](bug-readers-fail-liveness-probe.md)
+- [A reader could get `/metrics` refused](bug-readers-get-metrics-refused.md)
 - [After a rollback, `liana recover` could recommend the branch that had no writes](bug-recover-recommends-empty-branch.md)
 - [A recovery dropped the ONCE keys, purges and inverse writes of intact tables](bug-recovery-drops-intact-bookkeeping.md)
 - [A recovery deleted the rows of intact tables](bug-recovery-drops-intact-rows.md)
 - [Keeping the rows of intact tables made a recovery ignore a complete log](bug-recovery-ignores-complete-log.md)
 - [A recovery of a salvaged copy needed twenty times the shard's size in memory](bug-recovery-memory.md)
+- [A recovery stopped all of a leader's workers for as long as it read its shard](bug-recovery-pauses-workers.md)
 - [With a `rediss://` URL, the tools also send the password in the clear](bug-rediss-password-in-clear.md)
+- [A follower's key made a restarted replica apply an uncommitted entry](bug-reminder-commits-entry.md)
 - [A follower that knew of its removal answered with old data while it stopped](bug-removed-follower-answers-while-stopping.md)
 - [A removed leader's key could install a cluster config](bug-removed-leader-posts-config.md)
 - [A removed user can still write over HTTP](bug-removed-password-writes-over-http.md)
 - [A restored cluster handed out the old cluster's ids](bug-restore-reissues-ids.md)
 - [A backup with 10,000 link types could not be restored](bug-restore-with-many-link-types.md)
+- [After a recovery, a finished purge could delete a later link](bug-returned-purge-deletes-link.md)
+- [Four blocks of retypes took a leader to 1.5 GiB, and again at each start](bug-retype-blocks-exhaust-leader.md)
+- [Blocks of large retypes held up other clients' links](bug-retypes-block-the-outbox.md)
+- [A crash and a salvage left half of a very large block](bug-salvage-splits-large-batch.md)
 - [A second backup into the folder of a running one ruined it, and the first exited with 0](bug-second-backup-corrupts-first.md)
 - [A second reconfiguration deleted a region's only replica before the new one had any data](bug-second-reconfigure-deletes-replica.md)
 - [A cut-off follower went back to its slow clock, and answered `MAXAGE` with stale data](bug-slow-clock-defeats-maxage.md)
 - [One slow host name blocks every lookup of a node](bug-slow-name-blocks-lookups.md)
 - [A leader with many shards took minutes to start on a slow disk](bug-slow-opening.md)
+- [`liana check` failed on a slow disk](bug-slow-page-fails-scan.md)
+- [A follower served stale data although a recovering replica had shown it a newer position](bug-stale-beside-a-recovering-replica.md)
 - [A recovery preferred a list's stale rows to its intact head, and a finished purge then deleted later links](bug-stale-rows-outweigh-head.md)
 - [In a large cluster, shards stayed stale until a scout came, if none had a primary](bug-stale-until-a-scout-comes.md)
 - [A follower stayed stale while a voter was opening its store](bug-stale-while-a-voter-opens.md)
+- [A follower's thread that got no CPU left its cache serving stale hits](bug-starved-thread-leaves-stale-hits.md)
 - [`liana status` passes although two leaders cannot connect to each other](bug-status-misses-unconnected-leaders.md)
 - [A stranger's chain of certificates freezes a node, or takes it to gigabytes](bug-stranger-certificate-chains.md)
 - [Unfinished handshakes hold memory that no budget counts](bug-stranger-partial-handshakes.md)
 - [Strangers get logged-in clients disconnected](bug-strangers-disconnect-clients.md)
 - [The systemd unit gave up on a node after five seconds](bug-systemd-gives-up.md)
+- [A miss that had waited through a fault was told that its leader was too busy](bug-timed-out-miss-says-overloaded.md)
+- [The token of a write that was rolled back got the older value](bug-token-of-lost-write.md)
+- [`check --repair` and `import --keep-existing` could overwrite a client's write](bug-tools-overwrite-a-clients-link.md)
 - [`liana backup` and `liana reconfigure` believed a follower that was cut off](bug-tools-trust-cut-off-follower.md)
 - [A large batch ended the TypeScript application's process](bug-typescript-large-batch-ends-process.md)
 - [A stopping follower answered HTTP reads with UNKNOWN](bug-unanswered-http-read-is-unknown.md)

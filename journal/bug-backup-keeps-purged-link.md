@@ -1,6 +1,6 @@
 # A backup kept a link that had been purged
 
-**It is fixed**, in every format.
+**It is fixed**, in every format, but a retype during a purge can still make a backup lack a link.
 
 **How it showed.** A review suspected it. In the test, one shard's read view opens late, as in a failover, and a client meanwhile deletes the links that an unfinished `LINK.CLEAR` has yet to reach. The restored list had 9,474 of its 20,000 links.
 
@@ -18,5 +18,5 @@ A link that is no longer in that list was changed before any second view. Within
 The tool backed up a standalone server of the last release during blocks and an unfinished purge, and the restored block was whole.
 
 One case is **open**. The tool may leave out a write that adds a doomed link again, but a `LINK.RETYPE` to the purged type also removes the link's old type, and the copied view has that half. The backup then lacks a link that was acknowledged before it began.
-To see it, add 20,000 `follows` and 200 `likes` from the same ids to one id, clear the inverse of `follows`, and pause that shard. Let a proxy retype the 200 to `follows` just before the first `SHARD.READVIEW` that follows `SHARD.OPENCUT`. The backup succeeded with 95 of the 200.
+`backup_lacks_link_retyped_over_purged_one.py` shows it: the backup succeeded with about half of 200 such links.
 By reading, a single view had the same fault while the retype's inverse was on its way, and the second views widen that to the time between the two. A fix could treat a retype as a block of two writes: pause and count it, and let its inverse spoil the cut.

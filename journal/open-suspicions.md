@@ -2,12 +2,6 @@
 
 The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../README.md#known-issues) or a fix.
 
-## Lost data
-
-- A backup can succeed and lack a link under both of its types, if `LINK.RETYPE` moves it over a link that an unfinished purge has yet to delete while the views open. [This has been reproduced](bug-backup-keeps-purged-link.md), and has neither a fix nor a script.
-
-## Wrong answers
-
 ## Refusals and delays
 
 - A pipeline that is deeper than a connection's bounds waits in its socket, where no deadline runs. In an attempt with 40 MB of writes in a partition, the slowest answer took 4.9 s.

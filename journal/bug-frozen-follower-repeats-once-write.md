@@ -59,3 +59,5 @@ The bound of 16 MiB was only read. It assumes Linux's usual socket buffers, and 
 
 **A bug of this fix.** The kernel sends no probe while a reply is unacknowledged, which is the usual state of a busy connection. So a partition could still hold a write for a quarter of an hour. This was thought to be beyond the follower,
 but its kernel knows how long a reply has waited, and `TCP_USER_TIMEOUT` now ends the connection. The Python client's reset was tried by hand in a partition, and its write was not made.
+
+**Second review.** With 20 MB of replies due, a client that read 1 kB a second lost its connection, and one that read 10 kB a second kept it. So did one that waited 65 s in `XREAD`.

@@ -9,3 +9,5 @@
 **Test.** The story `a_move_lets_writes_through_between_its_handovers` fails without the fix, with 0.3 s between the two elections. The seed passes.
 
 **Cost.** A move of voters takes up to 1.5 s longer.
+
+**Review.** By reading, an idle primary settles too: every primary proposes an entry when it is elected, and the rule is tried again on each heartbeat tick.

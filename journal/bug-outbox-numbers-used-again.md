@@ -57,6 +57,9 @@ A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-ou
 
 On real processes, a leader of the last release answered the probes, and its cursor exposed an old disk. The reviewer agrees that the two executions of a replaced history cannot be told apart.
 
+**Second review.** The paused primary still missed the loss if an absent shard had kept its earlier probes unfinished. Its term had not changed, so the answers from before the pause still counted. The probes now begin again
+(`a_paused_primary_begins_its_probes_again_if_an_absent_shard_had_kept_them_unfinished`, which failed without that).
+
 ## The probes brought back the collapse of a cold start
 
 - **Symptom.** With 200 nodes and a limit on packets, 161 of 256 shards had a primary after 14 s (`scale/cold_start_collapses.py`). A leader had about 130 connections in place of 84, and about four times the traffic to other leaders.

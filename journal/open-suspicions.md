@@ -2,6 +2,11 @@
 
 The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../README.md#known-issues) or a fix.
 
+## Lost data
+
+- A start that cannot finish [a very large batch](bug-salvage-splits-large-batch.md), as on a disk that is still full, deletes the batch's folder all the same. A salvage before the next compaction could then keep half of the batch.
+- An answer to a [probe](bug-outbox-numbers-used-again.md) does not say when it was asked for. One that waits in a paused primary's socket could count for the probes that begin after the pause, and hide a loss until the next delivery.
+
 ## Refusals and delays
 
 - A pipeline that is deeper than a connection's bounds waits in its socket, where no deadline runs. In an attempt with 40 MB of writes in a partition, the slowest answer took 4.9 s.

@@ -55,6 +55,7 @@ pub struct Probes {
 #[derive(Clone, Copy)]
 struct Progress {
     term: u64,
+    restarts: u64,
     unanswered: usize,
     highest_type: TypeId,
 }
@@ -147,8 +148,9 @@ impl Probes {
 
     fn follow_primaries(&mut self, router: &mut Router, now: Now) {
         let term_of = |replica: &Replica| Some(replica.primary().filter(|_| replica.is_primary())?.term);
-        for (source, Progress { term, .. }) in self.sources.clone() {
-            if router.store.replica(source).and_then(term_of) != Some(term) {
+        for (source, Progress { term, restarts, .. }) in self.sources.clone() {
+            let replica = router.store.replica(source).filter(|it| it.restarts_of_voters() == restarts);
+            if replica.and_then(term_of) != Some(term) {
                 self.abandon(source);
             }
         }
@@ -177,7 +179,9 @@ impl Probes {
             topology.shards().filter(|&other| ![source, catalog].contains(&other) && !shares_fate(other));
         let before = self.unanswered.len();
         self.unanswered.extend(destinations.map(|destination| ((destination, source), 0)));
-        let progress = Progress { term, unanswered: self.unanswered.len() - before, highest_type: 0 };
+        let restarts = router.store.replica(source).map_or(0, Replica::restarts_of_voters);
+        let progress =
+            Progress { term, restarts, unanswered: self.unanswered.len() - before, highest_type: 0 };
         if progress.unanswered == 0 {
             return progress.finish(source, router);
         }
@@ -192,7 +196,7 @@ impl Progress {
             // If this is refused or lost, the probes begin again.
             _ = router.store.propose(source, Some(self.term), None, Command::ReserveTypes(self.highest_type));
         } else {
-            router.store.note_cursors_probed(source, self.term);
+            router.store.note_cursors_probed(source, self.term, self.restarts);
         }
     }
 }

@@ -19,9 +19,9 @@ impl Store {
         self.replicas.entry(shard).and_modify(|replica| replica.note_cursor_probed(destination));
     }
 
-    /// Every shard has answered the probes of the primary of `term`, and none has shown a loss.
-    pub fn note_cursors_probed(&mut self, shard: ShardId, term: u64) {
-        self.replicas.entry(shard).and_modify(|replica| replica.note_cursors_probed(term));
+    /// Every shard has answered the probes that the primary of `term` began after so many `restarts`, and none has shown a loss.
+    pub fn note_cursors_probed(&mut self, shard: ShardId, term: u64, restarts: u64) {
+        self.replicas.entry(shard).and_modify(|replica| replica.note_cursors_probed(term, restarts));
     }
 
     /// The source and the destination of each probe for which a write has had to wait since the last call.

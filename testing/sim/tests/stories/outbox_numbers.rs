@@ -344,7 +344,28 @@ impl Groups {
 /// The other voters go back to disks from the primary's own term, so it carries on without an election.
 #[test]
 fn a_primary_that_was_paused_while_its_peers_went_back_to_old_disks_probes_the_cursors() -> Checked {
+    pause_primary_while_peers_go_back(Groups::new(Format::SAFEGUARDS)?, &[])
+}
+
+/// The destination has answered before the pause, and its answer says nothing of what happened since.
+#[test]
+fn a_paused_primary_begins_its_probes_again_if_an_absent_shard_had_kept_them_unfinished() -> Checked {
     let mut groups = Groups::new(Format::SAFEGUARDS)?;
+    let (voters, far) = (groups.voters(groups.source), groups.voters(groups.destination));
+    let world = &mut groups.cluster.world;
+    let mut absent = world.tier(Role::Leader).to_vec();
+    absent.retain(|node| !voters.contains(node) && !far.contains(node));
+    absent.iter().chain(&voters).for_each(|&node| world.kill(node));
+    voters.iter().try_for_each(|&node| world.start(node))?;
+    groups.cluster.clients.allow_failures();
+    groups.cluster.run_for(15 * SECOND)?;
+    let store = groups.cluster.world.store(groups.primary()).unwrap();
+    assert!(store.replica(groups.source).unwrap().must_probe_cursors());
+    pause_primary_while_peers_go_back(groups, &absent)
+}
+
+/// The `absent` leaders start again at the end.
+fn pause_primary_while_peers_go_back(mut groups: Groups, absent: &[NodeId]) -> Checked {
     let (primary, link) = (groups.primary(), groups.link(0));
     let peers: Vec<_> = groups.voters(groups.source).into_iter().filter(|&it| it != primary).collect();
     let Groups { cluster, follower, source, .. } = &mut groups;
@@ -361,6 +382,7 @@ fn a_primary_that_was_paused_while_its_peers_went_back_to_old_disks_probes_the_c
     cluster.world.reconnect_all();
     cluster.world.resume(primary);
     cluster.world.start(*follower)?;
+    absent.iter().try_for_each(|&node| cluster.world.start(node))?;
     let id = cluster.ids_on(*source).next().unwrap();
     assert_refuses(cluster, id)
 }

@@ -32,6 +32,8 @@ pub enum CursorVerdict {
 /// only if they have restarted, and have then held an election, or have left their primary without a majority.
 #[derive(Default)]
 pub struct Continuity {
+    /// Counts such restarts. Each outdates the answers to earlier probes, even within a term.
+    restarts: u64,
     /// No such restart is known since every cursor was found to show no loss.
     is_probed: bool,
     /// Until then, the shards whose cursors have been found so.
@@ -47,6 +49,11 @@ impl Replica {
         !self.continuity.is_probed
     }
 
+    /// Probes that began at another count must begin again.
+    pub fn restarts_of_voters(&self) -> u64 {
+        self.continuity.restarts
+    }
+
     /// Whether the destination has answered, while [`Replica::must_probe_cursors`].
     pub(crate) fn has_probed(&self, destination: ShardId) -> bool {
         self.continuity.probed.contains(&destination)
@@ -56,8 +63,8 @@ impl Replica {
         self.continuity.probed.insert(destination);
     }
 
-    pub(crate) fn note_cursors_probed(&mut self, term: u64) {
-        self.continuity.is_probed |= self.raft.term() == term;
+    pub(crate) fn note_cursors_probed(&mut self, term: u64, restarts: u64) {
+        self.continuity.is_probed |= self.raft.term() == term && self.continuity.restarts == restarts;
         self.continuity.probed.clear();
     }
 
@@ -80,7 +87,7 @@ impl Replica {
     /// voters. All voters of a new cluster count as restarted, so the time before the first entry is left out.
     pub(crate) fn note_restarted_voters(&mut self) {
         if self.applied().index > 0 {
-            self.continuity = Continuity::default();
+            self.continuity = Continuity { restarts: self.continuity.restarts + 1, ..Continuity::default() };
         }
     }
 

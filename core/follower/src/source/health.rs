@@ -25,6 +25,7 @@ impl Source {
     /// The follower has been kept from running, so it assumes that it is behind until it has had time to find out.
     pub fn note_stall(&mut self, now: Now) {
         self.newer_seen_at = Some(now.steady);
+        self.resumed_at = Some(now.steady);
     }
 
     /// When the follower last knew both that some replica is ahead of it, and that its region is not cut off. That

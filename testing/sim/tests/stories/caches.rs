@@ -317,3 +317,19 @@ fn a_follower_that_has_not_run_for_seconds_serves_no_hit_until_it_has_caught_up(
     assert_eq!(data_or_error(cluster.reply(read)?), "8");
     Ok(())
 }
+
+#[test]
+fn a_follower_that_is_paused_while_cut_off_still_answers_a_deep_pipeline() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    let client = cluster.connect(FAR.follower);
+    cluster.world.isolate(&FAR.nodes());
+    cluster.run_for(8 * SECOND)?;
+    cluster.world.pause(FAR.follower);
+    cluster.run_for(2 * SECOND)?;
+    cluster.world.resume(FAR.follower);
+    let last = cluster.ids_on(SHARD).take(200).map(|id| cluster.send_read(client, get(id))).max();
+    let last = cluster.keep_reply(last.expect("a read was sent"));
+    assert_eq!(data_or_error(cluster.reply(last)?), "nil");
+    Ok(())
+}

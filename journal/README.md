@@ -155,7 +155,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../README.md#known-issues) list what is still open, [another page](open-suspicions.md) what is only suspected, and
 [the list of promises](../testing/promises/PROMISES.md) says which promises are still broken.
 
-### Open, or fixed in part (14)
+### Open, or fixed in part (15)
 
 - [A backup made blocks fail](bug-backup-fails-blocks.md)
 - [A backup kept a link that had been purged](bug-backup-keeps-purged-link.md)
@@ -168,11 +168,12 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [A lost position in the feed passed if a new change got its version](bug-lost-position-reused.md)
 - [After 256 terms, the only witness of a loss was ignored and overwritten](bug-old-witness-overwritten.md)
 - [A shard used its outbox numbers again, and links were acknowledged with one side missing](bug-outbox-numbers-used-again.md)
+- [A follower's thread that got no CPU left its cache serving stale hits](bug-starved-thread-leaves-stale-hits.md)
 - [Two regions that were cut off together refused a shard, if one had a newer replica that had restarted](bug-two-cut-regions-refuse.md)
 - [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bug-two-processes-one-voter.md)
 - [Writes and blocks that followed a block failed in a healthy cluster](bug-writes-behind-blocks-refused.md)
 
-### Fixed (142)
+### Fixed (141)
 
 Many of these fixes are in force only once format 10 is finalised.
 
@@ -301,7 +302,6 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A recovery preferred a list's stale rows to its intact head, and a finished purge then deleted later links](bug-stale-rows-outweigh-head.md)
 - [In a large cluster, shards stayed stale until a scout came, if none had a primary](bug-stale-until-a-scout-comes.md)
 - [A follower stayed stale while a voter was opening its store](bug-stale-while-a-voter-opens.md)
-- [A follower's thread that got no CPU left its cache serving stale hits](bug-starved-thread-leaves-stale-hits.md)
 - [`liana status` passes although two leaders cannot connect to each other](bug-status-misses-unconnected-leaders.md)
 - [A stranger's chain of certificates freezes a node, or takes it to gigabytes](bug-stranger-certificate-chains.md)
 - [Unfinished handshakes hold memory that no budget counts](bug-stranger-partial-handshakes.md)

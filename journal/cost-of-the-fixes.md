@@ -1,7 +1,7 @@
 # What the fixes to a2adec98 cost in speed
 
-By medians, the feed benchmark gives 10% fewer renders for each core, and a standalone server's single write takes 29% longer.
-The machine was noisier during two of the three runs with the fixes, so these figures may overstate the cost. We kept the fixes, and have not profiled them.
+By medians, [the later measurement](#a-later-measurement), of 080d0f8e, gives 9% fewer renders for each core at the feed benchmark's highest rate, and a standalone server's single write takes 40% longer.
+The first, of d9dbce82 on a noisier machine, gave 10% and 29%. Each has only three runs of each commit, so the sizes are rough. We kept the fixes, and have not profiled them.
 
 ## Conditions
 
@@ -50,3 +50,26 @@ At the highest rate and at the fixed rate, every run was 100.000% on time and ga
 - A single write is expected to be slower, because [a sole voter now syncs twice for each commit](bug-last-second-lost-silently.md). We did not measure that fix apart from the others.
   This disk syncs quickly. On a disk whose syncs dominate a write, expect about twice the latency.
 - The graph four times the memory, and the runs with stalls, were not repeated.
+
+## A later measurement
+
+We repeated the measurement with 080d0f8e as *after*, and a2adec98 again as *before*. The commands, the order and the kind of machine were the same, and no run was discarded.
+
+| | Before | After | Ratio of medians | Ranges overlap |
+|---|---|---|---|---|
+| Five regions: renders/s/core at the highest rate | **39,169**, 38,299, 41,407 | 35,137, **35,609**, 38,189 | 0.91 | no |
+| The highest rate, renders/s | 518,458, 484,122, **509,693** | 466,396, 493,299, **489,937** | 0.96 | yes |
+| Servers' CPU for a render at 200,000 renders/s, µs | 43.6, 47.0, **45.1** | 42.2, 43.3, **42.4** | 0.94 | no |
+| Loading, links/s | 78,979, 75,391, **77,540** | 71,877, 68,832, **70,132** | 0.90 | no |
+| Standalone: one client's write, p50, ms | 0.511, 0.543, **0.519** | **0.727**, 0.679, 0.735 | 1.40 | no |
+| The same, p99, ms | 0.871, **0.847**, 0.823 | 1.143, 1.063, **1.079** | 1.27 | no |
+| The same, writes/s | 1,850, 1,772, **1,848** | 1,322, 1,412, **1,323** | 0.72 | no |
+| One client with pipelines of 100, writes/s | **39,714**, 39,024, 42,517 | **34,831**, 35,100, 34,008 | 0.88 | no |
+| Noise: seconds that the cores waited for the host's, summed over a run of about 115 s | 3.9, **1.6**, 1.0 | 10.5, **2.3**, 1.4 | | |
+
+At the highest rate and at the fixed rate, every run was 100.000% on time and gave no wrong answer. A write in five regions took 403 to 418 ms at the median with either commit.
+
+- The machine was quieter, though in each pair the run with the fixes waited longer for the host, above all in the first. The two quiet pairs gave 7% and 8% fewer renders for each core, and a single write took 25% and 42% longer. So noise is unlikely to explain the cost.
+- The ranges of renders for each core only just miss each other, and the change in the highest rate is within the noise.
+- The CPU for a render at the fixed rate was 6% lower here and 7% higher in the first measurement, so we claim no change in it.
+- The two measurements differ in both commit and noise, so they do not show whether the changes after d9dbce82 cost anything.

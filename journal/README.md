@@ -173,7 +173,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bug-two-processes-one-voter.md)
 - [Writes and blocks that followed a block failed in a healthy cluster](bug-writes-behind-blocks-refused.md)
 
-### Fixed (141)
+### Fixed (143)
 
 Many of these fixes are in force only once format 10 is finalised.
 
@@ -276,6 +276,8 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A reader's connections make a healthy node fail its liveness probe](bug-readers-fail-liveness-probe.md)
 - [A reader could get `/metrics` refused](bug-readers-get-metrics-refused.md)
 - [After a rollback, `liana recover` could recommend the branch that had no writes](bug-recover-recommends-empty-branch.md)
+- [A recovery made a write that had been refused](bug-recovered-log-makes-refused-write.md)
+- [A recovery gave a new link type the number of a lost one](bug-recovered-log-reuses-type-number.md)
 - [A recovery dropped the ONCE keys, purges and inverse writes of intact tables](bug-recovery-drops-intact-bookkeeping.md)
 - [A recovery deleted the rows of intact tables](bug-recovery-drops-intact-rows.md)
 - [Keeping the rows of intact tables made a recovery ignore a complete log](bug-recovery-ignores-complete-log.md)

@@ -7,10 +7,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - A start that cannot finish [a very large batch](bug-salvage-splits-large-batch.md), as on a disk that is still full, deletes the batch's folder all the same. A salvage before the next compaction could then keep half of the batch.
 - An answer to a [probe](bug-outbox-numbers-used-again.md) does not say when it was asked for. One that waits in a paused primary's socket could count for the probes that begin after the pause, and hide a loss until the next delivery.
 
-## Wrong answers
-
-- At 640513e4, damage seed 91002739 fails the check of promise 3. After a recovery of the catalog, `LINK.DEFINE … NUMBER` leaves the catalog's version one below what the simulator's model expects. It is not yet known which of the two is wrong.
-
 ## Refusals and delays
 
 - At 640513e4, seeds 90000633 and 90003894 break promise 7 with `UNAVAILABLE`, and seed 90001569 breaks promise 6 with `UNKNOWN`. None has been traced.

@@ -1,6 +1,7 @@
 //! Executes the commands of one entry. The sibling modules add a method to [`Applier`] for each kind of command.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use liana_model::change::Change;
 use liana_model::cluster::Topology;
@@ -19,7 +20,7 @@ use super::outbox_backlog::OutboxBacklog;
 use super::prefetch::Rows;
 use super::unfinished_purges::Purges;
 use super::upcoming_ids::UpcomingIds;
-use crate::engine::{CopyPrefix, Result};
+use crate::engine::{CopyPrefix, RawKey, Result};
 
 /// The state machine's fields and outputs, borrowed while one entry is applied.
 pub(super) struct Applier<'a> {
@@ -30,6 +31,7 @@ pub(super) struct Applier<'a> {
     pub highest_type: &'a mut Option<TypeId>,
     pub watches_until: &'a mut Millis,
     pub types_reserved_in: &'a mut HistoryId,
+    pub lost_rows: &'a [Range<RawKey>],
     pub purges: &'a mut Purges,
     pub cut: &'a mut Option<Cut>,
     /// The link that is being written is one of a block's.

@@ -84,6 +84,9 @@ impl Applier<'_> {
     }
 
     fn is_as_expected(&self, list: Key, id2: Id, expected: u64) -> Result<bool> {
+        if self.has_lost_rows_of(list) {
+            return Ok(false);
+        }
         if expected % 2 == 1 {
             return self.is_watched(list, id2, expected);
         }

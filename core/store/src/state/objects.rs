@@ -8,6 +8,7 @@ use liana_model::catalog::Catalog;
 use liana_model::change::{Change, Effect};
 use liana_model::command::{ObjectEdit, Outcome, Receipt, Refusal};
 use liana_model::feed::FeedChange;
+use liana_model::format::Format;
 use liana_model::object::{MAX_DATA, Object};
 use liana_model::{Id, Key, TypeId, Version, json};
 
@@ -43,7 +44,9 @@ impl Applier<'_> {
         }
         let old = Object::decode(&state);
         let current_version = old.map_or(0, |object| object.version);
-        if if_version.is_some_and(|expected| expected != current_version) {
+        let is_unknown = old.is_none() && self.has_lost_rows_of(key);
+        let has_condition = if_version.is_some() || matches!(edit, ObjectEdit::Put { keep_type: true, .. });
+        if if_version.is_some_and(|expected| expected != current_version) || (is_unknown && has_condition) {
             return Ok(Outcome::Conflict(current_version));
         }
         let edit = match (edit, old) {
@@ -88,6 +91,9 @@ impl Applier<'_> {
 
     /// Adds a link type to the catalog. Defining the same type again changes nothing.
     pub fn define(&mut self, name: &str, inverse: Option<&str>, number: Option<TypeId>) -> Result<Outcome> {
+        if self.has_lost_rows_of(Key::CATALOG) {
+            return Ok(Outcome::Invalid("the earlier link types are lost".into()));
+        }
         let state = self.rows.get(self.prefix.item(Key::CATALOG))?.unwrap_or_default();
         if !self.charge(state.len() / READS_PER_REWRITE) {
             return Ok(Outcome::Refused(Refusal::Costly));
@@ -123,6 +129,8 @@ impl Applier<'_> {
             let kind = state.slice_ref(object.kind);
             let data = state.slice_ref(object.data);
             self.record_in_feed(version, FeedChange::Put { id: key.id, kind, data });
+        } else if self.applied.format >= Format::SAFEGUARDS {
+            self.applied.catalog_version = version;
         }
         self.changes.push(Change { key, version, effect: Effect::State(state) });
         version

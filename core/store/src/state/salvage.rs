@@ -55,6 +55,7 @@ impl StateMachine {
             self.drop_old_backlogs(rows, batch)?;
             self.raise_age_to_once_keys(rows)?;
         }
+        self.lost_rows = self.find_lost_rows(rows)?;
         for range in rows.skipped_in(Space::Graph, &prefix.all()) {
             batch.clear(Space::Graph, range);
         }

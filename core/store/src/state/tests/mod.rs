@@ -5,6 +5,7 @@ mod cut;
 mod golden;
 mod late_writes;
 mod list_repair;
+mod lost_rows;
 mod moves;
 mod once;
 mod outbox;

@@ -1,0 +1,109 @@
+//! What the end of a log does to a salvaged copy that has lost the rows which first decided it.
+
+use liana_model::block::{Block, BlockWrite};
+use liana_model::catalog::Catalog;
+use liana_model::command::ObjectEdit;
+
+use super::*;
+use crate::engine::{ReadableRows, Space};
+
+fn define(name: &str) -> Operation {
+    Operation::Define { name: name.into(), inverse: None }
+}
+
+fn put(id: Id, if_version: Option<u64>, kind: &str, keep_type: bool) -> BlockWrite {
+    let edit = ObjectEdit::Put { kind: kind.into(), data: Bytes::new(), keep_type };
+    BlockWrite::Object { id, if_version, edit }
+}
+
+impl Shard {
+    fn of_catalog() -> Shard {
+        let mut shard = Shard::new(Shard::new(0).topology.catalog_shard());
+        shard.upgrade();
+        shard
+    }
+
+    fn is_accepted(&mut self, operation: Operation) -> bool {
+        let result = self.apply(Command::Write(Write { operation, once: None, expires: Millis::MAX }));
+        !matches!(
+            result,
+            CommandResult::Final(Outcome::Conflict(_) | Outcome::OtherType(_) | Outcome::Invalid(_))
+        )
+    }
+
+    fn salvage_after_damage_to(&mut self, item: Option<Key>) {
+        if let Some(item) = item {
+            self.engine.damage(Space::Graph, self.state.prefix.heads_of(&(item..=item)));
+            self.engine.scrub();
+        }
+        self.restart();
+        let Shard { engine, batch, state, .. } = self;
+        ReadableRows::with(&**engine, |rows| state.salvage(rows, item.is_none(), 1 << 40, batch)).unwrap();
+    }
+
+    fn number_of(&self, name: &str) -> Option<u16> {
+        Catalog::decode(&self.head(Key::CATALOG)).find(name.as_bytes()).map(|kind| kind.id)
+    }
+}
+
+#[test]
+fn a_type_in_the_log_does_not_get_a_number_of_an_unreadable_catalog() {
+    let mut shard = Shard::of_catalog();
+    shard.is_accepted(define("blocked"));
+    shard.salvage_after_damage_to(Some(Key::CATALOG));
+    shard.is_accepted(define("friend"));
+    assert_eq!(shard.number_of("friend"), None);
+}
+
+#[test]
+fn a_type_in_the_log_of_an_unverified_copy_is_defined_only_if_the_catalog_is_the_latest() {
+    for (is_stale, number) in [(false, Some(3)), (true, None)] {
+        let mut shard = Shard::of_catalog();
+        shard.is_accepted(define("likes"));
+        let old_row = shard.head(Key::CATALOG);
+        shard.is_accepted(define("blocked"));
+        if is_stale {
+            shard.batch.put(Space::Graph, shard.state.prefix.item(Key::CATALOG), old_row);
+            shard.batch.write().unwrap();
+        }
+        shard.salvage_after_damage_to(None);
+        shard.is_accepted(define("friend"));
+        assert_eq!(shard.number_of("friend"), number);
+    }
+}
+
+#[test]
+fn a_write_that_an_object_refused_is_not_made_once_that_object_is_lost() {
+    let id = Shard::new(0).some_id();
+    let bad_merge = BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Merge("{}".into()) };
+    let conditional = [put(id, Some(0), "user", false), put(id, None, "post", true), bad_merge];
+    let singles = conditional[..2].iter().map(BlockWrite::to_operation);
+    for refused in singles.chain(conditional.iter().map(|write| Operation::Block(Block(vec![write.clone()]))))
+    {
+        let mut shard = Shard::new(0);
+        shard.is_accepted(put(id, None, "user", false).to_operation());
+        assert!(!shard.is_accepted(refused.clone()));
+        shard.salvage_after_damage_to(Some(Key::object(id)));
+        assert!(!shard.is_accepted(refused.clone()), "{refused:?}");
+    }
+}
+
+#[test]
+fn a_link_that_had_to_be_absent_is_not_added_once_its_list_is_lost() {
+    let mut shard = Shard::new(0);
+    shard.upgrade();
+    let id1 = shard.some_id();
+    shard.add_link(id1, LIKES, 7, 1);
+    shard.salvage_after_damage_to(Some(Key::list(id1, LIKES.id)));
+    let edit = LinkEdit::AddIf { time: Some(2), data: Bytes::new(), expected: [0, 0] };
+    assert!(!shard.is_accepted(Operation::Link { id1, kind: LIKES, id2: 7, edit }));
+}
+
+#[test]
+fn conditions_hold_again_once_the_log_has_written_a_lost_object() {
+    let mut shard = Shard::new(0);
+    let id = shard.some_id();
+    shard.salvage_after_damage_to(Some(Key::object(id)));
+    assert!(shard.is_accepted(put(id, None, "user", false).to_operation()));
+    assert!(shard.is_accepted(put(id, None, "user", true).to_operation()));
+}

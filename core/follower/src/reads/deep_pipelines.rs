@@ -11,7 +11,7 @@ use liana_model::{Map, Millis, Now, ShardId};
 use super::{FreshnessQueue, Misses};
 use crate::context::PartitionContext;
 use crate::job::{ClientId, ReadJob};
-use crate::timeouts::GIVE_UP_FOR;
+use crate::timeouts::{GIVE_UP_FOR, GIVE_UP_MISSES_AFTER};
 
 /// A connection with this many reads that wait for such shards, in one partition, is taken for a deep pipeline.
 const MANY_READS: usize = 32;
@@ -32,14 +32,16 @@ impl DeepPipelines {
         self.0.retain(|_, &mut at| now.since(at) < GIVE_UP_FOR);
         let stuck =
             Vec::from_iter(shards.iter().copied().filter(|&shard| context.source(shard).is_stuck(now)));
-        self.note_waiting(stuck.iter().flat_map(|&shard| queues[usize::from(shard)].reads()), now);
+        let waiting = stuck.iter().flat_map(|&shard| queues[usize::from(shard)].reads());
+        self.note_deep(deep_pipelines(waiting), now);
         for shard in stuck {
             queues[usize::from(shard)].fail_if(|read| self.0.contains_key(&read.client), context);
         }
     }
 
     /// Must be called on each tick. Returns a test for the misses that must fail. They need no current replica, so they
-    /// wait for as long as any replica may yet answer them.
+    /// wait for as long as any replica may yet answer them. The follower learns of such a replica only after a moment, so
+    /// a connection's first misses always wait for that long.
     pub fn review_misses(
         &mut self,
         misses: &Misses,
@@ -52,16 +54,17 @@ impl DeepPipelines {
             stranded.extend(context.active_shards.shards().filter(is_stranded));
         }
         if !stranded.is_empty() {
-            self.note_waiting(misses.reads().filter(|read| stranded.contains(&read.shard)), now);
+            let has_waited = |read: &ReadJob| {
+                now.since(read.arrived_at()) >= GIVE_UP_MISSES_AFTER || self.0.contains_key(&read.client)
+            };
+            let overdue = misses.reads().filter(|read| stranded.contains(&read.shard) && has_waited(read));
+            self.note_deep(deep_pipelines(overdue), now);
         }
         move |read| stranded.contains(&read.shard) && self.0.contains_key(&read.client)
     }
 
-    fn note_waiting<'a>(&mut self, reads: impl Iterator<Item = &'a ReadJob>, now: Now) {
-        let mut counts = Map::<ClientId, usize>::default();
-        reads.for_each(|read| *counts.entry(read.client).or_default() += 1);
-        let deep = counts.into_iter().filter(|&(_, count)| count >= MANY_READS);
-        self.0.extend(deep.map(|(client, _)| (client, now.steady)));
+    fn note_deep(&mut self, clients: Vec<ClientId>, now: Now) {
+        self.0.extend(clients.into_iter().map(|client| (client, now.steady)));
     }
 
     /// Whether the read must fail, and not wait for its shard's watermark.
@@ -69,4 +72,11 @@ impl DeepPipelines {
         let is_stuck = |_: &_| context.source(read.shard).is_stuck(context.now);
         self.0.get_mut(&read.client).filter(is_stuck).map(|at| *at = context.now.steady).is_some()
     }
+}
+
+/// The connections that have many of these reads.
+fn deep_pipelines<'a>(reads: impl Iterator<Item = &'a ReadJob>) -> Vec<ClientId> {
+    let mut counts = Map::<ClientId, usize>::default();
+    reads.for_each(|read| *counts.entry(read.client).or_default() += 1);
+    counts.into_iter().filter(|&(_, count)| count >= MANY_READS).map(|(client, _)| client).collect()
 }

@@ -296,6 +296,28 @@ fn a_deep_pipeline_of_misses_fails_with_time_to_spare_if_no_replica_can_be_reach
     Ok(())
 }
 
+#[test]
+fn many_misses_in_a_region_that_is_cut_off_wait_for_a_leader_that_has_just_come_back() -> Checked {
+    for has_restarted in [false, true] {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        cluster.clients.allow_failures();
+        cluster.world.isolate(&FAR.nodes());
+        if !has_restarted {
+            cluster.world.isolate(&[FAR.leader]);
+        }
+        cluster.run_for(8 * SECOND)?;
+        if has_restarted {
+            cluster.world.cut_power(FAR.leader);
+            cluster.world.start(FAR.leader)?;
+        }
+        cluster.world.reconnect(&FAR.nodes(), &FAR.nodes());
+        let items = (0..100).flat_map(|id| get(id).items).collect();
+        let reply = cluster.read(FAR.follower, Read { items, ..get(0) })?;
+        assert!(reply.parts().iter().all(|item| *item == Reply::Nil), "{has_restarted}: {reply:?}");
+    }
+    Ok(())
+}
+
 /// A thread that gets no CPU does not apply its stream, and must not take that silence for a network partition.
 #[test]
 fn a_follower_that_has_not_run_for_seconds_serves_no_hit_until_it_has_caught_up() -> Checked {

@@ -9,7 +9,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
-- At 640513e4, seeds 90000633 and 90003894 break promise 7 with `UNAVAILABLE`, and seed 90001569 breaks promise 6 with `UNKNOWN`. None has been traced.
 - A pipeline that is deeper than a connection's bounds waits in its socket, where no deadline runs. In an attempt with 40 MB of writes in a partition, the slowest answer took 4.9 s.
 - Two regions that are cut off together can refuse a shard, if the only newer replica has restarted and neither a follower nor a replica of the other region can reach its writes.
 - A region that was cut off after flapping refused 56 reads of one connection with `OVERLOADED`, from 1.5 to 2.3 s into the partition. `Source::is_stranded` seems to take a hold that is about to end for one that will not, once 32 reads wait. The history checker saw it in `changing`, seed 820796. A script that flapped with a pipeline of 200 reads did not reproduce it.

@@ -90,9 +90,18 @@ impl BlockCollector {
     }
 
     /// Takes in the receipts that have arrived, and sends the replies that they complete.
-    pub fn flush(&mut self, router: &mut Router) {
+    pub fn flush(&mut self, router: &mut Router, now: Now) {
         for progress in std::mem::take(&mut router.block_progress) {
-            self.note(progress, router);
+            let is_inherited = |part| !self.awaited_parts.contains_key(&part);
+            match progress {
+                BlockProgress::Part(part @ (from, to, sequence), receipt) if is_inherited(part) => {
+                    router.pass_to_predecessor((from, to), Outcome::PartApplied { sequence, receipt }, now)
+                }
+                BlockProgress::Rejected(part @ (from, to, sequence), rejection) if is_inherited(part) => {
+                    router.pass_to_predecessor((from, to), Outcome::PartRejected { sequence, rejection }, now)
+                }
+                progress => self.note(progress, router),
+            }
         }
     }
 

@@ -236,6 +236,15 @@ impl Router {
         self.reply(shard, ReplyAddress { via: origin, origin, request }, outcome);
     }
 
+    /// Passes an outcome of an outbox's delivery to the node that has just handed `source` over, as if that node had made
+    /// the delivery. A destination gives a row's result only to the delivery that applies it, and both nodes deliver.
+    pub fn pass_to_predecessor(&mut self, (source, shard): (ShardId, ShardId), outcome: Outcome, now: Now) {
+        if let Some(origin) = self.store.replica(source).and_then(|replica| replica.predecessor(now)) {
+            let request = OutboxRequest { source, attempt: 0, is_probe: false }.encode();
+            self.connections.send(origin, &Message::Outcome { shard, origin, request, outcome });
+        }
+    }
+
     /// Tells the followers that the proposals forwarded to `leader` will get no outcome.
     ///
     /// The router does not remember who sent those proposals, so it tells every connected follower.

@@ -7,6 +7,7 @@ use liana_protocol::peer::Message;
 use liana_sim::clients::{CommandId, FRIEND};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
+use crate::blocks::{block, ids_in_each_region};
 use crate::fixtures::*;
 
 /// `ONCE` keys are dropped in batches that each cover seven minutes, so this key is written just before such
@@ -231,5 +232,26 @@ fn a_primary_takes_no_more_writes_than_its_budget_holds_and_the_rest_follow_late
         assert_eq!(cluster.reply(command_id)?.code(), None);
     }
     assert!(has_refusal(&mut cluster, Refusal::Overloaded), "the primary took them all at once");
+    Ok(())
+}
+
+/// The successor inherits the outbox and delivers first, so the destination gives the results to it alone.
+#[test]
+fn a_former_primary_answers_the_writes_whose_rows_its_successor_delivers_first() -> Checked {
+    for is_block in [false, true] {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        let [id2, _, id1] = ids_in_each_region(&cluster);
+        let link = |id1| Operation::Link { id1, kind: FRIEND, id2, edit: LinkEdit::Delete };
+        let is_ours = |link: &Operation| cluster.world.topology().shards_for(link) == Some((SHARD, Some(2)));
+        let operation = match is_block {
+            true => block([put(id2, "block"), put(id1, "block")]),
+            false => cluster.ids_on(2).map(link).find(is_ours).unwrap(),
+        };
+        cluster.world.block_packets(&[HOME.leader], &[FAR.leader]);
+        let write = send(&mut cluster, operation);
+        cluster.run_for(100 * MS)?;
+        cluster.world.begin_shutdown(HOME.leader);
+        assert_eq!(cluster.reply(write)?.code(), None, "{is_block}");
+    }
     Ok(())
 }

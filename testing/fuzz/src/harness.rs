@@ -110,6 +110,7 @@ impl Harness {
             .iter_mut()
             .flat_map(|leader| &mut leader.workers)
             .for_each(|worker| worker.tick(self.thread_state.now));
+        self.follower.dispatcher.mark_read_through(self.thread_state.now.steady);
         self.follower.partitions.iter_mut().for_each(|partition| partition.tick(self.thread_state.now));
         self.run_until_idle();
     }

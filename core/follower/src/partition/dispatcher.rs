@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use liana_model::{Millis, NodeId, ShardId};
-use liana_protocol::peer::{ConnectionEvent, HeartbeatEntry, Message, Multiplexer, StreamEvent};
+use liana_protocol::peer::{
+    ConnectionEvent, ConnectionInput, HeartbeatEntry, Message, Multiplexer, StreamEvent,
+};
 
 use super::{Input, Output};
 use crate::shared::directory::FollowerDirectory;
@@ -62,7 +64,10 @@ impl Dispatcher {
                 }
             }
             ConnectionEvent::Message(Message::ForwardingFailed { leader }) => self.mux.tell_all(|| {
-                Input::Connection(peer, ConnectionEvent::Message(Message::ForwardingFailed { leader }))
+                ConnectionInput::Connection(
+                    peer,
+                    ConnectionEvent::Message(Message::ForwardingFailed { leader }),
+                )
             }),
             ConnectionEvent::Message(Message::Followers(followers)) => {
                 lock(&self.directory).note(peer, Some(followers))
@@ -70,6 +75,14 @@ impl Dispatcher {
             ConnectionEvent::Message(other) => self.mux.handle_gossip(peer, &other),
             ConnectionEvent::Up => self.connection_changed(peer, true),
             ConnectionEvent::Down => self.connection_changed(peer, false),
+        }
+    }
+
+    /// Tells every partition that all the messages which had reached the process by `time` have been handled. Call this on
+    /// each tick. Without it, the partitions take no silence for a network partition, and hold their reads.
+    pub fn mark_read_through(&mut self, time: Millis) {
+        for partition in 0..self.mux.workers() {
+            self.mux.inputs(partition).push(Input::ReadThrough(time));
         }
     }
 

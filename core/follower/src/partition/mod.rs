@@ -40,19 +40,44 @@ mod cache_share;
 mod dispatcher;
 mod owner;
 mod report;
+mod stalls;
 pub(crate) mod state;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use liana_model::NodeId;
 use liana_model::change::Change;
+use liana_model::cluster::Topology;
+use liana_model::{Millis, NodeId};
 use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing, StreamEvent};
 
 pub use self::dispatcher::Dispatcher;
 pub use self::owner::Partition;
 
-/// A message or connection event that the [`Dispatcher`] passes to a partition.
-pub type Input = ConnectionInput;
+/// What the [`Dispatcher`] passes to a partition: a [`ConnectionInput`], or a mark.
+#[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "nearly every input is a message")]
+pub enum Input {
+    /// See [`ConnectionInput::Connection`].
+    Connection(NodeId, ConnectionEvent),
+    /// See [`ConnectionInput::Congested`].
+    Congested(NodeId, bool),
+    /// See [`ConnectionInput::ClusterConfig`].
+    ClusterConfig(Arc<Topology>),
+    /// Every message that had reached the process by this time has been passed on.
+    ReadThrough(Millis),
+}
+
+impl From<ConnectionInput> for Input {
+    #[inline]
+    fn from(input: ConnectionInput) -> Input {
+        match input {
+            ConnectionInput::Connection(peer, event) => Input::Connection(peer, event),
+            ConnectionInput::Congested(peer, is_congested) => Input::Congested(peer, is_congested),
+            ConnectionInput::ClusterConfig(topology) => Input::ClusterConfig(topology),
+        }
+    }
+}
 
 /// The messages that a partition has for leaders, and the leaders that it wants to be connected to.
 #[derive(Default)]

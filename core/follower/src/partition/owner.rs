@@ -5,6 +5,7 @@ use std::sync::Arc;
 use liana_model::Now;
 
 use super::cache_share::CacheShare;
+use super::stalls::StallDetector;
 use super::{Input, Output};
 use crate::job::{Answer, HitCounts, PartitionJob};
 use crate::monitoring::{Activity, Status};
@@ -30,6 +31,7 @@ pub struct Partition {
     /// The partition has been given inputs, jobs or a tick since the last flush.
     is_unflushed: bool,
     cache_share: CacheShare,
+    stalls: StallDetector,
 }
 
 impl Partition {
@@ -48,17 +50,25 @@ impl Partition {
             is_published: false,
             is_unflushed: true,
             cache_share: CacheShare::default(),
+            stalls: StallDetector::new(now),
         };
         partition.view.note_tick(now);
         partition.publish();
         partition
     }
 
-    /// Applies what the leaders have sent. If there is any input, the view stays withdrawn until
+    /// Applies what the leaders have sent. If there is any input but marks, the view stays withdrawn until
     /// [`Partition::publish`]. The calling thread must not hold a [`NodeView`](crate::NodeView), or it would
     /// wait for itself.
     pub fn handle(&mut self, inputs: impl IntoIterator<Item = Input>, now: Now) {
-        let mut inputs = inputs.into_iter().peekable();
+        self.hold_reads_after_a_stall(now);
+        let mut read_through = self.stalls.read_through;
+        let take_mark = |input: &Input| {
+            let &Input::ReadThrough(time) = input else { return true };
+            read_through = read_through.max(time);
+            false
+        };
+        let mut inputs = inputs.into_iter().filter(take_mark).peekable();
         if inputs.peek().is_some() {
             self.is_unflushed = true;
             let (state, view) = self.withdraw();
@@ -66,6 +76,7 @@ impl Partition {
                 state.handle(input, view, now);
             }
         }
+        self.stalls.read_through = read_through;
     }
 
     /// Gives the view back to the sessions, and then answers the reads whose fills have just arrived.
@@ -151,11 +162,10 @@ impl Partition {
         self.state.status(&self.view, now)
     }
 
-    /// The sources take a long silence for a network partition, in which the cache must answer. But a thread that has not
-    /// run has not listened.
+    /// A partition that has not ticked has asked for no heartbeats, so that counts as a [stall](super::stalls) too.
     #[inline]
     fn hold_reads_after_a_stall(&mut self, now: Now) {
-        if self.view.is_unattended(now) {
+        if self.stalls.is_due(now) || self.view.is_unattended(now) {
             let (state, view) = self.withdraw();
             state.note_stall(view, now);
             view.note_tick(now);

@@ -19,13 +19,18 @@ impl Source {
         // A first stream that was not current may be of any age, so it gets no time to catch up.
         let is_of_unknown_age = !self.awaits_first_stream && !self.has_been_current;
         let start = if is_of_unknown_age { 0 } else { self.behind_since + HOLD_READS_AFTER };
-        start..self.newer_seen_at.max(self.known_behind_at()).map_or(0, |at| at + FALL_BACK_AFTER)
+        let doubted_at = self.newer_seen_at.max(self.known_behind_at()).max(self.resumed_at);
+        start..doubted_at.map_or(0, |at| at + FALL_BACK_AFTER)
     }
 
-    /// The follower has been kept from running, so it assumes that it is behind until it has had time to find out.
+    /// The follower has been kept from listening, so it assumes that it is behind until it has had time to find out.
     pub fn note_stall(&mut self, now: Now) {
-        self.newer_seen_at = Some(now.steady);
         self.resumed_at = Some(now.steady);
+    }
+
+    /// How long the follower has listened without a stall by that time.
+    pub(super) fn listened_for(&self, time: Millis) -> Millis {
+        self.resumed_at.map_or(Millis::MAX, |at| time.saturating_sub(at))
     }
 
     /// When the follower last knew both that some replica is ahead of it, and that its region is not cut off. That

@@ -77,6 +77,14 @@ impl World {
         self.log_fault(node, "is paused").0.paused = true;
     }
 
+    /// Stops or resumes only the thread of a follower that reads from the leaders and writes to them.
+    pub fn set_network_thread_is_starved(&mut self, node: NodeId, is_starved: bool) {
+        let change = if is_starved { "has no CPU for its network" } else { "has CPU for its network" };
+        if let Some(Process::Follower(process)) = &mut self.log_fault(node, change).0.process {
+            process.is_network_starved = is_starved;
+        }
+    }
+
     /// Makes a paused node's steady clock miss this much time, as when a hypervisor stops the whole machine.
     pub fn stop_steady_clock(&mut self, node: NodeId, time: crate::Micros) {
         self.log_fault(node, "has had its steady clock stopped").0.started_at += time;

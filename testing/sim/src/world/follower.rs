@@ -40,6 +40,8 @@ pub struct FollowerProcess {
     answers_in_transit: Vec<Answer>,
     /// Decides which partitions, outputs and answers are late.
     random: Random,
+    /// The thread that owns the connections to the leaders gets no CPU, while the others run.
+    pub is_network_starved: bool,
     /// The bytes that clients have sent, and that their sessions have not yet read.
     pub input: Vec<(ClientId, Vec<u8>)>,
     /// The bytes that the sessions have written to their clients.
@@ -86,6 +88,7 @@ impl FollowerProcess {
             jobs_in_transit: Vec::new(),
             answers_in_transit: Vec::new(),
             random,
+            is_network_starved: false,
             input: Vec::new(),
             output: Vec::new(),
         }
@@ -109,12 +112,10 @@ impl FollowerProcess {
         environment: &mut Environment,
     ) -> bool {
         self.thread_states.iter_mut().for_each(|thread_state| thread_state.now = now);
-        transport.receive(self.dispatcher.mux.topology(), environment);
-        if is_tick {
-            transport.tick(self.dispatcher.mux.connections(), environment);
+        if !self.is_network_starved {
+            self.receive(is_tick, now, transport, environment);
+            self.dispatcher.mux.exchange(now.steady, || uncorrected);
         }
-        transport.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
-        self.dispatcher.mux.exchange(now.steady, || uncorrected);
         self.update_views(is_tick, now);
         let jobs = std::mem::take(&mut self.jobs_in_transit);
         for answer in std::mem::take(&mut self.answers_in_transit) {
@@ -125,11 +126,24 @@ impl FollowerProcess {
             self.threads[self.shared.partition_for(&job)].jobs.push(job);
         }
         self.run_partitions(now);
-        transport.send(self.dispatcher.mux.connections(), environment);
-        self.dispatcher.mux.note_sent();
+        if !self.is_network_starved {
+            transport.send(self.dispatcher.mux.connections(), environment);
+            self.dispatcher.mux.note_sent();
+        }
         let resumed = self.write();
         self.jobs_in_transit.append(&mut self.thread_states[1].jobs);
         resumed || self.is_busy()
+    }
+
+    fn receive(&mut self, is_tick: bool, now: Now, transport: &mut Transport, environment: &mut Environment) {
+        transport.receive(self.dispatcher.mux.topology(), environment);
+        if is_tick {
+            transport.tick(self.dispatcher.mux.connections(), environment);
+        }
+        transport.events.drain(..).for_each(|(peer, event)| self.dispatcher.handle(peer, event));
+        if is_tick {
+            self.dispatcher.mark_read_through(now.steady);
+        }
     }
 
     fn is_busy(&self) -> bool {

@@ -4,7 +4,7 @@ use liana_follower::StreamPolicy;
 use liana_model::cluster::{Role, Survive};
 use liana_model::{Id, NodeId};
 use liana_sim::world::{Latencies, Setup};
-use liana_sim::{Checked, Cluster, SECOND};
+use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::fixtures::*;
 
@@ -111,5 +111,57 @@ fn a_learner_catches_up_from_a_learner_but_a_voter_does_not() -> Checked {
     let version = |node| Some(cluster.world.store(node)?.replica(SHARD)?.watermark().version);
     assert_eq!(version(behind), version(ahead));
     assert!(version(voter) < version(ahead));
+    Ok(())
+}
+
+/// The far follower has cached "old", and has then read nothing from the leaders since "new" was written six seconds ago.
+fn far_follower_starved() -> Checked<(Cluster, Id)> {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "old");
+    cluster.world.set_network_thread_is_starved(FAR.follower, true);
+    cluster.run_for(3 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "new"))?;
+    cluster.run_for(6 * SECOND)?;
+    Ok((cluster, id))
+}
+
+#[test]
+fn a_follower_that_reads_nothing_from_the_leaders_does_not_take_that_for_a_network_partition() -> Checked {
+    let (mut cluster, id) = far_follower_starved()?;
+    assert_ne!(data_or_error(cluster.read(FAR.follower, get(id))?), "old");
+    cluster.world.set_network_thread_is_starved(FAR.follower, false);
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "new");
+    Ok(())
+}
+
+/// The cut stands for a backlog on the local connection. A remote heartbeat comes two round trips before a remote stream.
+#[test]
+fn the_first_heartbeat_after_a_stall_does_not_lift_the_hold_on_reads() -> Checked {
+    let (mut cluster, id) = far_follower_starved()?;
+    cluster.world.block_packets(&[FAR.leader], &[FAR.follower]);
+    cluster.world.break_all_connections(FAR.follower);
+    cluster.world.set_network_thread_is_starved(FAR.follower, false);
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "new");
+    Ok(())
+}
+
+#[test]
+fn a_follower_that_is_too_starved_to_finish_a_handshake_serves_no_stale_hit() -> Checked {
+    let (mut cluster, id) = far_follower_starved()?;
+    cluster.world.block_packets(&[FAR.leader], &[FAR.follower]);
+    let mut reads = Vec::new();
+    for _ in 0..8 {
+        cluster.world.set_network_thread_is_starved(FAR.follower, false);
+        cluster.run_for(60 * MS)?;
+        cluster.world.set_network_thread_is_starved(FAR.follower, true);
+        let client = cluster.connect(FAR.follower);
+        let read = cluster.send_read(client, get(id));
+        reads.push(cluster.keep_reply(read));
+        cluster.run_for(SECOND)?;
+    }
+    for read in reads {
+        assert_ne!(data_or_error(cluster.reply(read)?), "old");
+    }
     Ok(())
 }

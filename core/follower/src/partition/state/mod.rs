@@ -164,6 +164,7 @@ impl PartitionState {
                 self.context.connections.set_congested_downstream(peer, is_congested)
             }
             Input::ClusterConfig(topology) => self.adopt_config(topology, view),
+            Input::ReadThrough(_) => {}
         }
     }
 

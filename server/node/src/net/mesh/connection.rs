@@ -34,6 +34,8 @@ pub struct Connection {
     pub heard_at: Millis,
     /// When a message other than a ping last arrived.
     pub used_at: Millis,
+    /// Present while the socket has unread bytes. All that had arrived by this time has been read.
+    pub read_through: Option<Millis>,
     pub sent_at: Millis,
     pub pacer: Pacer,
     /// Present from when the connection is accepted until it is established.
@@ -62,6 +64,7 @@ impl Connection {
             opened_at: now.steady,
             heard_at: now.steady,
             used_at: now.steady,
+            read_through: None,
             sent_at: now.steady,
             pacer: Pacer::default(),
             arrival: None,
@@ -104,6 +107,10 @@ impl Connection {
         while let Some(message) = decode(&mut rest).map_err(io::Error::other)? {
             if !message.is_periodic() {
                 self.used_at = now.steady;
+            }
+            // A busy socket may never be empty, but a heartbeat comes after all that had arrived when it was asked for.
+            if let Message::Heartbeat { stamp, .. } = message {
+                self.read_through = self.read_through.map(|time| time.max(stamp));
             }
             match message {
                 Message::Certificate(proof) => self.proof = Some(proof),

@@ -144,6 +144,9 @@ pub struct ReplicaReport {
     pub primary_term: Option<u64>,
     /// An operator has recovered the shard, and it takes no writes until a majority of its voters are rebuilt.
     pub awaits_voters: bool,
+    /// The replica is none of those that the shard should have, and is kept only until they have its data.
+    #[serde(default)]
+    pub is_leaving: bool,
     /// The replica's [lag](crate::LagMeter).
     pub lag_ms: Millis,
     /// Present if the replica is the primary, and the shard has unfinished purges.

@@ -23,7 +23,7 @@ pub struct ShardStatus {
     pub primary_region: Option<String>,
     /// How many replicas the shard should have.
     pub replicas: usize,
-    /// How many replicas are current.
+    /// How many of those are current.
     pub current: usize,
     /// Whether the shard has been recovered, and takes no writes until a majority of its voters are rebuilt.
     #[serde(skip)]
@@ -66,7 +66,7 @@ pub fn from_reports(reports: &[(&Member, &Report)]) -> Vec<ShardStatus> {
             if replica.may_answer {
                 shard.answering += 1;
             }
-            if current {
+            if current && !replica.is_leaving {
                 shard.current += 1;
             }
             // Of the two reasons for a loss, a divergence is the one to report, since it lasts even if the missing

@@ -20,6 +20,7 @@ fn cluster() -> Vec<(Member, Result<Report, String>)> {
             may_answer: true,
             primary_term,
             awaits_voters: false,
+            is_leaving: false,
             lag_ms: 90,
         };
         let report = Report { shards: 1, replicas: vec![replica], has_history: true, ..Report::default() };
@@ -38,6 +39,13 @@ fn an_unreachable_leader_leaves_its_shards_under_replicated() {
     assert_eq!(Status::new(&cluster).problems, [""; 0]);
     cluster[2].1 = Err("no answer".into());
     assert_eq!(Status::new(&cluster).problems, ["shard 0: under-replicated", "node south-leader: no answer"]);
+}
+
+#[test]
+fn a_replica_that_is_leaving_does_not_stand_in_for_one_that_is_missing() {
+    let mut cluster = cluster();
+    report(&mut cluster[2]).replicas[0].is_leaving = true;
+    assert_eq!(Status::new(&cluster).problems, ["shard 0: under-replicated"]);
 }
 
 #[test]

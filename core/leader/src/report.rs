@@ -1,8 +1,8 @@
 //! What a leader reports of itself and of its replicas, for metrics and `liana status`.
 
 use liana_health::{Condition, LagMeter, PurgeReport, ReplicaReport};
-use liana_model::Now;
 use liana_model::cluster::Topology;
+use liana_model::{NodeId, Now};
 use liana_protocol::peer::Health;
 use liana_store::Replica;
 
@@ -98,7 +98,12 @@ impl std::iter::Sum for Stats {
     }
 }
 
-pub fn of_replica(replica: &Replica, lag_meter: &LagMeter, topology: &Topology, now: Now) -> ReplicaReport {
+pub fn of_replica(
+    replica: &Replica,
+    lag_meter: &LagMeter,
+    (me, topology): (NodeId, &Topology),
+    now: Now,
+) -> ReplicaReport {
     let shard = replica.shard();
     let primary_term = match replica.primary() {
         Some(primary) if replica.is_primary() => Some(primary.term),
@@ -118,6 +123,7 @@ pub fn of_replica(replica: &Replica, lag_meter: &LagMeter, topology: &Topology, 
         may_answer: replica.may_answer(now),
         primary_term,
         awaits_voters: replica.members().awaits_voters,
+        is_leaving: !topology.group(shard).has(me),
         lag_ms: lag_meter.lag(&replica.watermark(), now),
         purges: if replica.is_primary() { purges_of(replica) } else { None },
     }

@@ -72,7 +72,12 @@ impl Leader {
     /// The condition of each of the worker's replicas, for `liana status` and the console.
     pub fn report(&self, now: Now) -> Vec<ReplicaReport> {
         let report = |replica: &Replica| {
-            report::of_replica(replica, &self.lag_meters[usize::from(replica.shard())], &self.topology, now)
+            report::of_replica(
+                replica,
+                &self.lag_meters[usize::from(replica.shard())],
+                (self.router.me, &self.topology),
+                now,
+            )
         };
         self.store().replicas().map(report).collect()
     }

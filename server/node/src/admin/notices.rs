@@ -119,6 +119,7 @@ mod tests {
             may_answer: false,
             primary_term: None,
             awaits_voters: false,
+            is_leaving: false,
             lag_ms: 0,
         };
         let leader = Report { replicas: vec![replica], ..Report::default() };

@@ -125,6 +125,7 @@ mod tests {
             may_answer: true,
             primary_term: None,
             awaits_voters: false,
+            is_leaving: false,
             lag_ms: 0,
             purges: None,
         };

@@ -11,4 +11,4 @@ still judged by its time: a change of the catalog, or one that the copy had not 
 
 **Cost.** Damage to the position leaves a copy for the operator to discard, if the end of the feed is damaged too or the feed is off. No format changes.
 
-**Since then.** The write is [identified by its entry](bug-copy-without-position-deleted.md#the-copy-showed-no-loss-and-could-still-be-deleted), so no time and no feed decide a deletion any longer.
+**Since then.** The write is [identified by its entry](bug-damaged-copy-shows-no-loss.md), so no time and no feed decide a deletion any longer.

@@ -12,8 +12,8 @@
 
 **Review.** An independent reviewer read the change and the simulator's model, which still predicts both sides exactly. A delete of a link that neither side has still changes no version, and adds nothing to the feed.
 
-**A bug of the first fix.** The reply was still that of the ordering side, so the delete of such a link answered 0, although it changed a list. Now the other shard says whether it removed a link, in the top bit of the version
-that it returns, and remembers that under the write's `ONCE` key. The result is 1 if either side was found, as it is when both lie on one shard. The test is `a_delete_that_finds_its_link_only_on_the_destination_answers_1_and_so_does_its_retry`,
-and the simulator's model predicts the same. A delete that finds nothing now costs the other shard a key's row, and ends in `UNKNOWN` if that shard's answer is lost.
-
 **Review.** Keyed deletes from either side were retried across the upgrade and failovers, and each got its first result and version. The one-sided case was only read.
+
+**Found later.**
+
+- [The delete of a one-sided link answered 0, although it changed a list](bug-delete-of-one-sided-link-answers-0.md)

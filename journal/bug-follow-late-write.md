@@ -17,6 +17,8 @@ A deadline for each write was rejected. It would need the tool's clock to agree 
 and `--finish` need every shard. Before format 10 is finalised the bug remains, so a new copy still waits six seconds. If a recovery lowers the checkpoint's version below a token,
 the writes are refused until the clock has passed it, or until `SHARD.FENCE` removes the fence.
 
-**Review.** A write raises a fence to at most a minute beyond its shard's version. A clock that is fast for a moment leaves the checkpoint's shard ahead of idle ones, and their fences then stayed
-at the first batch. The tool now raises the fence itself whenever its number is beyond what a write is known to reach: once a minute, or for each batch while the versions are that far apart.
-Those batches need every shard. The test is `each_batch_raises_the_fence_although_the_checkpoints_versions_are_an_hour_ahead`.
+**Review.** A fast clock could leave the fences behind.
+
+**Found later.**
+
+- [The fence of `liana follow` fell behind after a clock had been fast](bug-follow-fence-lags-fast-clock.md)

@@ -12,4 +12,8 @@ We considered saving the timeline and the system identifier. A restored volume k
 
 **The cost.** After a crash of PostgreSQL, the stream repeats what the slot had not yet saved. `--wait` takes up to 250 ms longer.
 
-**Review.** An independent reviewer made 50 faults under load: kills of the command and of Liana, and crashes, restarts and ended connections of PostgreSQL. It never stopped, and nothing differed. But a snapshot from before the last copy passed if no mapped table had changed since that copy, and Liana kept a row that PostgreSQL had lost. The checkpoint now records where the copy's slot began (`a_postgresql_that_goes_back_to_before_the_last_copy_stops_it`).
+**Review.** An independent reviewer made 50 faults under load: kills of the command and of Liana, and crashes, restarts and ended connections of PostgreSQL. It never stopped, and nothing differed. 
+
+**Found later.**
+
+- [`liana follow` missed that PostgreSQL had gone back to before its last copy](bug-follow-misses-restore-before-copy.md)

@@ -10,4 +10,8 @@
 
 **The cost.** `ALTER TABLE` and `TRUNCATE` of any mapped table wait for the copy, as they do for `pg_dump`. Before, only the tables that had already been reached waited.
 
-**Review.** An independent reviewer found that `LOCK TABLE` refused a user who may read only the mapped columns. An empty `SELECT` now takes the same lock (`a_user_who_may_read_only_the_mapped_columns_can_follow`).
+**Review.** An independent reviewer found that the lock needed too many privileges.
+
+**Found later.**
+
+- [`liana follow` failed for a user who may read only the mapped columns](bug-follow-refuses-column-privileges.md)

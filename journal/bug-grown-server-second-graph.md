@@ -16,10 +16,11 @@ as soon as another cluster's node dials it by its name. With `--peer-port`, it w
 new server waits the 1.5 s, unless that port is 0. For a cluster that grew with the old default, the catalog's primary checks the server's HTTP address twice a second, and posts its config, which stops the server too.
 The test is `a_grown_server_is_stopped_by_its_peers_even_if_it_was_given_no_port_for_them`. A server that no peer reaches within that time has the inputs of a first start, which the contract says must bootstrap, so it serves until one does.
 
-**Review.** With keys, only a certificate that named a leader's role stopped the server, so the second graph went on if the certificates were older, or if only followers had joined. Any node's certificate now does,
-as `a_server_with_keys_is_stopped_by_any_node_of_its_former_cluster_and_by_no_stranger` shows. A line without TLS does not stop a server with keys. Without keys, one forged greeting or config does,
-but its sender could as well change every item. The server may thus be the wrong one, so its error no longer asks for an empty folder without saying to keep the old one.
+**Review.** With keys, too few certificates stopped the server.
 
 **Second review.** The path over HTTP now has a test, `a_grown_server_whose_port_for_peers_has_changed_is_stopped_over_http`. It helps only a server that was given `--http-port`, since the default is any free port.
-It also had two faults. A removed node is sent configs for ever, so a cluster that had retired its first server stopped every new one at that address. And during its wait, every new server logged an error that its shards
-were lost, with the advice to run `liana recover`. Both are fixed, and tested.
+
+**Found later.**
+
+- [A grown server went on with a second graph if the certificates named no role](bug-grown-server-ignores-older-certificates.md)
+- [A new server was stopped by a cluster that had retired its address, and called its shards lost](bug-new-server-stopped-by-retired-address.md)

@@ -11,6 +11,9 @@ anywhere but in `data`, `data_base64` or a patch.
 
 **Cost.** One more pass over each body.
 
-**Review.** The script held again, but the limit on strings could be passed: in `{"items":[["range","1","data","..."]]}` the value `data` was taken for a field's name. One request of 7 MiB then took a follower from 50 to 215 MiB for a moment, outside every budget. A comma now ends a name, and the same request takes it to 78 MiB. `a_string_that_follows_the_value_data_is_not_data` fails without that.
+**Review.** The script held again, but the limit on strings could be passed.
 
-**A bug of the first fix.** A string that was too long got the status 400, although the OpenAPI document allows any string as a position in the feed. The test of that document found it in one random run of twelve. Such a string now gets 422, as any other invalid position does.
+**Found later.**
+
+- [An HTTP request passed the limit on strings with the value `data`](bug-http-value-taken-for-field.md)
+- [A position in the feed that was too long got the wrong HTTP status](bug-http-long-position-gets-400.md)

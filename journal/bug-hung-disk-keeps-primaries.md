@@ -23,16 +23,7 @@ that failed was sent 1.6 s after the fault, and writes succeeded again within 2.
 redrawn each second, 9 of 160 simulated minutes had a change of primary, 8 of them with slow reads. One disk can be five times as slow as another there. The first write to each idle shard still failed
 when only reads hung, however long ago they had begun to (`hung_reads_fail_first_write_of_idle_shard`).
 
-**Idle shards.** A hung read is a fact about the node, so its workers now [share how long they have waited](../core/store/src/store/read_waits.rs) for their prefetches. After 3.5 s every primary of the node
-sends its status, and a voter that is level with it asks for the role, unless its own node's reads have lately stalled too. The stories of idle primaries in `slow_disks.rs` show it. No format changes, but a voter
-of an older release does not ask.
+**Found later.**
 
-**Review.** In the simulator, a reviewer slowed the reads of all three disks, sent 40 bursts of writes to one shard, and counted the terms of an idle one. It kept its primary with reads of 4 s, and of a random 3 to 6 s.
-With 15 s between the bursts, it had 2 new terms with random reads of 0.1 to 6 s, 4 with reads of 8 s, and 24 with reads of 20 s. So equally slow disks can move an idle primary back and forth. It was at home and took a write once the disks were fast again.
-
-**Idle nodes.** Both that and the first write to a node that had read nothing (`hung_reads_fail_first_write_of_idle_node`) had one cause: a node knew nothing of its reads until a write needed one. Each leader now
-[probes its disk](../server/node/src/disk/rocks/probe_file.rs) on every heartbeat tick, by dropping a small file from the page cache and reading it. So a hung node finds out within 3.8 s, and a slow voter knows that it is slow.
-On real processes the primaries moved after 4.3 s (`idle_leader_keeps_primaries_while_reads_hang.py`), and the kernel counted 16 KiB read from the disk for each probe.
-A replica also no longer forgets a long wait while the next is under way, which had made a disk with waits of 20 s seem fast at the start of each. The tests are `a_node_that_takes_no_writes_finds_out_that_its_reads_hang`,
-`the_first_write_to_an_idle_node_succeeds_five_seconds_after_its_reads_hung` and `no_primary_moves_between_bursts_of_writes_however_slow_all_disks_are`. The cost is three small reads a second. A cache below the page cache, such as that of ZFS or of a
-storage controller, can answer the probe, and then a hang shows only when a write needs a read.
+- [The first write to each idle shard failed if its primary's reads hung](bug-hung-reads-fail-idle-shard.md)
+- [An idle node did not know that its reads hung, and slow disks moved idle primaries back and forth](bug-hung-reads-fail-idle-node.md)

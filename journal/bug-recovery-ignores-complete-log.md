@@ -8,5 +8,8 @@
 - **Cost.** None.
 - **What remains.** Logs are complete only in shards that have had few writes. Before format 10, a copy whose position is unreadable may be said to lack writes that its log restores.
 
-**Review.** `liana recover` listed the restored rows as a loss. It no longer does, and takes the copy's position from its second record. A recovery that counted on the log also went ahead if the log was damaged while it ran,
-and then deleted the readable rows in the lost ranges too. It is now declined. The tests are `rows_that_the_log_restores_are_not_listed_as_a_loss` and `a_recovery_that_counted_on_the_log_is_declined_if_the_log_is_damaged_meanwhile`.
+**Review.** It found two faults in how the recovery counted on the log.
+
+**Found later.**
+
+- [A recovery misreported what its log could restore, and trusted a log that was damaged meanwhile](bug-recovery-trusts-damaged-log.md)

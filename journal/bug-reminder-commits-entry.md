@@ -32,6 +32,6 @@ any reminder is believed.
 **Review.** On real processes, a thief sent a restarted leader later positions with real, empty and random seals, other shards' seals, and replays of old ones. Nothing uncommitted was applied, and
 an honest follower showed the last acknowledged values. The two executions above are indeed the same to the replica.
 
-The fuzzer of followers' messages now also sends runs, relayed and delegated writes, placements, fences, `ONCE` keys and most other kinds of message. The fuzzer of peers had never invented the last
-eight kinds. It then found that a follower would send a leader's impossible position back to it, which the leader takes for an attack. The follower now drops such a position.
-It also found that a faulty leader could crash a primary with a block that names no shard (`a_faulty_leaders_block_that_names_no_shard_stops_nothing`), and give a follower a catalog with the type 0.
+**Found later.**
+
+- [A faulty leader could crash a primary, or mislead a follower](bug-faulty-leader-crashes-primary.md)

@@ -15,5 +15,6 @@ source for the link, and the client gets `UNKNOWN`. A limit on the backlog's byt
 
 **Review.** Large retypes raced with purges, relayed writes and failovers in `crowded_pipelines.rs` and on real processes, and both sides always agreed. We only read the path that follows a recovery.
 
-On that path, a retry was acknowledged although its move had failed, since it waited only for an empty inverse write. A read of the new list could then lack the link for a round trip. The retry of a large retype now carries the link's digest,
-and the destination confirms it only if it has that link (`the_retry_of_a_retype_is_acknowledged_only_once_the_destination_has_the_link`). That costs a third kind of outbox row, and a read of the link on each shard.
+**Found later.**
+
+- [The retry of a large retype was acknowledged before its other side was saved](bug-retried-retype-acknowledged-early.md)

@@ -1,0 +1,7 @@
+# The fence of `liana follow` fell behind after a clock had been fast
+
+It was found after [an earlier fix](bug-follow-late-write.md).
+
+A write raises a fence to at most a minute beyond its shard's version. A clock that is fast for a moment leaves the checkpoint's shard ahead of idle ones, and their fences then stayed
+at the first batch. The tool now raises the fence itself whenever its number is beyond what a write is known to reach: once a minute, or for each batch while the versions are that far apart.
+Those batches need every shard. The test is `each_batch_raises_the_fence_although_the_checkpoints_versions_are_an_hour_ahead`.

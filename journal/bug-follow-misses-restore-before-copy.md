@@ -1,0 +1,7 @@
+# `liana follow` missed that PostgreSQL had gone back to before its last copy
+
+It was found after [an earlier fix](bug-follow-postgresql-restored.md).
+
+A snapshot of PostgreSQL from before the last copy passed if no mapped table had changed since that copy, and Liana kept a row that PostgreSQL had lost. The checkpoint now records where the copy's slot began (`a_postgresql_that_goes_back_to_before_the_last_copy_stops_it`).
+
+**Cost.** One more field in the checkpoint.

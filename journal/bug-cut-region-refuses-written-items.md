@@ -29,7 +29,7 @@ Fetching each written list whole would have been simpler. But it would send up t
 **The tests.** The stories `after_a_fallback_an_evicted_inverse_list_is_answered_as_the_writers_delete_left_it` and `after_a_fallback_a_written_list_is_answered_at_any_depth_even_if_it_was_evicted` failed without the fix.
 A unit test compares 12,000 patched answers with the newer list's own.
 
-**The cost.** Up to 16 MiB for each follower, only while its region's replica is behind. A list is still refused if a change to it was missed, as a block's is unless the list was cached, or if its changes were merged because it is hot, or if the answer takes several pages.
+**The cost.** Up to 16 MiB for each follower, only while its region's replica is behind. A list is still refused if a change to it was missed, or if its changes were merged because it is hot, or if the answer takes several pages.
 
 ## Evicted objects
 
@@ -40,6 +40,18 @@ A unit test compares 12,000 patched answers with the newer list's own.
 **The test.** The story `after_a_fallback_an_evicted_object_is_answered_as_it_was_written_and_never_older`, which failed without the fix.
 
 **The cost.** One copy of each object that is written while the stream is remote. Once the 16 MiB are full, evicted items are refused as before.
+
+## Blocks
+
+**How it showed.** In `cut_region_refuses_http_after_others_blocks.py`, new HTTP connections were refused the lists that another client had changed in a block, and that the follower had then evicted.
+
+**The cause.** A block's items were fetched only after its commit, so the stream never brought the block's own changes, and there was nothing to apply to the older replica's answer.
+
+**The fix.** They are fetched before the block is sent, as any other write's are.
+
+**The tests.** The story `after_a_fallback_the_evicted_lists_of_a_block_are_answered` failed without the fix. `after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_newer` used a block to get a write whose fetch is lost, and now uses a slow disk.
+
+**The cost.** While the stream is remote, the fetches come before the block on its connection, and are made even if the block is then refused. The change is still missed if the leader takes longer to read the list than to commit the block.
 
 ## Review of the kept items
 

@@ -11,9 +11,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 - A pipeline that is deeper than a connection's bounds waits in its socket, where no deadline runs. In an attempt with 40 MB of writes in a partition, the slowest answer took 4.9 s.
 - Two regions that are cut off together can refuse a shard, if the only newer replica has restarted and neither a follower nor a replica of the other region can reach its writes.
-- A region that was cut off after flapping refused 56 reads of one connection with `OVERLOADED`, from 1.5 to 2.3 s into the partition. `Source::is_stranded` seems to take a hold that is about to end for one that will not, once 32 reads wait. The history checker saw it in `changing`, seed 820796. A script that flapped with a pipeline of 200 reads did not reproduce it.
-- A region that is cut off refused a list to a connection with tickets, which had been given a newer version of it in a reply that was still waiting for another item. Promise 8 binds only reads that are sent after that reply. The history checker saw it in `wide`, seed 845027.
-- A region that is cut off refused an object over HTTP, after another client's merge through the same follower had found it absent. The history checker saw it in `copies`, seed 812129.
 - Many stalled connections to other nodes, with 16 MiB each, can take a leader past its margin of memory.
 - A flood of merges or of large ranges made up to 0.5% of another client's reads late, in a benchmark.
 - On disks that take 50 ms, a shard can lack a primary for 6 s after two of its three voters have restarted. `testing/promises/run.py PROGRAM slow --episodes amnesia,amnesia,amnesia` shows it.

@@ -12,7 +12,7 @@ use liana_protocol::peer::{AdminProposal, Connections, Message, Proposal};
 use liana_protocol::resp::Password;
 
 use crate::admission::{Admission, LARGE_ANSWER};
-use crate::job::{Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob};
+use crate::job::{Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob, ReplyId};
 use crate::monitoring::{Activity, Trace};
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
 use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion, SeenVersions};
@@ -289,10 +289,10 @@ impl PartitionContext {
     /// Tells the client's session to add the version to its seen versions, unless the version is stable. Call
     /// this before queueing the reply that shows the version.
     #[inline]
-    pub fn note_shown(&mut self, client: ClientId, key: Key, seen: SeenVersion) {
+    pub fn note_shown(&mut self, client: ClientId, reply_id: ReplyId, key: Key, seen: SeenVersion) {
         fail::fail_point!("miss-not-recorded", |_| ());
         if seen.version > self.source(seen.shard).stable() {
-            self.answer(client, AnswerContent::Seen(key, seen));
+            self.answer(client, AnswerContent::Shown(reply_id, key, seen));
         }
     }
 

@@ -4,7 +4,7 @@
 //! reads waited until their deadline, all the others would be late. A connection with only a few reads still lets them wait,
 //! since the fault may heal meanwhile.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::{Map, Millis, Now, ShardId};
 
@@ -48,19 +48,22 @@ impl DeepPipelines {
         context: &PartitionContext,
     ) -> impl Fn(&ReadJob) -> bool + use<'_> {
         let now = context.now;
-        let is_stranded = |&shard: &ShardId| context.source(shard).is_stranded(now);
-        let mut stranded = BTreeSet::new();
+        let stranded_before = |shard| Some((shard, context.source(shard).stranded_before(now)?));
+        let mut stranded = BTreeMap::new();
         if misses.len() >= MANY_READS || !self.0.is_empty() {
-            stranded.extend(context.active_shards.shards().filter(is_stranded));
+            stranded.extend(context.active_shards.shards().filter_map(stranded_before));
         }
-        if !stranded.is_empty() {
+        let has_stranded = !stranded.is_empty();
+        let is_stranded =
+            move |read: &ReadJob| stranded.get(&read.shard).is_some_and(|&time| read.arrived_at() < time);
+        if has_stranded {
             let has_waited = |read: &ReadJob| {
                 now.since(read.arrived_at()) >= GIVE_UP_MISSES_AFTER || self.0.contains_key(&read.client)
             };
-            let overdue = misses.reads().filter(|read| stranded.contains(&read.shard) && has_waited(read));
+            let overdue = misses.reads().filter(|read| is_stranded(read) && has_waited(read));
             self.note_deep(deep_pipelines(overdue), now);
         }
-        move |read| stranded.contains(&read.shard) && self.0.contains_key(&read.client)
+        move |read| is_stranded(read) && self.0.contains_key(&read.client)
     }
 
     fn note_deep(&mut self, clients: Vec<ClientId>, now: Now) {

@@ -156,8 +156,8 @@ impl ReadJob {
             self.refuse_older(context);
             return true;
         }
-        if self.key != Key::CATALOG {
-            context.note_shown(self.client, self.key, seen);
+        if let Some(&(reply_id, _)) = self.parts.first().filter(|_| self.key != Key::CATALOG) {
+            context.note_shown(self.client, reply_id, self.key, seen);
         }
         for (reply_id, query) in &self.parts {
             let reply =

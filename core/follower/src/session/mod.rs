@@ -52,6 +52,7 @@ mod tests;
 mod thread_state;
 mod time_slice;
 mod unanswered;
+mod unsent_versions;
 mod writes;
 
 pub use config::{SessionConfig, SizeLimits};

@@ -117,6 +117,7 @@ impl Source {
         if let Some(at) = found_at.max(doubted_at) {
             self.note_contact(now.steady.saturating_sub(HEARTBEAT_EVERY), round_trip);
             self.newer_seen_at = self.newer_seen_at.max(Some(at));
+            self.remote_reached_at = self.remote_reached_at.max(at.saturating_sub(round_trip));
         }
     }
 

@@ -8,7 +8,7 @@
 //! - **The list's true version.** A write's reply names no version of an inverse list, so the shard's watermark is recorded
 //!   in its place. The list may be far older than that, as after a delete that found nothing.
 //!
-//! Of an object it keeps the newest state.
+//! Of an object it keeps the newest state, which may be its absence.
 
 use bytes::Bytes;
 use liana_model::change::{Change, Effect};
@@ -33,8 +33,10 @@ struct KeptItem {
     version: Version,
     through: Version,
     changes: Vec<Change>,
-    /// An object's newest state.
+    /// An object's newest state, and the version that it has. For an absent object, that is the last watermark at which it
+    /// was known to be absent.
     object: Bytes,
+    object_as_of: Version,
     /// The item may be forgotten once this version is stable.
     needed_until: Version,
 }
@@ -56,6 +58,7 @@ impl KeptItems {
                 through: 0,
                 changes: Vec::new(),
                 object: Bytes::new(),
+                object_as_of: 0,
                 needed_until: watermark + 1,
             };
             self.items.insert(key, item);
@@ -66,22 +69,25 @@ impl KeptItems {
     #[inline]
     pub fn note_state(&mut self, key: Key, state: &[u8], watermark: Version) {
         let Some(item) = self.items.get_mut(&key) else { return };
-        if !key.is_object() && item.through < watermark {
-            (item.version, item.through) = (List::decode(state).version, watermark);
-        } else if key.is_object() && version_of(state) > version_of(&item.object) {
-            let bytes = self.bytes - item.object.len() + state.len();
-            if bytes <= self.limit {
-                self.bytes = bytes;
-                item.object = Bytes::copy_from_slice(state);
-                item.needed_until = item.needed_until.max(version_of(state));
+        if !key.is_object() {
+            if item.through < watermark {
+                (item.version, item.through) = (List::decode(state).version, watermark);
             }
+            return;
+        }
+        let as_of = Object::decode(state).map_or(watermark, |object| object.version);
+        let bytes = self.bytes - item.object.len() + state.len();
+        if as_of > item.object_as_of && bytes <= self.limit {
+            self.bytes = bytes;
+            (item.object, item.object_as_of) = (Bytes::copy_from_slice(state), as_of);
+            item.needed_until = item.needed_until.max(as_of);
         }
     }
 
     /// The object's kept state and its version, if that is at least `least`.
     pub fn object(&self, key: Key, least: Version) -> Option<(Bytes, Version)> {
-        let state = &self.items.get(&key)?.object;
-        (version_of(state) >= least.max(1)).then(|| (state.clone(), version_of(state)))
+        let item = self.items.get(&key)?;
+        (item.object_as_of >= least.max(1)).then(|| (item.object.clone(), item.object_as_of))
     }
 
     /// Takes the changes of one advance of a stream. One write may make several changes to a list, which share a version,
@@ -147,11 +153,6 @@ impl KeptItems {
         }
         self.items.shrink_to(2 * self.items.len());
     }
-}
-
-/// An absent object counts as version 0.
-fn version_of(object: &[u8]) -> Version {
-    Object::decode(object).map_or(0, |object| object.version)
 }
 
 /// A vector may have twice the capacity that it needs.

@@ -56,7 +56,7 @@ pub fn fetch_before(operation: &Operation, view: &PartitionView, context: &mut P
     }
 }
 
-/// Fetches what [`fetch_before`] could not: new objects, the items of blocks, and the items that were evicted since.
+/// Fetches what [`fetch_before`] could not: new objects, and the items that were evicted since.
 pub fn fetch_recorded(view: &PartitionView, context: &mut PartitionContext) {
     while let Some(key) = context.just_written.pop() {
         fetch_if_remote(key, view, context);
@@ -95,9 +95,15 @@ fn items_of(operation: &Operation, result: Option<u64>) -> SmallVec<[Key; 4]> {
             }
             lists
         }
+        Operation::Block(block) => {
+            let mut items: SmallVec<_> =
+                block.0.iter().flat_map(|write| items_of(&write.to_operation(), None)).collect();
+            items.sort_unstable();
+            items.dedup();
+            items
+        }
         Operation::NewId
         | Operation::Place(_)
-        | Operation::Block(_)
         | Operation::Define { .. }
         | Operation::DefineLost { .. }
         | Operation::AdminCommand { .. }

@@ -202,7 +202,10 @@ fn after_a_fallback_a_read_that_would_go_back_is_refused_at_once_and_an_absent_o
 
 #[test]
 fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_newer() -> Checked {
-    let (mut cluster, [kept, released, _]) = streaming_from_another_region(three_regions())?;
+    let mut setup = three_regions();
+    setup.leader.cache_bytes = 1 << 10;
+    let latencies = setup.latencies;
+    let (mut cluster, [kept, released, _]) = streaming_from_another_region(setup)?;
     let reader = cluster.connect(FAR.follower);
     for id in [kept, released] {
         save(&mut cluster, HOME.follower, put(id, "during"))?;
@@ -218,11 +221,27 @@ fn after_a_fallback_a_cached_entry_answers_those_who_saw_it_and_nobody_who_saw_n
     assert_eq!(read_on(&mut cluster, reader, kept)?, "during");
 
     // The follower streams from another region again, which no longer updates the entry, and then falls back
-    // a second time. A block's items are fetched only after its commit, so the partition loses that fetch.
-    cluster.world.reconnect(&[FAR.follower], &[HOME.leader, NEAR.leader]);
-    cluster.world.reconnect(&[HOME.leader, NEAR.leader], &[FAR.follower]);
+    // a second time. The source's disk is slow to read the written item, so the partition loses that fetch.
+    cluster.world.reconnect(&[FAR.follower], &[NEAR.leader]);
+    cluster.world.reconnect(&[NEAR.leader], &[FAR.follower]);
     cluster.run_for(8 * SECOND)?;
-    save_on(&mut cluster, reader, block([put(released, "later")]))?;
+    for id in cluster.ids_on(SHARD).skip(3).take(20) {
+        save(&mut cluster, HOME.follower, put(id, "x".repeat(100)))?;
+        cluster.read(NEAR.follower, get(id))?;
+    }
+    cluster.world.set_latencies(NEAR.leader, Latencies { read: 20 * SECOND, ..latencies });
+    let write = cluster.model.registry.register(put(released, "later"), false).expect("the write is new");
+    let command_id = cluster.send_write(reader, write, None);
+    let is_fetch = |(.., message): &(NodeId, NodeId, Message)| matches!(message, Message::Fetch { key, .. } if key.id == released);
+    cluster.world.take_captured();
+    for _ in 0..1000 {
+        cluster.run_for(MS)?;
+        if cluster.world.take_captured().iter().any(is_fetch) {
+            break;
+        }
+    }
+    cluster.world.set_latencies(NEAR.leader, latencies);
+    assert_eq!(cluster.reply(command_id)?.code(), None);
     fall_back(&mut cluster)?;
     assert_eq!(read_on(&mut cluster, reader, released)?, "UNAVAILABLE");
     Ok(())
@@ -396,7 +415,69 @@ fn after_a_fallback_an_evicted_object_is_answered_as_it_was_written_and_never_ol
     fall_back(&mut cluster)?;
 
     assert_eq!(read_on(&mut cluster, writer, written)?, "during");
-    assert_eq!(read_on(&mut cluster, writer, deleted)?, "UNAVAILABLE");
+    assert_eq!(read_on(&mut cluster, writer, deleted)?, "nil");
+    Ok(())
+}
+
+#[test]
+fn after_a_fallback_an_object_that_a_write_found_absent_is_answered_as_absent() -> Checked {
+    let (mut cluster, [id, ..]) =
+        streaming_from_another_region(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+    save(&mut cluster, HOME.follower, Operation::Object { id, if_version: None, edit: ObjectEdit::Delete })?;
+    let writer = cluster.connect(FAR.follower);
+    let merge = Operation::Object { id, if_version: None, edit: ObjectEdit::Merge("{}".into()) };
+    save_on(&mut cluster, writer, merge)?;
+    evict_all(&mut cluster, 3)?;
+    fall_back(&mut cluster)?;
+
+    for _ in 0..2 {
+        assert_eq!(read_on(&mut cluster, writer, id)?, "nil");
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "before");
+    }
+    Ok(())
+}
+
+#[test]
+fn after_a_fallback_the_evicted_lists_of_a_block_are_answered() -> Checked {
+    let (mut cluster, [liker, liked, other]) =
+        streaming_from_another_region(Setup { follower_cache_bytes: 16 << 10, ..three_regions() })?;
+    let writer = cluster.connect(FAR.follower);
+    save_on(&mut cluster, writer, block([add_like(liker, liked), add_like(liker, other)]))?;
+    evict_all(&mut cluster, 3)?;
+    fall_back(&mut cluster)?;
+
+    let liked_by = LIKES.inverse.expect("the type has an inverse");
+    for (key, count) in [(Key::list(liker, LIKES.id), 2), (Key::list(liked, liked_by), 1)] {
+        let reply = read_list(&mut cluster, writer, key, ReadQuery::Count)?;
+        assert_eq!(reply.parts().get(1), Some(&Reply::Integer(count)), "{reply:?}");
+    }
+    Ok(())
+}
+
+/// Without tickets, the hit's reply waits for the miss of its `READ`, so the client has not seen it. With tickets it has.
+#[test]
+fn a_hit_counts_as_seen_once_its_reply_has_been_sent() -> Checked {
+    for (has_tickets, expected) in [(false, None), (true, Some("UNAVAILABLE"))] {
+        let (mut cluster, [id, missed, _]) = streaming_from_another_region(three_regions())?;
+        for id2 in cluster.ids_on(SHARD).skip(3).take(100) {
+            save(&mut cluster, HOME.follower, add_like(id, id2))?;
+        }
+        cluster.run_for(SECOND)?;
+        let (list, deep) = (Key::list(id, LIKES.id), ReadQuery::Range { offset: 95, limit: 1 });
+        let mut items = vec![(list, ReadQuery::Count)];
+        cluster.read(FAR.follower, Read { items: items.clone(), options: Options::default() })?;
+        let reader = cluster.connect(FAR.follower);
+        if has_tickets {
+            cluster.clients.enable_tickets(reader, &mut cluster.world);
+        }
+        cluster.world.isolate(&FAR.nodes());
+        items.extend(get(missed).items);
+        cluster.send_read(reader, Read { items, options: Options::default() });
+        cluster.run_for(SECOND)?;
+
+        assert_eq!(read_list(&mut cluster, reader, list, deep.clone())?.code(), expected);
+        assert_eq!(read_list(&mut cluster, reader, list, deep)?.code(), Some("UNAVAILABLE"));
+    }
     Ok(())
 }
 

@@ -1,8 +1,9 @@
 //! A follower that hears of a newer replica must not serve its stale copy, even while no replica is current.
 
-use liana_follower::StreamPolicy;
+use liana_follower::{ClientId, StreamPolicy};
 use liana_model::cluster::{Role, Survive};
 use liana_model::{Id, NodeId};
+use liana_sim::clients::CommandId;
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
@@ -146,10 +147,11 @@ fn the_first_heartbeat_after_a_stall_does_not_lift_the_hold_on_reads() -> Checke
     Ok(())
 }
 
+/// The cut stands for handshakes that time out, since a real one takes more iterations than a simulated one.
 #[test]
 fn a_follower_that_is_too_starved_to_finish_a_handshake_serves_no_stale_hit() -> Checked {
     let (mut cluster, id) = far_follower_starved()?;
-    cluster.world.block_packets(&[FAR.leader], &[FAR.follower]);
+    cluster.world.isolate(&[FAR.follower]);
     let mut reads = Vec::new();
     for _ in 0..8 {
         cluster.world.set_network_thread_is_starved(FAR.follower, false);
@@ -163,5 +165,46 @@ fn a_follower_that_is_too_starved_to_finish_a_handshake_serves_no_stale_hit() ->
     for read in reads {
         assert_ne!(data_or_error(cluster.reply(read)?), "old");
     }
+    Ok(())
+}
+
+/// Sends 200 misses, and returns the last.
+fn send_deep_pipeline(cluster: &mut Cluster, client: ClientId) -> CommandId {
+    let last = cluster.ids_on(SHARD).skip(1).take(200).map(|id| cluster.send_read(client, get(id))).max();
+    cluster.keep_reply(last.expect("a read was sent"))
+}
+
+#[test]
+fn a_deep_pipeline_gives_up_on_a_long_hold_only_if_its_region_has_not_been_cut_off() -> Checked {
+    for stream_policy in STREAM_POLICIES {
+        let (mut cluster, id) = heal_without_a_majority(stream_policy, &[HOME.follower, FAR.follower])?;
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "OVERLOADED");
+        let began = cluster.world.now();
+        let client = cluster.connect(FAR.follower);
+        for _window in 0..3 {
+            let last = send_deep_pipeline(&mut cluster, client);
+            assert_eq!(data_or_error(cluster.reply(last)?), "OVERLOADED");
+        }
+        assert!(cluster.world.now() - began < 5 * SECOND);
+
+        cluster.world.isolate(&FAR.nodes());
+        let last = send_deep_pipeline(&mut cluster, client);
+        assert_eq!(data_or_error(cluster.reply(last)?), "nil");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_deep_pipeline_does_not_give_up_on_a_replica_that_its_follower_has_not_listened_to() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    cluster.world.isolate(&FAR.nodes());
+    cluster.run_for(8 * SECOND)?;
+    cluster.world.set_network_thread_is_starved(FAR.follower, true);
+    cluster.run_for(2 * SECOND)?;
+    let client = cluster.connect(FAR.follower);
+    let last = send_deep_pipeline(&mut cluster, client);
+    cluster.run_for(1800 * MS)?;
+    cluster.world.set_network_thread_is_starved(FAR.follower, false);
+    assert_eq!(data_or_error(cluster.reply(last)?), "nil");
     Ok(())
 }

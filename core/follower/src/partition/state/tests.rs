@@ -147,7 +147,7 @@ fn an_absent_object_is_recorded_at_the_watermark_of_its_fill_though_the_stream_a
     );
     follower.answer_fills(view);
     let recorded = follower.flush(view, now).find_map(|answer| match answer.content {
-        AnswerContent::Seen(_, seen) => Some(seen),
+        AnswerContent::Shown(_, _, seen) => Some(seen),
         _ => None,
     });
     assert_eq!(recorded, Some(SeenVersion::absent(shard, 100)));

@@ -258,7 +258,15 @@ impl ReplyBuffer {
         self.base + self.open.len()
     }
 
-    fn next_reply_id(&self) -> ReplyId {
+    /// Every pending reply before this one has been filled.
+    #[inline]
+    pub fn first_unfilled(&self) -> ReplyId {
+        self.first_reply_id + self.filled as ReplyId
+    }
+
+    /// The id that the next pending reply will have.
+    #[inline]
+    pub fn next_reply_id(&self) -> ReplyId {
         self.first_reply_id + self.pending.len() as ReplyId
     }
 

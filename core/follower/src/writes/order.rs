@@ -10,6 +10,9 @@
 //! 3. A held write fails if a later write of its key may have taken effect.
 //! 4. Held writes return to the front of their connection's line only when those that returned before them have left it.
 //!
+//! *Later* means later in the shard's queue. The session may submit a write before an earlier one of the same chain, but only
+//! if the two share no item.
+//!
 //! The third rule covers this interleaving:
 //!
 //! 1. The follower sends A and then B.
@@ -29,7 +32,7 @@ use liana_model::Map;
 use liana_model::pipeline::Run;
 
 use super::pending::OrderingKey;
-use crate::job::{ClientId, PendingWrite, ReplyId};
+use crate::job::{ClientId, PendingWrite};
 use crate::source::Route;
 
 /// An `OBJ.MERGE` can cost a thousand times its size, so one object has no more merges in flight than fit in
@@ -40,7 +43,7 @@ const MAX_MERGES: usize = 1024;
 #[derive(Default)]
 pub struct WriteOrder {
     in_flight: Map<OrderingKey, Flight>,
-    held: BTreeMap<(OrderingKey, ReplyId), PendingWrite>,
+    held: BTreeMap<(OrderingKey, u64), PendingWrite>,
 }
 
 /// One key's writes in flight.
@@ -58,7 +61,7 @@ impl WriteOrder {
     }
 
     pub fn hold(&mut self, write: PendingWrite) {
-        self.held.insert((write.ordering_key(), write.sequence()), write);
+        self.held.insert((write.ordering_key(), write.arrival), write);
     }
 
     /// Returns the write's run, if the write may be sent by `route` now. It then counts as in flight until
@@ -103,7 +106,7 @@ impl WriteOrder {
         let mut keys = Vec::new();
         let mut next = self.held.first_key_value();
         while let Some((&(ordering_key, _), first)) = next {
-            let last = (ordering_key, ReplyId::MAX);
+            let last = (ordering_key, u64::MAX);
             if !self.in_flight.contains_key(&ordering_key) {
                 let writes = self.held.range((ordering_key, 0)..=last);
                 keys.extend(writes.take(limit(first.client())).map(|(&key, _)| key));
@@ -120,6 +123,6 @@ impl WriteOrder {
 }
 
 /// The range of `held` that has the same key as `write`, and does not come after it.
-fn up_to(write: &PendingWrite) -> RangeInclusive<(OrderingKey, ReplyId)> {
-    (write.ordering_key(), 0)..=(write.ordering_key(), write.sequence())
+fn up_to(write: &PendingWrite) -> RangeInclusive<(OrderingKey, u64)> {
+    (write.ordering_key(), 0)..=(write.ordering_key(), write.arrival)
 }

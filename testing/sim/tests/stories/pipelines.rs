@@ -235,3 +235,22 @@ fn a_write_is_relayed_to_a_shard_that_has_long_been_idle() -> Checked {
     }
     Ok(())
 }
+
+/// The second block waits for its delegation, so the last write, which shares no item with it, is sent before it.
+#[test]
+fn a_block_that_a_handover_turns_away_does_not_fail_for_a_later_write_to_another_item() -> Checked {
+    // The handover begins on a tick, which must come between the two.
+    for delay in (0..100 * MS).step_by(20_000) {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        cluster.run_for(delay)?;
+        let [home, near, far] = ids_in_each_region(&cluster);
+        let first = block([put(home, 1), put(near, 1), put(far, 1)]);
+        let second = block([put(near, 2), put(home, 2)]);
+        let writes = register(&mut cluster, [first, second, put(far, 3)], true);
+        let commands = send(&mut cluster, NEAR.follower, &writes);
+        cluster.run_for(25 * MS)?;
+        cluster.world.begin_shutdown(HOME.leader);
+        assert_eq!(codes(&mut cluster, commands)?, ["ok"; 3], "after {delay} microseconds");
+    }
+    Ok(())
+}

@@ -41,9 +41,13 @@ pub fn unanswered(shard: ShardId, context: &PartitionContext) -> Error {
 
 /// Fails a read that can wait no longer.
 pub(super) fn fail_unanswered(read: &ReadJob, status: RequestStatus, context: &mut PartitionContext) {
-    let error = if status != RequestStatus::Unsent && context.source(read.shard).node().is_some() {
+    let (source, now) = (context.source(read.shard), context.now);
+    // A deep pipeline gives up early, perhaps before the connection to a source that is out of reach has timed out.
+    let is_reached =
+        if read.deadline <= now.steady { source.node().is_some() } else { source.hears_from_source(now) };
+    let error = if status != RequestStatus::Unsent && is_reached {
         unanswered(read.shard, context)
-    } else if context.source(read.shard).is_catching_up(context.now) {
+    } else if source.is_catching_up(now) {
         catching_up(read.shard)
     } else {
         let shard = read.shard;

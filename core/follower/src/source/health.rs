@@ -6,7 +6,7 @@ use liana_model::{Millis, Now};
 
 use super::Source;
 use super::replica::{Replica, reaches};
-use crate::timeouts::{FALL_BACK_AFTER, HOLD_READS_AFTER};
+use crate::timeouts::{FALL_BACK_AFTER, HOLD_READS_AFTER, SILENT_AFTER};
 
 impl Source {
     /// The period in which reads must wait for a better stream, unless a later heartbeat changes it. It is
@@ -64,6 +64,12 @@ impl Source {
         self.has_stalled(now)
             && !self.knows_current_replica(now)
             && !self.replicas.iter().any(is_remote_and_reachable)
+    }
+
+    /// Whether the stream's replica has lately sent a heartbeat, however delayed. A replica that is only busy has.
+    pub fn hears_from_source(&self, now: Now) -> bool {
+        let source = self.replicas.iter().find(|replica| Some(replica.node) == self.node());
+        source.and_then(|it| it.heartbeat).is_some_and(|it| now.since(it.arrived_at) < SILENT_AFTER)
     }
 
     /// Whether a replica has reported the shard as lost. The follower then has no stream, and refuses the

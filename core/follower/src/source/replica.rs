@@ -41,6 +41,7 @@ pub struct Heartbeat {
     pub status: HeartbeatEntry,
     /// When the heartbeat would have arrived, had it not been delayed in either direction.
     pub dated: Millis,
+    pub arrived_at: Millis,
     /// How many heartbeats in a row have said that the replica is current.
     pub current_streak: u32,
     /// The follower's watermark when the heartbeat arrived.
@@ -104,6 +105,7 @@ impl Replica {
         let heartbeat = Heartbeat {
             status,
             dated: asked_at.saturating_add(self.round_trip).min(now.steady),
+            arrived_at: now.steady,
             current_streak: if is_current {
                 earlier.map_or(0, |earlier| earlier.current_streak).saturating_add(1)
             } else {

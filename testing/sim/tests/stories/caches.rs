@@ -318,6 +318,24 @@ fn many_misses_in_a_region_that_is_cut_off_wait_for_a_leader_that_has_just_come_
     Ok(())
 }
 
+#[test]
+fn many_misses_whose_source_has_just_been_cut_off_are_not_told_of_a_load() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    cluster.world.kill(FAR.leader);
+    cluster.run_for(4 * SECOND)?;
+    cluster.world.kill(HOME.leader);
+    cluster.run_for(8 * SECOND)?;
+    cluster.world.isolate(&FAR.nodes());
+    let client = cluster.connect(FAR.follower);
+    let items = cluster.ids_on(SHARD).take(1000).flat_map(|id| get(id).items).collect();
+    let read = cluster.send_read(client, Read { items, ..get(0) });
+    cluster.keep_reply(read);
+    let reply = cluster.reply(read)?;
+    assert!(reply.parts().iter().all(|item| item.code() == Some("UNAVAILABLE")), "{reply:?}");
+    Ok(())
+}
+
 /// A thread that gets no CPU does not apply its stream, and must not take that silence for a network partition.
 #[test]
 fn a_follower_that_has_not_run_for_seconds_serves_no_hit_until_it_has_caught_up() -> Checked {

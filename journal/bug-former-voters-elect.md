@@ -60,8 +60,8 @@ A leader that cannot write its record may need a new cluster file before it can 
 
 - *They were the only region, and the only leaders, when they were copied.* In one execution they lose power and restart. No fault remains, so promise 4 demands that they serve. In the other they are copied, the cluster grows, and the copies
   restart with their cluster files while the new nodes are out of reach. Their disks, files and inputs are the same.
-- *The outsider is as outdated as they are, or they were one of two leaders.* Waiting for every region, or for the only other leader, would close this. But then the loss of one region or node would keep every restart from ending, so we have not done it.
-  `outdated_outsider_lets_former_voters_fork` shows the fork.
+- *The outsider is as outdated as they are, or they were one of two leaders.* Waiting for every region, or for the only other leader, would close this. But then the loss of one region or node would keep every restart from ending, so we did not do it then.
+  [A later fix](#every-leader-must-be-heard) does.
 
 A fork is still taken for a loss, and the shard refuses, before format 10, if the fork's clock is earlier than the move, if another shard has applied its deliveries, or if the voters have changed four more times since.
 
@@ -101,3 +101,26 @@ We rejected recognizing forks only where most voters have never restarted togeth
 The voter restarts and writes, a learner gets that and is switched off, and the voter goes back to its disk from before noon, with a right clock. The shard moves at half past twelve, and the learner returns at two.
 In the other, the voter merely restarts at noon, and the shard moves likewise. At one, copies of both machines from before noon are started while they are cut off, and make the same write. The learner returns at two.
 All disks and inputs are then the same, and in the second execution the present voters have lost nothing. A witness that had run in between, while it was cut off, could have saved the age, and does not. The copy stays in quarantine, and its leader logs an error that says that the shard lacks its writes.
+
+## Every leader must be heard
+
+**How it showed.** Two regions were restored together, and each took the other's word that nothing had moved (`outdated_outsider_lets_former_voters_fork`). Stories found three more forms: one outdated leader in every region,
+former voters in three regions, which waited for nobody, and a sole voter that knew of only one other leader.
+
+**Fix.** One rule replaces the cases. [Unanimity counts](../core/store/src/replica/recovery/outsiders.rs) only while every settled leader of the voters' config is connected, and has no later config.
+`liana reconfigure` is done only once a majority of the present voters has recorded the change, so if the old config has even one such leader that has not been restored, the former voters learn of the move or wait.
+
+No smaller set would do. A shard can move to any single leader, and all the others can then be restored within promise 1. Waiting for all but one would keep a dead leader from stopping a restart, but that one may be the present voter,
+or the only old leader among the present voters. Promise 6 is kept: a group needs unanimity only when most of its voters are down or have restarted, and a restarted voter counts as lost. Reads are as before, by reminders.
+
+Old disks that have lost writes now also meet every leader before they elect. So a learner, a quarantined copy or a cursor that is merely out of reach can no longer let them serve (`old_majority_serves_while_a_leader_is_away`), which we had called undetectable.
+
+**Tests.** Four stories in `outdated_configs.rs` for the four forms, which fail without the rule, and one for the leaders that are excused. [The coarse model](../testing/model-check/src/voter_change.rs) finds a fork whenever a majority of the present voters may go unheard.
+The seeds now restore several regions as whole machines, with their cluster files. Stories that need old disks to serve while a witness is away call `waive_outsiders`, and so do some damage seeds.
+
+**Cost.** No format changes. If most of a shard's voters have restarted, or its sole voter has, it takes no writes and no `FRESH` reads while any leader is down or cut off, even one that does not hold it. If its followers have restarted too, it answers no reads, unless it has a sole voter.
+The remedies are to start that leader, even empty, or `--trust-disk`. Such voters connect to every leader, so a cold start connects all to all, and waits for the slowest.
+
+**Left.** The former voters fork only if every settled leader of their config is as outdated, and the newer leaders are out of reach. In one execution, all those leaders lose power and restart. No fault remains, so promise 4 demands that they serve.
+In the other they are copied, the cluster gains leaders and moves the shard there, and the copies restart with their cluster files while the new nodes are out of reach. Their disks, files and inputs are the same.
+A leader that was leaving, or had been added and had no shard yet, counts as a newer one: in the first execution it is dead and being replaced, or has yet to be installed.

@@ -51,3 +51,18 @@ They do not cover a snapshot within a second of the last sighting, which now has
 **A sighting that never grew old.** In seed 82002209 a restarted leader was never admitted, so a move never ended. Its previous process had been read-only, and had saved no incarnation, so its neighbours waited for that process to fall silent.
 Leaders that were not its neighbours had admitted the new process, but went on relaying their sighting of the old one, with the age of the new one's last message. A sighting is now relayed only if it is of the incumbent.
 The unit test `hearing_a_new_process_does_not_keep_the_sighting_of_the_old_one_fresh` failed without that.
+
+## The third fix
+
+It closes the last second (`recent_snapshot_passes_peer`). A leader keeps a running hash of all that its replicas say to its neighbours, and puts [a mark](../core/leader/src/workers/fence/marks.rs) with that hash before whatever it sends them.
+A sighting is now the last mark. Each connection begins with the marks that the peer has not acknowledged, so the peer judges without another round trip. It saves a mark in the same batch as the entry, vote or acknowledgment that follows.
+
+We rejected a plain count, because a resumed process counts up again while it writes to its dead connections. [A model](../testing/model-check/src/marks.rs) finds that, and finds nothing with the hash.
+
+**Tests.** The story that showed the bug, one in which the peer loses power just after an entry, a unit test of the trail, and the planted defects `messages-not-marked` and `sighting-saved-late`. The second story found [another bug](bug-resumed-primary-reuses-log-position.md).
+
+**Cost.** In format 10, about 12 bytes go before each batch between neighbours, and the network thread hashes those batches. A worker writes one row of about 35 bytes for each batch on which it relies. There is no further sync.
+
+**Left.** The peers that the process reaches have had no mark that follows the forgotten promise. In one execution, B acknowledges A's entry, A dies, and B is reverted before its next message gets to C. In the other, B is paused just before A's entry arrives, A dies,
+and B resumes. B and C have the same state and inputs, and promise 6 demands an election in the second. Only waiting for C before each acknowledgment would tell them apart, and then the loss of C would stop writes.
+A peer that has lost later marks in a power cut is recovering, and counts again only once it has all that was committed.

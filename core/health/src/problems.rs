@@ -179,7 +179,7 @@ fn of_restarted_shards(shards: &[ShardStatus]) -> Option<String> {
     }
     Some(format!(
         "{}: no replica may answer, because every running replica has restarted and not caught up; start the missing \
-             voters, or restart the running ones with `liana serve --trust-disk` if their disks are not old copies",
+             leaders, or restart the running voters with `liana serve --trust-disk` if their disks are not old copies",
         name_shards(&waiting)
     ))
 }

@@ -46,6 +46,9 @@ pub enum StartMode {
     /// The usual mode. A node cannot tell whether its own disk is old, so its votes do not count until it has caught
     /// up.
     Recovering,
+    /// Like `Recovering`, after a process that had been resumed from a snapshot. Where that was the primary, it may have
+    /// given other entries the same term and index before it went back, and Raft would take the two for one.
+    Reverted,
     /// The operator says that the disk is not old. If it is old after all, acknowledged writes can be lost.
     Trusted,
     /// The disk cannot be written. The replicas answer reads, and take no part in their groups.

@@ -1,6 +1,6 @@
-"""All voters of a shard go back to old disks, while the only nodes that have seen its later write are cut off from them.
-The other region that they can reach was down, and is as old.
-A witness survives, so promise 9 demands a refusal. No voter can tell this from an ordinary restart during a partition.
+"""All voters of a shard go back to old disks, while the only nodes that have seen its later write, two followers, are cut off from them.
+The other leaders were down, and are as old.
+A witness survives, so promise 9 demands a refusal. No voter can tell this from an ordinary restart while those followers are down.
 """
 
 from harness import *
@@ -16,19 +16,20 @@ def must(action, *targets):
 
 
 id = C()("OBJ.ADD", "post", "old", "HOME", "a")[0]
-must("kill", "c")
+LEADERS_OF_B = [f"b-leader-{n}" for n in (1, 2, 3)]
+must("kill", "c", *LEADERS_OF_B)
 must("pause", *VOTERS)
 for node in VOTERS:
     shutil.copytree(data(node), data(node) + ".old")
 must("resume", *VOTERS)
 C().many([enc("OBJ.PUT", id, "post", "new")])
 time.sleep(2)
-must("isolate", "b")
+must("isolate", "b-follower-1", "b-follower-2")
 must("kill", "a")
 for node in VOTERS:
     shutil.rmtree(data(node))
     os.rename(data(node) + ".old", data(node))
-must("start", "a", "c")
+must("start", "a", "c", *LEADERS_OF_B)
 time.sleep(3)
 end = time.time() + 20
 while isinstance(reply := C()("OBJ.GET", id, "FRESH"), Err) and time.time() < end:

@@ -21,12 +21,14 @@
 //!   samples larger scenarios.
 //! - [`voter_change`] is a coarser model of its own, for old disks after a change of voters. [`moves`] follows such
 //!   a change through its logs and terms, and then restores whole machines.
+//! - [`marks`] is a model of how a peer notices a process that has been resumed from a snapshot of its memory.
 //!
 //! The server implements these rules in `core/store`. A change to either must be made in both.
 
 pub mod bounds;
 pub mod check;
 pub mod cluster;
+pub mod marks;
 pub mod moves;
 pub mod node_set;
 pub mod properties;

@@ -25,7 +25,7 @@ const FORK_IS_QUARANTINED: &str = "a fork is quarantined";
 /// One move, and the faults during and after it.
 #[derive(Clone, Copy, Debug)]
 pub struct Move {
-    /// The voters before the move, which share a region.
+    /// The voters before the move.
     pub old: NodeSet,
     /// The voters after it.
     pub new: NodeSet,
@@ -33,8 +33,8 @@ pub struct Move {
     pub elections: u8,
     /// How many restarts there may be before the move is done.
     pub restarts: u8,
-    /// The rule that the old voters are unanimous only while an outsider has no later config than theirs. A cluster that
-    /// had no outsider before the move is without it.
+    /// The rule that the old voters are unanimous only while no outsider has a later config than theirs. A cluster whose
+    /// outsiders have all been restored too is without it.
     pub needs_outsider: bool,
     /// The rule that the group skips to a new era of terms before the old voters retire.
     pub begins_era: bool,
@@ -188,7 +188,7 @@ impl Move {
         let replica = &state.replicas[node.index()];
         let sets = self.sets(replica.applied().voters);
         let caught_up = agreeing.filter(|it| !state.replicas[it.index()].recovering);
-        // Every outsider has the arrival once there is one, so a node that lacks it would first be sent it.
+        // Some outsider has the arrival once there is one, so a node that lacks it would first be sent it.
         let lacks_outsider = self.needs_outsider
             && replica.applied().voters == Voters::Old
             && state.arrival.is_some()

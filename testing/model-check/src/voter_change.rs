@@ -2,7 +2,7 @@
 //!
 //! The main model shows that restarted voters elect a primary only unanimously. That is safe only if they know who the
 //! voters are. This model takes it as given, and asks whether all of the former voters can be unaware of a change that is
-//! done, in which case they could elect a second primary.
+//! done, together with the outsiders that they must hear, in which case they could elect a second primary.
 
 use stateright::{Checker, Model, Property};
 
@@ -15,6 +15,10 @@ pub struct VoterChange {
     pub old: NodeSet,
     /// The voters after it.
     pub new: NodeSet,
+    /// The other leaders that the cluster had before the change.
+    pub outsiders: NodeSet,
+    /// How many of those the former voters must hear. The rule is that they hear all.
+    pub outsiders_heard: usize,
     /// How many nodes may get an old disk. Those that still vote are always a minority.
     pub old_disks: usize,
     /// Whether such a node also loses its record of the config, as when its whole machine is restored.
@@ -71,7 +75,7 @@ impl VoterChange {
     }
 
     fn nodes(&self) -> NodeSet {
-        self.old.iter().chain(self.new.iter()).collect()
+        self.old.iter().chain(self.new.iter()).chain(self.outsiders.iter()).collect()
     }
 
     fn may_arrive(&self, state: &State) -> bool {
@@ -96,7 +100,7 @@ impl VoterChange {
     }
 }
 
-const NO_FORK: &str = "some former voter knows of the change";
+const NO_FORK: &str = "some former voter, or an outsider that they must hear, knows of the change";
 
 impl Model for VoterChange {
     type State = State;
@@ -142,7 +146,11 @@ impl Model for VoterChange {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![Property::always(NO_FORK, |change: &VoterChange, state: &State| {
             let knows = |node| state.logged.contains(node) || state.recorded.contains(node);
-            state.phase != Phase::Done || change.old.iter().any(knows)
+            // Only the config, and not an outsider's log, tells the former voters of the change.
+            let outdated = change.outsiders.filter(|node| !state.recorded.contains(node));
+            state.phase != Phase::Done
+                || change.old.iter().any(knows)
+                || outdated.len() < change.outsiders_heard
         })]
     }
 }
@@ -156,6 +164,8 @@ mod tests {
         VoterChange {
             old,
             new,
+            outsiders: NodeSet::default(),
+            outsiders_heard: 0,
             old_disks: 5,
             restores_machines: false,
             awaits_records: true,
@@ -168,6 +178,27 @@ mod tests {
         for change in [change(&[0], &[0, 1, 2]), change(&[0], &[1]), change(&[0, 1, 2], &[0, 3, 4])] {
             assert_eq!(change.find_fork(), None, "{change:?}");
             assert!(VoterChange { awaits_records: false, ..change }.find_fork().is_some(), "{change:?}");
+        }
+    }
+
+    #[test]
+    fn whole_machines_fork_unless_the_former_voters_hear_every_other_leader() {
+        for change in [
+            change(&[0], &[1]),
+            change(&[0, 1, 2], &[3]),
+            change(&[0], &[1, 2, 3]),
+            change(&[0, 1, 2], &[0, 3, 4]),
+        ] {
+            let outsiders = NodeSet::first(5).filter(|node| !change.old.contains(node));
+            let hearing = |outsiders_heard| VoterChange {
+                outsiders,
+                outsiders_heard,
+                restores_machines: true,
+                ..change
+            };
+            assert_eq!(hearing(outsiders.len()).find_fork(), None, "{change:?}");
+            let present_majority = change.new.len() / 2 + 1;
+            assert!(hearing(outsiders.len() - present_majority).find_fork().is_some(), "{change:?}");
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
-use liana_model::incarnation::{Incarnations, PeerRecord};
+use liana_model::incarnation::{Incarnations, PeerRecord, Sighting};
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{ConnectionEvent, ConnectionInput, Message, Outgoing};
 
@@ -24,6 +24,8 @@ pub enum Input {
     Incarnations(Arc<Incarnations>),
     /// What the node has lately seen of the other leaders' processes, which its first worker must save.
     PeerRecords(BTreeMap<NodeId, PeerRecord>),
+    /// How far a leader had come when it sent the next message, which the worker must save before it acts on that.
+    Sighting(NodeId, Sighting),
     /// A leader that has connected has no later cluster config than the worker has been given.
     NotAhead(NodeId),
 }

@@ -61,7 +61,7 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Heartbeat { .. } | Seals(_) | Followers(_) | TokenKeys(_) | Stream { .. } => {
             Err(Forbidden::LeadersOnly)
         }
-        HedgeAnswer(_) | Scanned { .. } | FeedPage { .. } | FeedEnd { .. } | Introduction(_) => {
+        HedgeAnswer(_) | Scanned { .. } | FeedPage { .. } | FeedEnd { .. } | Introduction(_) | Mark(_) => {
             Err(Forbidden::LeadersOnly)
         }
     }

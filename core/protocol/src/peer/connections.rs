@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::NodeId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::codec::encode;
 use super::message::Message;
@@ -38,6 +39,13 @@ pub struct Outgoing {
     pub peer: NodeId,
     generation: u64,
     bytes: Vec<u8>,
+}
+
+impl Outgoing {
+    /// Adds the messages to a running hash.
+    pub fn hash(&self, earlier: u64) -> u64 {
+        xxh3_64_with_seed(&self.bytes, earlier)
+    }
 }
 
 #[derive(Default)]

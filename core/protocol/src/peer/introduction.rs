@@ -1,6 +1,6 @@
 //! How a leader says which process it is, and which processes it takes the other leaders to be.
 
-use liana_model::incarnation::{Incarnation, Sighting};
+use liana_model::incarnation::{Incarnation, Sighting, Trail};
 use liana_model::{Millis, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -11,9 +11,11 @@ pub struct Introduction {
     pub incarnation: Incarnation,
     /// The process that last used the sender's data folder, if any did.
     pub predecessor: Option<Incarnation>,
-    /// How many introductions the sender's process has had from the receiver's node. It falls only if the sender's
-    /// memory goes back in time.
-    pub received: u64,
+    /// In the first introduction on a connection, the marks that the sender has sent to the receiver's node. It lacks one
+    /// only if the sender's memory has gone back in time.
+    pub trail: Option<Trail>,
+    /// The sender's own sighting of the receiver, which acknowledges a mark.
+    pub heard: Option<Sighting>,
     /// The highest incarnations that the sender knows of other leaders, and of the receiver. A repetition has none.
     pub known: Vec<(NodeId, Incarnation)>,
     /// A process of the receiver's node that the sender will never listen to, and why.

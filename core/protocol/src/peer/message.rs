@@ -13,7 +13,7 @@
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage`, `FeedEnd` |
 //!
-//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Propose` and `Outcome`. They send `TokenKeys` to every
+//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `Propose` and `Outcome`. They send `TokenKeys` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
 //! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
@@ -21,6 +21,7 @@ use bytes::Bytes;
 use liana_model::command::{Command, Outcome};
 use liana_model::feed::{EarlierEnd, FeedPage, FeedQuery};
 use liana_model::history::ShardPosition;
+use liana_model::incarnation::Mark;
 use liana_model::query::Query;
 use liana_model::scan::{Page, Scan, ScanError};
 use liana_model::seal::SealedPosition;
@@ -276,6 +277,9 @@ pub enum Message {
         /// How long ago the follower was first shown it.
         age: Millis,
     },
+
+    /// Comes before each batch of a leader's messages to a leader with which it shares a shard.
+    Mark(Mark),
 }
 
 impl Message {

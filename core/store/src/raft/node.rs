@@ -12,7 +12,8 @@ use raft::{Config, GetEntriesContext, RawNode, Ready, StateRole};
 use super::conf_change;
 use super::log::{Log, snapshot_at};
 use super::messages::{self, node_id, raft_id};
-use crate::engine::{DiskError, Engine, Result};
+use crate::engine::{DiskError, Engine, Result, WriteBatch};
+use crate::settings::{Settings, StartMode};
 use crate::state::{Members, StateMachine};
 use crate::timeouts::LEASE_TICKS;
 
@@ -37,15 +38,21 @@ pub struct RaftNode {
 }
 
 impl RaftNode {
-    /// Opens the log that belongs to `state`. `append_bytes` limits how much of the log goes in one message.
+    /// Opens the log that belongs to `state`.
     pub fn open(
         me: NodeId,
         engine: Arc<dyn Engine>,
         state: &StateMachine,
-        append_bytes: usize,
+        settings: &Settings,
     ) -> Result<RaftNode> {
-        let log =
-            Log::open(engine, state.prefix(), conf_change::conf_state(state.members()), state.applied())?;
+        let members = conf_change::conf_state(state.members());
+        let mut log = Log::open(engine.clone(), state.prefix(), members, state.applied())?;
+        // Another voter has each of them that was committed.
+        if settings.start == StartMode::Reverted && state.members().all_voters().count() > 1 {
+            let mut batch = WriteBatch::new(engine);
+            log.drop_own_proposals(raft_id(me), &mut batch);
+            batch.write()?;
+        }
         let config = Config {
             applied: state.applied().index,
             election_tick: LEASE_TICKS,
@@ -54,7 +61,7 @@ impl RaftNode {
             // Entries and heartbeat rounds keep a group alive, so the library's own heartbeats are as rare as it
             // allows.
             heartbeat_tick: LEASE_TICKS - 1,
-            max_size_per_msg: append_bytes as u64,
+            max_size_per_msg: settings.append_bytes as u64,
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
             max_committed_size_per_ready: COMMITTED_BYTES_PER_READY,
             check_quorum: true,

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use liana_model::NodeId;
 use liana_model::format::Format;
-use liana_model::incarnation::{Incarnations, PeerRecord};
+use liana_model::incarnation::{Incarnations, PeerRecord, Sighting};
 
 use super::Store;
 use crate::engine::{DiskError, RawKey, Result, Space, decode, keys};
@@ -34,10 +34,32 @@ impl Store {
         Ok(())
     }
 
-    /// What [`Store::save_peer_records`] last saved, or nothing if that is damaged.
+    /// What [`Store::save_peer_records`] and [`Store::save_sighting`] last saved, without what is damaged.
     pub fn saved_peer_records(&mut self) -> Result<BTreeMap<NodeId, PeerRecord>> {
         let row = self.readable_rows(keys::peer_records())?.pop();
-        Ok(row.map(|row| decode(&row)).transpose()?.unwrap_or_default())
+        let mut records: BTreeMap<NodeId, PeerRecord> =
+            row.map(|row| decode(&row)).transpose()?.unwrap_or_default();
+        for row in self.readable_rows(keys::sightings())? {
+            let (leader, sighting) = decode(&row)?;
+            let record = records.entry(leader).or_default();
+            record.own_sighting = record.own_sighting.max(Some(sighting));
+        }
+        Ok(records)
+    }
+
+    /// Writes are kept in order, so a disk that has the effect of the leader's next message has the sighting too.
+    pub fn save_sighting(&mut self, leader: NodeId, sighting: Sighting) -> Result<()> {
+        fail::fail_point!("sightings-forgotten-at-restart", |_| Ok(()));
+        fail::fail_point!("sighting-saved-late", |_| Ok(()));
+        if self.is_writable() {
+            self.require_format(Format::SAFEGUARDS, "the cluster")?;
+            self.batch.save(
+                Space::Log,
+                keys::sighting(self.shards.worker() as u16, leader),
+                &(leader, sighting),
+            );
+        }
+        Ok(())
     }
 
     /// The records change twice a second, so they wait for the next sync, which even an idle store makes within two seconds.

@@ -9,7 +9,7 @@
 //! - [`incarnations`]: saves which processes are fenced.
 //! - [`damage`], [`operator`], [`recover`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
 //! - [`reminders`]: what followers tell a restarted replica, and the key that shows it to be true.
-//! - [`outsiders`]: finds a leader that can confirm the cluster config after a restart.
+//! - [`outsiders`]: dials the leaders that must confirm the cluster config after a restart.
 //! - [`disk_space`]: refuses new data when the disks are nearly full.
 //! - [`probes`]: holds writes back until another shard's cursor has been checked.
 //! - [`read_waits`]: how long the node has been waiting for its reads.

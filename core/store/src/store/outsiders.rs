@@ -1,7 +1,6 @@
-//! Keeps track of the leaders that can serve as [outsiders](crate::replica::recovery), and dials one if need be.
+//! Keeps track of the leaders that can serve as [outsiders](crate::replica::recovery), and dials them if need be.
 
 use liana_model::NodeId;
-use liana_model::cluster::Role;
 use liana_protocol::peer::Connections;
 
 use super::Store;
@@ -22,21 +21,18 @@ impl Store {
         }
     }
 
-    /// The replicas in other regions are dialled anyway, but the leaders of one region may share no shard. One more of
-    /// those is tried on each tick.
-    pub(super) fn seek_outsider(&self, connections: &mut Connections) {
-        if !self.replicas().any(Replica::awaits_outsider) {
+    /// Leaders that share no shard may have no other reason to connect.
+    pub(super) fn seek_outsiders(&self, connections: &mut Connections) {
+        if self.node.unheard_leaders().next().is_none() || !self.replicas().any(Replica::awaits_outsider) {
             return;
         }
-        let (me, topology) = (self.node.id, self.topology());
-        let others = || topology.present_in(topology.region_of(me), Role::Leader).filter(|&node| node != me);
-        if let Some(leader) = others().nth(self.ticks as usize % others().count().max(1)) {
-            connections.want(leader);
-        }
-        if self.ticks.is_multiple_of(OUTSIDER_WARNING_TICKS) && self.shards.worker() == 0 {
+        self.node.unheard_leaders().for_each(|leader| _ = connections.want(leader));
+        if self.ticks.is_multiple_of(OUTSIDER_WARNING_TICKS) {
+            let names = self.node.unheard_leaders().map(|leader| &*self.topology().node(leader).name);
             tracing::warn!(
-                "restarted voters take no writes until another region's leader, or any other leader if there is one \
-                 region, confirms that their shards have not moved; if none will return, see --trust-disk"
+                unheard = Vec::from_iter(names).join(", "),
+                "restarted voters take no writes until every leader has confirmed that their shards have not moved; \
+                 if one will not return, start it with an empty data folder, or see --trust-disk"
             );
         }
     }

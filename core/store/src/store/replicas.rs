@@ -11,6 +11,7 @@ use super::Store;
 use crate::copies::{self, Inventory};
 use crate::engine::{DiskError, ReadableRows, Result, Space, keys, read_each};
 use crate::replica::{LocalNode, Replica};
+use crate::settings::{Settings, StartMode};
 
 impl Store {
     /// The cluster config that the store has adopted.
@@ -115,6 +116,10 @@ impl Store {
         }
         self.set_node(node);
         self.open_saved_replicas()?;
+        if self.node.settings.start == StartMode::Reverted {
+            let settings = Settings { start: StartMode::Recovering, ..self.node.settings };
+            self.set_node(LocalNode { settings, ..(*self.node).clone() });
+        }
         self.adopt_config(topology)
     }
 

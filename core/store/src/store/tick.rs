@@ -26,7 +26,7 @@ impl Store {
         }
         self.renew_snapshot_allowance();
         self.dial_other_voters(connections);
-        self.seek_outsider(connections);
+        self.seek_outsiders(connections);
         for &peer in &self.peers {
             connections.want(peer);
         }

@@ -111,7 +111,7 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -
             }
             Err(Failure::Fenced(Fenced::Reverted)) => {
                 tracing::warn!("this machine has been resumed from a snapshot, so the leader starts again");
-                StartMode::Recovering
+                StartMode::Reverted
             }
             Err(Failure::Network(error)) => return Err(error.into()),
             Err(Failure::Disk(error @ DiskError::Failed(_))) if start == StartMode::ReadOnly => {

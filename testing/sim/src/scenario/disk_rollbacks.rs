@@ -5,8 +5,9 @@
 //! on its former voters may all lose their data.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use liana_model::cluster::Role;
+use liana_model::cluster::{Role, Topology};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::Health;
 use liana_store::engine::MemoryEngine;
@@ -16,8 +17,12 @@ use crate::cluster::Cluster;
 pub struct DiskRollbacks {
     /// The old disk that each leader would go back to.
     backups: BTreeMap<NodeId, MemoryEngine>,
+    /// The cluster config when the first backups were made.
+    config: Arc<Topology>,
     /// The nodes that have lost data, and have not been seen to catch up since.
     rolled_back: BTreeSet<NodeId>,
+    /// The nodes that have ever been rolled back.
+    restored: BTreeSet<NodeId>,
 }
 
 impl DiskRollbacks {
@@ -25,7 +30,12 @@ impl DiskRollbacks {
     pub fn new(cluster: &Cluster) -> DiskRollbacks {
         let leaders = cluster.world.tier(Role::Leader).into_iter();
         let backups = leaders.map(|node| (node, cluster.world.back_up(node))).collect();
-        DiskRollbacks { backups, rolled_back: BTreeSet::new() }
+        DiskRollbacks {
+            backups,
+            config: cluster.world.topology().clone(),
+            rolled_back: BTreeSet::new(),
+            restored: BTreeSet::new(),
+        }
     }
 
     /// Cuts the node's power, and also gives it an old or an `empty` disk if that is safe. Returns whether it
@@ -38,7 +48,18 @@ impl DiskRollbacks {
         let old = self.backups.insert(node, cluster.world.back_up(node)).filter(|_| !empty);
         cluster.world.swap_disk(node, old.unwrap_or_default());
         self.rolled_back.insert(node);
+        self.restored.insert(node);
         true
+    }
+
+    /// Gives the nodes that have been rolled back their old cluster files too. If no other leader of that time is left,
+    /// nothing could keep them from forking, so they keep their files.
+    pub fn restore_cluster_files(&self, cluster: &mut Cluster) {
+        if self.config.settled_leaders().iter().any(|leader| !self.restored.contains(leader)) {
+            self.restored
+                .iter()
+                .for_each(|&node| cluster.world.restore_cluster_file(node, self.config.clone()));
+        }
     }
 
     fn may_roll_back(&mut self, node: NodeId, cluster: &Cluster) -> bool {

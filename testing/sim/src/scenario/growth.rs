@@ -67,7 +67,7 @@ fn carry_out(stages: Vec<Stage>, scenario: &mut Scenario) -> Checked {
     reconfiguration::check_removed_followers(scenario)?;
     reconfiguration::check_members(scenario)?;
     scenario.traffic.use_followers(&scenario.cluster.world.tier(Role::Follower));
-    reconfiguration::restore_region(old_disks, scenario)
+    reconfiguration::restore_regions(old_disks, scenario)
 }
 
 /// The runbook asks for this before a region is retired, because its followers stop at once.

@@ -3,6 +3,8 @@
 //! There are three variants: with no fault, when no command may fail; among random faults; and to replace a
 //! leader that is gone for good.
 
+use std::collections::BTreeSet;
+
 use liana_model::cluster::{Edit, Role, Survive};
 
 use super::disk_rollbacks::DiskRollbacks;
@@ -46,26 +48,31 @@ pub fn run(scenario: &mut Scenario) -> Checked {
     scenario.check_convergence()?;
     check_removed_followers(scenario)?;
     check_members(scenario)?;
-    restore_region(old_disks, scenario)
+    restore_regions(old_disks, scenario)
 }
 
-/// Ends a change. A region then usually comes back with as many disks from before the change as promise 1 allows, and
-/// often it is cut off at first.
-pub(super) fn restore_region(mut old_disks: DiskRollbacks, scenario: &mut Scenario) -> Checked {
+/// Ends a change. Some regions then usually come back with as many disks or whole machines from before the change as
+/// promise 1 allows, and often they are cut off together at first.
+pub(super) fn restore_regions(mut old_disks: DiskRollbacks, scenario: &mut Scenario) -> Checked {
     scenario.cluster.world.renew_cluster_files();
     if scenario.random.one_in(3) {
         return Ok(());
     }
     let world = &scenario.cluster.world;
-    let region = world.region(world.topology().region_of(scenario.random.pick(&world.tier(Role::Leader))));
+    let draws = scenario.random.pick(&[1, 1, 2, 4]);
+    let draw = |_| world.region(world.topology().region_of(scenario.random.pick(&world.tier(Role::Leader))));
+    let nodes = Vec::from_iter((0..draws).flat_map(draw).collect::<BTreeSet<_>>());
     scenario.cluster.clients.allow_failures();
     if scenario.random.one_in(2) {
-        scenario.cluster.world.isolate(&region);
+        scenario.cluster.world.isolate(&nodes);
     }
-    for &node in &region {
+    for &node in &nodes {
         old_disks.roll_back(node, false, &mut scenario.cluster);
     }
-    region.iter().try_for_each(|&node| scenario.cluster.world.start(node))?;
+    if scenario.random.one_in(2) {
+        old_disks.restore_cluster_files(&mut scenario.cluster);
+    }
+    nodes.iter().try_for_each(|&node| scenario.cluster.world.start(node))?;
     scenario.run_for(4 * SECOND)?;
     scenario.heal_and_check()
 }

@@ -92,6 +92,7 @@ pub struct Environment {
     pub conditions: NetworkConditions,
     pub tracing: bool,
     pub duplicates_proposals: bool,
+    pub waives_outsiders: bool,
     /// If this is set, it collects each delivered message, as `(sender, receiver, message)`.
     pub captured: Option<Vec<(NodeId, NodeId, Message)>>,
     /// The nodes from which cluster configs are being withheld, each with the waiting configs and their
@@ -114,6 +115,7 @@ impl Environment {
             conditions: NetworkConditions::default(),
             tracing: false,
             duplicates_proposals: false,
+            waives_outsiders: false,
             captured: None,
             withheld_configs: BTreeMap::new(),
             reports: ReportedWatermarks::default(),

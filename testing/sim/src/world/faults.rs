@@ -171,6 +171,17 @@ impl World {
         self.environment.duplicates_proposals = true;
     }
 
+    /// Lets restarted voters elect a primary although other leaders are out of reach. Real ones do so if the operator starts
+    /// empty leaders under those names, or if their config does not have those leaders.
+    pub fn waive_outsiders(&mut self) {
+        self.environment.waives_outsiders = true;
+    }
+
+    /// Ends [`World::waive_outsiders`] for the processes that start from now on.
+    pub fn require_outsiders(&mut self) {
+        self.environment.waives_outsiders = false;
+    }
+
     /// Keeps cluster configs and the catalog's log from the node, which still receives its other shards'
     /// logs. In a real cluster a config lags those logs by about a round trip, and this stretches that
     /// moment.

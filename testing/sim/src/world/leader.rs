@@ -134,12 +134,24 @@ impl LeaderProcess {
         if self.dispatcher.fenced().is_some() {
             return Ok(Vec::new());
         }
+        if is_tick && environment.waives_outsiders {
+            self.presume_absent_leaders_heard();
+        }
         self.dispatcher.mux.exchange(now.steady, || uncorrected);
         let mut work = self.run_workers(is_tick, now)?;
         work.extend(self.begin_sync(disk));
         transport.send(self.dispatcher.mux.connections(), environment);
         self.dispatcher.mux.note_sent();
         Ok(work)
+    }
+
+    fn presume_absent_leaders_heard(&mut self) {
+        let mux = &mut self.dispatcher.mux;
+        for &leader in mux.topology().clone().settled_leaders() {
+            if !mux.connections().is_up(leader) {
+                (0..mux.workers()).for_each(|worker| mux.inputs(worker).push(Input::NotAhead(leader)));
+            }
+        }
     }
 
     fn run_workers(&mut self, is_tick: bool, now: Now) -> Result<Vec<DiskWork>> {

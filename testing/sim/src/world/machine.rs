@@ -295,7 +295,7 @@ impl Machine {
         match fenced {
             Fenced::Replaced => self.is_replaced = true,
             Fenced::Outnumbered(number) => self.above_incarnation = number,
-            Fenced::Reverted => {}
+            Fenced::Reverted => return self.start(StartMode::Reverted, setup, environment),
         }
         self.start(StartMode::Recovering, setup, environment)
     }

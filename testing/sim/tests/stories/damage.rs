@@ -264,10 +264,9 @@ fn a_node_that_loses_its_cluster_config_with_its_manifest_keeps_its_copy() -> Ch
     Ok(())
 }
 
-/// This is one limit of promise 9. Until the learner can be reached, nothing that the voter can see shows the
-/// loss.
+/// Until the learner can be reached, nothing that the voter can see shows the loss.
 #[test]
-fn a_voter_with_an_old_disk_serves_until_its_learner_can_be_reached_and_then_refuses() -> Checked {
+fn a_voter_with_an_old_disk_waits_for_its_learner_or_else_refuses_once_that_can_be_reached() -> Checked {
     let (mut cluster, id) = start_cluster(voter_and_learner())?;
     let old_disk = back_up(&cluster, &[HOME.leader]);
     save(&mut cluster, HOME.follower, put(id, "only on the learner"))?;
@@ -276,6 +275,9 @@ fn a_voter_with_an_old_disk_serves_until_its_learner_can_be_reached_and_then_ref
     cluster.world.isolate(&NEAR.nodes());
     restore_old_disks(&mut cluster, old_disk)?;
     restart_followers(&mut cluster)?;
+    cluster.run_for(20 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "UNAVAILABLE");
+    cluster.world.waive_outsiders();
     cluster.run_for(5 * SECOND)?;
     assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "nil");
     save(&mut cluster, HOME.follower, put(id, "on a fork"))?;

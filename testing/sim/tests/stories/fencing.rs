@@ -238,9 +238,8 @@ fn a_voter_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_has_only_he
     Ok(())
 }
 
-/// Sightings change twice a second, so [`FAR`]'s leader has the same one before and after the snapshot.
+/// [`FAR`]'s leader has had no introduction since the snapshot.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_voter_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_has_heard_it_only_just_since() -> Checked
 {
     let snapshot = hang(&mut start_cluster(three_regions())?.0, NEAR.leader)?;
@@ -254,5 +253,49 @@ fn a_voter_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_has_heard_i
     cluster.world.reconnect_all();
     let is_elected = |cluster: &Cluster| cluster.world.primary_of(SHARD).is_some();
     assert!(!cluster.run_until(20 * SECOND, is_elected)?, "the defect: the primary lacks a write");
+    Ok(())
+}
+
+/// The primary would otherwise write another entry of the same index and term, which its peer would take for the one it has.
+#[test]
+fn a_primary_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_lost_power_just_after_its_last_entry()
+-> Checked {
+    let snapshot = hang(&mut start_cluster(three_regions())?.0, HOME.leader)?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&[FAR.leader]);
+    save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
+
+    cluster.world.cut_power(NEAR.leader);
+    cluster.world.exchange_machine(snapshot);
+    let resumed = cluster.world.incarnation(HOME.leader);
+    cluster.world.start(NEAR.leader)?;
+    cluster.run_for(SECOND)?;
+    assert_ne!(cluster.world.incarnation(HOME.leader), resumed, "the machine was not told to start again");
+
+    cluster.world.heal()?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on two disks");
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_primary_that_is_resumed_from_a_snapshot_and_then_restarted_keeps_no_entry_in_place_of_a_committed_one()
+-> Checked {
+    let snapshot = hang(&mut start_cluster(three_regions())?.0, HOME.leader)?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    save(&mut cluster, HOME.follower, put(id, "kept"))?;
+
+    cluster.world.isolate(&[HOME.leader]);
+    cluster.world.exchange_machine(snapshot);
+    cluster.run_for(SECOND)?;
+    cluster.world.kill(HOME.leader);
+    cluster.run_for(5 * SECOND)?;
+    cluster.world.heal()?;
+    let outcome = cluster.await_healthy();
+    assert!(outcome.is_ok(), "the defect: {outcome:?}");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "kept");
     Ok(())
 }

@@ -71,6 +71,7 @@ fn witness_returns_after(terms: usize, format: Format) -> Checked<(Cluster, Id)>
     cluster.await_healthy()?;
 
     cluster.world.kill(NEAR.leader);
+    cluster.world.waive_outsiders();
     restore_old_disks(&mut cluster, old_disk)?;
     restart_followers(&mut cluster)?;
     for _ in 0..terms {

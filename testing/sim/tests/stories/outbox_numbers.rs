@@ -146,6 +146,7 @@ fn a_cursor_shows_that_its_source_has_gone_back_to_an_old_disk_and_links_work_af
 /// The fork uses its numbers for another shard, while it cannot reach the cursor.
 fn pass_the_cursor(format: Format) -> Checked<Story> {
     let mut story = Story::new(format)?;
+    story.cluster.world.waive_outsiders();
     story.roll_back(|story| {
         story.save_links(story.destination, 3)?;
         story.cluster.world.block_packets(&[story.source_leader], &[story.other_leader]);
@@ -221,6 +222,7 @@ fn a_write_that_waits_for_a_probe_is_not_overtaken() -> Checked {
         .find(|&id2| topology.shards_for_link(id1, FRIEND, id2).0 == source)
         .unwrap();
     cluster.world.block_packets(&[source_leader], &[other_leader]);
+    cluster.world.waive_outsiders();
     cluster.world.kill(source_leader);
     cluster.world.start(source_leader)?;
     cluster.run_for(4 * SECOND)?;
@@ -250,6 +252,7 @@ fn a_purge_does_not_wait_for_the_probe_of_a_shard_that_it_does_not_need() -> Che
     let id = story.id();
     let Story { mut cluster, source_leader, other_leader, .. } = story;
     cluster.world.block_packets(&[source_leader], &[other_leader]);
+    cluster.world.waive_outsiders();
     cluster.world.kill(source_leader);
     cluster.world.start(source_leader)?;
     cluster.run_for(4 * SECOND)?;
@@ -355,6 +358,7 @@ fn a_paused_primary_begins_its_probes_again_if_an_absent_shard_had_kept_them_unf
     let world = &mut groups.cluster.world;
     let mut absent = world.tier(Role::Leader).to_vec();
     absent.retain(|node| !voters.contains(node) && !far.contains(node));
+    world.waive_outsiders();
     absent.iter().chain(&voters).for_each(|&node| world.kill(node));
     voters.iter().try_for_each(|&node| world.start(node))?;
     groups.cluster.clients.allow_failures();

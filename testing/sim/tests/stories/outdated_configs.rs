@@ -3,7 +3,8 @@
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, Topology};
 use liana_model::feed::FeedId;
 use liana_model::recovery::CopyState;
-use liana_model::{Id, NodeId};
+use liana_model::{Id, NodeId, RegionId};
+use liana_protocol::peer::Health;
 use liana_sim::clients::FeedRead;
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND, Stage, add_node};
@@ -225,14 +226,15 @@ fn grow_to_three_regions(cluster: &mut Cluster) -> Checked {
     cluster.await_healthy()
 }
 
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn two_regions_that_are_restored_together_take_no_writes_while_they_are_cut_off() -> Checked {
-    let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Node))?;
-    let restored = cluster.world.others(&cluster.world.region(2));
+/// Makes the change, restores the whole machines of all but the `spared` nodes, and cuts them off from those.
+fn restore_all_but(spared: &[NodeId], setup: Setup, edits: &[Edit]) -> Checked {
+    let (mut cluster, id) = start_cluster(setup)?;
+    let restored = cluster.world.others(spared);
     let follower = cluster.world.tier(Role::Follower)[0];
     let (old_disks, old_file) = (back_up(&cluster, &restored), cluster.world.topology().clone());
-    reconfigure(&mut cluster, &[Edit::Drain(0), Edit::Drain(1)], 60 * SECOND)?;
+    reconfigure(&mut cluster, edits, 60 * SECOND)?;
+    assert!(cluster.world.topology().group(SHARD).voters.iter().any(|voter| spared.contains(voter)));
+    save(&mut cluster, follower, put(id, "new"))?;
 
     cluster.clients.allow_failures();
     cluster.world.isolate(&restored);
@@ -241,12 +243,71 @@ fn two_regions_that_are_restored_together_take_no_writes_while_they_are_cut_off(
         cluster.world.restore_cluster_file(node, old_file.clone());
     }
     restore_old_disks(&mut cluster, old_disks)?;
-    cluster.run_for(10 * SECOND)?;
+    let has_forked =
+        |cluster: &Cluster| restored.iter().any(|&node| cluster.health(node, SHARD) == Some(Health::Current));
+    assert!(!cluster.run_until(10 * SECOND, has_forked)?, "the defect: the former voters commit");
     assert!(
         cluster.write(follower, put(id, "on a fork"))?.code().is_some(),
         "the defect: a fork takes writes"
     );
+
+    cluster.world.heal()?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "new");
     Ok(())
+}
+
+fn nodes_in(regions: &[RegionId], setup: &Setup) -> Vec<NodeId> {
+    let config = Topology::new(setup.spec.clone()).expect("the file is valid");
+    (0..config.nodes().len() as NodeId).filter(|&node| regions.contains(&config.region_of(node))).collect()
+}
+
+#[test]
+fn two_regions_that_are_restored_together_take_no_writes_while_they_are_cut_off() -> Checked {
+    let setup = Setup::standard(3, Survive::Node);
+    restore_all_but(&nodes_in(&[2], &setup), setup, &[Edit::Drain(0), Edit::Drain(1)])
+}
+
+#[test]
+fn former_voters_take_no_writes_although_they_hear_an_outdated_leader_of_every_region() -> Checked {
+    let setup = Setup::standard(3, Survive::Node);
+    restore_all_but(&nodes_in(&[2], &setup)[1..3], setup, &[Edit::Drain(0), Edit::Drain(1)])
+}
+
+#[test]
+fn former_voters_of_three_regions_that_are_restored_together_take_no_writes() -> Checked {
+    let mut setup = Setup::standard(3, Survive::Region);
+    setup.spec = ClusterSpec { shards: 3, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
+    let config = Topology::new(setup.spec.clone()).expect("the file is valid");
+    let voters = &config.group(SHARD).voters;
+    let leaders = (0..3).flat_map(|region| config.present_in(region, Role::Leader));
+    let spared: Vec<_> = leaders.filter(|leader| !voters.contains(leader)).collect();
+    restore_all_but(&spared, setup, &Vec::from_iter(voters.iter().copied().map(Edit::Remove)))
+}
+
+#[test]
+fn a_former_sole_voter_that_knows_of_only_one_other_leader_waits_for_it() -> Checked {
+    let setup = Setup::standard(2, Survive::Nothing);
+    restore_all_but(&nodes_in(&[1], &setup), setup, &[Edit::Drain(0)])
+}
+
+#[test]
+fn restarted_voters_do_not_wait_for_a_leader_that_is_leaving_or_has_yet_to_start() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Node))?;
+    let config = cluster.world.topology().clone();
+    let (dead, follower) = (cluster.world.region(2)[0], cluster.world.tier(Role::Follower)[0]);
+    cluster.clients.allow_failures();
+    cluster.world.destroy(dead);
+    let replace = [add_node(&config, 2, Role::Leader), Edit::Remove(dead)];
+    reconfigure(&mut cluster, &replace, 300 * MS)?;
+    assert!(cluster.world.topology().changes().leaving.contains(&dead));
+    cluster.world.kill(config.nodes().len() as NodeId);
+
+    let voters = &config.group(SHARD).voters;
+    voters.iter().for_each(|&voter| cluster.world.kill(voter));
+    voters.iter().try_for_each(|&voter| cluster.world.start(voter))?;
+    cluster.run_for(4 * SECOND)?;
+    save(&mut cluster, follower, put(id, "saved"))
 }
 
 type Disks = Vec<(NodeId, MemoryEngine)>;
@@ -407,6 +468,7 @@ fn lose_write_before_a_move(witness: Witness, has_own_term: bool, wait: u64) -> 
         Witness::CutOff(node) => cluster.world.isolate(&[node]),
         Witness::Down(node) => cluster.world.kill(node),
     }
+    cluster.world.waive_outsiders();
     let others = cluster.world.others(&[away]);
     others.iter().for_each(|&node| cluster.world.kill(node));
     cluster.world.nodes().into_iter().for_each(|node| cluster.world.set_clock(node, 0));

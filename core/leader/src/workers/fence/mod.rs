@@ -16,9 +16,10 @@
 //! - A process that starts from a disk which another has replaced is admitted only once no neighbour hears that other.
 //!
 //! A machine that is resumed from a snapshot of its memory has its old incarnation, and has forgotten as much as an old
-//! disk has. A peer that has heard from it since the snapshot [notices](peer), and makes it start again. So that this
+//! disk has. A peer that has heard from it since the snapshot [notices](marks), and makes it start again. So that this
 //! holds for as many peers as can be, each saves its *sightings*, and passes them to the neighbours that hear nothing.
 
+mod marks;
 mod peer;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,7 +27,7 @@ use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::Format;
-use liana_model::incarnation::{Incarnation, Incarnations, PeerRecord, Sighting};
+use liana_model::incarnation::{Incarnation, Incarnations, PeerRecord, Sighting, Trail};
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::raft::GroupMessage;
 use liana_protocol::peer::{Introduction, Message, Multiplexer, Objection};
@@ -59,6 +60,8 @@ pub struct Fence {
     neighbours: BTreeSet<NodeId>,
     /// The neighbours that had not been heard lately, at the last repetition.
     unheard: Vec<NodeId>,
+    /// A hash of all that the workers have sent to the neighbours.
+    digest: u64,
     ticks: u64,
     fenced: Option<Fenced>,
 }
@@ -84,6 +87,7 @@ impl Fence {
             epoch: None,
             neighbours: BTreeSet::new(),
             unheard: Vec::new(),
+            digest: 0,
             ticks: 0,
             fenced: None,
         }
@@ -118,7 +122,9 @@ impl Fence {
         let epoch = Some(mux.topology().epoch());
         if std::mem::replace(&mut self.epoch, epoch) != epoch {
             self.neighbours = neighbours_of(self.me, mux.topology());
-            self.peers.keys().for_each(|&leader| self.introduce(leader, true, mux));
+            Vec::from_iter(self.peers.keys().copied())
+                .into_iter()
+                .for_each(|leader| self.introduce(leader, true, mux));
         }
     }
 
@@ -134,9 +140,10 @@ impl Fence {
             let is_unheard =
                 |node: &NodeId| self.peers.get(node).is_none_or(|peer| peer.is_unheard(self.ticks));
             self.unheard = self.neighbours.iter().copied().filter(is_unheard).collect();
-            self.neighbours.iter().for_each(|&leader| self.introduce(leader, false, mux));
+            self.neighbours.clone().into_iter().for_each(|leader| self.introduce(leader, false, mux));
             self.save_records(mux);
         }
+        self.mark_pending_bytes(mux);
     }
 
     pub(super) fn receive(
@@ -147,6 +154,9 @@ impl Fence {
     ) {
         self.follow_config(mux);
         let peer = self.peers.entry(from).or_default();
+        if let Some(heard) = introduction.heard.filter(|heard| heard.incarnation == self.own) {
+            peer.trail.acknowledge(heard.mark);
+        }
         if peer.note_introduction(introduction, self.me, self.known.of(from), self.ticks) {
             self.introduce(from, true, mux);
         }
@@ -190,7 +200,7 @@ impl Fence {
     }
 
     fn has_reached(&self, sighting: Sighting) -> bool {
-        self.peers.get(&sighting.by).map_or(0, Peer::received) >= sighting.received
+        self.peers.get(&sighting.by).map_or(&Trail::default(), |peer| &peer.trail).contains(sighting.mark)
     }
 
     fn sightings_for(&self, leader: NodeId) -> Vec<(NodeId, Sighting, Millis)> {
@@ -230,14 +240,18 @@ impl Fence {
     }
 
     /// Has each worker save what is known, and tells the neighbours and `cause`.
-    fn announce(&self, cause: NodeId, mux: &mut Multiplexer<Input>) {
+    fn announce(&mut self, cause: NodeId, mux: &mut Multiplexer<Input>) {
         let known = Arc::new(self.known.clone());
         (0..mux.workers()).for_each(|worker| mux.inputs(worker).push(Input::Incarnations(known.clone())));
         let stranger = Some(cause).filter(|cause| !self.neighbours.contains(cause));
-        self.neighbours.iter().copied().chain(stranger).for_each(|leader| self.introduce(leader, true, mux));
+        self.neighbours
+            .clone()
+            .into_iter()
+            .chain(stranger)
+            .for_each(|leader| self.introduce(leader, true, mux));
     }
 
-    fn introduce(&self, to: NodeId, says_what_it_knows: bool, mux: &mut Multiplexer<Input>) {
+    fn introduce(&mut self, to: NodeId, says_what_it_knows: bool, mux: &mut Multiplexer<Input>) {
         let Some(peer) = self.peers.get(&to) else { return };
         if mux.topology().format() < Format::SAFEGUARDS || !mux.connections().is_up(to) {
             return;
@@ -246,7 +260,8 @@ impl Fence {
         let introduction = Introduction {
             incarnation: self.own,
             predecessor: self.predecessor,
-            received: peer.received(),
+            trail: (!peer.is_introduced).then(|| peer.trail.clone()),
+            heard: peer.record().own_sighting,
             known: self.known.iter().filter(|&(node, _)| is_told(node)).collect(),
             objection: peer.objection(),
             unheard: self.unheard.clone(),
@@ -255,6 +270,7 @@ impl Fence {
             confirmed: peer.confirmed(),
         };
         mux.connections().send(to, &Message::Introduction(Box::new(introduction)));
+        self.peers.entry(to).or_default().is_introduced = true;
     }
 }
 
@@ -285,7 +301,8 @@ mod tests {
             let introduction = Introduction {
                 incarnation,
                 predecessor: None,
-                received: 0,
+                trail: None,
+                heard: None,
                 known: Vec::new(),
                 objection: None,
                 unheard: Vec::new(),
@@ -307,7 +324,8 @@ mod tests {
         let introduction = |number, unheard| Introduction {
             incarnation: Incarnation { number, nonce: 0 },
             predecessor: None,
-            received: 0,
+            trail: None,
+            heard: None,
             known: Vec::new(),
             objection: None,
             unheard,

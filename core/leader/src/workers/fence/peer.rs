@@ -1,6 +1,8 @@
 //! What a leader has heard from the processes of one other leader. The *incumbent* is the highest that it knows.
 
-use liana_model::incarnation::{Incarnation, PeerRecord, Sighting};
+use std::collections::BTreeSet;
+
+use liana_model::incarnation::{Incarnation, Mark, PeerRecord, Sighting, Trail};
 use liana_model::{Millis, NodeId};
 use liana_protocol::peer::{Introduction, Objection};
 use liana_store::TICK;
@@ -18,10 +20,14 @@ struct Claim {
 pub struct Peer {
     /// The process at the other end of the present connection, once it has introduced itself.
     claim: Option<Claim>,
-    /// How many introductions have come from this node.
-    received: u64,
-    /// The highest [`Introduction::received`] that the incumbent has sent.
+    /// The marks that this node has been sent.
+    pub trail: Trail,
+    /// Whether it has been sent an introduction on the present connection.
+    pub is_introduced: bool,
+    /// The last mark that the incumbent has sent.
     progress: Option<Sighting>,
+    /// The workers that have been told to save `progress`.
+    saved_by: BTreeSet<usize>,
     /// The tick on which the incumbent was last heard.
     heard_at: u64,
     /// A third leader's later sighting of the incumbent, which is not listened to until it has confirmed that.
@@ -81,8 +87,25 @@ impl Peer {
         }
     }
 
-    pub fn received(&self) -> u64 {
-        self.received
+    /// Returns this node's own sighting, unless the worker has had it.
+    pub fn sighting_for_worker(&mut self, worker: usize) -> Option<Sighting> {
+        self.progress.filter(|_| self.saved_by.insert(worker))
+    }
+
+    /// `me` is this node.
+    pub fn note_mark(&mut self, mark: Mark, me: NodeId, incumbent: Option<Incarnation>) {
+        if let Some(incarnation) = incumbent.filter(|&incumbent| self.is_connected(incumbent)) {
+            self.advance(Sighting { incarnation, by: me, mark });
+        }
+    }
+
+    fn advance(&mut self, sighting: Sighting) {
+        self.saved_by.clear();
+        if let Some(former) = self.progress.replace(sighting)
+            && former.incarnation < sighting.incarnation
+        {
+            self.objection = Some((former.incarnation, Objection::NameInUse));
+        }
     }
 
     pub fn objection(&self) -> Option<(Incarnation, Objection)> {
@@ -91,6 +114,7 @@ impl Peer {
 
     pub fn forget_connection(&mut self) {
         self.claim = None;
+        self.is_introduced = false;
     }
 
     pub fn note_heard(&mut self, incumbent: Option<Incarnation>, tick: u64) {
@@ -123,22 +147,19 @@ impl Peer {
         incumbent: Option<Incarnation>,
         tick: u64,
     ) -> bool {
-        let &Introduction { incarnation, predecessor, received, .. } = introduction;
-        self.received += 1;
+        let &Introduction { incarnation, predecessor, .. } = introduction;
         self.claim = Some(Claim { incarnation, predecessor });
         self.unheard.clone_from(&introduction.unheard);
+        if Some(incarnation) >= incumbent && self.has_reverted(introduction) {
+            return self.objection.replace((incarnation, Objection::Reverted)) != self.objection;
+        }
         if Some(incarnation) != incumbent {
             self.challenger = Some(incarnation).filter(|_| Some(incarnation) > incumbent).or(self.challenger);
             // Only a repetition is answered, or two outnumbered leaders would answer each other for ever.
             return Some(incarnation) < incumbent && introduction.known.is_empty();
         }
-        if self.has_reverted(incarnation, received) {
-            return self.objection.replace((incarnation, Objection::Reverted)) != self.objection;
-        }
-        if let Some(former) = self.progress.replace(Sighting { incarnation, by: me, received })
-            && former.incarnation < incarnation
-        {
-            self.objection = Some((former.incarnation, Objection::NameInUse));
+        if self.progress.is_none_or(|seen| seen.incarnation != incarnation) {
+            self.advance(Sighting { incarnation, by: me, mark: Mark::default() });
         }
         self.relayed.take_if(|seen| seen.incarnation != incarnation || introduction.confirmed == Some(*seen));
         self.heard_at = tick;
@@ -149,9 +170,11 @@ impl Peer {
         false
     }
 
-    fn has_reverted(&self, incarnation: Incarnation, received: u64) -> bool {
+    fn has_reverted(&self, introduction: &Introduction) -> bool {
         fail::fail_point!("reverted-process-counts", |_| false);
-        self.progress.is_some_and(|seen| seen.incarnation == incarnation && received < seen.received)
+        let seen = self.progress.filter(|seen| seen.incarnation == introduction.incarnation);
+        seen.zip(introduction.trail.as_ref()).is_some_and(|(seen, trail)| !trail.contains(seen.mark))
+            || self.objection == Some((introduction.incarnation, Objection::Reverted))
     }
 
     /// The connected process, if it may take the incumbent's place. One with a new disk is a replacement, and one with the

@@ -149,15 +149,27 @@ impl Log {
     /// The new entries replace whatever the log had at and after the first one's index.
     pub fn append(&mut self, entries: Vec<Entry>, batch: &mut WriteBatch) {
         while entries.first().is_some_and(|first| first.index <= self.last()) {
-            batch.delete(Space::Log, self.prefix.log_entry(self.last()));
-            self.spans.remove_last_entry();
-            self.unapplied.pop_back();
+            self.remove_last_entry(batch);
         }
         for entry in entries {
             debug_assert_eq!(entry.index, self.last() + 1, "entries are appended without a gap");
             rows::write_entry(self.prefix, &entry, batch);
             self.push(entry);
         }
+    }
+
+    /// Drops the unapplied entries that this node has proposed as the primary of its present term.
+    pub(super) fn drop_own_proposals(&mut self, own_id: u64, batch: &mut WriteBatch) {
+        fail::fail_point!("reverted-primary-keeps-entries", |_| ());
+        while self.vote == own_id && self.unapplied.back().is_some_and(|entry| entry.term == self.term) {
+            self.remove_last_entry(batch);
+        }
+    }
+
+    fn remove_last_entry(&mut self, batch: &mut WriteBatch) {
+        batch.delete(Space::Log, self.prefix.log_entry(self.last()));
+        self.spans.remove_last_entry();
+        self.unapplied.pop_back();
     }
 
     pub(super) fn set_applied(&mut self, applied: LogPosition) {

@@ -1,18 +1,29 @@
 //! Keeps voters that have been replaced from carrying on unanimously.
 //!
-//! [Unanimity](super::quorum) relies on the voters knowing who the voters are. Those of one region may all come back as
-//! whole machines from before their shard moved, with nothing on them that tells of the move. So their unanimity counts
-//! only while they are connected to an *outsider* whose cluster config is no later than their own. That is a leader of
-//! another region or, in a cluster that has no other region, any leader that is not one of them.
+//! [Unanimity](super::quorum) relies on the voters knowing who the voters are. They may all come back as whole machines
+//! from before their shard moved, with nothing on them that tells of the move, and so may any number of other leaders.
+//! The shard may have moved to any leader, and that may be the only one that knows. So unanimity counts only while every
+//! [settled leader](liana_model::cluster::Topology::settled_leaders) is connected, with no later cluster config than
+//! this node's. Those that do not vote are the shard's *outsiders*.
 //!
-//! Voters in several regions need no outsider, since those regions would all have to be restored. Nor do voters that
-//! know of none, or the voters in a cluster of two leaders, which cannot survive an old disk anyway. Those only
+//! No promise of availability is given up for this. A group needs unanimity only if most of its voters are down or have
+//! restarted, which is more than it is promised to survive.
+//!
+//! The leaders that have joined since cannot be waited for. The voters only
 //! [listen for a moment](crate::replica::election::campaign), in case the cluster has grown.
 
 use liana_model::NodeId;
 
-use crate::replica::Replica;
+use crate::replica::{LocalNode, Replica};
 use crate::state::Members;
+
+impl LocalNode {
+    /// The leaders that may know of a move which this node does not.
+    pub(crate) fn unheard_leaders(&self) -> impl Iterator<Item = NodeId> {
+        let others = self.topology.settled_leaders().iter().copied().filter(|&leader| leader != self.id);
+        others.filter(|leader| !self.leaders_not_ahead.contains(leader))
+    }
+}
 
 impl Replica {
     /// The voters of which a majority must be intact for unanimity to count. While it cannot count, there are none.
@@ -20,37 +31,19 @@ impl Replica {
         if self.lacks_outsider() { Members::default() } else { self.voters_that_must_be_intact() }
     }
 
-    /// Whether the group may need unanimity to go on, and cannot have it until some outsider is connected.
+    /// Whether the group may need unanimity to go on, and cannot have it until more leaders are connected.
     pub(crate) fn awaits_outsider(&self) -> bool {
-        let has_recovering_peer = self.as_primary.as_ref().is_some_and(|it| !it.recovering_peers.is_empty());
-        (self.primary().is_none() || has_recovering_peer) && self.lacks_outsider()
+        let members = self.members();
+        let may_need_unanimity = match &self.as_primary {
+            Some(primary) => !members.is_quorum(|voter| !primary.recovering_peers.contains(voter)),
+            None => members.is_voter(self.node.id) && self.election_may_need_unanimity(),
+        };
+        may_need_unanimity && self.lacks_outsider()
     }
 
-    pub(crate) fn lacks_outsider(&self) -> bool {
+    fn lacks_outsider(&self) -> bool {
         fail::fail_point!("unanimity-without-outsider", |_| false);
-        let (topology, members) = (&self.node.topology, self.members());
-        if members.awaits_voters || !self.voters_share_region() {
-            return false;
-        }
-        let has_other_region = topology.settled_holders(self.shard).any(|node| self.is_remote(node));
-        let is_outsider =
-            |node| if has_other_region { self.is_remote(node) } else { !members.is_voter(node) };
-        if self.node.leaders_not_ahead.iter().any(|&leader| is_outsider(leader)) {
-            return false;
-        }
-        let leaders = || topology.shards().flat_map(|shard| topology.settled_holders(shard));
-        let Some(outsider) = leaders().find(|&leader| is_outsider(leader)) else { return false };
-        leaders().any(|third| third != outsider && third != self.node.id)
-    }
-
-    fn is_remote(&self, node: NodeId) -> bool {
-        self.node.topology.distance(self.node.id, node) > 0
-    }
-
-    /// Whether all of the voters are in this node's region.
-    pub(crate) fn voters_share_region(&self) -> bool {
-        let topology = &self.node.topology;
-        let is_known = |node: NodeId| usize::from(node) < topology.nodes().len();
-        self.members().all_voters().all(|voter| is_known(voter) && !self.is_remote(voter))
+        // An operator has just chosen the sole voter of a new history.
+        !self.members().awaits_voters && self.node.unheard_leaders().next().is_some()
     }
 }

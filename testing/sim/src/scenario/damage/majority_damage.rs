@@ -45,6 +45,10 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
     let shard = moving_shard.unwrap_or(any_shard);
     let damages = draw_damages(shard, scenario);
     let mut away = cut_off_some(&damages, scenario)?;
+    // Old disks otherwise never fork while a leader that has seen more is away.
+    if !away.is_empty() && scenario.operator.is_none() && scenario.random.one_in(2) {
+        scenario.cluster.world.waive_outsiders();
+    }
     apply_damage(shard, &damages, &backups, scenario)?;
     if scenario.random.one_in(3) {
         restart_followers(&away, scenario)?;
@@ -70,6 +74,7 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
         check_refusals(&lost, &away, scenario)?;
         check_best_copies(&lost, &survivors, &scenario.cluster)?;
     }
+    scenario.cluster.world.require_outsiders();
     Ok(Aftermath { lost, away, is_undetectable })
 }
 

@@ -97,10 +97,7 @@ We rejected recognizing forks only where most voters have never restarted togeth
 
 **Cost.** Format 10 adds the message `SeenInEarlierEra`. A real fork now stops the present voters if its versions are ahead of their clocks, or if a primary that was paused throughout the move has written it.
 
-**Left.** The witness is a leader that was last started after the clocks had passed the lost versions, and the old disks lack the lost term (`loss_passes_for_a_fork_if_its_witness_was_down`). In one execution, the clocks are an hour fast at noon.
-The voter restarts and writes, a learner gets that and is switched off, and the voter goes back to its disk from before noon, with a right clock. The shard moves at half past twelve, and the learner returns at two.
-In the other, the voter merely restarts at noon, and the shard moves likewise. At one, copies of both machines from before noon are started while they are cut off, and make the same write. The learner returns at two.
-All disks and inputs are then the same, and in the second execution the present voters have lost nothing. A witness that had run in between, while it was cut off, could have saved the age, and does not. The copy stays in quarantine, and its leader logs an error that says that the shard lacks its writes.
+**Left.** A witness that was down throughout [still passed for a fork](bug-loss-passes-for-fork.md), and [some forks stop the present voters](bug-forks-stop-present-voters.md).
 
 ## Every leader must be heard
 

@@ -12,7 +12,12 @@ From format 10 on, the log remembers 1,024 terms, and each term also leaves [a r
 
 **Cost.** Up to 16 KiB of memory for each replica, in place of 4, and about 50 bytes on the disk for each election, until the shard is recovered. A position that is over 1,024 terms old costs a read on the worker's thread.
 
-**Still open before format 10.** A term that ended in an older format leaves no row, and those formats may store nothing more (`old_format_ignores_witness_after_256_terms.py`). A healthy replica that was away for 256 terms, and one with writes that the voters lost before
-those terms, both have a nonce that the voters do not know and a version below all that they remember. To refuse both would let one healthy replica stop its shard, which promise 1 forbids. The copy is kept.
+**Before format 10.** A term that ended in an older format leaves no row, and those formats may store nothing more (`old_format_ignores_witness_after_256_terms.py`). But their change feed may outlast the terms. A leader that has quarantined such a copy
+now looks for the copy's last change in the rebuilt replica's feed, and the shard refuses if the feed reaches back that far and lacks it. That costs one read. The tests are `a_learner_exposes_an_old_disk_after_more_terms_than_an_older_format_remembers`
+and `a_learner_that_has_only_missed_more_terms_than_an_older_format_remembers_shows_no_loss`.
+
+**Still open before format 10.** The feed has been trimmed past that change too (`old_format_ignores_witness_older_than_feed.py`), or the witness is a follower. A healthy replica that was away for 256 terms, and one with writes that the voters lost before
+those terms, both have a nonce that the voters do not know and a version below all that they remember. If the items have been written again since, the voters' disks are the same in both. To refuse both would let one healthy replica stop its shard, which promise 1 forbids.
+Where the items have not been written again, a comparison of the two copies could tell, and is not made. The copy is kept.
 
 **Review.** A reviewer read the rows of ended terms, and their use by snapshots and recoveries, and found no fault.

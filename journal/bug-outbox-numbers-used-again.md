@@ -31,9 +31,12 @@ A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-ou
   Such a write is held. At first it was refused, and a later write to the same link could then go ahead of its retry, which failed it after an ordinary handover (`a_write_that_waits_for_a_probe_is_not_overtaken`).
 - **Test.** `in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_checked`, and the planted defect *numbers-used-before-probe*.
 - **Cost.** In those formats, the first link to each shard after a restart waits for a tick or two and a round trip. So does a purge for the shards of its links, and its shard's other purges may wait with it. While a destination is out of reach, a follower's other writes to the shard may wait up to 2 s behind a held one.
-- **Still open.** If the fork's numbers for other shards pass the cursor before it can be reached, no write is dropped, but the loss goes unnoticed (`old_format_fork_passes_unreachable_cursor.py`). These formats store only the cursor's number,
+- **A cursor that the numbers have passed.** If the fork's numbers for other shards passed the cursor before it could be reached, the loss went unnoticed (`old_format_fork_passes_unreachable_cursor.py`). A replica now
+  [remembers for which shards it has numbered rows](../core/store/src/state/recent_destinations.rs) since it was opened, and compares any other cursor with the number that it had then. That costs a bit for each shard, and stores nothing.
+  The test is `a_cursor_of_an_older_format_shows_the_loss_even_if_the_forks_numbers_have_passed_it`.
+- **Still open.** The fork also restarts before it reaches the cursor (`old_format_restarted_fork_passes_cursor.py`). No write is dropped, but the loss goes unnoticed. These formats store only the cursor's number,
   and the source's highest number for any destination. In one execution, the source delivers 1 to 3 to D, and 4 to 10 to E. In the other it delivers 1 to 3 to D, goes back to an old disk, and delivers 1 to 10 to E. After a further restart, it has the number 10 and D has 3 in
-  both. Before that restart, a primary could compare the cursor with the number at which its term began. That was not done, since a former primary may deliver the new term's rows, and a false loss stops a healthy shard.
+  both.
 
 ## A replaced history with a higher id
 
@@ -67,3 +70,6 @@ On real processes, a leader of the last release answered the probes, and its cur
 - **Fix.** The leaders share 320 destinations a second, and a worker has at least 2.5. A probe for which a write waits is still sent at once. It changes its replica every six ticks, since a pass may now be long.
 - **Test.** `after_a_cold_start_each_of_many_leaders_probes_few_shards_at_a_time_and_all_in_the_end`. In the script, all replicas are current after 2 to 3 s.
 - **Cost.** A large cluster finds a loss later if only a cursor shows it, and nothing is delivered there. With 255 shards a pass takes at least 8 s with 10 leaders and 64 s with 80, and a probe that finds no connection waits for the next pass.
+
+**Review.** An independent reviewer read this pace, and the probes that begin again. Every destination is reached in each pass, also with a share of less than one. Stories showed that [an old answer counted for the new probes](bug-old-probe-answer-counts.md),
+that [a move ended them](bug-promoted-learner-does-not-probe.md), and that [awaited probes were repeated on every tick](bug-awaited-probes-not-paced.md). Each worker takes a whole leader's share, so the 320 destinations are multiplied by the number of workers.

@@ -13,6 +13,7 @@
 //! disagree about the primary, and a refusal proves that it did not take effect, which lets the origin retry.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
@@ -36,20 +37,20 @@ pub struct OutboxRequest {
     pub source: ShardId,
     /// How many times the sender has started again.
     pub attempt: u16,
-    /// The batch is empty, and only asks about the destination's cursor.
-    pub is_probe: bool,
+    /// If the batch is empty, and only asks about the destination's cursor, its [round](liana_store::Replica::probe_round).
+    pub probe_round: Option<NonZeroU32>,
 }
 
 impl OutboxRequest {
     pub fn encode(self) -> u64 {
-        u64::from(self.is_probe) << u32::BITS
+        u64::from(self.probe_round.map_or(0, NonZeroU32::get)) << u32::BITS
             | u64::from(self.attempt) << ShardId::BITS
             | u64::from(self.source)
     }
 
     pub fn decode(request: u64) -> OutboxRequest {
         let (source, attempt) = (request as ShardId, (request >> ShardId::BITS) as u16);
-        OutboxRequest { source, attempt, is_probe: request >> u32::BITS & 1 == 1 }
+        OutboxRequest { source, attempt, probe_round: NonZeroU32::new((request >> u32::BITS) as u32) }
     }
 }
 
@@ -240,7 +241,7 @@ impl Router {
     /// the delivery. A destination gives a row's result only to the delivery that applies it, and both nodes deliver.
     pub fn pass_to_predecessor(&mut self, (source, shard): (ShardId, ShardId), outcome: Outcome, now: Now) {
         if let Some(origin) = self.store.replica(source).and_then(|replica| replica.predecessor(now)) {
-            let request = OutboxRequest { source, attempt: 0, is_probe: false }.encode();
+            let request = OutboxRequest { source, attempt: 0, probe_round: None }.encode();
             self.connections.send(origin, &Message::Outcome { shard, origin, request, outcome });
         }
     }

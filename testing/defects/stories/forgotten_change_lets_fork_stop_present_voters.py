@@ -1,4 +1,4 @@
-"""The voters change four more times before a fork is seen. The config has then forgotten the change that the fork ignores, so the
+"""The voters change four more times before a fork is seen. The config must still have the change that the fork ignores, or the
 present voters take it for a loss."""
 
 from ignored_story import *

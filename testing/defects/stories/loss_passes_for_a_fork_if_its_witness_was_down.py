@@ -1,5 +1,5 @@
 """A sole voter loses a term whose writes a fast clock had dated, and the shard moves. The only witness is a learner that is down until the
-clocks have passed the lost versions. Its copy is then what a fork would have left, so it is quarantined, and the shard goes on serving."""
+clocks have passed the lost versions. Its copy is then what a fork would have left, but it must stop the shard."""
 
 from ignored_story import *
 

@@ -1,5 +1,5 @@
 """Until format 10 is finalised, a cursor is only a number. A shard goes back to an old disk, and uses higher numbers for other shards before it
-can reach the cursor. No link is left one-sided by that, but the loss is never reported."""
+can reach the cursor. The loss must be reported all the same."""
 
 from ignored_story import *
 

@@ -1,5 +1,5 @@
 """Until format 10 is finalised, a shard remembers only 256 terms. A learner that returns after more, with a write that the voter has lost,
-keeps its copy, but the shard goes on serving."""
+must stop the shard all the same."""
 
 from ignored_story import *
 

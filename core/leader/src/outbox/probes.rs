@@ -30,7 +30,7 @@ const PROBES_PER_TICK: usize = 64;
 const DESTINATIONS_PER_TICK: usize = 32;
 /// A worker's share shrinks no further in a larger cluster, which has more machines to carry the packets.
 const MAX_SHARES: usize = 128;
-/// A probe for which a write waits is sent on each tick, and through another replica after this many.
+/// A probe for which a write waits is sent again on the tick after a refusal, and through another replica after this many.
 const AWAITED_TICKS_PER_ATTEMPT: u16 = 6;
 
 /// The probes of all of a worker's primaries.
@@ -38,8 +38,7 @@ const AWAITED_TICKS_PER_ATTEMPT: u16 = 6;
 pub struct Probes {
     sources: BTreeMap<ShardId, Progress>,
     /// Each destination comes before its source, so that its probes are sent together and share a log entry.
-    /// The value is the number of ticks for which writes have waited for the probe.
-    unanswered: BTreeMap<(ShardId, ShardId), u16>,
+    unanswered: BTreeMap<(ShardId, ShardId), Wait>,
     /// Where the present pass over `unanswered` goes on.
     next: (ShardId, ShardId),
     next_pass_at: Millis,
@@ -49,6 +48,14 @@ pub struct Probes {
     attempt: u16,
     /// What earlier ticks have left over of this worker's share, which may be less than one destination.
     credit: usize,
+}
+
+/// How writes have waited for one probe.
+#[derive(Clone, Copy, Default)]
+struct Wait {
+    ticks: u16,
+    /// The probe was sent for them, and has had no outcome.
+    is_in_flight: bool,
 }
 
 /// How far one primary has come.
@@ -67,12 +74,15 @@ impl Probes {
         for (source, destination) in router.store.take_awaited_probes() {
             // An answer counts only for a pair that is listed, which one that shares a disk is not at first.
             let Some(progress) = self.sources.get_mut(&source) else { continue };
-            let waited = self.unanswered.entry((destination, source)).or_insert_with(|| {
+            let wait = self.unanswered.entry((destination, source)).or_insert_with(|| {
                 progress.unanswered += 1;
-                0
+                Wait::default()
             });
-            *waited = waited.wrapping_add(1);
-            self.send((source, destination), None, router, now);
+            wait.ticks = wait.ticks.wrapping_add(1);
+            if !wait.is_in_flight || wait.ticks.is_multiple_of(AWAITED_TICKS_PER_ATTEMPT) {
+                wait.is_in_flight = true;
+                self.send((source, destination), None, router, now);
+            }
         }
         if now.steady < self.next_pass_at || self.unanswered.is_empty() {
             return;
@@ -104,6 +114,10 @@ impl Probes {
         let credit = self.credit + DESTINATIONS_PER_TICK;
         self.credit = credit % shares;
         credit / shares
+    }
+
+    pub fn note_outcome(&mut self, (source, destination): ShardPair) {
+        self.unanswered.entry((destination, source)).and_modify(|wait| wait.is_in_flight = false);
     }
 
     /// The destination has answered, and shows no loss. `highest_type` is 0 unless the catalog has asked.
@@ -140,9 +154,9 @@ impl Probes {
             true => Command::HighestType,
             false => delivery(replica, router.topology.format(), numbers, Vec::new(), replaced),
         };
-        let waited = self.unanswered.get(&(destination, source)).unwrap_or(&0);
+        let waited = self.unanswered.get(&(destination, source)).map_or(0, |wait| wait.ticks);
         let attempt = self.attempt.wrapping_add(waited / AWAITED_TICKS_PER_ATTEMPT);
-        let request = OutboxRequest { source, attempt, is_probe: true };
+        let request = OutboxRequest { source, attempt, probe_round: Some(replica.probe_round()) };
         router.send_from_outbox(destination, request, command, now);
     }
 
@@ -178,7 +192,7 @@ impl Probes {
         let destinations =
             topology.shards().filter(|&other| ![source, catalog].contains(&other) && !shares_fate(other));
         let before = self.unanswered.len();
-        self.unanswered.extend(destinations.map(|destination| ((destination, source), 0)));
+        self.unanswered.extend(destinations.map(|destination| ((destination, source), Wait::default())));
         let restarts = router.store.replica(source).map_or(0, Replica::restarts_of_voters);
         let progress =
             Progress { term, restarts, unanswered: self.unanswered.len() - before, highest_type: 0 };

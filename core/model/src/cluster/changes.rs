@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::Topology;
 use super::group::Group;
 use super::voter_changes::{Arrival, VoterChanges};
 use crate::format::Format;
@@ -109,10 +110,10 @@ impl Placement {
     }
 
     /// Removes the old replicas from the placement, now that the shard's group matches its target as of the `arrival`.
-    pub(super) fn finish_move(&mut self, arrival: Arrival, format: Format) {
+    pub(super) fn finish_move(&mut self, arrival: Arrival, config: &Topology) {
         self.from = Vec::new();
-        if format >= Format::SAFEGUARDS {
-            self.voter_changes.record(arrival);
+        if config.format() >= Format::SAFEGUARDS {
+            self.voter_changes.record(arrival, config.shards().count());
         }
         fail::fail_point!("arrival-not-recorded", |_| self.arrived = LogPosition::default());
         self.arrived = arrival.entry;

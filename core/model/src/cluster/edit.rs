@@ -97,7 +97,7 @@ impl Topology {
         }
         let changes = &mut draft.changes;
         for (&shard, &arrival) in arrivals {
-            changes.shards[usize::from(shard)].finish_move(arrival, self.format());
+            changes.shards[usize::from(shard)].finish_move(arrival, self);
         }
         let mut moving = changes.shards.iter().filter(|shard| shard.is_moving()).count();
         for (shard, target) in self.wanted_moves() {

@@ -17,8 +17,10 @@ use crate::history::ShardPosition;
 
 /// How many terms an era has.
 pub const TERMS_PER_ERA: u64 = 1_000_000_000;
-/// The config has these for every shard. A fork from before the oldest may be taken for a loss, which is safe.
-const CHANGES_KEPT: usize = 4;
+/// The shards share these, since a config must fit in a message. A fork that has stayed hidden through more changes than
+/// its shard's share may be taken for a loss, which is safe.
+const CHANGES_KEPT: usize = 1 << 16;
+const MIN_CHANGES_PER_SHARD: usize = 4;
 
 /// A shard's report that it has finished its move.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,23 +50,27 @@ impl VoterChanges {
     }
 
     /// Does nothing unless the move has taken the shard to a new era.
-    pub(super) fn record(&mut self, arrival: Arrival) {
+    pub(super) fn record(&mut self, arrival: Arrival, shards: usize) {
         let era = arrival.entry.term / TERMS_PER_ERA;
         if era > self.0.last().map_or(0, |last| last.era) {
             self.0.push(VoterChange { era, version: arrival.version });
-            self.0.drain(..self.0.len().saturating_sub(CHANGES_KEPT));
+            let share = (CHANGES_KEPT / shards).max(MIN_CHANGES_PER_SHARD);
+            self.0.drain(..self.0.len().saturating_sub(share));
         }
+    }
+
+    /// Whether the term lies in the first era, or in one that a recorded change has begun.
+    pub fn has_era_of(&self, term: u64) -> bool {
+        term < TERMS_PER_ERA || self.0.iter().any(|change| change.era == term / TERMS_PER_ERA)
     }
 
     /// Whether former voters wrote the position after they had been replaced. A history's id is the time at which it
     /// began, and a change says nothing of a history that an operator has started since.
     pub fn is_fork(&self, position: &ShardPosition) -> bool {
         fail::fail_point!("fork-taken-for-loss", |_| false);
-        self.0.iter().any(|change| {
-            position.entry.term / TERMS_PER_ERA < change.era
-                && position.version > change.version
-                && position.history.0 <= change.version
-        })
+        let mut later =
+            self.0.iter().rev().take_while(|change| position.entry.term / TERMS_PER_ERA < change.era);
+        later.any(|change| position.version > change.version && position.history.0 <= change.version)
     }
 }
 
@@ -77,8 +83,10 @@ mod tests {
     fn only_what_an_earlier_era_wrote_after_the_change_is_a_fork() {
         let mut changes = VoterChanges::default();
         for (era, version) in [(3, 100), (3, 150), (7, 200)] {
-            changes
-                .record(Arrival { entry: LogPosition { term: era * TERMS_PER_ERA + 1, index: 9 }, version });
+            changes.record(
+                Arrival { entry: LogPosition { term: era * TERMS_PER_ERA + 1, index: 9 }, version },
+                1,
+            );
         }
         let is_fork = |history, era, version| {
             let entry = LogPosition { term: era * TERMS_PER_ERA + 50, index: 99 };

@@ -272,9 +272,9 @@ pub enum Message {
     SeenInEarlierEra {
         /// The replica's shard.
         shard: ShardId,
-        /// The furthest position of that era that any replica has shown to the follower.
+        /// The furthest position of that era that any replica has shown to the follower, or a learner's own.
         position: ShardPosition,
-        /// How long ago the follower was first shown it.
+        /// How long ago the follower was first shown it. A learner, which cannot tell, sends the greatest age.
         age: Millis,
     },
 

@@ -159,10 +159,11 @@ impl Inventory {
     }
 
     /// Quarantines the copy that a snapshot has just replaced, which had reached `position`.
-    pub fn quarantine_spare(&mut self, position: ShardPosition) -> Result<()> {
-        self.quarantined.push(QuarantinedCopy { number: self.spare, position, unverified: false });
+    pub fn quarantine_spare(&mut self, position: ShardPosition) -> Result<QuarantinedCopy> {
+        let copy = QuarantinedCopy { number: self.spare, position, unverified: false };
+        self.quarantined.push(copy);
         self.spare = self.unused_number(Some(self.live))?;
-        Ok(())
+        Ok(copy)
     }
 
     /// Makes a quarantined copy the live one. The former live copy must have been quarantined first.

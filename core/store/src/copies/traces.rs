@@ -12,7 +12,7 @@ use liana_model::Version;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::feed::FeedId;
 use liana_model::format::Format;
-use liana_model::history::ShardPosition;
+use liana_model::history::{FailoverLog, ShardPosition};
 
 use super::QuarantinedCopy;
 use crate::engine::{CopyPrefix, Engine, Read, ReadableRows, Result, Space, WriteBatch, decode};
@@ -27,6 +27,10 @@ pub struct Traces {
     pub is_complete: bool,
     /// It is set only for a copy whose position is unreadable, or may be stale.
     pub last_change: Option<CommittedChange>,
+    /// Where the feed ended at the copy's position. It is the feed's start if that cannot be read.
+    pub feed_end: FeedId,
+    /// The terms that led to that position. It is empty if it cannot be read.
+    pub failover_log: FailoverLog,
 }
 
 /// An entry of the copy's log.
@@ -78,7 +82,8 @@ impl Traces {
                 last_change = Some(CommittedChange { version, nonces });
             }
             let is_complete = has_position || (is_log_whole && last_write.is_some());
-            Ok(Traces { last_write, is_complete, last_change })
+            let (feed_end, failover_log) = StateMachine::read_feed_end_and_terms(rows, prefix)?;
+            Ok(Traces { last_write, is_complete, last_change, feed_end, failover_log })
         })
     }
 }

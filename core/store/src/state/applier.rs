@@ -18,6 +18,7 @@ use super::feed_state::FeedWriter;
 use super::members::Members;
 use super::outbox_backlog::OutboxBacklog;
 use super::prefetch::Rows;
+use super::recent_destinations::RecentDestinations;
 use super::unfinished_purges::Purges;
 use super::upcoming_ids::UpcomingIds;
 use crate::engine::{CopyPrefix, RawKey, Result};
@@ -28,6 +29,7 @@ pub(super) struct Applier<'a> {
     pub applied: &'a mut AppliedState,
     pub members: &'a Members,
     pub backlogs: &'a mut BTreeMap<ShardId, OutboxBacklog>,
+    pub recent_destinations: &'a mut RecentDestinations,
     pub highest_type: &'a mut Option<TypeId>,
     pub watches_until: &'a mut Millis,
     pub types_reserved_in: &'a mut HistoryId,

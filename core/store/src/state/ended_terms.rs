@@ -54,6 +54,20 @@ impl StateMachine {
         }
     }
 
+    /// Whether this history may have had that primary at `version` or later, however long ago.
+    pub fn may_have_had_primary_since(
+        &self,
+        engine: &dyn Read,
+        nonce: u32,
+        version: Version,
+    ) -> Result<bool> {
+        let own = self.position();
+        Ok(match self.relation(engine, &own, &ShardPosition { nonce, version, ..own }) {
+            Relation::Reached | Relation::Forgotten => true,
+            _ => self.find_ended_term(engine, version, |ended| ended.nonce == nonce)?.is_some(),
+        })
+    }
+
     /// See [`FailoverLog::has_ended_before`](liana_model::history::FailoverLog::has_ended_before).
     pub fn has_ended_term_before(&self, position: &ShardPosition) -> bool {
         self.failover_log.has_ended_before(position)

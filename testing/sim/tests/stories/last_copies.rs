@@ -1,11 +1,11 @@
 //! No copy is given up, or deleted, while it may be the only one with some write.
 
-use liana_model::Id;
 use liana_model::cluster::{Edit, Role};
 use liana_model::format::Format;
 use liana_model::recovery::CopyState;
+use liana_model::{Id, Millis};
 use liana_protocol::peer::Health;
-use liana_sim::world::Latencies;
+use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Operator, SECOND, add_node};
 use liana_store::engine::Space;
 
@@ -59,6 +59,10 @@ fn a_leader_that_was_down_through_a_move_deletes_its_replica_only_if_the_new_hol
 fn witness_returns_after(terms: usize, format: Format) -> Checked<(Cluster, Id)> {
     let mut setup = voter_and_learner();
     setup.spec.format = format;
+    learner_returns_after(terms, setup, true)
+}
+
+fn learner_returns_after(terms: usize, mut setup: Setup, is_write_lost: bool) -> Checked<(Cluster, Id)> {
     setup.leader.store.log_entries = 2;
     setup.leader.store.log_tail_bytes = 0;
     setup.leader.store.log_summary_entries = 1;
@@ -72,7 +76,9 @@ fn witness_returns_after(terms: usize, format: Format) -> Checked<(Cluster, Id)>
 
     cluster.world.kill(NEAR.leader);
     cluster.world.waive_outsiders();
-    restore_old_disks(&mut cluster, old_disk)?;
+    if is_write_lost {
+        restore_old_disks(&mut cluster, old_disk)?;
+    }
     restart_followers(&mut cluster)?;
     for _ in 0..terms {
         cluster.world.kill(HOME.leader);
@@ -107,9 +113,34 @@ fn a_learner_exposes_an_old_disk_after_more_terms_than_are_remembered() -> Check
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_learner_exposes_an_old_disk_after_more_terms_than_an_older_format_remembers() -> Checked {
     let (cluster, _) = witness_returns_after(300, Format::COMPACT_FEED)?;
+    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
+    Ok(())
+}
+
+/// An older format, with a change feed that keeps its entries for this long.
+fn older_format_with_feed(age: Millis) -> Setup {
+    let mut setup = voter_and_learner();
+    setup.spec.format = Format::COMPACT_FEED;
+    setup.leader.store.feed.age = age;
+    setup
+}
+
+#[test]
+fn a_learner_that_has_only_missed_more_terms_than_an_older_format_remembers_shows_no_loss() -> Checked {
+    for age in [0, 2000, 3_600_000] {
+        let (mut cluster, id) = learner_returns_after(300, older_format_with_feed(age), false)?;
+        assert!(find_copy(&cluster, NEAR.leader, SHARD, CopyState::Damaged).is_some());
+        save(&mut cluster, NEAR.follower, put(id, "still served"))?;
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_learner_exposes_an_old_disk_that_an_older_format_and_its_feed_have_both_forgotten() -> Checked {
+    let (cluster, _) = learner_returns_after(300, older_format_with_feed(0), true)?;
     assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
     Ok(())
 }

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
-use liana_model::command::{LinkEdit, Operation};
+use liana_model::command::{Command, LinkEdit, Operation};
 use liana_model::format::Format;
 use liana_model::purge::PurgeTarget;
 use liana_model::recovery::CopyState;
@@ -143,8 +143,8 @@ fn a_cursor_shows_that_its_source_has_gone_back_to_an_old_disk_and_links_work_af
     Ok(())
 }
 
-/// The fork uses its numbers for another shard, while it cannot reach the cursor.
-fn pass_the_cursor(format: Format) -> Checked<Story> {
+/// The fork uses its numbers for another shard, and perhaps restarts, while it cannot reach the cursor.
+fn pass_the_cursor(format: Format, restarts: bool) -> Checked<Story> {
     let mut story = Story::new(format)?;
     story.cluster.world.waive_outsiders();
     story.roll_back(|story| {
@@ -153,19 +153,33 @@ fn pass_the_cursor(format: Format) -> Checked<Story> {
         Ok(())
     })?;
     story.save_links(story.neighbour, 10)?;
+    if restarts {
+        story.cluster.world.kill(story.source_leader);
+        story.cluster.world.start(story.source_leader)?;
+    }
     story.cluster.world.reconnect_all();
     Ok(story)
 }
 
 #[test]
 fn a_cursor_shows_the_loss_even_if_the_forks_numbers_have_passed_it() -> Checked {
-    pass_the_cursor(Format::SAFEGUARDS)?.assert_next_link_shows_the_loss()
+    [false, true].into_iter().try_for_each(|restarts| {
+        pass_the_cursor(Format::SAFEGUARDS, restarts)?.assert_next_link_shows_the_loss()
+    })
+}
+
+#[test]
+fn a_cursor_of_an_older_format_shows_the_loss_even_if_the_forks_numbers_have_passed_it() -> Checked {
+    assert_probe_shows_the_loss(pass_the_cursor(Format::COMPACT_FEED, false)?)
 }
 
 #[test]
 #[ignore = "a known issue, which testing/defects/stories shows"]
-fn a_cursor_of_an_older_format_shows_the_loss_even_if_the_forks_numbers_have_passed_it() -> Checked {
-    let Story { mut cluster, source, .. } = pass_the_cursor(Format::COMPACT_FEED)?;
+fn a_cursor_of_an_older_format_shows_the_loss_even_if_the_fork_has_passed_it_and_restarted() -> Checked {
+    assert_probe_shows_the_loss(pass_the_cursor(Format::COMPACT_FEED, true)?)
+}
+
+fn assert_probe_shows_the_loss(Story { mut cluster, source, .. }: Story) -> Checked {
     cluster.run_for(10 * SECOND)?;
     assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&source), "the defect: the shard serves");
     Ok(())
@@ -339,6 +353,21 @@ impl Groups {
         self.cluster.world.primary_of(self.source).unwrap()
     }
 
+    /// Restarts the source's other voters, and waits until its primary has noticed that.
+    fn restart_peers(&mut self) -> Checked {
+        let (primary, source) = (self.primary(), self.source);
+        let restarts =
+            |cluster: &Cluster| Some(cluster.world.store(primary)?.replica(source)?.restarts_of_voters());
+        let before = restarts(&self.cluster);
+        self.cluster.clients.allow_failures();
+        for peer in self.voters(source).into_iter().filter(|&voter| voter != primary) {
+            self.cluster.world.kill(peer);
+            self.cluster.world.start(peer)?;
+        }
+        assert!(self.cluster.run_until(SECOND, |cluster| restarts(cluster) > before)?);
+        Ok(())
+    }
+
     fn voters(&self, shard: ShardId) -> Vec<NodeId> {
         self.cluster.world.topology().group(shard).voters.to_vec()
     }
@@ -366,6 +395,84 @@ fn a_paused_primary_begins_its_probes_again_if_an_absent_shard_had_kept_them_unf
     let store = groups.cluster.world.store(groups.primary()).unwrap();
     assert!(store.replica(groups.source).unwrap().must_probe_cursors());
     pause_primary_while_peers_go_back(groups, &absent)
+}
+
+/// The peers could have had a term of their own between their two restarts, and the destination is not asked after that.
+#[test]
+fn an_answer_to_a_probe_from_before_the_voters_restarted_again_does_not_count() -> Checked {
+    let mut groups = Groups::new(Format::SAFEGUARDS)?;
+    let (primary, source, far) = (groups.primary(), groups.source, groups.voters(groups.destination));
+    let has_probed = |cluster: &Cluster| {
+        cluster
+            .world
+            .store(primary)
+            .and_then(|it| it.replica(source))
+            .is_some_and(|it| !it.must_probe_cursors())
+    };
+    // These probes open the connections.
+    groups.restart_peers()?;
+    assert!(groups.cluster.run_until(8 * SECOND, has_probed)?);
+    groups.cluster.run_for(SECOND)?;
+
+    groups.restart_peers()?;
+    groups.cluster.world.block_packets(&far, &[primary]);
+    groups.cluster.run_for(600 * MS)?;
+    groups.cluster.world.block_packets(&[primary], &far);
+    groups.restart_peers()?;
+    let cluster = &mut groups.cluster;
+    cluster.run_for(200 * MS)?;
+    cluster.world.reconnect(&far, &[primary]);
+    assert!(!cluster.run_until(8 * SECOND, has_probed)?);
+
+    cluster.world.reconnect_all();
+    assert!(cluster.run_until(15 * SECOND, has_probed)?);
+    assert_eq!(groups.primary(), primary);
+    Ok(())
+}
+
+/// The learner has run since the cluster was new, so no restart of its own gives it a reason.
+#[test]
+fn a_learner_that_becomes_the_voter_takes_over_the_unfinished_probes() -> Checked {
+    let (mut cluster, _) = start_cluster(Setup::standard(3, Survive::Nothing))?;
+    let must_probe = |cluster: &Cluster, node| {
+        cluster.world.store(node).and_then(|it| it.replica(SHARD)).is_some_and(|it| it.must_probe_cursors())
+    };
+    cluster.clients.allow_failures();
+    cluster.world.waive_outsiders();
+    [HOME.leader, FAR.leader].into_iter().for_each(|node| cluster.world.kill(node));
+    cluster.world.start(HOME.leader)?;
+    cluster.run_for(5 * SECOND)?;
+    assert!(must_probe(&cluster, HOME.leader));
+
+    reconfigure(&mut cluster, &[Edit::Home(SHARD, 1)], 30 * SECOND)?;
+    assert_eq!(cluster.world.primary_of(SHARD), Some(NEAR.leader));
+    assert!(must_probe(&cluster, NEAR.leader));
+    cluster.world.start(FAR.leader)?;
+    assert!(cluster.run_until(10 * SECOND, |cluster| !must_probe(cluster, NEAR.leader))?);
+    Ok(())
+}
+
+/// Each probe costs an entry in the destination's log, which is slow already.
+#[test]
+fn a_probe_for_which_a_write_waits_is_not_sent_again_on_every_tick() -> Checked {
+    let mut groups = Groups::new(Format::COMPACT_FEED)?;
+    let (primary, destination, far) =
+        (groups.primary(), groups.destination, groups.voters(groups.destination));
+    groups.send_link(0, SECOND)?;
+    groups.restart_peers()?;
+    groups.cluster.world.block_packets(&far, &[primary]);
+    groups.cluster.world.take_captured();
+    groups.send_link(1, 1200 * MS)?;
+
+    let source = groups.source;
+    let is_probe = |(sender, _, message): &(NodeId, NodeId, Message)| {
+        let Message::Propose(proposal) = message else { return false };
+        (*sender, proposal.shard) == (primary, destination)
+            && matches!(proposal.command, Command::OutboxWrites { from, .. } if from == source)
+    };
+    let probes = groups.cluster.world.take_captured().into_iter().filter(is_probe).count();
+    assert!((1..=8).contains(&probes), "{probes} probes were sent");
+    Ok(())
 }
 
 /// The `absent` leaders start again at the end.

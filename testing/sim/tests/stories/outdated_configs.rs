@@ -422,7 +422,6 @@ fn a_fork_whose_clocks_are_from_before_the_move_does_not_stop_the_present_voters
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_fork_does_not_stop_the_present_voters_however_often_they_have_changed_since() -> Checked {
     let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
     fork_first_region(&mut cluster, old_disks, id, 0)?;
@@ -484,6 +483,13 @@ fn lose_write_before_a_move(witness: Witness, has_own_term: bool, wait: u64) -> 
     cluster.world.heal()?;
     cluster.run_for(10 * SECOND)?;
     assert!(cluster.lost_shards(&others).contains(&SHARD), "the defect: the loss is silent");
+    if away != FAR.leader {
+        return Ok(());
+    }
+    let copy = find_copy(&cluster, away, SHARD, CopyState::Live).expect("the witness keeps its copy");
+    cluster.recover(SHARD, (away, copy), &cluster.world.nodes())?;
+    cluster.run_for(20 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "lost");
     Ok(())
 }
 
@@ -508,7 +514,6 @@ fn a_loss_before_a_move_is_not_taken_for_a_fork_if_the_shard_knows_its_primary()
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_loss_before_a_move_is_not_taken_for_a_fork_however_long_its_witness_was_down() -> Checked {
     lose_write_before_a_move(Witness::Down(FAR.leader), true, 70 * SECOND)
 }
@@ -539,5 +544,87 @@ fn writes_that_a_fast_clock_dated_and_that_were_lost_before_a_move_are_not_taken
     cluster.world.heal()?;
     cluster.run_for(10 * SECOND)?;
     assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the loss is silent");
+    Ok(())
+}
+
+/// A sole voter writes in a new term, with the clocks ahead by `skew`, and goes back to a disk from before that. The cluster
+/// grows. Returns the later disk.
+fn lose_term_and_grow(skew: i64) -> Checked<(Cluster, Disks, Id)> {
+    let (mut cluster, id) = start_cluster(one_region(Survive::Nothing))?;
+    let old_disk = back_up(&cluster, &[HOME.leader]);
+    cluster.clients.allow_failures();
+    cluster.world.kill(HOME.leader);
+    cluster.world.start(HOME.leader)?;
+    cluster.await_healthy()?;
+    set_all_clocks(&mut cluster, skew)?;
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+    save(&mut cluster, HOME.follower, put(id, "syncs that the first was applied"))?;
+    let later_disk = back_up(&cluster, &[HOME.leader]);
+
+    HOME.nodes().into_iter().for_each(|node| cluster.world.kill(node));
+    HOME.nodes().into_iter().for_each(|node| cluster.world.set_clock(node, 0));
+    restore_old_disks(&mut cluster, old_disk)?;
+    cluster.world.start(HOME.follower)?;
+    cluster.run_for(5 * SECOND)?;
+    for stage in [Stage::AddRegion(1, 10), Stage::AddRegion(2, 10), Stage::Survive(Survive::Region)] {
+        let edits = stage.edits(cluster.world.topology());
+        reconfigure(&mut cluster, &edits, 30 * SECOND)?;
+    }
+    Ok((cluster, later_disk, id))
+}
+
+/// If it comes back cut off, it goes on as a fork, whose last position says nothing of the loss.
+#[test]
+fn a_former_voters_disk_that_is_put_back_shows_a_loss_before_the_move_even_if_it_forks_first() -> Checked {
+    for forks_first in [false, true] {
+        let (mut cluster, later_disk, id) = lose_term_and_grow(0)?;
+        match forks_first {
+            true => fork_first_region(&mut cluster, later_disk, id, 0)?,
+            false => restore_old_disks(&mut cluster, later_disk)?,
+        }
+        cluster.world.heal()?;
+        cluster.run_for(10 * SECOND)?;
+        assert!(cluster.lost_shards(&FAR.nodes()).contains(&SHARD), "the defect: the loss is silent");
+    }
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_former_voters_disk_that_is_put_back_shows_a_loss_that_a_fast_clock_had_dated() -> Checked {
+    let (mut cluster, later_disk, _) = lose_term_and_grow(120 * SECOND as i64)?;
+    cluster.run_for(120 * SECOND)?;
+    restore_old_disks(&mut cluster, later_disk)?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(cluster.lost_shards(&FAR.nodes()).contains(&SHARD), "the defect: the loss is silent");
+    Ok(())
+}
+
+#[test]
+fn a_learner_that_has_followed_a_fork_does_not_stop_the_present_voters() -> Checked {
+    let mut setup = one_region(Survive::Nothing);
+    let spec = ClusterSpec::uniform(1, 2, 1, Survive::Nothing);
+    setup.spec = ClusterSpec { shards: 3, planned_regions: Some(3), copies: 2, ..spec };
+    let (mut cluster, id) = start_cluster(setup)?;
+    let (region, leaders) = (cluster.world.region(0), cluster.world.tier(Role::Leader));
+    let (inside, old_file) = (cluster.world.tier(Role::Follower)[0], cluster.world.topology().clone());
+    let learner = old_file.group(SHARD).learners[0];
+    let old_disks = back_up(&cluster, &leaders);
+    grow_to_three_regions(&mut cluster)?;
+
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&region);
+    cluster.world.kill(inside);
+    cluster.world.restore_cluster_file(inside, old_file);
+    restore_old_disks(&mut cluster, old_disks)?;
+    cluster.world.start(inside)?;
+    cluster.run_for(5 * SECOND)?;
+    save(&mut cluster, inside, put(id, "on a fork"))?;
+    for _ in 0..2 {
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+        assert!(find_copy(&cluster, learner, SHARD, CopyState::Damaged).is_some());
+        cluster.world.kill(learner);
+    }
     Ok(())
 }

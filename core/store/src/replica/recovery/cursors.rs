@@ -2,6 +2,7 @@
 //! [loss](super::loss).
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU32;
 
 use liana_model::cluster::LogPosition;
 use liana_model::command::Lineage;
@@ -54,6 +55,14 @@ impl Replica {
         self.continuity.restarts
     }
 
+    /// Marks this replica's probes until it restarts, or has another term, or its voters restart. An answer to an earlier
+    /// round may have been under way all that time, and says nothing of what was delivered meanwhile.
+    pub fn probe_round(&self) -> NonZeroU32 {
+        let counts = [self.raft.term(), self.continuity.restarts].map(u64::to_le_bytes);
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(counts.as_flattened(), self.boot_nonce);
+        NonZeroU32::MIN | hash as u32
+    }
+
     /// Whether the destination has answered, while [`Replica::must_probe_cursors`].
     pub(crate) fn has_probed(&self, destination: ShardId) -> bool {
         self.continuity.probed.contains(&destination)
@@ -79,7 +88,9 @@ impl Replica {
     }
 
     /// The config names other voters, with which a later history could begin without this replica.
-    pub(crate) fn note_other_voters(&mut self) {
+    /// A learner sees no elections, so it does not know whether the voters that it succeeds have had probes to finish.
+    pub(crate) fn note_other_voters(&mut self, was_voter: bool) {
+        self.continuity.is_probed &= was_voter;
         self.continuity.is_unbroken = false;
     }
 
@@ -123,7 +134,7 @@ impl Replica {
     /// Returns whether a destination's cursor can count this replica's writes, which is all that can be told of a cursor
     /// without a position. A cursor above every number that the primary can have used for it is evidence of a loss.
     pub(crate) fn check_cursor(&mut self, destination: ShardId, received: u64) -> bool {
-        let is_possible = received <= self.outbox_backlog(destination).issued;
+        let is_possible = received <= self.state.highest_possible_cursor(destination, &self.node.topology);
         if !is_possible && self.is_primary() && self.applied().term == self.raft.term() {
             let next_entry = LogPosition { term: self.raft.term(), index: self.raft.last_index() + 1 };
             let committed = self.raft.commit_index();
@@ -139,10 +150,10 @@ impl Replica {
 
     /// Forgets a cursor that was ahead only of what this replica had applied. It must be called after each entry.
     pub(crate) fn review_cursor_ahead(&mut self) {
-        let state = &self.state;
+        let (state, topology) = (&self.state, &self.node.topology);
         self.evidence.cursor_ahead.take_if(|cursor| {
             state.applied().index <= cursor.committed
-                && cursor.received <= state.outbox_backlog(cursor.destination).issued
+                && cursor.received <= state.highest_possible_cursor(cursor.destination, topology)
         });
     }
 }

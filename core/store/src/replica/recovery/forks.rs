@@ -5,17 +5,24 @@
 //!
 //! The config knows a fork by its version, so writes that a fast clock had dated, and that were lost before the change, look
 //! like one too. Whoever leaves a supposed fork therefore still shows its position to a replica, which knows more.
+//!
+//! Voters that have lost writes can only go on unanimously, so the witnesses that they leave behind are not voters. A learner's
+//! copy therefore passes for a fork only if its branch is still committing when the learner hears of the change, which
+//! takes no wall clock. Otherwise the copy stays where it is, and shows a loss.
 
 use liana_model::cluster::TERMS_PER_ERA;
 use liana_model::format::Format;
-use liana_model::history::ShardPosition;
+use liana_model::history::{FailoverLog, ShardPosition};
 use liana_model::{Millis, NodeId, Now, Version};
+use liana_protocol::peer::Message;
 use liana_protocol::peer::raft::{GroupMessage, RaftMessageKind};
 
 use crate::replica::Replica;
 
 /// A version that is this far in the future came from a wrong clock.
 const MAX_VERSION_LEAD_US: u64 = 2_000_000;
+/// The config may reach a fork's learner this long after it has stopped the fork's voters.
+const MAX_FORK_SILENCE: Millis = 10_000;
 
 /// Since when this process has had the versions of its copies.
 #[derive(Clone, Copy, Default)]
@@ -23,6 +30,8 @@ pub struct VersionAges {
     live: Option<(Version, Millis)>,
     /// The copy that was quarantined as a fork.
     forked: Option<(Version, Millis)>,
+    /// On the last tick, the live copy's branch had committed within [`MAX_FORK_SILENCE`].
+    is_branch_alive: bool,
 }
 
 impl Replica {
@@ -35,10 +44,33 @@ impl Replica {
         let version = self.position().version;
         self.version_ages.live.take_if(|(dated, _)| *dated != version);
         self.version_ages.live.get_or_insert((version, now.steady));
+        self.version_ages.is_branch_alive =
+            self.freshness.current_as_of().is_some_and(|at| now.since(at) < MAX_FORK_SILENCE);
     }
 
     pub(crate) fn version_ages(&self) -> VersionAges {
         self.version_ages
+    }
+
+    /// Whether this replica, whose position the config takes for a fork, may instead be the witness of a loss.
+    pub(crate) fn may_witness_loss(&self) -> bool {
+        fail::fail_point!("absent-learner-taken-for-fork", |_| false);
+        let members = self.members();
+        // A voter that only this branch has promoted had no part in the other's elections.
+        let voters = if members.outgoing.is_empty() { &members.voters } else { &members.outgoing };
+        let changes = &self.node.topology.placement(self.shard).voter_changes;
+        let is_former_voter = voters.contains(&self.node.id) && changes.has_era_of(self.applied().term);
+        !is_former_voter && !self.version_ages.is_branch_alive
+    }
+
+    /// What such a witness sends with its status, which the present voters ignore. It cannot tell how old its position is.
+    pub(super) fn testimony(&self) -> Option<Message> {
+        let position = self.position();
+        (self.is_fork(&position) && self.may_witness_loss()).then_some(Message::SeenInEarlierEra {
+            shard: self.shard,
+            position,
+            age: Millis::MAX,
+        })
     }
 
     /// This replica takes the place of one that was on a fork.
@@ -46,7 +78,16 @@ impl Replica {
         self.version_ages.forked = ages.live;
     }
 
-    pub(super) fn doubt_forked_copy(&mut self, position: &ShardPosition, now: Now) {
+    /// A disk with lost writes may have been put back and have forked, so the terms before its position are judged too.
+    pub(super) fn doubt_forked_copy(&mut self, position: &ShardPosition, terms: &FailoverLog, now: Now) {
+        let mut ends = terms.last_terms(usize::MAX).into_iter().map(|(nonce, version)| ShardPosition {
+            nonce,
+            version,
+            ..*position
+        });
+        if let Some(before_change) = ends.find(|end| !self.is_fork(end)) {
+            self.observe_position(before_change);
+        }
         let dated = self.version_ages.forked.filter(|&(version, _)| version == position.version);
         self.doubt_fork(position, dated.map_or(0, |(_, since)| now.since(since)), now);
     }

@@ -1,11 +1,12 @@
 //! Compares a rebuilt replica with the [quarantined copies](crate::copies) of its node. Each copy is then deleted, or
 //! shows a [loss](super::loss), or stays until an operator discards it.
 
+use liana_model::feed::FeedId;
 use liana_model::history::{HistoryId, Relation, ShardPosition};
 use liana_model::{Now, Version};
 
 use crate::copies::{CommittedChange, LoggedWrite, QuarantinedCopy, Traces};
-use crate::engine::Result;
+use crate::engine::{Result, Space};
 use crate::replica::{Context, Replica};
 
 impl Replica {
@@ -22,12 +23,14 @@ impl Replica {
                 continue;
             };
             if self.is_fork(&copy.position) {
-                self.doubt_forked_copy(&copy.position, context.now);
+                self.doubt_forked_copy(&copy.position, &traces.failover_log, context.now);
                 continue;
             }
             let is_of_this_history = copy.position.history == self.history()
                 || (copy.position.history == HistoryId::UNKNOWN && !self.state.has_had_earlier_history());
-            if is_of_this_history && traces.last_change.as_ref().is_some_and(|change| self.lacks(change)) {
+            let lacks_change = traces.last_change.as_ref().map_or(Ok(false), |change| self.lacks(change))?;
+            let is_forgotten = self.relation(&copy.position) == Relation::Forgotten;
+            if (is_of_this_history && lacks_change) || (is_forgotten && self.feed_lacks(traces.feed_end)?) {
                 self.mark_diverged();
             }
             if !self.inventory.diverged && self.is_redundant(&copy, &traces)? {
@@ -43,15 +46,28 @@ impl Replica {
     }
 
     /// Whether the history is known not to have a change that was committed.
-    fn lacks(&self, change: &CommittedChange) -> bool {
-        fail::fail_point!("damaged-feed-not-evidence", |_| false);
+    fn lacks(&self, change: &CommittedChange) -> Result<bool> {
+        fail::fail_point!("damaged-feed-not-evidence", |_| Ok(false));
         let CommittedChange { version, ref nonces } = *change;
-        let may_have_it = |&nonce: &u32| {
-            matches!(self.relation_to_version(nonce, version), Relation::Reached | Relation::Forgotten)
-        };
-        version > self.watermark().version
+        if version > self.watermark().version
             || self.version_gaps().is_some_and(|gaps| gaps.contains(version))
-            || nonces.as_ref().is_some_and(|nonces| !nonces.iter().any(may_have_it))
+        {
+            return Ok(true);
+        }
+        let Some(nonces) = nonces else { return Ok(false) };
+        for &nonce in nonces {
+            if self.state.may_have_had_primary_since(self.raft.log().engine(), nonce, version)? {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Whether the feed reaches back to where a copy's feed ended, and has no such change. An older format forgets its terms,
+    /// but its feed may outlast them. Every replica ends a row with the last change of an entry.
+    fn feed_lacks(&self, end: FeedId) -> Result<bool> {
+        let is_covered = end > self.state.feed_info().trimmed_through;
+        Ok(is_covered && self.raft.log().engine().get(Space::Feed, &self.prefix().feed_row(end))?.is_none())
     }
 
     /// To finish rebuilding is not enough, since the peers that the replica was rebuilt from may all have had old disks.

@@ -13,6 +13,7 @@ use liana_protocol::peer::raft::{GroupMessage, PackedRows, SnapshotChunk};
 
 use super::CHUNK_WINDOW;
 use super::chunk_write::{ChunkWrite, ChunkWriteResult, OpenTable};
+use crate::copies::Traces;
 use crate::engine::{Engine, Result, Space};
 use crate::event::Event;
 use crate::raft::MAX_COUNTER;
@@ -259,7 +260,8 @@ impl Replica {
                 self.shard,
                 "the old copy is too old to be compared with the snapshot, and is quarantined"
             );
-            self.inventory.quarantine_spare(old_position)?;
+            let copy = self.inventory.quarantine_spare(old_position)?;
+            self.unreviewed_copies.insert(copy.number, Traces::read(&**context.batch.engine(), old, &copy)?);
         } else {
             context.batch.clear_copy(old);
         }

@@ -142,3 +142,24 @@ fn an_inverse_write_of_an_earlier_history_that_damage_has_brought_back_is_droppe
     source.deliver_all(&mut destination);
     assert_eq!(destination.link_times(Key::list(bob, FOLLOWED_BY)), [2]);
 }
+
+/// A damaged copy's log may name only primaries that came after the last change in its feed.
+#[test]
+fn a_later_primary_vouches_for_a_change_after_the_failover_log_has_forgotten_both() {
+    let mut shard = Shard::new(0);
+    let mut versions = Vec::new();
+    for nonce in 1..=1100 {
+        let payload = EntryPayload { format: Format::SAFEGUARDS, nonce, ..EntryPayload::default() };
+        let position = LogPosition { term: nonce.into(), index: nonce.into() };
+        shard
+            .state
+            .apply(position, Some(payload), &shard.topology, &mut shard.batch, &mut Vec::new())
+            .unwrap();
+        versions.push(shard.state.watermark().version);
+    }
+    shard.batch.write().unwrap();
+    let may_have =
+        |nonce| shard.state.may_have_had_primary_since(&*shard.engine, nonce, versions[9]).unwrap();
+    assert!(may_have(10) && may_have(12) && may_have(1000));
+    assert!(!may_have(9) && !may_have(5000));
+}

@@ -29,6 +29,9 @@ use super::online_repair::{MAX_REPAIRS, too_much_damage};
 use crate::disk::scratch::ScratchFolder;
 use crate::slow_steps::SlowStepTimer;
 
+/// How the failure of an ingestion begins, if its own table is damaged.
+pub(super) const UNREADABLE_TABLE: &str = "a new table cannot be read back";
+
 /// Fewer bytes than this are written as an ordinary batch, because an ingestion blocks the node's writes for three
 /// syncs.
 pub const MIN_FILE_BYTES: usize = 1 << 20;
@@ -154,7 +157,7 @@ impl RocksEngine {
                     may_flush = true;
                 }
                 Err(DiskError::Damaged(message)) if message.contains(&*table.to_string_lossy()) => {
-                    return Err(DiskError::Failed(format!("a new table cannot be read back: {message}")));
+                    return Err(DiskError::Failed(format!("{UNREADABLE_TABLE}: {message}")));
                 }
                 Err(DiskError::Damaged(message)) => {
                     *write_lock = self.replace_instance(&view, Some(&message));

@@ -15,10 +15,11 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use liana_store::engine::{Batch, DiskError, RawKey, Read, Result, Space, StoreDamage};
 use rocksdb::SstFileWriter;
+use rustix::io::Errno;
 
 use super::RocksEngine;
 use super::errors::io_failure;
-use super::ingest::write_failure;
+use super::ingest::{UNREADABLE_TABLE, write_failure};
 use crate::disk::scratch::{LARGE_BATCH_PREFIX, ScratchFolder};
 
 const TABLE: &str = "table";
@@ -60,14 +61,18 @@ impl RocksEngine {
         self.ingest_from(&folder).map(|()| folder)
     }
 
-    /// Finishes the batches that a crash or a failure has interrupted. This must precede every other write.
+    /// Finishes the batches that a crash or a failure has interrupted. This must precede every other write. If the disk
+    /// fails, the folder stays, and the store must not be written to.
     pub(super) fn finish_large_batches(&self) -> Result<()> {
         for entry in fs::read_dir(&self.data).map_err(io_failure)? {
             let entry = entry.map_err(io_failure)?;
             if entry.file_name().to_string_lossy().starts_with(LARGE_BATCH_PREFIX) {
-                // The store is whole without these files, so damage to them must not keep it closed.
-                if let Err(error) = self.finish_batch(&entry.path()) {
-                    tracing::warn!("a large batch could not be written again: {error}");
+                match self.finish_batch(&entry.path()) {
+                    // The store is whole without these files, so damage to them must not keep it closed.
+                    Err(DiskError::Damaged(why)) => {
+                        tracing::warn!("a large batch could not be written again: {why}")
+                    }
+                    finished => finished?,
                 }
                 self.remove_durably(&entry.path()).map_err(io_failure)?;
             }
@@ -77,14 +82,18 @@ impl RocksEngine {
 
     fn finish_batch(&self, folder: &Path) -> Result<()> {
         if self.reports_at_start.contains(&StoreDamage::Salvaged) {
-            self.ingest_from(folder)?;
+            fs::metadata(folder.join(TABLE)).map_err(read_failure)?;
+            self.ingest_from(folder).map_err(|error| match error {
+                DiskError::Failed(why) if why.starts_with(UNREADABLE_TABLE) => DiskError::Damaged(why),
+                error => error,
+            })?;
         }
-        let bytes = fs::read(folder.join(KEYS)).map_err(io_failure)?;
+        let bytes = fs::read(folder.join(KEYS)).map_err(read_failure)?;
         let keys: Vec<&[u8]> =
-            postcard::from_bytes(&bytes).map_err(|error| DiskError::Failed(error.to_string()))?;
-        self.write_again(
-            keys.into_iter().map(|key| Ok((RawKey::from_slice(key), self.get(Space::Graph, key)?))),
-        )
+            postcard::from_bytes(&bytes).map_err(|error| DiskError::Damaged(error.to_string()))?;
+        let rows = keys.into_iter().map(|key| Ok((RawKey::from_slice(key), self.get(Space::Graph, key)?)));
+        // A row that is damaged is lost anyway, and the others still need their rewrite.
+        self.write_again(rows.filter(|row| !matches!(row, Err(DiskError::Damaged(_)))))
     }
 
     fn keep(&self, scratch: ScratchFolder, keys: Vec<&[u8]>) -> io::Result<PathBuf> {
@@ -126,6 +135,12 @@ impl RocksEngine {
         fs::remove_dir_all(folder)?;
         File::open(&self.data)?.sync_all()
     }
+}
+
+/// A file of the folder may have a bad sector, or be missing after a crash during the folder's removal.
+fn read_failure(error: io::Error) -> DiskError {
+    let is_lost = error.kind() == io::ErrorKind::NotFound || Errno::from_io_error(&error) == Some(Errno::IO);
+    if is_lost { DiskError::Damaged(error.to_string()) } else { io_failure(error) }
 }
 
 fn sorted_rows(batch: &Batch) -> Vec<(&RawKey, &Option<Bytes>)> {

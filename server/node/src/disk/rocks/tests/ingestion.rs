@@ -93,6 +93,24 @@ fn a_salvage_keeps_the_whole_of_a_large_batch_that_a_crash_has_interrupted() {
 }
 
 #[test]
+fn a_start_on_a_full_disk_leaves_a_large_batch_for_the_next_start_to_finish() {
+    let mut disk = TestDisk::with_two_versions();
+    let rocks = disk.open();
+    disk.expect(&large_batch());
+    rocks.ingest_batch(&large_batch()).unwrap();
+    *rocks.write_lock.write().unwrap() = Err(DiskError::Failed("No space left on device".into()));
+    let started = rocks.finish_large_batches();
+    drop(rocks);
+
+    disk.files("MANIFEST").into_iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
+    let rocks = disk.open();
+    for key in (0..ROWS).map(|row| key(1, row)) {
+        assert!(rocks.get(Space::Graph, &key).unwrap().as_ref() == disk.expected.get(&(Space::Graph, key)));
+    }
+    assert!(started.is_err(), "a later write could have been undone by the salvage");
+}
+
+#[test]
 fn damage_to_the_files_of_an_interrupted_large_batch_is_like_any_other() {
     for (name, offset) in [("keys", 0), ("keys", 30), ("table", 100)] {
         let mut disk = TestDisk::with_two_versions();
@@ -104,6 +122,26 @@ fn damage_to_the_files_of_an_interrupted_large_batch_is_like_any_other() {
         let rocks = disk.open();
         scrub(&rocks);
         disk.assert_right_or_refused(&rocks);
+        assert!(!folder.exists());
+    }
+}
+
+#[test]
+fn no_damage_to_the_files_of_a_large_batch_keeps_a_salvaged_store_closed() {
+    let damages: [fn(&Path); 5] = [
+        |file| fs::remove_file(file).unwrap(),
+        |file| fs::write(file, "").unwrap(),
+        |file| flip_bit(file, 0, 7),
+        |file| flip_bit(file, fs::metadata(file).unwrap().len() / 2, 7),
+        |file| flip_bit(file, fs::metadata(file).unwrap().len() - 2, 7),
+    ];
+    for (name, damage) in ["keys", "table"].into_iter().flat_map(|name| damages.map(|damage| (name, damage)))
+    {
+        let disk = TestDisk::with_two_versions();
+        let folder = disk.open().ingest_batch(&large_batch()).unwrap();
+        damage(&folder.join(name));
+        disk.files("MANIFEST").into_iter().for_each(|manifest| fs::remove_file(manifest).unwrap());
+        drop(disk.open());
         assert!(!folder.exists());
     }
 }

@@ -2,13 +2,11 @@
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rustix::process::Signal;
 
-use crate::harness::{
-    Client, DevCluster, List, Process, TIMEOUT, TestEnv, editing_proxy, eventually, with_link_writes,
-};
+use crate::harness::{Client, DevCluster, List, Process, TIMEOUT, TestEnv, eventually, with_link_writes};
 
 /// The largest id. A restore keeps its marker in this object, so the tests check that a user's own data there survives.
 const MARKER: u64 = i64::MAX as u64;
@@ -46,14 +44,14 @@ fn a_backup_taken_under_load_is_restored_into_a_cluster_with_another_config() {
 }
 
 /// Takes a backup, and restores it into a second server.
-fn restored_copy(env: &TestEnv, backup: &str) -> (Process, Client) {
+pub fn restored_copy(env: &TestEnv, backup: &str) -> (Process, Client) {
     let (server, address) = second_server(env);
     env.run(&format!("restore --connect {address} {backup}"));
     env.run(&format!("check --connect {address}"));
     (server, Client::connect(&address))
 }
 
-fn count(db: &mut Client, id: u64, kind: &str) -> u64 {
+pub fn count(db: &mut Client, id: u64, kind: &str) -> u64 {
     db.call::<(u64, u64)>(&format!("LINK.COUNT {id} {kind}")).1
 }
 
@@ -113,120 +111,6 @@ fn a_backup_leaves_out_the_links_that_an_unfinished_purge_has_yet_to_delete() {
     assert_eq!([PERSON, PERSON + 1].map(|id| count(&mut restored, id, "saved")), [0, 50]);
     assert_eq!([69_989, 69_990].map(|fan| count(&mut restored, fan, "follows")), [0, 1]);
     eventually("the purge goes on after the backup", || count(&mut db, PERSON, "fans") == 10);
-}
-
-/// A failover can delay a shard's pause and its view in this way, since the tool then sends both again.
-#[test]
-fn a_backup_holds_no_half_of_a_purge_that_runs_while_its_shard_is_late_to_pause() {
-    const PERSON: u64 = 500;
-    let env = TestEnv::new();
-    let _server = env.serve("");
-    let mut db = Client::connect(&env.address());
-    db.call::<()>("LINK.DEFINE follows INVERSE fans");
-    db.write_all((0..1000).map(|fan| format!("LINK.ADD {fan} follows {PERSON}")));
-    db.write(&format!("OBJ.PUT {PERSON} user name"));
-    let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {PERSON}")).0.to_string();
-    let of_shard = move |name: &str| format!("SHARD.{name}\r\n${}\r\n{shard}\r\n", shard.len());
-    let mut views_asked_for = 0;
-    let delay = move |commands: String| {
-        let (pause, open) = (of_shard("PAUSE"), of_shard("OPENCUT"));
-        views_asked_for += commands.matches(&open).count();
-        if views_asked_for < 3 {
-            return commands.replace(&pause, &of_shard("DELAY")).replace(&open, &of_shard("DELAYED"));
-        }
-        if db.data(PERSON).is_some() {
-            db.write(&format!("OBJ.PURGE {PERSON}"));
-            eventually("the purge has deleted the links", || count(&mut db, PERSON, "fans") == 0);
-            // It ends with one more look at the list.
-            std::thread::sleep(Duration::from_secs(1));
-        }
-        commands
-    };
-    let refuse = |replies: String| replies.replace("-ERR unknown command", "-UNAVAILABLE");
-    env.run(&format!("backup --connect {} copy", editing_proxy(env.address(), delay, refuse)));
-
-    let (_second, mut restored) = restored_copy(&env, "copy");
-    assert_eq!((restored.data(PERSON), count(&mut restored, PERSON, "fans")), (None, 0));
-}
-
-/// The other shards' first views have the links, and the purged list has lost them by the time of its own.
-fn assert_backup_holds_no_purged_link_that_is_deleted_late(open: &'static str, close: &'static str) {
-    const PERSON: u64 = 50_000;
-    const FANS: u64 = 20_000;
-    let env = TestEnv::new();
-    let _server = env.serve("");
-    let mut db = Client::connect(&env.address());
-    db.call::<()>("LINK.DEFINE follows INVERSE fans");
-    db.write_all((0..FANS).map(|fan| format!("LINK.ADD {fan} follows {PERSON}")));
-    let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {PERSON}")).0.to_string();
-    db.write_all([format!("LINK.CLEAR {PERSON} fans"), format!("SHARD.PAUSE {shard} 30000")]);
-
-    let of_shard = move |name: &str| format!("SHARD.{name}\r\n${}\r\n{shard}\r\n", shard.len());
-    let (mut is_paused, mut views_asked_for, mut is_deleted) = (false, 0, false);
-    let delay = move |commands: String| {
-        let commands = commands.replace("SHARD.CLOSECUT", &format!("SHARD.{close}"));
-        is_paused |= commands.contains("SHARD.PAUSE");
-        views_asked_for += commands.matches(&of_shard(open)).count() * usize::from(is_paused);
-        if (1..3).contains(&views_asked_for) {
-            return commands.replace(&of_shard(open), &of_shard(&"X".repeat(open.len())));
-        }
-        if views_asked_for > 0 && !std::mem::replace(&mut is_deleted, true) {
-            db.pipeline::<redis::Value>((0..FANS).map(|fan| format!("LINK.DEL {fan} follows {PERSON}")));
-        }
-        commands
-    };
-    let refuse = |replies: String| replies.replace("-ERR unknown command 'SHARD.X", "-UNAVAILABLE '");
-    env.run(&format!("backup --connect {} copy", editing_proxy(env.address(), delay, refuse)));
-
-    let (_second, mut restored) = restored_copy(&env, "copy");
-    assert_eq!(count(&mut restored, PERSON, "fans"), 0);
-}
-
-#[test]
-fn a_backup_holds_no_purged_link_that_a_client_deletes_while_the_views_open() {
-    assert_backup_holds_no_purged_link_that_is_deleted_late("OPENCUT", "CLOSECUT");
-}
-
-/// Without the commands of a cut, the tool takes the way of its later attempts.
-#[test]
-fn a_backup_holds_no_purged_link_that_a_client_deletes_while_the_views_of_a_later_attempt_open() {
-    assert_backup_holds_no_purged_link_that_is_deleted_late("READVIEW", "DISABLED");
-}
-
-/// The late view has a part of a block that was made after the pause, and the other shards' views lack the rest.
-#[test]
-fn a_backup_holds_no_part_of_a_block_that_overtakes_a_second_view() {
-    const PERSON: u64 = 50_000;
-    let env = TestEnv::new();
-    let _server = env.serve("");
-    let mut db = Client::connect(&env.address());
-    db.call::<()>("LINK.DEFINE follows INVERSE fans");
-    db.write_all((0..20_000).map(|fan| format!("LINK.ADD {fan} follows {PERSON}")));
-    let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {PERSON}")).0.to_string();
-    db.write_all([format!("LINK.CLEAR {PERSON} fans"), format!("SHARD.PAUSE {shard} 30000")]);
-
-    let ids = PERSON..PERSON + 8;
-    let puts = ids.clone().map(|id| format!("OBJ.PUT {id} user new"));
-    let mut block = Some(["MULTI".into()].into_iter().chain(puts).chain(["EXEC".into()]));
-    let of_shard = move |name: &str| format!("SHARD.{name}\r\n${}\r\n{shard}\r\n", shard.len());
-    let (mut is_paused, mut views_asked_for) = (false, 0);
-    let delay = move |commands: String| {
-        is_paused |= commands.contains("SHARD.PAUSE");
-        views_asked_for += commands.matches(&of_shard("READVIEW")).count() * usize::from(is_paused);
-        if (1..3).contains(&views_asked_for) {
-            return commands.replace(&of_shard("READVIEW"), &of_shard("XXXXXXXX"));
-        }
-        if let Some(block) = block.take_if(|_| views_asked_for > 0) {
-            db.pipeline::<redis::Value>(block);
-        }
-        commands
-    };
-    let refuse = |replies: String| replies.replace("-ERR unknown command 'SHARD.X", "-UNAVAILABLE '");
-    env.run(&format!("backup --connect {} copy", editing_proxy(env.address(), delay, refuse)));
-
-    let (_second, mut restored) = restored_copy(&env, "copy");
-    let held = ids.filter(|&id| restored.data(id).is_some()).count();
-    assert!(held == 0 || held == 8, "the backup holds {held} of the block's 8 writes");
 }
 
 #[test]

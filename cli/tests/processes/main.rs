@@ -4,6 +4,8 @@
 //! Each module tests one command or one kind of fault. [`harness`] explains how a test is put together.
 
 mod backup;
+mod backup_cut;
+mod backup_random;
 mod bad_input;
 mod bench;
 mod blocks;

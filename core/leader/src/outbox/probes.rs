@@ -152,7 +152,7 @@ impl Probes {
         let numbers = if replaced.is_some() { (settled, settled + 1) } else { (0, u64::MAX) };
         let command = match source == router.topology.catalog_shard() {
             true => Command::HighestType,
-            false => delivery(replica, router.topology.format(), numbers, Vec::new(), replaced),
+            false => delivery(replica, destination, router.topology.format(), numbers, Vec::new(), replaced),
         };
         let waited = self.unanswered.get(&(destination, source)).map_or(0, |wait| wait.ticks);
         let attempt = self.attempt.wrapping_add(waited / AWAITED_TICKS_PER_ATTEMPT);

@@ -11,6 +11,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub use super::outbox::{InverseWrite, Lineage, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest};
 use crate::block::{Block, BlockReceipt, BlockWrite};
 use crate::catalog::LinkType;
+use crate::cut::LateWrite;
 use crate::history::ShardPosition;
 use crate::once::{EncodedOnce, Once, Placement};
 use crate::pipeline::{Pipelining, Rejection};
@@ -190,12 +191,12 @@ pub enum AdminCommand {
     /// Starts to watch the link to this id in this list. The result is an odd number, which [`LinkEdit::AddIf`] takes in
     /// place of that side's digest, and which is good for half a minute or until that side is next written.
     WatchLink(Key, Id),
-    /// As `OpenReadView`. The shard then watches for writes that show the view to be no part of a consistent cut.
-    OpenCut,
-    /// Reports on the cut with this read view. The result is that of `Pause`, and the version is the log index if the cut is still
-    /// sound. The first such command ends the pause, and is answered once the outbox has been delivered. The second ends the
-    /// watch. For any other view it changes nothing, and the version is 0.
-    CloseCut(u64),
+    /// Begins the [cut](crate::cut) with this number, unless the shard has reached that number. The version is the shard's
+    /// latest number. If it has the cut, the result is the read view's id, and is sent once the outbox has been delivered.
+    /// Otherwise the result is 0.
+    OpenCut(u64),
+    /// Changes nothing, and is answered with the [`Outcome::LateWrites`] of the cut with this read view.
+    ReadCut(u64),
 }
 
 /// What a write does to an object.
@@ -301,6 +302,8 @@ pub enum Outcome {
     },
     /// The highest link type that the shard has stored, if only a recovered catalog can have given out that number, or 0.
     HighestType(TypeId),
+    /// The outcome of [`AdminCommand::ReadCut`], in the order in which the shard has made the writes.
+    LateWrites(Vec<LateWrite>),
 }
 
 /// What a client is told of a committed write, and what its token must cover.

@@ -2,6 +2,7 @@
 
 pub mod block;
 pub mod command;
+pub mod cut;
 pub mod feed;
 pub mod gaps;
 pub mod history;

@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use crate::block::BlockPart;
 use crate::command::{Digest, Receipt, WRITE_HEADER_BYTES, Write};
+use crate::cut::CutMarker;
 use crate::history::ShardPosition;
 use crate::purge::PurgeDelete;
 use crate::{Id, Key, TypeId, Version};
@@ -29,6 +30,8 @@ pub struct Lineage {
     pub ended_terms: Vec<(u32, Version)>,
     /// A position that the destination has asked about, and in which the sender has found no sign of a loss.
     pub accepted: Option<ShardPosition>,
+    /// Says on which side of a backup's cut each of the delivery's rows lies.
+    pub cut: CutMarker,
 }
 
 /// The kinds of work that a shard can hand to another.
@@ -52,8 +55,6 @@ pub enum OutboxPayload {
     /// Asks for an inverse write that repeats this assignment with the link's present value. The sender could not make a
     /// move, because a recovery had left it with another value or with none.
     LinkWanted(LinkAssignment),
-    /// As `Inverse`, for one of a block's writes. A backup must not have the rest of the block without it.
-    InverseOfBlock(InverseWrite),
     /// The retry of a retype of a large link. Its move may have failed, so the destination must show that it has the link.
     MoveCheck {
         /// It has no assignments.
@@ -146,20 +147,12 @@ impl OutboxWrite {
     pub fn size(&self) -> usize {
         match &self.payload {
             OutboxPayload::Inverse(inverse)
-            | OutboxPayload::InverseOfBlock(inverse)
             | OutboxPayload::Move { inverse, .. }
             | OutboxPayload::MoveCheck { inverse, .. } => inverse.size(),
             OutboxPayload::Relayed(write) => write.operation.size(),
             OutboxPayload::PurgeDelete(_) | OutboxPayload::LinkWanted(_) => WRITE_HEADER_BYTES,
             OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.size()).sum(),
         }
-    }
-}
-
-impl OutboxPayload {
-    /// The row for an inverse write that carries its data.
-    pub fn inverse(write: InverseWrite, is_of_block: bool) -> OutboxPayload {
-        if is_of_block { OutboxPayload::InverseOfBlock(write) } else { OutboxPayload::Inverse(write) }
     }
 }
 

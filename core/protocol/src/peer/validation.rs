@@ -49,7 +49,7 @@ pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
                 write.operation,
                 Operation::Place(_)
                     | Operation::AdminCommand {
-                        admin_command: AdminCommand::OpenCut | AdminCommand::CloseCut(_),
+                        admin_command: AdminCommand::OpenCut(_) | AdminCommand::ReadCut(_),
                         ..
                     }
                     | Operation::DefineLost { .. }

@@ -42,11 +42,11 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
         }
         b"SHARD.OPENCUT" => {
             require_safeguards("SHARD.OPENCUT", arguments)?;
-            AdminCommand::OpenCut
+            AdminCommand::OpenCut(arguments.number("the cut's number")?)
         }
-        b"SHARD.CLOSECUT" => {
-            require_safeguards("SHARD.CLOSECUT", arguments)?;
-            AdminCommand::CloseCut(arguments.number("the read view")?)
+        b"SHARD.READCUT" => {
+            require_safeguards("SHARD.READCUT", arguments)?;
+            AdminCommand::ReadCut(arguments.number("the read view")?)
         }
         _ => AdminCommand::ReserveIds(arguments.number("the id")?),
     };

@@ -35,11 +35,8 @@ impl Applier<'_> {
             AdminCommand::OpenReadView => {
                 self.receipt(self.applied.index, self.applied.feed.info.last.version).into()
             }
-            AdminCommand::OpenCut => {
-                self.open_cut();
-                self.admin_command(AdminCommand::OpenReadView)?
-            }
-            AdminCommand::CloseCut(view) => self.close_cut(view),
+            AdminCommand::OpenCut(number) => self.report_cut(number),
+            AdminCommand::ReadCut(view) => self.read_cut(view).into(),
             AdminCommand::Pause(duration) => self.pause(duration),
             AdminCommand::RaiseFence(fence) => self.raise_fence(fence)?,
             AdminCommand::WatchLink(list, id2) => self.watch_link(list, id2).into(),

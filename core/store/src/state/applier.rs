@@ -35,9 +35,7 @@ pub(super) struct Applier<'a> {
     pub types_reserved_in: &'a mut HistoryId,
     pub lost_rows: &'a [Range<RawKey>],
     pub purges: &'a mut Purges,
-    pub cut: &'a mut Option<Cut>,
-    /// The link that is being written is one of a block's.
-    pub is_in_block: bool,
+    pub cut: &'a mut Cut,
     pub topology: &'a Topology,
     pub rows: Rows<'a>,
     pub ids: &'a mut UpcomingIds,

@@ -127,10 +127,7 @@ impl Applier<'_> {
             Some(BlockWrite::NewId { .. }) => self.new_id()?.into(),
             Some(BlockWrite::Object { id, edit, .. }) => self.edit_object_unconditionally(id, edit)?.into(),
             Some(BlockWrite::Link { id1, kind, id2, edit }) => {
-                self.is_in_block = true;
-                let result = self.edit_link((id1, kind, id2), edit, inverse_shard, once);
-                self.is_in_block = false;
-                result?
+                self.edit_link((id1, kind, id2), edit, inverse_shard, once)?
             }
         };
         self.remember_reply(once, &result);

@@ -1,116 +1,163 @@
-//! Tells a backup afterwards whether a read view that it opened early was part of a consistent cut.
-//!
-//! Blocks cannot wait while a backup first drains the outboxes and then opens its views. So it opens the views while the
-//! outboxes drain. That is nearly always late enough, and each shard watches for the two things which show that it was not:
-//!
-//! - Before the pause has been ended, the shard makes some of a block or a purge. Other views may have the rest.
-//! - The inverse of a block's write arrives, and adds a link again which the view may show as being purged. The backup would
-//!   leave that link out as deleted. It may leave out a single write, which was not acknowledged before the backup began.
+//! A shard's share of a consistent cut. [`liana_model::cut`] has the design.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::command::{LinkAssignment, OutboxPayload};
+use liana_model::block::{self, BlockPart, BlockWrite};
+use liana_model::command::{
+    AdminCommand, Command, InverseWrite, LinkEdit, ObjectEdit, Operation, Outcome, Write,
+};
+use liana_model::cut::{CutMarker, LateWrite};
+use liana_model::format::Format;
+use liana_model::history::HistoryId;
 use liana_model::scan::ReadViewId;
-use liana_model::{Id, Key, Version};
+use liana_model::{Id, Millis, ShardId};
 use serde::{Deserialize, Serialize};
 
+use super::StateMachine;
 use super::applier::Applier;
-use super::entry::CommandResult;
-use super::purges::is_newer_than_purge;
+use super::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse};
 use crate::engine::Result;
 
-/// With this many rewritten links, a cut no longer tells them apart from new ones.
-const MAX_REWRITTEN: usize = 256;
+/// A cut is given up if its late writes outgrow this, which is more than the largest block.
+const MAX_LATE_BYTES: usize = block::MAX_BYTES + (1 << 20);
+/// The tool reads the late writes within a few round trips, and may have died if it has not done so by then.
+const LIFETIME: Millis = 60_000;
 
-/// The shard's latest cut, for as long as that is sound. It is also a row.
-#[derive(Debug, Serialize, Deserialize)]
+/// The shard's latest cut. It is also a row.
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Cut {
+    number: u64,
+    /// `None` once the cut has expired, or has been given up.
+    recording: Option<Recording>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+struct Recording {
     view: ReadViewId,
-    /// The ids that had unfinished purges in the view, each with the version of its last.
-    purged: BTreeMap<Id, Version>,
-    /// The links that the view shows as being purged, and that inverse writes have since removed or replaced.
-    rewritten: Vec<(Key, Id)>,
-    /// The index of the entry that has ended the pause. A read view of that entry is still part of the cut.
-    closed_at: Option<u64>,
+    /// A recovery may renumber the outbox, and lose late writes.
+    history: HistoryId,
+    /// The shard's age at which the cut expires.
+    until: Millis,
+    /// For each destination that had rows in the view's outbox, the last of their sequence numbers.
+    issued: BTreeMap<ShardId, u64>,
+    /// The ids that have unfinished purges in the view.
+    purged: BTreeSet<Id>,
+    late: Vec<LateWrite>,
+    late_bytes: usize,
+}
+
+impl StateMachine {
+    /// The number of the cut whose read view must be opened just before this entry is applied.
+    pub(crate) fn cut_begun_by(&self, payload: &EntryPayload) -> Option<u64> {
+        let number_in = |command: &Command| match command {
+            Command::Delivery { lineage, .. } => Some(lineage.cut.number),
+            // The clock bounds the number, so that no command can leave later cuts without a higher one.
+            Command::Write(Write {
+                operation: Operation::AdminCommand { admin_command: AdminCommand::OpenCut(number), .. },
+                ..
+            }) => Some(*number).filter(|&number| number <= payload.wall_us),
+            _ => None,
+        };
+        let is_in_force = self.applied.format.max(payload.format) >= Format::SAFEGUARDS;
+        payload.commands.iter().filter_map(number_in).max().filter(|&it| is_in_force && it > self.cut.number)
+    }
+
+    pub(super) fn cut_marker(&self, to: ShardId) -> CutMarker {
+        let issued = self.cut.recording.as_ref().and_then(|recording| recording.issued.get(&to));
+        CutMarker { number: self.cut.number, issued: issued.copied().unwrap_or(0) }
+    }
 }
 
 impl Applier<'_> {
-    pub fn open_cut(&mut self) {
-        let mut purged = BTreeMap::new();
-        purged.extend(self.purges.unfinished.iter().map(|(&version, purge)| (purge.target.id, version)));
-        self.set_cut(Some(Cut { view: self.applied.index, purged, rewritten: Vec::new(), closed_at: None }));
+    /// Must precede the commands of every entry. `begun` is the result of [`StateMachine::cut_begun_by`].
+    pub fn begin_or_expire_cut(&mut self, begun: Option<u64>) {
+        let age = self.applied.watermark.age;
+        if let Some(number) = begun {
+            let recording = Recording {
+                view: self.applied.index - 1,
+                history: self.applied.history,
+                until: age.saturating_add(LIFETIME),
+                issued: self.backlogs.iter().map(|(&to, backlog)| (to, backlog.issued)).collect(),
+                purged: self.purges.unfinished.values().map(|purge| purge.target.id).collect(),
+                late: Vec::new(),
+                late_bytes: 0,
+            };
+            *self.cut = Cut { number, recording: Some(recording) };
+        } else if self.cut.recording.take_if(|recording| recording.until < age).is_none() {
+            return;
+        }
+        self.rows.save(self.prefix.cut(), self.cut);
     }
 
-    /// Executes [`AdminCommand::CloseCut`](liana_model::command::AdminCommand::CloseCut).
-    pub fn close_cut(&mut self, view: ReadViewId) -> CommandResult {
-        let cut = self.cut.take_if(|cut| cut.view == view);
-        let receipt = self.receipt(
-            self.applied.pause.multi_shard_writes,
-            if cut.is_some() { self.applied.index } else { 0 },
-        );
-        match cut {
-            Some(cut) if cut.closed_at.is_none() => {
-                self.applied.pause.until = self.applied.watermark.age;
-                self.set_cut(Some(Cut { closed_at: Some(self.applied.index), ..cut }));
-                return self.after_outbox_has_drained(receipt);
+    /// Answers [`AdminCommand::OpenCut`], whose entry has already begun the cut.
+    pub fn report_cut(&mut self, number: u64) -> CommandResult {
+        match self.recording().filter(|_| self.cut.number == number) {
+            Some(recording) => self.after_outbox_has_drained(self.receipt(recording.view, number)),
+            None => self.receipt(0, self.cut.number).into(),
+        }
+    }
+
+    /// Executes [`AdminCommand::ReadCut`].
+    pub fn read_cut(&self, view: ReadViewId) -> Outcome {
+        match self.recording().filter(|recording| recording.view == view) {
+            Some(recording) => Outcome::LateWrites(recording.late.clone()),
+            None => Outcome::Invalid("the shard no longer has that cut".into()),
+        }
+    }
+
+    fn recording(&self) -> Option<&Recording> {
+        self.cut.recording.as_ref().filter(|recording| recording.history == self.applied.history)
+    }
+
+    /// Whether the row with this sequence number, in a delivery with this marker, was issued before the present cut.
+    pub fn is_late(&self, marker: CutMarker, sequence: u64) -> bool {
+        self.cut.recording.is_some() && (marker.number < self.cut.number || sequence <= marker.issued)
+    }
+
+    pub fn late_inverse(&self, inverse: &InverseWrite) -> Vec<LateWrite> {
+        let is_purged = |id| self.recording().is_some_and(|recording| recording.purged.contains(&id));
+        let assignments = inverse.assignments.iter().filter(|assignment| is_purged(assignment.list.id));
+        assignments.map(|assignment| LateWrite::Inverse(assignment.list, assignment.id2)).collect()
+    }
+
+    /// As [`Applier::apply_block_part`], and adds the part's writes to `late`.
+    pub fn apply_late_part(&mut self, part: BlockPart, late: &mut Vec<LateWrite>) -> Result<PendingBlock> {
+        let writes = if part.is_retry { Vec::new() } else { part.writes.clone() };
+        let pending = self.apply_block_part(part)?;
+        for ((_, write), (_, result)) in writes.into_iter().zip(&pending.writes) {
+            if let CommandResult::Final(Outcome::Done(receipt))
+            | CommandResult::AwaitsInverse(PendingInverse { receipt, .. }) = result
+            {
+                late.extend(self.as_made(write, receipt.result).map(LateWrite::OfBlock));
             }
-            Some(_) => self.set_cut(None),
-            None => {}
         }
-        receipt.into()
+        Ok(pending)
     }
 
-    pub fn is_closing_cut(&self) -> bool {
-        self.cut.as_ref().is_some_and(|cut| cut.closed_at == Some(self.applied.index))
-    }
-
-    pub fn note_multi_shard_write(&mut self) {
-        if self.cut.as_ref().is_some_and(|cut| cut.closed_at.is_none()) || self.is_closing_cut() {
-            self.set_cut(None);
-        }
-    }
-
-    /// Must be called before a row from another shard's outbox is applied.
-    pub fn note_row(&mut self, payload: &OutboxPayload) -> Result<()> {
-        let (inverse, may_be_of_block) = match payload {
-            OutboxPayload::Inverse(inverse) => (inverse, false),
-            OutboxPayload::InverseOfBlock(inverse) | OutboxPayload::Move { inverse, .. } => (inverse, true),
-            OutboxPayload::BlockPart(_) | OutboxPayload::PurgeDelete(_) => {
-                self.note_multi_shard_write();
-                return Ok(());
+    /// Fills in what the shard has chosen for the write. Returns `None` if the write has given no item a value, unless it
+    /// is a delete: the view may still have what that has not found.
+    fn as_made(&self, write: BlockWrite, result: u64) -> Option<BlockWrite> {
+        match write {
+            BlockWrite::Add { kind, data, .. } => {
+                let edit = ObjectEdit::Put { kind, data, keep_type: false };
+                Some(BlockWrite::Object { id: result, if_version: None, edit })
             }
-            _ => return Ok(()),
-        };
-        inverse
-            .assignments
-            .iter()
-            .try_for_each(|assignment| self.note_assignment(assignment, may_be_of_block))
+            BlockWrite::Link { id1, kind, id2, edit: LinkEdit::Add { time: None, data } } => {
+                let time = Some(self.default_link_time());
+                Some(BlockWrite::Link { id1, kind, id2, edit: LinkEdit::Add { time, data } })
+            }
+            BlockWrite::NewId { .. } => None,
+            BlockWrite::Object { edit: ObjectEdit::Update(_), .. }
+            | BlockWrite::Link { edit: LinkEdit::Retype(_), .. } => (result == 1).then_some(write),
+            write => Some(write),
+        }
     }
 
-    fn note_assignment(&mut self, assignment: &LinkAssignment, may_be_of_block: bool) -> Result<()> {
-        let LinkAssignment { list, id2, ref value, .. } = *assignment;
-        let Some(&purge) = self.cut.as_ref().and_then(|cut| cut.purged.get(&list.id)) else { return Ok(()) };
-        let is_doomed =
-            self.link_version(list, id2)?.is_some_and(|version| !is_newer_than_purge(version, purge));
-        let cut = self.cut.as_mut().expect("the cut has just been read");
-        let is_full = cut.rewritten.len() == MAX_REWRITTEN;
-        if may_be_of_block
-            && value.is_some()
-            && (is_doomed || is_full || cut.rewritten.contains(&(list, id2)))
-        {
-            self.set_cut(None);
-        } else if is_doomed && !is_full {
-            cut.rewritten.push((list, id2));
-            self.rows.save(self.prefix.cut(), cut);
-        }
-        Ok(())
-    }
-
-    fn set_cut(&mut self, cut: Option<Cut>) {
-        match &cut {
-            Some(cut) => self.rows.save(self.prefix.cut(), cut),
-            None => self.rows.delete(self.prefix.cut()),
-        }
-        *self.cut = cut;
+    pub fn save_late_writes(&mut self, late: Vec<LateWrite>) {
+        let Some(recording) = self.cut.recording.as_mut().filter(|_| !late.is_empty()) else { return };
+        recording.late_bytes += late.iter().map(LateWrite::size).sum::<usize>();
+        recording.late.extend(late);
+        self.cut.recording.take_if(|recording| recording.late_bytes > MAX_LATE_BYTES);
+        self.rows.save(self.prefix.cut(), self.cut);
     }
 }

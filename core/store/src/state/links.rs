@@ -124,11 +124,15 @@ impl Applier<'_> {
         *edit == LinkEdit::Delete && self.applied.format >= Format::SAFEGUARDS
     }
 
+    /// The entry's time, in Unix milliseconds.
+    pub fn default_link_time(&self) -> u64 {
+        self.applied.watermark.wall_us / 1000
+    }
+
     fn assignments_for(&self, link: LinkId, edit: LinkEdit) -> Result<Assignments> {
         match edit {
             LinkEdit::Add { time, data } | LinkEdit::AddIf { time, data, .. } => {
-                let now_ms = self.applied.watermark.wall_us / 1000;
-                Ok(both_directions(link, Some((time.unwrap_or(now_ms), data))))
+                Ok(both_directions(link, Some((time.unwrap_or(self.default_link_time()), data))))
             }
             LinkEdit::Delete => Ok(both_directions(link, None)),
             LinkEdit::Retype(new_kind) => {

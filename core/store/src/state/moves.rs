@@ -67,14 +67,7 @@ impl Applier<'_> {
         receipt: Receipt,
     ) -> CommandResult {
         let sequence = self.push_to_outbox(to, row);
-        CommandResult::AwaitsInverse(PendingInverse {
-            receipt,
-            to,
-            sequence,
-            write,
-            is_move: true,
-            is_of_block: false,
-        })
+        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_move: true })
     }
 
     /// Returns a version only if the move has been made, since the write must not be acknowledged otherwise.

@@ -86,11 +86,12 @@ impl StateMachine {
     }
 
     /// What a delivery from this copy says of its history.
-    pub fn lineage(&self, accepted: Option<ShardPosition>) -> Lineage {
+    pub fn lineage(&self, to: ShardId, accepted: Option<ShardPosition>) -> Lineage {
         Lineage {
             position: self.position(),
             ended_terms: self.failover_log.last_terms(TERMS_IN_LINEAGE),
             accepted,
+            cut: self.cut_marker(to),
         }
     }
 }
@@ -99,16 +100,8 @@ impl Applier<'_> {
     /// Saves an inverse write for the shard `to`. `receipt` is the write's result, which the client is sent only once
     /// that shard has applied the inverse write.
     pub fn add_to_outbox(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
-        let is_of_block = self.is_in_block && self.applied.format >= Format::SAFEGUARDS;
-        let sequence = self.push_to_outbox(to, OutboxPayload::inverse(write.clone(), is_of_block));
-        CommandResult::AwaitsInverse(PendingInverse {
-            receipt,
-            to,
-            sequence,
-            write,
-            is_move: false,
-            is_of_block,
-        })
+        let sequence = self.push_to_outbox(to, OutboxPayload::Inverse(write.clone()));
+        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_move: false })
     }
 
     /// Saves a row for the shard `to`, and returns its sequence number.
@@ -158,6 +151,8 @@ impl Applier<'_> {
         }
         let mut versions = Vec::new();
         let mut parts = Vec::new();
+        let mut late = Vec::new();
+        let marker = lineage.map(|lineage| lineage.cut).unwrap_or_default();
         let next_expected = cursor.received.saturating_add(1);
         if first <= next_expected {
             let duplicates = (next_expected - first) as usize;
@@ -168,10 +163,16 @@ impl Applier<'_> {
                 if write.first_number.is_some_and(|number| number <= cursor.received_before_jump) {
                     continue;
                 }
-                self.note_row(&write.payload)?;
+                let is_late = self.is_late(marker, cursor.received);
+                if is_late
+                    && let OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } =
+                        &write.payload
+                {
+                    late.extend(self.late_inverse(inverse));
+                }
                 match write.payload {
                     OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(delete)?,
-                    OutboxPayload::Inverse(inverse) | OutboxPayload::InverseOfBlock(inverse) => {
+                    OutboxPayload::Inverse(inverse) => {
                         cursor.source_version = cursor.source_version.max(inverse.source_version);
                         if let Some(version) = self.apply_inverse_write(inverse)? {
                             versions.push((cursor.received, version));
@@ -190,11 +191,15 @@ impl Applier<'_> {
                     OutboxPayload::Relayed(write) => {
                         parts.push((cursor.received, self.apply_relayed(*write)?))
                     }
+                    OutboxPayload::BlockPart(part) if is_late => {
+                        parts.push((cursor.received, self.apply_late_part(part, &mut late)?))
+                    }
                     OutboxPayload::BlockPart(part) => {
                         parts.push((cursor.received, self.apply_block_part(part)?))
                     }
                 }
             }
+            self.save_late_writes(late);
             self.rows.put(self.prefix.outbox_cursor(from), cursor.encode());
             self.applied.highest_cursor = self.applied.highest_cursor.max(cursor.received);
         }

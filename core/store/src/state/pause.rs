@@ -5,7 +5,8 @@
 //! outboxes to drain. All other writes go on, and followers send the refused ones again.
 //!
 //! A pause ends by itself, in case the tool dies. The tool does not rely on its length. It compares each shard's count of
-//! such writes before and after it has opened the views. [`cut`](super::cut) lets it open them before the outboxes have drained.
+//! such writes before and after it has opened the views. From format 10 on, it first tries a [`cut`](super::cut), which
+//! needs no pause.
 
 use liana_model::Millis;
 use liana_model::command::{AdminCommand, InverseWrite, Outcome, Receipt};
@@ -48,11 +49,8 @@ impl Applier<'_> {
 
     /// Returns false if a write that concerns several shards must be refused. Otherwise counts it.
     pub fn admit_multi_shard_write(&mut self) -> bool {
-        let is_admitted = self.applied.watermark.age >= self.applied.pause.until && !self.is_closing_cut();
+        let is_admitted = self.applied.watermark.age >= self.applied.pause.until;
         self.applied.pause.multi_shard_writes += u64::from(is_admitted);
-        if is_admitted {
-            self.note_multi_shard_write();
-        }
         is_admitted
     }
 }

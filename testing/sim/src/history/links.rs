@@ -176,7 +176,6 @@ impl Model {
         match payload {
             OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(to, delete),
             OutboxPayload::Inverse(inverse)
-            | OutboxPayload::InverseOfBlock(inverse)
             | OutboxPayload::Move { inverse, .. }
             | OutboxPayload::MoveCheck { inverse, .. } => {
                 self.purges.note_delivery(from, to, inverse.source_version);

@@ -8,20 +8,21 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{HumanBytes, HumanCount};
 use liana_admin::ConnectArgs;
 use liana_client::{Error, Id};
-use liana_model::cluster::Topology;
 use liana_model::new_ids::follows_lost_history;
 
-use super::cut::{Cut, PurgedLinks};
+use super::cut::Cut;
 use super::folder::{BackupFolder, FORMAT, Manifest};
+use super::late_writes::{Redo, is_saved_side};
 use super::marker;
+use super::purged_links::{PurgedLinks, UnclearRetype};
 use super::unsaved_links::UnsavedLinks;
 use crate::check::{check_inverses, check_suspects};
-use crate::cluster::{Cluster, Scan, ScannedList};
+use crate::cluster::{Cluster, Scan};
 use crate::files::{OutputFile, json};
 use crate::progress::Progress;
 use crate::row::Row;
 
-/// A reading starts again if no replica of some shard has kept its read view.
+/// A reading starts again if no replica of some shard has kept its read view, or if it meets an [`UnclearRetype`].
 const ATTEMPTS: usize = 3;
 const REPAIR_ADVICE: &str =
     "the links have not been shown to agree with their inverses; first run: liana check --repair";
@@ -72,7 +73,7 @@ async fn back_up(
     let was_recovered = follows_lost_history(last_id(cluster).await?);
     check_links(cluster, was_recovered, progress).await?;
     let copy = async || read_shards(cluster, Cut::open(cluster).await?, Some(folder), progress).await;
-    let counts = retrying_lost_views(copy).await?;
+    let counts = retrying(copy).await?;
     // The ids and the link types are read after the rows, so that they cover everything that a row names.
     let last_id = last_id(cluster).await?;
     ensure!(was_recovered || !follows_lost_history(last_id), "a shard has been recovered meanwhile");
@@ -102,13 +103,14 @@ async fn check_links(cluster: &Cluster, was_recovered: bool, progress: &Progress
         return check_inverses(cluster).await.context(REPAIR_ADVICE);
     }
     let look = async || read_shards(cluster, Cut::open_rough(cluster).await?, None, progress).await;
-    retrying_lost_views(look).await.map(drop)
+    retrying(look).await.map(drop)
 }
 
-async fn retrying_lost_views<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+async fn retrying<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
     for _ in 1..ATTEMPTS {
         match attempt().await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => {}
+            Err(error) if error.is::<UnclearRetype>() => {}
             result => return result,
         }
     }
@@ -131,12 +133,14 @@ async fn read_shards(
     progress.bar.set_position(0);
     let unsaved = RefCell::new(UnsavedLinks::new());
     let copy = async {
-        let purged = cut.purged_links(cluster).await?;
+        let purged = PurgedLinks::read(cluster, &cut).await?;
         let copy_one = async |shard| {
-            read_shard(cluster.scan_view(cut.views[usize::from(shard)]), &purged, &unsaved, folder, progress)
-                .await
+            let scan = cluster.scan_view(cut.views[usize::from(shard)]);
+            let redo = cut.redo(shard)?;
+            read_shard(scan, redo, &purged, &unsaved, folder, progress).await
         };
-        cluster.for_each_shard(cluster.shards.clone(), copy_one).await
+        let counts = cluster.for_each_shard(cluster.shards.clone(), copy_one).await?;
+        purged.check_retypes().map(|()| counts)
     };
     let counts = tokio::select! {
         counts = copy => counts?,
@@ -153,6 +157,7 @@ async fn read_shards(
 /// Does the work of [`read_shards`] for one shard.
 async fn read_shard(
     mut scan: Scan<'_>,
+    mut redo: Redo<'_>,
     purged: &PurgedLinks,
     unsaved: &RefCell<UnsavedLinks>,
     folder: Option<&BackupFolder>,
@@ -160,41 +165,35 @@ async fn read_shard(
 ) -> Result<(u64, u64)> {
     let shard = scan.read_view.shard;
     let mut output = folder.map(|it| OutputFile::create(&it.rows_path(shard))).transpose()?;
-    let mut objects = 0;
-    let mut links = 0;
+    let (mut objects, mut links) = (0, 0);
+    let mut save = |kind: &str, row: Row| {
+        *if matches!(row, Row::Object { .. }) { &mut objects } else { &mut links } += 1;
+        output.as_mut().map_or(Ok(()), |output| json::write(output, Some(kind), &row))
+    };
     while let Some(page) = scan.next_page().await? {
-        if let Some(output) = &mut output {
-            progress.add_rows(page.rows());
-            for (id, object) in page.objects {
-                json::write(output, Some(&object.kind), &Row::Object { id, data: object.data })?;
-                objects += 1;
+        progress.add_rows(if folder.is_some() { page.rows() } else { 0 });
+        for (id, object) in page.objects {
+            if !redo.takes_object(id, &object) {
+                save(&object.kind, Row::Object { id, data: object.data })?;
             }
         }
         for mut list in page.lists {
             let mut unsaved = unsaved.borrow_mut();
             let mut sides = unsaved.sides_of(list.id, &list.kind);
-            for link in std::mem::take(&mut list.links)
-                .into_iter()
-                .filter(|link| !purged.contains(shard, &list, link.id2))
-            {
-                let is_saved = is_saved_side(&list, link.id2);
-                if let Some(sides) = &mut sides {
+            for link in std::mem::take(&mut list.links) {
+                let is_doomed = purged.is_doomed(shard, &list, link.id2);
+                let is_saved = is_saved_side(list.id, &list.kind, link.id2);
+                if !is_doomed && let Some(sides) = &mut sides {
                     sides.add(link.id2, is_saved);
                 }
-                if is_saved && let Some(output) = &mut output {
-                    json::write(output, Some(&list.kind.name), &Row::link(list.id, link))?;
-                    links += 1;
+                if is_saved && !redo.takes_link(&list, &link, is_doomed) && !is_doomed {
+                    save(&list.kind.name, Row::link(list.id, link))?;
                 }
             }
         }
     }
+    redo.finish()?.into_iter().try_for_each(|(kind, row)| save(&kind, row))?;
     output.map(OutputFile::finish).transpose()?;
     progress.bar.inc(1);
     Ok((objects, links))
-}
-
-/// The shards' read views are from different moments, so a link and its inverse may disagree. Only the side on the shard
-/// that orders the link is saved. That side is never behind, and all links between two ids then come from one moment.
-fn is_saved_side(list: &ScannedList, id2: Id) -> bool {
-    list.kind.inverse.is_none() || Topology::ordering_id_first(list.id, id2).0 == list.id
 }

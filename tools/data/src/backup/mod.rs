@@ -8,6 +8,9 @@
 pub mod create;
 mod cut;
 mod folder;
+mod late_writes;
 mod marker;
+mod pause;
+mod purged_links;
 pub mod restore;
 mod unsaved_links;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use futures_util::future::select_ok;
+use futures_util::future::{select_ok, try_join_all};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use liana_client::{Client, Id, Link, LinkType, Object, Version};
 use redis::{FromRedisValue, Value, cmd};
@@ -78,6 +78,18 @@ pub struct ScannedList {
     pub links: Vec<Link>,
 }
 
+/// A write that belongs to a [cut](liana_model::cut), and has reached its shard after that shard's view.
+pub struct LateWrite {
+    /// One of the operations that `SHARD.READCUT` names.
+    pub operation: String,
+    /// The object's id, or the link's id1.
+    pub id: Id,
+    /// The type of the object or of the link.
+    pub kind: String,
+    /// For an object only the data counts. The data of a retype is the new type.
+    pub link: Link,
+}
+
 impl Cluster {
     /// Asks the follower for the cluster's id and its number of shards.
     pub async fn new(client: Client) -> Result<Cluster> {
@@ -95,6 +107,12 @@ impl Cluster {
     ) -> Result<Vec<T>> {
         let job = async |shard| job(shard).await.with_context(|| format!("shard {shard}"));
         stream::iter(shards).map(&job).buffer_unordered(CONCURRENT_SHARDS).try_collect().await
+    }
+
+    /// Runs `job` on all shards at once. The results are in the order of the shards.
+    pub async fn on_every_shard<T>(&self, job: impl AsyncFn(Shard) -> Result<T>) -> Result<Vec<T>> {
+        let job = async |shard| job(shard).await.with_context(|| format!("shard {shard}"));
+        try_join_all(self.shards.clone().map(&job)).await
     }
 
     /// Returns every link type, including one that was defined a moment ago in another region.
@@ -196,24 +214,27 @@ impl Cluster {
         Ok((writes, purges))
     }
 
-    /// Opens a read view that the shard then watches, to tell whether it is part of a consistent cut.
-    pub async fn open_cut(&self, shard: Shard) -> Result<ReadView> {
-        let (index, version, _): (_, _, Value) = self.client.call(cmd("SHARD.OPENCUT").arg(shard)).await?;
-        Ok(ReadView { shard, index, version })
+    /// The number of the shard's latest cut. It needs format 10.
+    pub async fn latest_cut(&self, shard: Shard) -> Result<u64> {
+        Ok(self.client.call::<(Value, u64, Value)>(cmd("SHARD.OPENCUT").arg(shard).arg(0)).await?.1)
     }
 
-    /// Returns the same count as [`Cluster::pause`], and changes nothing. It needs format 10.
-    pub async fn multi_shard_writes(&self, shard: Shard) -> Result<u64> {
-        // No cut has the view 0.
-        self.admin_command(cmd("SHARD.CLOSECUT").arg(shard).arg(0)).await
+    /// Returns the shard's view of the cut with this number, once the rows of that view's outbox have all been delivered.
+    /// Returns `None` if the shard has given the cut up.
+    pub async fn open_cut(&self, shard: Shard, number: u64) -> Result<Option<ReadView>> {
+        let index = self.admin_command(cmd("SHARD.OPENCUT").arg(shard).arg(number)).await?;
+        Ok((index > 0).then_some(ReadView { shard, index, version: 0 }))
     }
 
-    /// Returns the same count as [`Cluster::pause`] and the log index of the command, or `None` unless the cut is still sound.
-    /// The first call ends the pause, and waits for the outbox to drain.
-    pub async fn close_cut(&self, shard: Shard, view: u64) -> Result<Option<(u64, u64)>> {
-        let (writes, index, _): (u64, u64, Value) =
-            self.client.call(cmd("SHARD.CLOSECUT").arg(shard).arg(view)).await?;
-        Ok((index > 0).then_some((writes, index)))
+    /// Returns the late writes of a cut's view, or `None` if the shard has given the cut up.
+    pub async fn read_cut(&self, view: ReadView) -> Result<Option<Vec<LateWrite>>> {
+        match self.client.call(cmd("SHARD.READCUT").arg(view.shard).arg(view.index)).await {
+            Err(liana_client::Error::Invalid(_)) => Ok(None),
+            reply => rows(reply?, |(operation, id, kind, id2, time, data)| {
+                Ok(LateWrite { operation, id, kind, link: Link { id2, time, data } })
+            })
+            .map(Some),
+        }
     }
 
     /// Reads the page at `cursor`. The options are those of `SHARD.SCAN`.

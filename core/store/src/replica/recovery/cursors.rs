@@ -103,8 +103,8 @@ impl Replica {
     }
 
     /// What a delivery from this replica says of its history. `accepted` is the last position that it has accepted.
-    pub fn lineage(&self, accepted: Option<ShardPosition>) -> Lineage {
-        self.state.lineage(accepted)
+    pub fn lineage(&self, to: ShardId, accepted: Option<ShardPosition>) -> Lineage {
+        self.state.lineage(to, accepted)
     }
 
     /// Judges a position that a destination has had from this shard.

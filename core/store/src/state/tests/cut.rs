@@ -1,146 +1,152 @@
-//! A read view that a backup opens before the outboxes have drained.
+//! The cut that a backup takes while writes go on.
 
 use liana_model::block::{Block, BlockWrite};
-use liana_model::command::{AdminCommand, ObjectEdit, Receipt, Refusal};
-use liana_model::purge::{PurgeCursor, PurgeStep, PurgeTarget};
+use liana_model::command::{AdminCommand, ObjectEdit, Receipt};
+use liana_model::cut::LateWrite;
+use liana_model::purge::PurgeTarget;
 
 use super::*;
 
+fn command(operation: Operation) -> Command {
+    Command::Write(Write { operation, once: None, expires: Millis::MAX })
+}
+
+fn entry(command: Command) -> EntryPayload {
+    EntryPayload {
+        format: Format::SAFEGUARDS,
+        wall_us: 7000,
+        commands: vec![command],
+        ..EntryPayload::default()
+    }
+}
+
+fn put(id: Id, data: &[u8]) -> BlockWrite {
+    let edit = ObjectEdit::Put { kind: "post".into(), data: data.to_vec().into(), keep_type: false };
+    BlockWrite::Object { id, if_version: None, edit }
+}
+
+fn upgraded_shards() -> (Shard, Shard) {
+    let (mut a, mut b) = source_and_destination();
+    a.upgrade();
+    b.upgrade();
+    (a, b)
+}
+
 impl Shard {
     fn run(&mut self, operation: Operation) -> CommandResult {
-        self.apply(Command::Write(Write { operation, once: None, expires: Millis::MAX }))
+        self.apply_entry(entry(command(operation))).remove(0)
     }
 
-    fn admin(&mut self, admin_command: AdminCommand) -> Receipt {
-        match self.run(Operation::AdminCommand { shard: self.number(), admin_command }) {
+    fn open_cut(&mut self, number: u64) -> Receipt {
+        match self.run(Operation::AdminCommand {
+            shard: self.number(),
+            admin_command: AdminCommand::OpenCut(number),
+        }) {
             CommandResult::Final(Outcome::Done(receipt)) => receipt,
             CommandResult::AwaitsBlock(pending) => pending.reply.unwrap(),
             other => panic!("{other:?}"),
         }
     }
 
-    fn pause_and_open_cut(&mut self) -> u64 {
-        self.admin(AdminCommand::Pause(1000));
-        self.admin(AdminCommand::OpenCut).result
-    }
-
-    fn close_cut(&mut self, view: u64) -> bool {
-        self.admin(AdminCommand::CloseCut(view)).version > 0
-    }
-
-    fn block_with(&mut self, other: &Shard) -> CommandResult {
-        let delete = |id| BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Delete };
-        self.run(Operation::Block(Block(vec![delete(self.some_id()), delete(other.some_id())])))
-    }
-}
-
-#[test]
-fn a_cut_is_sound_if_the_parts_of_earlier_blocks_came_before_it_and_blocks_go_on_once_it_is_closed() {
-    let (mut a, mut b) = source_and_destination();
-    a.block_with(&b);
-    a.deliver_all(&mut b);
-    let view = b.pause_and_open_cut();
-    assert!(!b.close_cut(view + 1));
-    assert!(matches!(b.block_with(&a), CommandResult::Final(Outcome::Refused(Refusal::Overloaded))));
-    b.restart();
-    assert!(b.close_cut(view));
-
-    assert!(matches!(b.block_with(&a), CommandResult::AwaitsBlock(_)));
-    a.block_with(&b);
-    a.deliver_all(&mut b);
-    assert!(b.close_cut(view));
-}
-
-/// The backup may open a second view in that entry.
-#[test]
-fn the_entry_that_closes_a_cut_makes_no_block() {
-    let (a, mut b) = source_and_destination();
-    let view = b.pause_and_open_cut();
-    let delete = |id| BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Delete };
-    let operations = [
-        Operation::AdminCommand { shard: b.number(), admin_command: AdminCommand::CloseCut(view) },
-        Operation::Block(Block(vec![delete(b.some_id()), delete(a.some_id())])),
-    ];
-    let write = |operation| Command::Write(Write { operation, once: None, expires: Millis::MAX });
-    let results =
-        b.apply_entry(EntryPayload { commands: operations.map(write).into(), ..EntryPayload::default() });
-    assert!(matches!(results[1], CommandResult::Final(Outcome::Refused(Refusal::Overloaded))));
-    assert!(b.close_cut(view));
-}
-
-#[test]
-fn a_part_that_comes_after_the_view_spoils_the_cut() {
-    let (mut a, mut b) = source_and_destination();
-    a.block_with(&b);
-    let view = b.pause_and_open_cut();
-    a.deliver_all(&mut b);
-    b.restart();
-    assert!(!b.close_cut(view));
-}
-
-#[test]
-fn a_block_that_is_made_after_the_pause_has_run_out_spoils_the_cut() {
-    let (a, mut b) = source_and_destination();
-    let view = b.pause_and_open_cut();
-    b.apply_entry(EntryPayload { elapsed: 1000, ..EntryPayload::default() });
-    b.block_with(&a);
-    assert!(!b.close_cut(view));
-}
-
-#[test]
-fn only_a_block_that_adds_a_link_again_which_the_view_shows_as_purged_spoils_the_cut() {
-    let add = || LinkEdit::Add { time: Some(2), data: Bytes::new() };
-    for single_write in [None, Some(LinkEdit::Delete), Some(add())] {
-        for is_same_link in [true, false] {
-            let (mut a, mut b) = source_and_destination();
-            a.upgrade();
-            let (alice, bob) = (a.some_id(), b.some_id());
-            let shards = (a.number(), Some(b.number()));
-            let carol =
-                (alice + 1..).find(|&id| a.topology.shards_for_link(id, FOLLOWS, bob) == shards).unwrap();
-            a.add_link(alice, FOLLOWS, bob, 1);
-            a.deliver_all(&mut b);
-            b.run(Operation::Purge(PurgeTarget { id: bob, kind: None }));
-            if let Some(edit) = single_write.clone() {
-                a.edit_link(alice, FOLLOWS, bob, edit);
-            }
-            let id1 = if is_same_link { alice } else { carol };
-            a.run(Operation::Block(Block(vec![BlockWrite::Link {
-                id1,
-                kind: FOLLOWS,
-                id2: bob,
-                edit: add(),
-            }])));
-            let view = b.pause_and_open_cut();
-            assert!(b.close_cut(view));
-            a.deliver_all(&mut b);
-            assert_eq!(b.close_cut(view), !is_same_link);
+    fn read_cut(&mut self, view: u64) -> Option<Vec<LateWrite>> {
+        match self
+            .run(Operation::AdminCommand { shard: self.number(), admin_command: AdminCommand::ReadCut(view) })
+        {
+            CommandResult::Final(Outcome::LateWrites(writes)) => Some(writes),
+            _ => None,
         }
     }
+
+    /// Decides a block whose other writes are another shard's.
+    fn send_part(&mut self, writes: impl IntoIterator<Item = BlockWrite>) {
+        self.run(Operation::Block(Block([put(self.some_id(), b"")].into_iter().chain(writes).collect())));
+    }
+
+    /// An entry that delivers the whole outbox.
+    fn delivery_to(&self, destination: &Shard) -> EntryPayload {
+        let to = destination.number();
+        let OutboxBacklog { issued, settled } = self.state.outbox_backlog(to);
+        let row = |sequence| self.batch.load(self.state.prefix.outbox_write(to, sequence)).unwrap().unwrap();
+        entry(Command::Delivery {
+            from: self.number(),
+            confirmed: settled,
+            first: settled + 1,
+            writes: (settled + 1..=issued).map(row).collect(),
+            lineage: self.state.lineage(to, None).into(),
+        })
+    }
 }
 
-/// The backup would save the link from the first view, and the second view no longer lists it as purged.
 #[test]
-fn a_purges_delete_that_passes_between_two_views_spoils_the_cut() {
-    let (mut a, mut b) = source_and_destination();
-    let (alice, bob) = (a.some_id(), b.some_id());
-    a.add_link(alice, FOLLOWS, bob, 1);
-    a.deliver_all(&mut b);
-    b.run(Operation::Purge(PurgeTarget { id: bob, kind: None }));
-    b.apply(Command::PurgeSteps(vec![PurgeStep {
-        purge: *b.state.purges().unfinished.keys().next().unwrap(),
-        id: bob,
-        from: PurgeCursor::default(),
-        next: None,
-        links: vec![(LinkType { id: FOLLOWED_BY, inverse: Some(FOLLOWS.id) }, vec![alice])],
-        links_left: 0,
-    }]));
+fn a_delivery_from_after_a_cut_begins_that_cut_and_only_its_earlier_rows_are_late() {
+    let (mut a, mut b) = upgraded_shards();
+    a.send_part([put(b.some_id(), b"before")]);
+    a.open_cut(1);
+    a.restart();
+    a.send_part([put(b.some_id(), b"after")]);
 
-    let first = a.pause_and_open_cut();
-    assert_eq!(a.link_times(Key::list(alice, FOLLOWS.id)), [1]);
-    b.deliver_all(&mut a);
-    a.deliver_all(&mut b);
-    let second = b.pause_and_open_cut();
-    assert!(b.link_times(Key::list(bob, FOLLOWED_BY)).is_empty());
-    assert!(!(a.close_cut(first) && b.close_cut(second)));
+    let (view, delivery) = (b.state.applied().index, a.delivery_to(&b));
+    assert_eq!(b.state.cut_begun_by(&delivery), Some(1));
+    b.apply_entry(delivery);
+    b.restart();
+    b.apply_entry(a.delivery_to(&b));
+    assert_eq!(b.open_cut(1).result, view);
+    assert_eq!(b.read_cut(view), Some(vec![LateWrite::OfBlock(put(b.some_id(), b"before"))]));
+}
+
+#[test]
+fn a_late_write_has_the_id_and_the_time_that_its_shard_chose() {
+    let (mut b, mut a) = upgraded_shards();
+    let view = b.open_cut(1).result;
+    let link = |time| BlockWrite::Link {
+        id1: b.some_id(),
+        kind: LIKES,
+        id2: 9,
+        edit: LinkEdit::Add { time, data: Bytes::new() },
+    };
+    let add = BlockWrite::Add { shard: b.number(), kind: "post".into(), data: Bytes::new() };
+    let timed = link(Some(7));
+    a.send_part([add, link(None)]);
+    b.apply_entry(a.delivery_to(&b));
+    let expected = [put(b.state.last_id(), b""), timed].map(LateWrite::OfBlock);
+    assert_eq!(b.read_cut(view).unwrap(), expected);
+}
+
+#[test]
+fn a_late_inverse_is_kept_only_if_the_view_has_a_purge_of_its_id() {
+    for is_purged in [false, true] {
+        let (mut a, mut b) = upgraded_shards();
+        let (alice, bob) = (a.some_id(), b.some_id());
+        if is_purged {
+            b.run(Operation::Purge(PurgeTarget { id: bob, kind: None }));
+        }
+        a.add_link(alice, FOLLOWS, bob, 1);
+        let view = b.open_cut(1).result;
+        b.apply_entry(a.delivery_to(&b));
+        let expected = is_purged.then_some(LateWrite::Inverse(Key::list(bob, FOLLOWED_BY), alice));
+        assert_eq!(b.read_cut(view), Some(Vec::from_iter(expected)));
+    }
+}
+
+#[test]
+fn a_cut_is_given_up_when_it_is_replaced_or_too_old_or_too_large() {
+    let (mut a, mut b) = upgraded_shards();
+    let view = b.open_cut(1).result;
+    let next_view = b.open_cut(2).result;
+    assert_eq!((b.open_cut(1).result, b.read_cut(view), b.read_cut(next_view)), (0, None, Some(Vec::new())));
+
+    b.apply_entry(EntryPayload { elapsed: 60_001, ..EntryPayload::default() });
+    b.restart();
+    assert_eq!((b.open_cut(2).result, b.read_cut(next_view)), (0, None));
+
+    let view = b.open_cut(3).result;
+    (0..6).for_each(|_| a.send_part([put(b.some_id(), &vec![0; 1 << 20])]));
+    b.apply_entry(a.delivery_to(&b));
+    assert_eq!(b.read_cut(view), None);
+}
+
+#[test]
+fn no_command_can_use_up_the_numbers_of_cuts() {
+    let (mut a, _) = upgraded_shards();
+    assert_eq!(a.open_cut(u64::MAX).version, 0);
 }

@@ -28,7 +28,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         // Records.
         EntryPayload, crate::raft::log::Header, crate::copies::Inventory, recovery::CopyState, state::AppliedState,
         liana_model::history::FailoverLog, state::OutboxCursor, state::once::FirstAttempt, state::list_rows::LinkTime,
-        purge::Purge, state::cut::Cut, state::link_watches::Watch, feed::FeedEntry, feed::FeedChange,
+        purge::Purge, state::cut::Cut, liana_model::cut::LateWrite, state::link_watches::Watch, feed::FeedEntry, feed::FeedChange,
         liana_model::incarnation::Incarnations, liana_model::seal::SealKey,
         state::ended_terms::EndedTerm, liana_model::incarnation::PeerRecord,
         // Messages.

@@ -1,0 +1,185 @@
+//! Writes that come at the worst moment of a backup: after some shards' views, and before another's.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use crate::backup::{count, restored_copy};
+use crate::harness::{Client, Process, TestEnv, editing_proxy, eventually};
+
+const PERSON: u64 = 50_000;
+const FANS: u64 = 20_000;
+
+/// The two ways in which a backup finds its cut.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Way {
+    Markers,
+    /// As in the formats before 10.
+    Pause,
+}
+
+impl Way {
+    pub fn enforce(self, commands: String) -> String {
+        if self == Way::Pause { commands.replace("SHARD.OPENCUT", "SHARD.DISABLE") } else { commands }
+    }
+}
+
+/// Makes the tool send a command again, if the test has replaced the first letter after `SHARD.` with an X.
+pub fn refuse_marked(replies: String) -> String {
+    replies.replace("-ERR unknown command 'SHARD.X", "-UNAVAILABLE '")
+}
+
+/// A standalone server in which `PERSON` has this many fans.
+struct Scene {
+    db: Client,
+    /// The shard of `PERSON`.
+    shard: u16,
+    _server: Process,
+    env: TestEnv,
+}
+
+impl Scene {
+    fn new(fans: u64) -> Scene {
+        let env = TestEnv::new();
+        let _server = env.serve("");
+        let mut db = Client::connect(&env.address());
+        db.call::<()>("LINK.DEFINE follows INVERSE fans");
+        db.call::<()>("LINK.DEFINE likes INVERSE liked_by");
+        db.write_all((0..fans).map(|fan| format!("LINK.ADD {fan} follows {PERSON}")));
+        let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {PERSON}")).0;
+        Scene { db, shard, _server, env }
+    }
+
+    fn begin_unfinished_purge(&mut self) {
+        self.db.write_all([format!("LINK.CLEAR {PERSON} fans"), format!("SHARD.PAUSE {} 30000", self.shard)]);
+    }
+
+    /// Backs the server up, and returns the restored copy. The `nth` command by which `PERSON`'s shard opens a view of the
+    /// cut, or is paused, is refused twice, as in a failover. Then `act` runs, and the command passes.
+    fn back_up_with_late(
+        &self,
+        way: Way,
+        (name, nth): (&'static str, usize),
+        act: impl FnOnce(&mut Client) + Send + 'static,
+    ) -> (Process, Client) {
+        let shard = self.shard.to_string();
+        let command = format!("SHARD.{name}\r\n${}\r\n{shard}\r\n", shard.len());
+        let refused = command.replacen(name, &format!("X{}", &name[1..]), 1);
+        let (mut db, mut act) = (Client::connect(&self.env.address()), Some(act));
+        let seen = Arc::new(AtomicUsize::new(0));
+        let counter = seen.clone();
+        let delay = move |commands: String| {
+            let commands = way.enforce(commands);
+            let matches = commands.matches(&command).count();
+            let seen = counter.fetch_add(matches, Relaxed) + matches;
+            if (nth..nth + 2).contains(&seen) {
+                return commands.replace(&command, &refused);
+            }
+            act.take_if(|_| seen > nth).into_iter().for_each(|act| act(&mut db));
+            commands
+        };
+        self.env.run(&format!(
+            "backup --connect {} copy",
+            editing_proxy(self.env.address(), delay, refuse_marked)
+        ));
+        assert!(seen.load(Relaxed) >= nth + 2, "the command was never delayed");
+        restored_copy(&self.env, "copy")
+    }
+
+    fn back_up_with_late_view(
+        &self,
+        way: Way,
+        act: impl FnOnce(&mut Client) + Send + 'static,
+    ) -> (Process, Client) {
+        // The first `OPENCUT` only asks for a number, and the first `READVIEW` is for the check of the links.
+        self.back_up_with_late(way, (if way == Way::Markers { "OPENCUT" } else { "READVIEW" }, 2), act)
+    }
+}
+
+#[test]
+fn a_backup_holds_no_half_of_a_purge_that_runs_while_its_shard_is_late() {
+    for (way, late) in [(Way::Markers, ("OPENCUT", 2)), (Way::Pause, ("PAUSE", 1))] {
+        let mut scene = Scene::new(1000);
+        scene.db.write(&format!("OBJ.PUT {PERSON} user name"));
+        let (_server, mut restored) = scene.back_up_with_late(way, late, |db| {
+            db.write(&format!("OBJ.PURGE {PERSON}"));
+            eventually("the purge has deleted the links", || count(db, PERSON, "fans") == 0);
+            // It ends with one more look at the list.
+            std::thread::sleep(Duration::from_secs(1));
+        });
+        assert_eq!((restored.data(PERSON), count(&mut restored, PERSON, "fans")), (None, 0));
+    }
+}
+
+/// The other shards' views have the links, and the purged list may have lost them by the time of its own.
+#[test]
+fn a_backup_holds_no_purged_link_that_a_client_deletes_while_the_views_open() {
+    for way in [Way::Markers, Way::Pause] {
+        let mut scene = Scene::new(FANS);
+        scene.begin_unfinished_purge();
+        let (_server, mut restored) = scene.back_up_with_late_view(way, |db| {
+            db.pipeline::<redis::Value>((0..FANS).map(|fan| format!("LINK.DEL {fan} follows {PERSON}")));
+        });
+        assert_eq!(count(&mut restored, PERSON, "fans"), 0);
+    }
+}
+
+#[test]
+fn a_backup_holds_no_part_of_a_block_that_overtakes_a_view() {
+    for way in [Way::Markers, Way::Pause] {
+        let scene = Scene::new(0);
+        let ids = PERSON..PERSON + 8;
+        let puts = Vec::from_iter(ids.clone().rev().map(|id| format!("OBJ.PUT {id} user new")));
+        let (_server, mut restored) = scene.back_up_with_late_view(way, move |db| {
+            eventually("the block is made", || db.block::<redis::Value>(&puts).is_ok());
+        });
+        let held = ids.filter(|&id| restored.data(id).is_some()).count();
+        assert!(held == 0 || held == 8, "the backup holds {held} of the block's 8 writes");
+    }
+}
+
+#[test]
+fn a_backup_holds_a_link_that_is_retyped_over_a_purged_one() {
+    for way in [Way::Markers, Way::Pause] {
+        let mut scene = Scene::new(FANS);
+        let moved = (0..FANS).step_by(100);
+        scene.db.write_all(moved.clone().map(|fan| format!("LINK.ADD {fan} likes {PERSON}")));
+        scene.begin_unfinished_purge();
+        // With a pause, the retypes must fall between the purged list's first view and the others' second.
+        let mut retypes = Some(moved.map(|fan| format!("LINK.RETYPE {fan} likes {PERSON} follows")));
+        let (_server, mut restored) = if way == Way::Markers {
+            scene.back_up_with_late_view(way, move |db| _ = db.write_all(retypes.unwrap()))
+        } else {
+            let mut db = Client::connect(&scene.env.address());
+            let (mut views, shards) = (0, db.call::<redis::InfoDict>("INFO").get::<usize>("shards").unwrap());
+            let retype = move |commands: String| {
+                views += commands.matches("SHARD.READVIEW").count();
+                db.write_all(retypes.take_if(|_| views > 2 * shards).into_iter().flatten());
+                way.enforce(commands)
+            };
+            let proxy = editing_proxy(scene.env.address(), retype, |replies| replies);
+            scene.env.run(&format!("backup --connect {proxy} copy"));
+            assert_eq!(count(&mut scene.db, PERSON, "liked_by"), 0);
+            restored_copy(&scene.env, "copy")
+        };
+        assert_eq!(count(&mut restored, PERSON, "fans") + count(&mut restored, PERSON, "liked_by"), 200);
+    }
+}
+
+/// The tool stands still while each of these writes is made, so they would fail in a pause of any length.
+#[test]
+fn a_backup_makes_no_block_or_purge_wait_at_any_of_its_steps() {
+    let Scene { mut db, env, _server, .. } = Scene::new(0);
+    let failures = Arc::new(AtomicUsize::new(0));
+    let counter = failures.clone();
+    let write = move |commands: String| {
+        let is_block_made =
+            db.block::<redis::Value>((0..8).map(|id| format!("OBJ.PUT {id} user name"))).is_ok();
+        let is_purged = db.try_call::<redis::Value>("OBJ.PURGE 9").is_ok();
+        let pauses = commands.contains("SHARD.PAUSE");
+        counter.fetch_add(usize::from(pauses || !is_block_made || !is_purged), Relaxed);
+        commands
+    };
+    env.run(&format!("backup --connect {} copy", editing_proxy(env.address(), write, |replies| replies)));
+    assert_eq!(failures.load(Relaxed), 0);
+}

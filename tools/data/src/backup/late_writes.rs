@@ -1,0 +1,119 @@
+//! Completes the blocks that a [cut](liana_model::cut) has caught on their way, by redoing their late writes on the rows of
+//! a shard's view.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail};
+use liana_client::{Id, Link, LinkType, Object};
+use liana_model::cluster::Topology;
+
+use crate::cluster::{LateWrite, ScannedList};
+use crate::row::Row;
+
+/// A link's id1, id2 and type.
+type LinkKey<'c> = (Id, Id, &'c str);
+
+/// Holds back the rows that the late writes of one shard name, until the whole view has been read.
+pub struct Redo<'c> {
+    writes: &'c [LateWrite],
+    link_types: &'c [LinkType],
+    /// Each object's type and data.
+    objects: BTreeMap<Id, Option<(String, Vec<u8>)>>,
+    /// The saved sides, each with whether it is doomed. A retype can still move a doomed link.
+    links: BTreeMap<LinkKey<'c>, Option<(Link, bool)>>,
+}
+
+/// The shards' read views are from different moments, so a link and its inverse may disagree. Only the side on the shard
+/// that orders the link is saved. That side is never behind, and all links between two ids then come from one moment.
+pub fn is_saved_side(id1: Id, kind: &LinkType, id2: Id) -> bool {
+    kind.inverse.is_none() || Topology::ordering_id_first(id1, id2).0 == id1
+}
+
+impl<'c> Redo<'c> {
+    pub fn new(writes: &'c [LateWrite], link_types: &'c [LinkType]) -> Result<Redo<'c>> {
+        let mut redo = Redo { writes, link_types, objects: BTreeMap::new(), links: BTreeMap::new() };
+        for write in writes {
+            match write.operation.as_str() {
+                "put" | "update" | "del" => _ = redo.objects.insert(write.id, None),
+                "link" | "unlink" | "retype" => {
+                    let (old, new) = redo.sides_named_by(write)?;
+                    redo.links.extend(old.into_iter().chain(new).map(|side| (side, None)));
+                }
+                "inverse" => {}
+                other => bail!("the server has a late write of the unknown kind '{other}'"),
+            }
+        }
+        Ok(redo)
+    }
+
+    /// Returns true if the object must not be saved as it is.
+    pub fn takes_object(&mut self, id: Id, object: &Object) -> bool {
+        self.objects
+            .get_mut(&id)
+            .map(|held| *held = Some((object.kind.clone(), object.data.clone())))
+            .is_some()
+    }
+
+    /// Returns true if the link must not be saved as it is.
+    pub fn takes_link(&mut self, list: &ScannedList, link: &Link, is_doomed: bool) -> bool {
+        let of_pair = self.links.range_mut((list.id, link.id2, "")..);
+        let mut of_pair = of_pair.take_while(|(key, _)| (key.0, key.1) == (list.id, link.id2));
+        let held = of_pair.find(|(key, _)| key.2 == list.kind.name);
+        held.map(|(_, held)| *held = Some((link.clone(), is_doomed))).is_some()
+    }
+
+    /// Returns the rows that the late writes leave, each with its type.
+    pub fn finish(mut self) -> Result<Vec<(String, Row)>> {
+        for write in self.writes {
+            let object = self.objects.get_mut(&write.id);
+            match (write.operation.as_str(), object) {
+                ("put", Some(object)) => *object = Some((write.kind.clone(), write.link.data.clone())),
+                ("update", Some(Some((_, data)))) => data.clone_from(&write.link.data),
+                ("del", Some(object)) => *object = None,
+                ("link" | "unlink" | "retype", _) => self.redo_link(write)?,
+                _ => {}
+            }
+        }
+        let objects = self.objects.into_iter();
+        let objects =
+            objects.filter_map(|(id, held)| held.map(|(kind, data)| (kind, Row::Object { id, data })));
+        let links = self.links.into_iter().filter_map(|((id1, id2, kind), held)| {
+            let (link, _) = held.filter(|(_, is_doomed)| !is_doomed)?;
+            Some((kind.to_owned(), Row::link(id1, Link { id2, ..link })))
+        });
+        Ok(objects.chain(links).collect())
+    }
+
+    fn redo_link(&mut self, write: &'c LateWrite) -> Result<()> {
+        let (old, new) = self.sides_named_by(write)?;
+        let mut found = None;
+        for side in old {
+            found = found.or(self.links.insert(side, None).flatten());
+        }
+        let value = if write.operation == "link" { Some(write.link.clone()) } else { found.map(|it| it.0) };
+        if let Some(value) = value {
+            self.links.extend(new.into_iter().map(|side| (side, Some((value.clone(), false)))));
+        }
+        Ok(())
+    }
+
+    /// The saved sides that the write empties, and those that it then sets.
+    fn sides_named_by(&self, write: &'c LateWrite) -> Result<(Vec<LinkKey<'c>>, Vec<LinkKey<'c>>)> {
+        let named = self.saved_sides(write, &write.kind)?;
+        Ok(match write.operation.as_str() {
+            "link" => (Vec::new(), named),
+            "retype" => (named, self.saved_sides(write, str::from_utf8(&write.link.data)?)?),
+            _ => (named, Vec::new()),
+        })
+    }
+
+    /// Both sides of a link from an id to itself are saved.
+    fn saved_sides(&self, write: &LateWrite, name: &str) -> Result<Vec<LinkKey<'c>>> {
+        let kind = self.link_types.iter().find(|kind| kind.name == name);
+        let kind = kind.with_context(|| format!("the link type '{name}' is not defined"))?;
+        let (id1, id2) = (write.id, write.link.id2);
+        let inverse = kind.inverse.as_deref().map(|inverse| (id2, id1, inverse));
+        let sides = [(id1, id2, kind.name.as_str())].into_iter().chain(inverse);
+        Ok(sides.filter(|&(from, to, _)| is_saved_side(from, kind, to)).collect())
+    }
+}

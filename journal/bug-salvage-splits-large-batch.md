@@ -7,4 +7,4 @@
 - **Tests.** `a_salvage_keeps_the_whole_of_a_large_batch_that_a_crash_has_interrupted` and `damage_to_the_files_of_an_interrupted_large_batch_is_like_any_other`.
 - **Cost.** Six more syncs for a batch of over 32 MiB. An earlier release deletes the folder, as it does any scratch folder.
 
-**Review.** A salvage brings back the rows in such a batch's deleted ranges, which are not written again. A running shard deletes only expired `ONCE` keys in that way. See also [the suspicions](open-suspicions.md).
+**Review.** A salvage brings back the rows in such a batch's deleted ranges, which are not written again. A running shard deletes only expired `ONCE` keys in that way. The review also found [a start that forgot the batch](bug-full-disk-forgets-large-batch.md).

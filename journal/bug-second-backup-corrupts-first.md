@@ -10,4 +10,4 @@
 
 **Cost.** The folder's file system must support `flock`.
 
-**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.
+**Review.** A reviewer moved the folder away under a running backup and a running export, and found that [both wrote over their successor's files](bug-moved-folder-gets-two-backups.md).

@@ -16,3 +16,5 @@ repair that has lost its watch looks again. Tombstones for all deletes were reje
 
 **Cost.** A new kind of write, an admin command and two kinds of row in format 10. In earlier formats both commands refuse to write links, unless `--no-other-writers` is given.
 A repair takes three commits instead of one. While a shard has a watch, each write to one of its links makes two more deletions.
+
+**Review.** A reviewer ran the repair during an unfinished purge, and found that [it saved a purged link](bug-repair-saves-purged-link.md).

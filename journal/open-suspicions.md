@@ -4,7 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data
 
-- A start that cannot finish [a very large batch](bug-salvage-splits-large-batch.md), as on a disk that is still full, deletes the batch's folder all the same. A salvage before the next compaction could then keep half of the batch.
 - Of five voters, the primary and one other are paused while the three others lose writes. Only the primary then [probes the cursors](bug-outbox-numbers-used-again.md). If it dies before it has finished, and the other succeeds it, a loss that only a cursor shows stays hidden until the next delivery.
 - A [supposed fork](bug-loss-passes-for-fork.md) is judged again only by a leader that rebuilds its replica. So a former voter that no longer holds the shard could hide a loss, and so could a learner whose copy is also damaged.
 

@@ -6,7 +6,9 @@ use std::time::Instant;
 
 use rustix::process::Signal;
 
-use crate::harness::{Client, DevCluster, List, Process, TIMEOUT, TestEnv, eventually, with_link_writes};
+use crate::harness::{
+    Client, DevCluster, List, Process, TIMEOUT, TestEnv, editing_proxy, eventually, with_link_writes,
+};
 
 /// The largest id. A restore keeps its marker in this object, so the tests check that a user's own data there survives.
 const MARKER: u64 = i64::MAX as u64;
@@ -188,6 +190,30 @@ fn a_folder_or_file_that_another_command_is_writing_is_left_alone() {
         assert_eq!(fs::read_to_string(env.path(file)).unwrap(), "half done");
         lock.unlock().unwrap();
         env.run(&command);
+    }
+}
+
+/// A script that rotates its backups does this, if the last run has not ended.
+#[test]
+fn a_command_whose_folder_is_moved_away_leaves_its_successors_files_alone() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    for (command, file) in
+        [("backup out", "out/SHA256SUMS"), ("export --objects post out/posts.csv", "out/posts.csv.partial")]
+    {
+        fs::create_dir(env.path("out")).unwrap();
+        let (folder, moved, successors) = (env.path("out"), env.path(&command[..6]), env.path(file));
+        let rotate = move |commands: String| {
+            if commands.contains("SHARD.SCAN") && !moved.exists() {
+                fs::rename(&folder, &moved).and_then(|()| fs::create_dir(&folder)).unwrap();
+                fs::write(&successors, "another command's").unwrap();
+            }
+            commands
+        };
+        let proxy = editing_proxy(env.address(), rotate, |replies| replies);
+        assert!(env.run_failing(&format!("{command} --connect {proxy}")).contains("moved or replaced"));
+        assert_eq!(env.contents("out"), [(env.path(file), b"another command's".into())].into());
+        fs::remove_dir_all(env.path("out")).unwrap();
     }
 }
 

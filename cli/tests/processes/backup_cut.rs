@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use liana_model::cluster::Topology;
+
 use crate::backup::{count, restored_copy};
 use crate::harness::{Client, Process, TestEnv, editing_proxy, eventually};
 
@@ -142,26 +144,31 @@ fn a_backup_holds_no_part_of_a_block_that_overtakes_a_view() {
 fn a_backup_holds_a_link_that_is_retyped_over_a_purged_one() {
     for way in [Way::Markers, Way::Pause] {
         let mut scene = Scene::new(FANS);
-        let moved = (0..FANS).step_by(100);
-        scene.db.write_all(moved.clone().map(|fan| format!("LINK.ADD {fan} likes {PERSON}")));
+        let mut moved = Vec::from_iter((0..FANS).step_by(100));
+        scene.db.write_all(moved.iter().map(|fan| format!("LINK.ADD {fan} likes {PERSON}")));
         scene.begin_unfinished_purge();
-        // With a pause, the retypes must fall between the purged list's first view and the others' second.
-        let mut retypes = Some(moved.map(|fan| format!("LINK.RETYPE {fan} likes {PERSON} follows")));
-        let (_server, mut restored) = if way == Way::Markers {
-            scene.back_up_with_late_view(way, move |db| _ = db.write_all(retypes.unwrap()))
-        } else {
-            let mut db = Client::connect(&scene.env.address());
-            let (mut views, shards) = (0, db.call::<redis::InfoDict>("INFO").get::<usize>("shards").unwrap());
-            let retype = move |commands: String| {
-                views += commands.matches("SHARD.READVIEW").count();
-                db.write_all(retypes.take_if(|_| views > 2 * shards).into_iter().flatten());
-                way.enforce(commands)
-            };
-            let proxy = editing_proxy(scene.env.address(), retype, |replies| replies);
-            scene.env.run(&format!("backup --connect {proxy} copy"));
-            assert_eq!(count(&mut scene.db, PERSON, "liked_by"), 0);
-            restored_copy(&scene.env, "copy")
+
+        // The retypes fall between the purged list's first view and the other shards' last. Those that the purged list's
+        // shard orders come last, since their inverses make the other shards open their views.
+        moved.sort_by_key(|&fan| Topology::ordering_id_first(fan, PERSON).0 == PERSON);
+        let (mut db, shard) = (Client::connect(&scene.env.address()), scene.shard);
+        let (mut views, shards) = (0, db.call::<redis::InfoDict>("INFO").get::<usize>("shards").unwrap());
+        let retype = move |commands: String| {
+            let commands = way.enforce(commands);
+            views += commands.matches("SHARD.READVIEW").count() + commands.matches("SHARD.OPENCUT").count();
+            if views > 2 * shards && !moved.is_empty() && way == Way::Markers {
+                db.write(&format!("SHARD.OPENCUT {shard} 1"));
+            }
+            for fan in moved.extract_if(.., |_| views > 2 * shards) {
+                db.write(&format!("LINK.RETYPE {fan} likes {PERSON} follows"));
+            }
+            commands
         };
+        let proxy = editing_proxy(scene.env.address(), retype, |replies| replies);
+        scene.env.run(&format!("backup --connect {proxy} copy"));
+        assert_eq!(count(&mut scene.db, PERSON, "liked_by"), 0);
+
+        let (_server, mut restored) = restored_copy(&scene.env, "copy");
         assert_eq!(count(&mut restored, PERSON, "fans") + count(&mut restored, PERSON, "liked_by"), 200);
     }
 }

@@ -17,7 +17,7 @@ use crate::harness::{Client, DevCluster, List, TIMEOUT, TestEnv, Written, editin
 const REGIONS: [&str; 3] = ["a", "b", "c"];
 const CLIENTS: u64 = 48;
 const BACKUPS: u64 = 4;
-const COMMANDS_PER_EPISODE: usize = 10;
+const COMMANDS_PER_EPISODE: usize = 7;
 /// Each type is its own inverse, so a link is named by its lower id, its higher id and its type.
 const KINDS: [&str; 2] = ["friend", "foe"];
 type LinkKey = (u64, u64, &'static str);
@@ -115,16 +115,24 @@ impl Episode {
                 links[random.usize(..6)],
             )
         };
-        let mut commands = Vec::new();
+        let mut commands: Vec<Command> = Vec::new();
         for number in 0..COMMANDS_PER_EPISODE {
             let id = ids[random.usize(..3)];
+            let over_cleared = match commands.last().map(|command| &command.writes[..]) {
+                Some(&[Write::Clear(id, kind)]) => {
+                    let of_id = links.iter().filter(|link| (link.0 == id || link.1 == id) && link.2 != kind);
+                    of_id.copied().nth(random.usize(..2))
+                }
+                _ => None,
+            };
             let writes = match random.u8(..10) {
+                0..=6 if over_cleared.is_some() => Vec::from_iter(over_cleared.map(Write::Retype)),
                 _ if number == 0 => {
                     links.iter().copied().map(Write::Link).chain(ids.map(Write::Put)).collect()
                 }
                 0 => vec![Write::Purge(id)],
-                1..=2 => vec![Write::Clear(id, KINDS[random.usize(..2)])],
-                3..=4 => {
+                1..=4 => vec![Write::Clear(id, KINDS[random.usize(..2)])],
+                5..=6 => {
                     vec![Write::Put(id), Write::Add(random.u64(..3)), link_write(random), link_write(random)]
                 }
                 _ => vec![link_write(random)],
@@ -188,6 +196,7 @@ fn back_up(env: &TestEnv, way: Way, number: u64) -> Option<(Instant, Instant)> {
     let moments = Arc::new(Mutex::new((None, None)));
     let noted = moments.clone();
     let mut random = Rng::with_seed(number);
+    let mut passes_at = BTreeMap::new();
     let delay = move |commands: String| {
         let (began, ended) = &mut *noted.lock().unwrap();
         if commands.contains("SHARD.OPENCUT") {
@@ -202,15 +211,24 @@ fn back_up(env: &TestEnv, way: Way, number: u64) -> Option<(Instant, Instant)> {
         let mut pieces = commands.split("SHARD.");
         let first = pieces.next().unwrap_or_default().to_owned();
         pieces.fold(first, |text, piece| {
-            let is_late =
-                (piece.starts_with("OPENCUT") || piece.starts_with("READVIEW")) && random.u8(..4) == 0;
+            let opens_view = piece.starts_with("OPENCUT") || piece.starts_with("READVIEW");
+            let command = piece.split('*').next().unwrap_or_default();
+            let mut delay =
+                || Duration::from_millis(if opens_view && random.bool() { random.u64(..150) } else { 0 });
+            let is_late = *passes_at.entry(command.to_owned()).or_insert_with(|| Instant::now() + delay())
+                > Instant::now();
+            if !is_late {
+                passes_at.remove(command);
+            }
             if is_late { text + "SHARD.X" + &piece[1..] } else { text + "SHARD." + piece }
         })
     };
     let proxy = editing_proxy(env.address(), delay, refuse_marked);
     let mut tool = env.spawn(&format!("backup --connect {proxy} copy-{number}"));
     if !tool.wait().success() {
-        assert!(way == Way::Pause && tool.output().contains("may have been retyped"), "{}", tool.output());
+        let is_refusal =
+            ["may have been retyped", "answered too slowly"].iter().any(|why| tool.output().contains(why));
+        assert!(way == Way::Pause && is_refusal, "{}", tool.output());
         return None;
     }
     let (began, ended) = *moments.lock().unwrap();

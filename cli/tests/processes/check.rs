@@ -5,7 +5,7 @@ use liana_model::list::{Link, Links, List};
 use liana_model::object::Object;
 use rustix::process::Signal;
 
-use crate::harness::{DevCluster, TestEnv, editing_proxy, with_link_writes};
+use crate::harness::{DevCluster, TestEnv, editing_proxy, eventually, with_link_writes};
 use crate::tools_beside_writers::overtaking_each_add;
 
 const REGIONS: [&str; 3] = ["a", "b", "c"];
@@ -185,4 +185,38 @@ fn a_backup_holds_a_one_sided_link_that_is_repaired_while_it_runs() {
     let address = editing_proxy(env.address(), repair_at_first_page, |replies| replies);
     let output = env.run(&format!("backup backup --connect {address}"));
     assert!(output.contains("and 1 links"), "{output}");
+}
+
+#[test]
+fn a_repair_does_not_save_a_link_from_a_purge_that_has_yet_to_delete_it() {
+    let env = TestEnv::new();
+    let start = || DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing");
+    let mut dev = start();
+    let mut db = dev.client("a");
+    db.call::<()>("LINK.DEFINE likes INVERSE fans");
+    let mut shard_of = |id: u64| db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).0;
+    let other = (906..).find(|&id| shard_of(id) != shard_of(905)).unwrap();
+    // One of the two purged lists is on the shard that orders the link, and the other is not.
+    for (id, kind) in [(905, "likes"), (other, "fans")] {
+        dev.client("a").write(&format!("LINK.ADD 905 likes {other} TIME 5"));
+        dev.process.stop(Signal::TERM);
+        tamper(&env, "a", |row| {
+            edit_head(row, id, |list, _| List { version: list.version, ..List::default() }.encode())
+        });
+        dev = start();
+
+        let mut db = dev.client("a");
+        let shard = db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).0;
+        // The links that come first keep the purge busy until it is paused.
+        let list = format!("{id} {kind}");
+        db.write_all((0..900).map(|id2| format!("LINK.ADD {list} {id2}")));
+        db.write_all([format!("LINK.CLEAR {list}"), format!("SHARD.PAUSE {shard} 30000")]);
+        env.run(&format!("check --repair --connect {}", env.address()));
+        db.write(&format!("SHARD.PAUSE {shard} 0"));
+        for list in ["905 likes".to_owned(), format!("{other} fans")] {
+            eventually("the link is purged", || {
+                db.call::<(u64, u64)>(&format!("LINK.COUNT {list} FRESH")).1 == 0
+            });
+        }
+    }
 }

@@ -1,43 +1,61 @@
 """While a backup opens its views, a client retypes links over ones that an unfinished purge has yet to delete. The copied view no longer
-has the old type, and the backup takes the new one for doomed. It exits with 0, and has those links under neither type."""
+has the old type, and the backup takes the new one for doomed. It exits with 0, and has those links under neither type.
+
+The retypes come just before the tool's last views are asked for, whichever way it finds its cut. The second run hides the commands of format 10."""
 
 from harness import *
 
 PERSON, MOVED = 50_000, range(0, 20_000, 100)
 
-original = serve(f"{TMP}/original")
-c = C()
-assert c("LINK.DEFINE", "follows", "INVERSE", "fans") == c("LINK.DEFINE", "likes", "INVERSE", "liked_by") == "OK"
-c.many(enc("LINK.ADD", fan, "follows", PERSON) for fan in range(20_000))
-c.many(enc("LINK.ADD", fan, "likes", PERSON) for fan in MOVED)
-c.many([enc("LINK.CLEAR", PERSON, "fans"), enc("SHARD.PAUSE", c("LOCATE", PERSON)[0], 30_000)])
-has_first_views, retyped, one_at_a_time = threading.Event(), threading.Event(), threading.Lock()
+
+def receive(connection):
+    try:
+        return connection.recv(1 << 16)
+    except ConnectionError:
+        return b""
 
 
-def pass_on(source, destination, is_tool):
-    while data := source.recv(1 << 16):
-        with one_at_a_time:
-            if is_tool and b"SHARD.OPENCUT" in data:
-                has_first_views.set()
-            if is_tool and b"SHARD.READVIEW" in data and has_first_views.is_set() and not retyped.is_set():
-                assert all(c("LINK.RETYPE", fan, "likes", PERSON, "follows")[0] == 1 for fan in MOVED)
-                retyped.set()
-        destination.sendall(data)
+def links_kept(run, hides_cuts):
+    original = serve(f"{TMP}/original-{run}")
+    c = C()
+    assert c("LINK.DEFINE", "follows", "INVERSE", "fans") == c("LINK.DEFINE", "likes", "INVERSE", "liked_by") == "OK"
+    c.many(enc("LINK.ADD", fan, "follows", PERSON) for fan in range(20_000))
+    c.many(enc("LINK.ADD", fan, "likes", PERSON) for fan in MOVED)
+    shard, shards = c("LOCATE", PERSON)[0], int(re.search(rb"^shards:(\d+)", c("INFO"), re.M)[1])
+    c.many([enc("LINK.CLEAR", PERSON, "fans"), enc("SHARD.PAUSE", shard, 30_000)])
+    views, retyped, one_at_a_time = [0], threading.Event(), threading.Lock()
+
+    def pass_on(source, destination, is_tool):
+        while data := receive(source):
+            with one_at_a_time:
+                if hides_cuts:
+                    data = data.replace(b"SHARD.OPENCUT", b"SHARD.DISABLE").replace(b"SHARD.CLOSECUT", b"SHARD.DISABLED")
+                views[0] += is_tool * (data.count(b"SHARD.READVIEW") + data.count(b"SHARD.OPENCUT"))
+                if views[0] > 2 * shards and not retyped.is_set():
+                    # The purged list's view must be the earlier one. A release that opens two views has it already.
+                    if b"SHARD.OPENCUT" in data:
+                        assert c("SHARD.OPENCUT", shard, 1)[0] > 0
+                    assert all(c("LINK.RETYPE", fan, "likes", PERSON, "follows")[0] == 1 for fan in MOVED)
+                    retyped.set()
+            destination.sendall(data)
+
+    def proxy(listener):
+        while True:
+            tool, server = listener.accept()[0], socket.create_connection(("127.0.0.1", PORT))
+            for ends in (tool, server, True), (server, tool, False):
+                threading.Thread(target=pass_on, args=ends, daemon=True).start()
+
+    threading.Thread(target=proxy, args=(socket.create_server(("127.0.0.1", PORT + 900 + run)),), daemon=True).start()
+    code, output = liana("backup", "--connect", f"127.0.0.1:{PORT + 900 + run}", f"{TMP}/copy-{run}")
+    assert code == 0 and retyped.is_set(), output
+    kill(original)
+    restored = serve(f"{TMP}/restored-{run}")
+    code, output = liana("restore", "--connect", f"127.0.0.1:{PORT}", f"{TMP}/copy-{run}")
+    assert code == 0, output
+    kept = sum(C()("LINK.COUNT", PERSON, kind)[1] for kind in ("fans", "liked_by"))
+    kill(restored)
+    return kept
 
 
-def proxy(listener):
-    while True:
-        tool, server = listener.accept()[0], socket.create_connection(("127.0.0.1", PORT))
-        for ends in (tool, server, True), (server, tool, False):
-            threading.Thread(target=pass_on, args=ends, daemon=True).start()
-
-
-threading.Thread(target=proxy, args=(socket.create_server(("127.0.0.1", PORT + 900)),), daemon=True).start()
-code, output = liana("backup", "--connect", f"127.0.0.1:{PORT + 900}", f"{TMP}/copy")
-assert code == 0 and retyped.is_set(), output
-kill(original)
-serve(f"{TMP}/restored")
-code, output = liana("restore", "--connect", f"127.0.0.1:{PORT}", f"{TMP}/copy")
-assert code == 0, output
-kept = sum(C()("LINK.COUNT", PERSON, kind)[1] for kind in ("fans", "liked_by"))
-verdict(kept < len(MOVED), f"the restored copy has {kept} of the {len(MOVED)} retyped links")
+kept = [links_kept(0, False), links_kept(1, True)]
+verdict(kept != [len(MOVED)] * 2, f"the restored copies have {kept} of the {len(MOVED)} retyped links")

@@ -1,8 +1,8 @@
-//! A page that takes longer than its command is not read in vain.
+//! What a read view holds, and that a page which takes longer than its command is not read in vain.
 
 use liana_model::command::{AdminCommand, Operation};
 use liana_model::scan::{Cursor, Scan};
-use liana_protocol::peer::Message;
+use liana_protocol::peer::{ConnectionEvent, Message};
 
 use super::cluster::*;
 
@@ -42,4 +42,22 @@ fn a_retry_gets_a_page_that_came_too_late_without_another_read() {
     cluster.send(FOLLOWER, LEADER, Message::Scan { request: 2, scan: Scan { digest: true, ..scan } });
     cluster.send(FOLLOWER, LEADER, Message::Scan { request: 3, scan });
     assert_eq!(answered_requests(&mut cluster), [1, 3]);
+}
+
+/// A replica that is behind applies many entries in one flush, and its view must still have each earlier write. Exports and
+/// backups rely on that.
+#[test]
+fn a_read_view_has_the_writes_that_are_applied_in_the_same_flush() {
+    let mut cluster = Cluster::one_region();
+    let open = Operation::AdminCommand { shard: 0, admin_command: AdminCommand::OpenReadView };
+    let write = Message::Propose(cluster.proposal(FOLLOWER, put(cluster.an_id(), "recent")));
+    cluster.handle(LEADER, FOLLOWER, ConnectionEvent::Message(write));
+    let read_view = cluster.write(open).result;
+
+    let scan = Scan { shard: 0, read_view, cursor: Cursor::START, digest: false, purged: false };
+    cluster.send(FOLLOWER, LEADER, Message::Scan { request: 1, scan });
+    let messages = cluster.take_messages(FOLLOWER);
+    assert!(
+        matches!(messages.last(), Some(Message::Scanned { page: Ok(page), .. }) if page.items.len() == 1)
+    );
 }

@@ -1,7 +1,7 @@
 //! Where a shard's new ids start.
 //!
 //! A new cluster counts from [`FIRST_ID`]. After a recovery or a restore, no survivor knows which ids the lost part of the
-//! old history handed out. The clock in microseconds rises faster than ids do, so the ids then continue from the clock.
+//! old history handed out. The ids then continue from the clock in microseconds, and a primary lets them rise no faster.
 
 use crate::{Id, Version};
 

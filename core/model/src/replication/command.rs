@@ -246,6 +246,14 @@ pub enum LinkEdit {
     },
 }
 
+impl LinkEdit {
+    /// Whether the edit only makes the two sides of a link agree, which is so if it names a watch. A side that exists then
+    /// counts as no newer than it was, so that an unfinished purge still deletes the link.
+    pub fn is_repair(&self) -> bool {
+        matches!(self, LinkEdit::AddIf { expected, .. } if expected.iter().any(|side| side % 2 == 1))
+    }
+}
+
 /// Sums up one side of a link by its time and data, and is 0 if that side is absent. It is never odd.
 pub fn link_digest(side: Option<(u64, &[u8])>) -> u64 {
     side.map_or(0, |(time, data)| (xxh3_64_with_seed(data, time) >> 2).max(1) * 2)
@@ -440,6 +448,24 @@ impl Command {
             Command::Write(write) | Command::Pipelined(write, _) => write.operation.retypes(),
             Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => {
                 writes.iter().map(OutboxWrite::retypes).sum()
+            }
+            _ => 0,
+        }
+    }
+
+    /// At most how many ids the shard that applies the command hands out.
+    pub fn new_ids(&self) -> usize {
+        let of_row = |row: &OutboxWrite| match &row.payload {
+            OutboxPayload::BlockPart(part) => {
+                part.writes.iter().filter(|(_, write)| write.is_new_id()).count()
+            }
+            OutboxPayload::Relayed(write) => write.operation.new_ids(),
+            _ => 0,
+        };
+        match self {
+            Command::Write(write) | Command::Pipelined(write, _) => write.operation.new_ids(),
+            Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => {
+                writes.iter().map(of_row).sum()
             }
             _ => 0,
         }

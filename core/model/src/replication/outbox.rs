@@ -64,6 +64,8 @@ pub enum OutboxPayload {
         /// As in a move.
         digest: u64,
     },
+    /// As `Inverse`, for a [repair](crate::command::LinkEdit::is_repair).
+    Repair(InverseWrite),
 }
 
 /// Sets or removes one link, whatever the list held before.
@@ -147,6 +149,7 @@ impl OutboxWrite {
     pub fn size(&self) -> usize {
         match &self.payload {
             OutboxPayload::Inverse(inverse)
+            | OutboxPayload::Repair(inverse)
             | OutboxPayload::Move { inverse, .. }
             | OutboxPayload::MoveCheck { inverse, .. } => inverse.size(),
             OutboxPayload::Relayed(write) => write.operation.size(),

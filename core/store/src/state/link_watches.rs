@@ -4,8 +4,8 @@
 //! same value again. So the repair first sets a *watch*, which is a row that any write to that side deletes. Watches are
 //! filed with the [`ONCE` keys](super::once), and are dropped with them.
 
-use liana_model::command::Outcome;
-use liana_model::{Id, Key, Millis};
+use liana_model::command::{InverseWrite, Outcome};
+use liana_model::{Id, Key, Millis, Version};
 use serde::{Deserialize, Serialize};
 
 use super::applier::Applier;
@@ -45,6 +45,15 @@ impl Applier<'_> {
             }
         }
         Ok(false)
+    }
+
+    /// Applies the inverse write of a repair, and returns the version that it asks for, or 0.
+    pub fn apply_repair(&mut self, mut write: InverseWrite) -> Result<Version> {
+        let version = self.next_version();
+        for assignment in std::mem::take(&mut write.assignments) {
+            self.repair_link(assignment, version)?;
+        }
+        Ok(self.apply_inverse_write(write)?.unwrap_or(0))
     }
 
     /// Must be called for each write to a side of a link, even if it changes nothing.

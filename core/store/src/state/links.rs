@@ -5,7 +5,7 @@
 //! write.
 
 use liana_model::command::{
-    Digest, InverseWrite, LinkEdit, Operation, Outcome, Receipt, VersionRequest, link_digest,
+    Digest, InverseWrite, LinkEdit, Operation, OutboxPayload, Outcome, Receipt, VersionRequest, link_digest,
 };
 use liana_model::format::Format;
 use liana_model::{Id, Key, ShardId};
@@ -29,6 +29,7 @@ impl Applier<'_> {
         let named_list = Key::list(id1, kind.id);
         let is_add = matches!(edit, LinkEdit::Add { .. } | LinkEdit::AddIf { .. });
         let is_retype = matches!(edit, LinkEdit::Retype(_));
+        let is_repair = edit.is_repair();
         let may_be_one_sided = self.deletes_either_side(&edit);
         let (local, mut remote): (Assignments, Assignments) = self
             .assignments_for(link, edit)?
@@ -40,7 +41,8 @@ impl Applier<'_> {
         let mut existed = false;
         for assignment in local {
             *self.cost += assignment.value.as_ref().map_or(0, |(_, data)| data.len());
-            existed |= self.set_or_remove_link(assignment, write_version)?;
+            let write = if is_repair { Self::repair_link } else { Self::set_or_remove_link };
+            existed |= write(self, assignment, write_version)?;
         }
         // A delete may have left the named list unchanged, so it reads the version. That can happen even if the link
         // existed: after a recovery from a damaged copy, the link may be in its inverse list alone.
@@ -66,6 +68,10 @@ impl Applier<'_> {
             version_request,
             source_version: write_version,
         };
+        if is_repair {
+            let row = OutboxPayload::Repair(inverse.clone());
+            return Ok(self.await_move(inverse_shard, row, inverse, receipt));
+        }
         if is_retype {
             return Ok(self.add_retype_to_outbox(inverse_shard, inverse, receipt));
         }

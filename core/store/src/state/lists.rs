@@ -53,6 +53,21 @@ impl Applier<'_> {
     /// Sets or removes one link, and returns whether the link existed before. Removing a link that is absent changes
     /// nothing.
     pub fn set_or_remove_link(&mut self, assignment: LinkAssignment, version: Version) -> Result<bool> {
+        self.write_link(assignment, version, version)
+    }
+
+    /// As [`Applier::set_or_remove_link`], but a link that exists keeps the version by which purges judge it.
+    pub fn repair_link(&mut self, assignment: LinkAssignment, version: Version) -> Result<bool> {
+        let link_version = self.link_version(assignment.list, assignment.id2)?.unwrap_or(version);
+        self.write_link(assignment, version, link_version)
+    }
+
+    fn write_link(
+        &mut self,
+        assignment: LinkAssignment,
+        version: Version,
+        link_version: Version,
+    ) -> Result<bool> {
         let LinkAssignment { list: key, inverse, id2, value } = assignment;
         self.end_watch(key, id2);
         let row = self.head(key)?;
@@ -71,9 +86,9 @@ impl Applier<'_> {
             &old,
             List::decode(&state).is_whole(),
             removed,
-            added.clone().map(|(position, data)| (position, data, version)),
+            added.clone().map(|(position, data)| (position, data, link_version)),
         );
-        let head = old.encode_successor(state, removed, link.map(|link| (link.position, version)));
+        let head = old.encode_successor(state, removed, link.map(|link| (link.position, link_version)));
         self.rows.put(self.prefix.item(key), head);
         let feed_change = match &added {
             Some((position, data)) => {

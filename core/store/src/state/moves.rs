@@ -59,7 +59,8 @@ impl Applier<'_> {
         Ok(self.add_to_outbox(to, write, receipt))
     }
 
-    fn await_move(
+    /// Saves a row that the destination must confirm by naming a version.
+    pub fn await_move(
         &mut self,
         to: ShardId,
         row: OutboxPayload,

@@ -178,6 +178,10 @@ impl Applier<'_> {
                             versions.push((cursor.received, version));
                         }
                     }
+                    OutboxPayload::Repair(inverse) => {
+                        cursor.source_version = cursor.source_version.max(inverse.source_version);
+                        versions.push((cursor.received, self.apply_repair(inverse)?));
+                    }
                     OutboxPayload::Move { inverse, digest } => {
                         cursor.source_version = cursor.source_version.max(inverse.source_version);
                         versions

@@ -227,9 +227,13 @@ impl Store {
         if !self.reserve_for_proposal(shard, &command) {
             return Err(Refusal::Overloaded);
         }
-        self.replicas.get_mut(&shard).ok_or(Refusal::NoPrimary)?.propose(term, reply_to, command)?;
-        self.needs_flush.insert(shard);
-        Ok(())
+        let proposed =
+            self.replicas.get_mut(&shard).ok_or(Refusal::NoPrimary)?.propose(term, reply_to, command);
+        // A replica that is pacing its new ids reads the clock only in a flush.
+        if matches!(proposed, Ok(()) | Err(Refusal::Overloaded)) {
+            self.needs_flush.insert(shard);
+        }
+        proposed
     }
 
     /// Writes the batch now, and asks for a sync. It does not wait for that sync.

@@ -182,6 +182,7 @@ impl Model {
                 let version = self.next_version(to);
                 self.apply_logged(inverse, version)?;
             }
+            OutboxPayload::Repair(_) => unreachable!("only the tools repair links"),
             OutboxPayload::BlockPart(part) => self.apply_logged_part(to, part),
             OutboxPayload::LinkWanted(wanted) => self.send_wanted_link((from, to), wanted),
             OutboxPayload::Relayed(write) => self.write_passed_on(to, *write, true)?,

@@ -11,7 +11,7 @@ use liana_client::{Error, Id};
 use liana_model::new_ids::follows_lost_history;
 
 use super::cut::Cut;
-use super::folder::{BackupFolder, FORMAT, Manifest};
+use super::folder::{BackupFolder, FORMAT, LockedFolder, Manifest};
 use super::late_writes::{Redo, is_saved_side};
 use super::marker;
 use super::purged_links::{PurgedLinks, UnclearRetype};
@@ -47,7 +47,7 @@ pub fn run(Args { dir, connect }: Args) -> Result<()> {
             marker::find(&cluster.client).await?.is_none(),
             "this cluster is half restored; finish the restore first"
         );
-        let _lock = folder.prepare()?;
+        let locked = folder.prepare()?;
         eprintln!(
             "Copying the {} shards of cluster {} to {}",
             cluster.shards.len(),
@@ -55,7 +55,7 @@ pub fn run(Args { dir, connect }: Args) -> Result<()> {
             folder.0.display()
         );
         let progress = Progress::new(cluster.shards.len() as u64);
-        let result = back_up(cluster, &folder, began, &progress).await;
+        let result = back_up(cluster, &locked, began, &progress).await;
         let Manifest { objects, links, .. } = result.context("the backup is incomplete; run it again")?;
         let time = progress.finish();
         let size = HumanBytes(folder.bytes());
@@ -66,7 +66,7 @@ pub fn run(Args { dir, connect }: Args) -> Result<()> {
 
 async fn back_up(
     cluster: &Cluster,
-    folder: &BackupFolder,
+    folder: &LockedFolder<'_>,
     began: u64,
     progress: &Progress,
 ) -> Result<Manifest> {
@@ -127,7 +127,7 @@ async fn last_id(cluster: &Cluster) -> Result<Id> {
 async fn read_shards(
     cluster: &Cluster,
     cut: Cut,
-    folder: Option<&BackupFolder>,
+    folder: Option<&LockedFolder<'_>>,
     progress: &Progress,
 ) -> Result<Vec<(u64, u64)>> {
     progress.bar.set_position(0);
@@ -160,11 +160,11 @@ async fn read_shard(
     mut redo: Redo<'_>,
     purged: &PurgedLinks,
     unsaved: &RefCell<UnsavedLinks>,
-    folder: Option<&BackupFolder>,
+    folder: Option<&LockedFolder<'_>>,
     progress: &Progress,
 ) -> Result<(u64, u64)> {
     let shard = scan.read_view.shard;
-    let mut output = folder.map(|it| OutputFile::create(&it.rows_path(shard))).transpose()?;
+    let mut output = folder.map(|it| it.create_rows(shard)).transpose()?;
     let (mut objects, mut links) = (0, 0);
     let mut save = |kind: &str, row: Row| {
         *if matches!(row, Row::Object { .. }) { &mut objects } else { &mut links } += 1;

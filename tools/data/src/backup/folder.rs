@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufWriter, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::cluster::Shard;
-use crate::files::{OutputFile, lock_for_writing};
+use crate::files::{OutputFile, ensure_still_at, lock_for_writing};
 
 pub const FORMAT: u32 = 1;
 const MANIFEST: &str = "manifest.json";
@@ -41,10 +41,16 @@ pub struct Manifest {
 
 pub struct BackupFolder(pub PathBuf);
 
+/// A folder into which a backup is being written. No other backup can use it meanwhile.
+pub struct LockedFolder<'f> {
+    folder: &'f BackupFolder,
+    lock: File,
+}
+
 impl BackupFolder {
     /// Prepares the folder for a new backup. It must be missing, be empty, or hold only the files of an interrupted
-    /// backup. No other backup can use the folder while the returned lock is held.
-    pub fn prepare(&self) -> Result<File> {
+    /// backup.
+    pub fn prepare(&self) -> Result<LockedFolder<'_>> {
         let shown = self.0.display();
         fs::DirBuilder::new()
             .recursive(true)
@@ -56,7 +62,7 @@ impl BackupFolder {
         let lock = File::open(&self.0)?;
         lock_for_writing(&lock).with_context(|| format!("cannot use {shown}"))?;
         self.unfinished_files()?.iter().try_for_each(fs::remove_file)?;
-        Ok(lock)
+        Ok(LockedFolder { folder: self, lock })
     }
 
     /// Fails if the folder holds anything but the files of an unfinished backup.
@@ -77,13 +83,6 @@ impl BackupFolder {
     pub fn bytes(&self) -> u64 {
         let files = fs::read_dir(&self.0).into_iter().flatten().flatten();
         files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
-    }
-
-    /// Writes the manifest and the checksums. Only then is the folder a complete backup.
-    pub fn finish(&self, manifest: &Manifest) -> Result<()> {
-        self.save(MANIFEST, &serde_json::to_string_pretty(manifest)?)?;
-        let lines = names(manifest).map(|name| self.checksum_line(&name, &ProgressBar::hidden()));
-        self.save(CHECKSUMS, &lines.collect::<Result<String>>()?)
     }
 
     /// Verifies every file's checksum. Returns the manifest, and a checksum that identifies the whole backup.
@@ -116,11 +115,29 @@ impl BackupFolder {
         read.with_context(|| format!("cannot read {name}"))?;
         Ok(format!("{:x}  {name}\n", hash.finalize()))
     }
+}
+
+impl LockedFolder<'_> {
+    pub fn create_rows(&self, shard: Shard) -> Result<BufWriter<OutputFile>> {
+        self.create(&rows_name(shard))
+    }
+
+    /// Writes the manifest and the checksums. Only then is the folder a complete backup.
+    pub fn finish(&self, manifest: &Manifest) -> Result<()> {
+        self.save(MANIFEST, &serde_json::to_string_pretty(manifest)?)?;
+        let lines = names(manifest).map(|name| self.folder.checksum_line(&name, &ProgressBar::hidden()));
+        self.save(CHECKSUMS, &lines.collect::<Result<String>>()?)
+    }
 
     fn save(&self, name: &str, text: &str) -> Result<()> {
-        let mut output = OutputFile::create(&self.0.join(name))?;
+        let mut output = self.create(name)?;
         output.write_all(text.as_bytes())?;
         Ok(OutputFile::finish(output)?)
+    }
+
+    fn create(&self, name: &str) -> Result<BufWriter<OutputFile>> {
+        ensure_still_at(&self.lock, &self.folder.0)?;
+        Ok(OutputFile::create(&self.folder.0.join(name))?)
     }
 }
 

@@ -12,4 +12,4 @@ pub use columns::Columns;
 pub use format::Dialect;
 pub use lines::Lines;
 pub use reader::Reader;
-pub use writer::{OutputFile, Writer, lock_for_writing};
+pub use writer::{OutputFile, Writer, ensure_still_at, lock_for_writing};

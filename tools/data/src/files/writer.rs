@@ -50,6 +50,7 @@ impl OutputFile {
         output.flush()?;
         let Some((file, partial, path)) = &output.partial else { return Ok(()) };
         file.sync_all()?;
+        ensure_still_at(file, partial)?;
         fs::rename(partial, path)?;
         let path = std::path::absolute(path)?;
         // The temporary name may now be another command's.
@@ -66,13 +67,20 @@ pub fn lock_for_writing(file: &File) -> Result<()> {
     })
 }
 
+/// A lock guards a file or a folder and not its name, under which another command may by now be writing a new one.
+pub fn ensure_still_at(locked: &File, path: &Path) -> Result<()> {
+    let identity = |found: fs::Metadata| (found.dev(), found.ino());
+    if fs::metadata(path).map(identity).ok() != Some(identity(locked.metadata()?)) {
+        return Err(Error::other(format!("{} has been moved or replaced meanwhile", path.display())));
+    }
+    Ok(())
+}
+
 fn create_locked(path: &Path) -> Result<File> {
     let file = File::options().write(true).create(true).truncate(false).mode(0o600).open(path)?;
     lock_for_writing(&file)?;
     // The last holder of the lock may have finished the file, and renamed it, since it was opened.
-    if fs::metadata(path)?.ino() != file.metadata()?.ino() {
-        return Err(Error::other("another command has just written it"));
-    }
+    ensure_still_at(&file, path)?;
     file.set_len(0)?;
     Ok(file)
 }
@@ -91,7 +99,9 @@ impl Write for OutputFile {
 
 impl Drop for OutputFile {
     fn drop(&mut self) {
-        if let Some((_, partial, _)) = &self.partial {
+        if let Some((file, partial, _)) = &self.partial
+            && ensure_still_at(file, partial).is_ok()
+        {
             _ = fs::remove_file(partial);
         }
     }

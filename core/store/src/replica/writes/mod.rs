@@ -12,6 +12,7 @@
 
 mod apply;
 pub(super) mod feed_ends;
+pub(super) mod id_pace;
 mod prefetch;
 pub mod proposals;
 mod propose;

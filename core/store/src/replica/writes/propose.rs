@@ -41,7 +41,9 @@ impl Replica {
         {
             return Err(Refusal::NoPrimary);
         }
-        if !self.proposals.has_room_for(&command) {
+        if !self.proposals.has_room_for(&command)
+            || !self.id_pace.admit(command.new_ids(), self.node.topology.shards().len())
+        {
             return Err(Refusal::Overloaded);
         }
         self.proposals.push(primary.term, self.format_for_entries(), reply_to, command);
@@ -69,6 +71,7 @@ impl Replica {
 
     /// Appends an entry for each batch of queued commands, or an empty entry if one is due.
     pub(crate) fn append_proposals(&mut self, context: &mut Context) -> Result<()> {
+        self.id_pace.update(self.state.last_id(), context.now);
         if let Some(primary) = &mut self.as_primary
             && primary.last_entry_at.is_none()
         {

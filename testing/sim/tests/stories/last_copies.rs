@@ -59,10 +59,16 @@ fn a_leader_that_was_down_through_a_move_deletes_its_replica_only_if_the_new_hol
 fn witness_returns_after(terms: usize, format: Format) -> Checked<(Cluster, Id)> {
     let mut setup = voter_and_learner();
     setup.spec.format = format;
-    learner_returns_after(terms, setup, true)
+    learner_returns_after(terms, setup, true, &[])
 }
 
-fn learner_returns_after(terms: usize, mut setup: Setup, is_write_lost: bool) -> Checked<(Cluster, Id)> {
+/// The voter takes the `later` writes before the learner returns.
+fn learner_returns_after(
+    terms: usize,
+    mut setup: Setup,
+    is_write_lost: bool,
+    later: &[&str],
+) -> Checked<(Cluster, Id)> {
     setup.leader.store.log_entries = 2;
     setup.leader.store.log_tail_bytes = 0;
     setup.leader.store.log_summary_entries = 1;
@@ -87,6 +93,7 @@ fn learner_returns_after(terms: usize, mut setup: Setup, is_write_lost: bool) ->
         assert!(cluster.run_until(5 * SECOND, has_committed)?);
     }
     cluster.run_for(5 * SECOND)?;
+    later.iter().try_for_each(|data| save(&mut cluster, HOME.follower, put(id, data)))?;
     cluster.world.start(NEAR.leader)?;
     cluster.run_for(5 * SECOND)?;
     Ok((cluster, id))
@@ -119,6 +126,12 @@ fn a_learner_exposes_an_old_disk_after_more_terms_than_an_older_format_remembers
     Ok(())
 }
 
+#[test]
+fn the_feed_of_an_older_format_shows_the_loss_although_the_item_has_been_written_again() -> Checked {
+    let (mut cluster, id) = learner_returns_after(300, older_format_with_feed(3_600_000), true, &["later"])?;
+    assert_refuses(&mut cluster, id)
+}
+
 /// An older format, with a change feed that keeps its entries for this long.
 fn older_format_with_feed(age: Millis) -> Setup {
     let mut setup = voter_and_learner();
@@ -130,7 +143,7 @@ fn older_format_with_feed(age: Millis) -> Setup {
 #[test]
 fn a_learner_that_has_only_missed_more_terms_than_an_older_format_remembers_shows_no_loss() -> Checked {
     for age in [0, 2000, 3_600_000] {
-        let (mut cluster, id) = learner_returns_after(300, older_format_with_feed(age), false)?;
+        let (mut cluster, id) = learner_returns_after(300, older_format_with_feed(age), false, &["later"])?;
         assert!(find_copy(&cluster, NEAR.leader, SHARD, CopyState::Damaged).is_some());
         save(&mut cluster, NEAR.follower, put(id, "still served"))?;
     }
@@ -140,7 +153,7 @@ fn a_learner_that_has_only_missed_more_terms_than_an_older_format_remembers_show
 #[test]
 #[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_learner_exposes_an_old_disk_that_an_older_format_and_its_feed_have_both_forgotten() -> Checked {
-    let (cluster, _) = learner_returns_after(300, older_format_with_feed(0), true)?;
+    let (cluster, _) = learner_returns_after(300, older_format_with_feed(0), true, &["later"])?;
     assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
     Ok(())
 }

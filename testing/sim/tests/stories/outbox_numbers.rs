@@ -422,7 +422,11 @@ fn an_answer_to_a_probe_from_before_the_voters_restarted_again_does_not_count() 
     let cluster = &mut groups.cluster;
     cluster.run_for(200 * MS)?;
     cluster.world.reconnect(&far, &[primary]);
-    assert!(!cluster.run_until(8 * SECOND, has_probed)?);
+    let has_answer = |cluster: &Cluster| {
+        let replica = cluster.world.store(primary).and_then(|it| it.replica(source));
+        has_probed(cluster) || replica.is_some_and(|it| it.has_probed(groups.destination))
+    };
+    assert!(!cluster.run_until(8 * SECOND, has_answer)?);
 
     cluster.world.reconnect_all();
     assert!(cluster.run_until(15 * SECOND, has_probed)?);

@@ -64,7 +64,7 @@ impl Replica {
     }
 
     /// Whether the destination has answered, while [`Replica::must_probe_cursors`].
-    pub(crate) fn has_probed(&self, destination: ShardId) -> bool {
+    pub fn has_probed(&self, destination: ShardId) -> bool {
         self.continuity.probed.contains(&destination)
     }
 

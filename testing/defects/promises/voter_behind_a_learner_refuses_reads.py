@@ -1,5 +1,5 @@
 """With `survive = "node"`, one of a's three voters misses a write, and the other two die. Regions a and b are then cut off from c together, and all of b restarts, as does a's follower.
-b's learner has the write, but may not answer a follower that never knew it, and a's voter takes nothing from a learner. So a's follower refuses the shard, although its own replica could answer.
+b's learner has the write, but may not answer a follower that never knew it, so unless a's voter takes it from that learner, a's follower refuses the shard, although its own replica could answer.
 """
 
 from cluster import *

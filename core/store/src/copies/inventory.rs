@@ -1,7 +1,7 @@
 //! The row that records a replica's history, how far the replica can be trusted, and which copy is which.
 
 use liana_model::ShardId;
-use liana_model::cluster::Topology;
+use liana_model::cluster::{LogPosition, Topology};
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::CopyNumber;
 use serde::{Deserialize, Serialize};
@@ -24,6 +24,10 @@ pub struct Inventory {
     /// The copy that a recovery is working on. Its rows must stay, and its number must not be used again.
     #[serde(skip)]
     pub pinned: Option<CopyNumber>,
+    /// The last entry that the replica has taken from a learner while it was a voter. Only format 10 sets this, and it is saved
+    /// after the other fields, if at all.
+    #[serde(skip)]
+    pub borrowed: Option<(HistoryId, LogPosition)>,
 }
 
 /// A damaged or superseded copy that the node keeps, and does not use.
@@ -48,11 +52,14 @@ impl Inventory {
             spare: 1,
             quarantined: Vec::new(),
             pinned: None,
+            borrowed: None,
         }
     }
 
     pub fn load(engine: &dyn Read, shard: ShardId) -> Result<Option<Inventory>> {
-        engine.get(Space::Log, &keys::inventory(shard).start)?.map(|bytes| decode(&bytes)).transpose()
+        let Some(bytes) = engine.get(Space::Log, &keys::inventory(shard).start)? else { return Ok(None) };
+        let with_borrowed = |(inventory, borrowed)| Inventory { borrowed: Some(borrowed), ..inventory };
+        decode(&bytes).map(with_borrowed).or_else(|_| decode(&bytes)).map(Some)
     }
 
     /// Replaces an inventory that cannot be read or trusted. Every prefix that has a row counts as a copy, and is
@@ -81,7 +88,11 @@ impl Inventory {
     }
 
     pub fn save(&self, batch: &mut WriteBatch) {
-        batch.save(Space::Log, keys::inventory(self.shard).start, self);
+        let key = keys::inventory(self.shard).start;
+        match self.borrowed {
+            Some(borrowed) => batch.save(Space::Log, key, &(self, borrowed)),
+            None => batch.save(Space::Log, key, self),
+        }
     }
 
     /// Saves an inventory whose row may be damaged. Clearing its range first makes the row readable.

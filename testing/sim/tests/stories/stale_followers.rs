@@ -2,11 +2,14 @@
 
 use liana_follower::{ClientId, StreamPolicy};
 use liana_model::cluster::{Role, Survive};
+use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::CommandId;
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_store::engine::MemoryEngine;
 
+use crate::damage_fixtures::*;
 use crate::fixtures::*;
 
 /// The far region is cut off, and misses some writes.
@@ -94,24 +97,88 @@ fn of_two_regions_that_are_cut_off_together_one_catches_up_from_the_others_resta
     Ok(())
 }
 
-/// The learner's writes must stay evidence, in case the other voters come back on old disks.
-#[test]
-fn a_learner_catches_up_from_a_learner_but_a_voter_does_not() -> Checked {
-    let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Node))?;
+type Disks = Vec<(NodeId, MemoryEngine)>;
+
+/// One voter and one learner miss a write, and the other two voters die. Returns their disks from before the write.
+fn voter_behind_a_learner(log_entries: usize) -> Checked<(Cluster, Id, Disks)> {
+    let mut setup = Setup::standard(3, Survive::Node);
+    setup.leader.store.log_entries = log_entries;
+    let (mut cluster, id) = start_cluster(setup)?;
     let group = cluster.world.topology().group(SHARD).clone();
-    let (voter, ahead, behind) = (group.voters[2], group.learners[0], group.learners[1]);
-    cluster.world.isolate(&[voter, behind]);
+    let behind = [group.voters[2], group.learners[1]];
     let writer = cluster.world.tier(Role::Follower)[0];
+    save(&mut cluster, writer, put(id, "old"))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.isolate(&behind);
+    let old_disks = back_up(&cluster, &group.voters[..2]);
+    cluster.run_for(4 * SECOND)?;
     save(&mut cluster, writer, put(id, "new"))?;
     cluster.run_for(SECOND)?;
-    [voter, behind].into_iter().for_each(|node| cluster.world.break_all_connections(node));
+    behind.into_iter().for_each(|node| cluster.world.break_all_connections(node));
     group.voters[..2].iter().for_each(|&node| cluster.world.kill(node));
+    restart(&mut cluster, &[group.learners[0]])?;
+    restart_followers(&mut cluster)?;
     cluster.world.reconnect_all();
+    Ok((cluster, id, old_disks))
+}
+
+/// The shard's log is short enough for a snapshot in the second case.
+const LOG_LENGTHS: [usize; 2] = [20_000, 2];
+
+#[test]
+fn a_voter_that_is_cut_off_with_a_restarted_learner_serves_the_learners_writes() -> Checked {
+    for log_entries in LOG_LENGTHS {
+        let (mut cluster, id, _) = voter_behind_a_learner(log_entries)?;
+        cluster.world.isolate(&cluster.world.region(2));
+        cluster.run_for(8 * SECOND)?;
+        let reader = cluster.world.tier(Role::Follower)[0];
+        assert_eq!(data_or_error(cluster.read(reader, get(id))?), "new");
+
+        // The voter must be able to win again, once a primary has given it more.
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+        let voters = cluster.world.topology().group(SHARD).voters.clone();
+        cluster.world.isolate(&[voters[1]]);
+        save(&mut cluster, reader, put(id, "newer"))?;
+        cluster.world.break_all_connections(voters[1]);
+        cluster.world.kill(voters[0]);
+        cluster.world.reconnect_all();
+        assert!(cluster.run_until(5 * SECOND, |it| it.world.primary_of(SHARD) == Some(voters[2]))?);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_learner_catches_up_from_a_learner_but_a_restarted_voter_does_not() -> Checked {
+    let (mut cluster, ..) = voter_behind_a_learner(LOG_LENGTHS[0])?;
+    let group = cluster.world.topology().group(SHARD).clone();
+    restart(&mut cluster, &[group.voters[2]])?;
     cluster.run_for(8 * SECOND)?;
 
     let version = |node| Some(cluster.world.store(node)?.replica(SHARD)?.watermark().version);
-    assert_eq!(version(behind), version(ahead));
-    assert!(version(voter) < version(ahead));
+    assert_eq!(version(group.learners[1]), version(group.learners[0]));
+    assert!(version(group.voters[2]) < version(group.learners[0]));
+    Ok(())
+}
+
+/// Only the voter's mark shows the loss, and it must outlast a power cut.
+#[test]
+fn entries_that_a_voter_took_from_a_learner_still_expose_the_other_voters_old_disks() -> Checked {
+    for (log_entries, loses_power) in LOG_LENGTHS.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut cluster, id, old_disks) = voter_behind_a_learner(log_entries)?;
+        let voter = cluster.world.topology().group(SHARD).voters[2];
+        cluster.run_for(8 * SECOND)?;
+        if loses_power {
+            cluster.world.cut_power(voter);
+            cluster.world.start(voter)?;
+        }
+        restore_old_disks(&mut cluster, old_disks)?;
+        cluster.run_for(2 * SECOND)?;
+        assert_refuses(&mut cluster, id)?;
+
+        recover_all(&mut cluster, voter, CopyState::Live)?;
+        assert_eq!(data_or_error(cluster.read(cluster.world.tier(Role::Follower)[0], get(id))?), "new");
+    }
     Ok(())
 }
 

@@ -16,11 +16,13 @@
 //!   primary, and [`outsiders`] keeps voters that have been replaced from being unanimous.
 //! - [`restart`]: when a restarted replica stops recovering, and when it may answer reads.
 //! - [`loss`], [`evidence`], [`cursors`] and [`quarantined`]: how replicas find out that their shard is lost.
+//! - [`borrowed`]: how a voter takes a learner's entries without hiding such a loss.
 //! - [`forks`]: why a branch that former voters have written is no such loss.
 //!
 //! [`crate::copies`] explains how a damaged copy is quarantined, and how an operator starts a new history from one.
 
 mod acknowledgments;
+mod borrowed;
 pub mod cursors;
 pub mod evidence;
 pub mod forks;

@@ -5,9 +5,8 @@
 //! It takes them as it would from the primary that committed them, except that it acknowledges nothing, follows nobody,
 //! and lets its election timer run on.
 //!
-//! **A voter takes nothing from a learner.** If every voter has gone back to an old disk, the learner's writes are the
-//! [evidence](crate::replica::recovery) of that. A voter that had taken them would win the election, and the loss
-//! of any later writes would be silent.
+//! **A voter only [borrows](crate::replica::recovery) from a learner**, whose writes are the evidence if the other voters
+//! have gone back to old disks.
 //!
 //! The exchange needs [`Format::SAFEGUARDS`]. The request is a [`SnapshotOrder`] that its receiver gives for itself, in no
 //! term. The log comes in an append that has a `commit_term`, as no primary's has.
@@ -71,10 +70,8 @@ impl Replica {
     /// Whether the log may be replaced by the peer's, which is applied up to `applied`. A log with a later term would have
     /// that entry already, unless the shard has forked.
     pub(crate) fn may_take_from(&self, peer: NodeId, applied: LogPosition, now: Now) -> bool {
-        let target = self.node.topology.group(self.shard);
-        let may_vote = self.members().is_voter(self.node.id) || target.voters.contains(&self.node.id);
-        let is_voter = self.members().is_voter(peer) && target.voters.contains(&peer);
-        self.may_catch_up(now) && (is_voter || !may_vote) && self.raft.last_position().term <= applied.term
+        let is_allowed = !self.must_borrow_from(peer) || self.may_borrow();
+        self.may_catch_up(now) && is_allowed && self.raft.last_position().term <= applied.term
     }
 
     fn is_catching_up_from_other(&self, peer: NodeId, now: Now) -> bool {
@@ -105,6 +102,7 @@ impl Replica {
         if least_index >= applied.index
             || order.history != self.history()
             || context.connections.is_congested(to)
+            || (self.last_borrowed().is_some() && self.may_vote(to))
         {
             return;
         }
@@ -146,7 +144,12 @@ impl Replica {
         if append.index != self.raft.commit_index() || !self.may_take_from(peer, applied, context.now) {
             return;
         }
-        if self.raft.append_committed(peer, append) && self.raft.commit_index() < applied.index {
+        let had = self.raft.last_position();
+        let has_advanced = self.raft.append_committed(peer, append);
+        if self.raft.last_position() != had {
+            self.note_taken_from(peer, self.raft.last_position(), context.batch);
+        }
+        if has_advanced && self.raft.commit_index() < applied.index {
             self.request_catch_up(peer, context.connections, context.now);
         }
     }

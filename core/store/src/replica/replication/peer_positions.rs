@@ -37,6 +37,16 @@ impl PeerPositions {
         self.0.insert(peer, Report { position, at: now.steady, since });
         now.since(since)
     }
+
+    pub fn forget(&mut self, peer: NodeId) {
+        self.0.remove(&peer);
+    }
+
+    /// The peer's position, if it has been reporting for at least this long.
+    pub fn lasting(&self, peer: NodeId, time: Millis, now: Now) -> Option<ShardPosition> {
+        let report = self.0.get(&peer)?;
+        (report.is_recent(now) && now.since(report.since) >= time).then_some(report.position)
+    }
 }
 
 impl Replica {

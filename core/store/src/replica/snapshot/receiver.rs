@@ -223,6 +223,9 @@ impl Replica {
             self.raft.offer_snapshot(primary, term, &snapshot);
         } else if self.may_take_from(sender, position, context.now) && !self.is_fork(&snapshot.position()) {
             self.raft.restore_committed(term, &snapshot);
+            if self.raft.has_pending_snapshot() {
+                self.note_taken_from(sender, position, context.batch);
+            }
         }
         self.update_role();
         Ok(())

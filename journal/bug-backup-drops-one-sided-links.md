@@ -36,3 +36,5 @@ would have added writes that are later than their shard's view, such as half of 
 **Cost.** Every backup reads the cluster twice. The first reading writes nothing.
 
 **Review.** The table's unit test fails once a table that is too full is not noticed.
+
+**Review.** After the loss of a disk, another reviewer took backups before, during and after the repair. The first two were refused, and the third had all 800 links that the cluster had served.

@@ -10,7 +10,7 @@
 
 **Cost.** In a restored cluster, a consumer that is behind costs one more row read for each page, and positions that no change has had are refused.
 
-**Review.** An independent reviewer ran the Python reproduction again, and it held. No new attack was tried.
+**Review.** A reviewer restored one backup three times at one address. Each cluster refused every position that was tried of its predecessors, 240 in the end, including those of the restored ones.
 
 **Found later.**
 

@@ -10,4 +10,4 @@
 
 **Cost.** One commit for each sixteen definitions.
 
-**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.
+**Review.** A reviewer restored 1,500 definitions three times, a third of them their own inverses, and killed the command and the server nine times on the way. Every type and link came back.

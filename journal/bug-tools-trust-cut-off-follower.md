@@ -10,4 +10,4 @@
 
 **Cost.** `liana reconfigure file` makes one write.
 
-**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.
+**Review.** A reviewer took 24 backups, two at a time, while clients kept defining link types and using them in blocks, and while leaders were killed and the tool's follower was cut off. Each could be restored, and had every block that was acknowledged before it began.

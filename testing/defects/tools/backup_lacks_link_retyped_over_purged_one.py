@@ -35,7 +35,9 @@ def links_kept(run, hides_cuts):
                     # The purged list's view must be the earlier one. A release that opens two views has it already.
                     if b"SHARD.OPENCUT" in data:
                         assert c("SHARD.OPENCUT", shard, 1)[0] > 0
-                    assert all(c("LINK.RETYPE", fan, "likes", PERSON, "follows")[0] == 1 for fan in MOVED)
+                    # One at a time, they could outlast the tool's pause on a busy machine, and it would start again.
+                    c.s.sendall(b"".join(enc("LINK.RETYPE", fan, "likes", PERSON, "follows") for fan in MOVED))
+                    assert all(c.read()[0] == 1 for _ in MOVED)
                     retyped.set()
             destination.sendall(data)
 

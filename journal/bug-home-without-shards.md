@@ -1,7 +1,5 @@
 # `HOME` for a region without shards was homed in another
 
-**It is fixed for `HOME`, and open for an add that names no region.**
-
 **How it showed.** After `liana reconfigure home` had moved every shard out of region c, `OBJ.ADD ... HOME c` gave an id that was homed in a (`add_to_region_without_shards_is_homed_elsewhere.py`).
 
 **Cause.** With no shard to choose from, the follower fell back on the region's key shards, wherever they were.
@@ -13,7 +11,9 @@ and must then get its first id. So it sends its key shard a [placement](bug-keye
 
 **Cost.** Those writes are refused. Format 10 gives an empty placement a meaning. In an older format, a write with `ONCE` is still homed elsewhere.
 
-**Still open.** An add with neither `HOME` nor `NEAR`, through a follower of such a region, is homed elsewhere too (`add_through_region_without_shards_is_homed_elsewhere.py`). The same refusal would cover it, but would stop
-every plain add in that region, also while it is being added. That has not been tried. Refusing the move that empties a region is another way.
-
 **Review.** By reading only: the empty placement was followed through a first attempt, a retry that was made, placed or delegated, and a refusal. Nothing was found. Keyed blocks that are pipelined during a failover were not run.
+
+**An add that names no region** was still homed elsewhere, if its follower's region had no shard (`add_through_region_without_shards_is_homed_elsewhere.py`). The same refusal now covers it, and the same test.
+So a region takes no plain `OBJ.ADD` or `OBJ.NEWID` until it is home to a shard, which includes a drained region, and one that is being added. `HOME` with another region, and `NEAR`, still work there.
+The simulator allows this one refusal, if the follower's own config gives its region no shard.
+Refusing the move that empties a region would not have covered a new region, nor a cluster with fewer shards than regions.

@@ -305,6 +305,8 @@ fn a_region_without_shards_is_refused_as_a_home_but_a_retry_gets_its_first_id() 
     let ids_of = |replies: Vec<(u64, u64, String)>| Vec::from_iter(replies.into_iter().map(|reply| reply.0));
     let first_id = db.write_with_retries(add).0;
     let first_ids = ids_of(db.block(block).unwrap());
+    let (mut in_c, plain_add) = (dev.client("c"), "OBJ.ADD post data ONCE early");
+    let first_plain_id = in_c.write_with_retries(plain_add).0;
 
     reconfigure(&env, "home a 2");
     eventually("the follower knows of the move", || !homes(&mut db).contains(&"c".into()));
@@ -316,6 +318,14 @@ fn a_region_without_shards_is_refused_as_a_home_but_a_retry_gets_its_first_id() 
     assert_eq!(db.write_with_retries(add).0, first_id);
     assert_eq!(ids_of(db.block(block).unwrap()), first_ids);
     assert_eq!(db.data("1 FRESH").unwrap(), "kept");
+
+    eventually("c's follower knows of the move", || !homes(&mut in_c).contains(&"c".into()));
+    for write in ["OBJ.ADD post data", "OBJ.NEWID", "OBJ.ADD post data ONCE late"] {
+        assert_eq!(in_c.error_code(write), "UNAVAILABLE");
+    }
+    assert_eq!(in_c.write_with_retries(plain_add).0, first_plain_id);
+    in_c.write_with_retries("OBJ.ADD post data HOME a");
+    in_c.write_with_retries("OBJ.ADD post data NEAR 1");
 
     // The refusal has not used up the key.
     reconfigure(&env, "home c 0");

@@ -18,7 +18,7 @@ pub(super) struct NewIds {
     has_moved: bool,
     /// Whether the first new id is on a key shard.
     is_first_keyed: bool,
-    /// Whether some `HOME` names a region that has no shard.
+    /// Whether some new id should be homed in a region that has no shard.
     lacks_home: bool,
 }
 
@@ -37,14 +37,12 @@ impl NewIds {
                 self.shards.extend(once.map(|_| topology.shard_of(id)));
                 return topology.shard_of(id);
             }
-            Some(ObjectPlacement::Home(region)) => {
-                // In an older format, the retry of a write that was made cannot be told from a first attempt.
-                let may_refuse = once.is_none() || topology.format() >= Format::SAFEGUARDS;
-                self.lacks_home |= may_refuse && !topology.is_home_to_a_shard(region);
-                region
-            }
+            Some(ObjectPlacement::Home(region)) => region,
             None => topology.region_of(view.me()),
         };
+        // In an older format, the retry of a write that was made cannot be told from a first attempt.
+        let may_refuse = once.is_none() || topology.format() >= Format::SAFEGUARDS;
+        self.lacks_home |= may_refuse && !topology.is_home_to_a_shard(home);
         thread.placement_counter = thread.placement_counter.wrapping_add(1);
         let Some(digest) = once else { return topology.shard_in(home, thread.placement_counter) };
         let choice = u128::from_le_bytes(digest) as u64;

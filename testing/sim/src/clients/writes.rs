@@ -30,6 +30,8 @@ pub struct SentWrite {
     pub time_to_commit: Micros,
     /// Whether it may have to wait for a write that a fault allows to fail, and so to use up all of its time.
     pub follows_unpromised_write: bool,
+    /// Whether it makes a new id, and its follower's region was home to no shard when it was sent.
+    pub lacked_home: bool,
     /// The user whose token went with the write, and the serial number of the newest token that was joined
     /// into it.
     pub session: Option<(User, u64)>,
@@ -136,7 +138,25 @@ pub fn shards_needed(operation: &Operation, topology: &Topology) -> (Vec<ShardId
     (shards, may_need_any)
 }
 
+/// Whether the write makes a new id, although the follower's cluster config gives its region no shard.
+pub fn lacks_home(operation: &Operation, follower: NodeId, world: &World) -> bool {
+    let has_no_shard = |config: &Topology| !config.is_home_to_a_shard(config.region_of(follower));
+    world.config_at(follower).is_some_and(|config| has_no_shard(config) && shards_needed(operation, config).1)
+}
+
 impl SentWrite {
+    /// Whether the reply rightly refuses a new id that would have been homed in another region.
+    pub fn is_refused_for_its_home(
+        &self,
+        reply: &Reply,
+        follower: NodeId,
+        world: &World,
+        model: &Model,
+    ) -> bool {
+        matches!(reply, Reply::Error(text) if text.starts_with("UNAVAILABLE no shard has its home"))
+            && (self.lacked_home || lacks_home(&model.registry.writes[self.id].operation, follower, world))
+    }
+
     /// Whether the write may have reached a shard that has forked, so that the model does not know its
     /// effect. Fails if a shard that must refuse has decided the write.
     pub fn is_uncheckable(&self, reply: &Reply, topology: &Topology, model: &Model) -> Checked<bool> {

@@ -15,8 +15,8 @@ use super::feed::{FeedRead, SentFeedRead};
 use super::observations::{Observations, User};
 use super::reads::{SendTime, SentRead};
 use super::writes::{
-    SentWrite, can_share_path, coordinators_of, longest_time_to_commit, may_be_rerouted, must_wait_for,
-    shards_needed,
+    SentWrite, can_share_path, coordinators_of, lacks_home, longest_time_to_commit, may_be_rerouted,
+    must_wait_for, shards_needed,
 };
 use crate::history::{Model, WriteId};
 use crate::violation::Promise;
@@ -224,6 +224,7 @@ impl Clients {
             may_pass,
             writes_ahead,
             follows_unpromised_write,
+            lacked_home: lacks_home(&write.operation, follower, world),
             session: user.zip(covers),
         });
         self.send(client, &words, command, writable.then_some(Promise::WritesResume), world)

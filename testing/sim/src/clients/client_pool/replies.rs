@@ -102,7 +102,8 @@ impl Clients {
             is_excused = is_exception && sent.must_succeed == Some(Promise::ReadsOutliveTheWan);
         }
         if let Command::Write(write) = &sent.command {
-            is_excused = is_refused_for_waiting(write, &reply, world.now() - sent.since);
+            is_excused = is_refused_for_waiting(write, &reply, world.now() - sent.since)
+                || write.is_refused_for_its_home(&reply, *follower, world, model);
         }
         if !succeeded
             && !is_excused

@@ -11,7 +11,7 @@
 - In the follower: the steady clock is `CLOCK_BOOTTIME`, and a write that is past its deadline is never sent.
 - Anywhere after that: the expiry is fixed by the shard's age when the write arrives, and is never extended. This holds even if a hypervisor stops all of the machine's clocks.
 
-**What is left.** If all clocks are stopped, a write whose shard has no stream yet gets its expiry when it is first sent. And no follower can tell [how long a proxy has held a command](#what-no-follower-can-tell).
+**What is left.** If all clocks are stopped, a write whose shard has no stream yet gets its expiry when it is first sent. And no follower can tell [how long a proxy has held a stock client's command](#what-no-follower-can-tell).
 
 **Tests.** `freezes::a_follower_makes_no_write_that_has_waited_in_a_socket_or_a_backlog_through_a_long_suspend`, and the story `a_write_does_not_outlive_its_key_in_a_follower_whose_clocks_were_stopped` with the planted defect `expiry-extended`.
 
@@ -51,10 +51,10 @@ Reading the clients showed two more ways. One that was frozen or suspended betwe
 
 Every node gets the same bytes at the same times. The same holds if the client itself is frozen just before it sends a retry.
 So the five minutes of a key end where an attempt reaches the follower, and a proxy must give a command up within 45 s. `proxy_delays_once_write_past_its_key.py` shows the first execution.
-A command that carried the time of its sending would differ, but the protocol has no such option, and stock clients would not send it.
+A command that carried the time of its sending would differ, and so does one under `CLIENT LEASE`, but stock clients send neither.
 
 **Review.** The argument holds for stock clients, given that a shard cannot keep every key for ever. It does not hold for Liana's own, and a stalled proxy made the Python client write twice (`testing/defects/tools/proxy_delays_clients_write_past_its_key.py`).
-A fix is still to try: each keyed write could carry the client's monotonic time since the handshake, and the follower would close a connection on which that time has fallen 45 s behind its own. It needs no agreement of clocks.
+That is [now fixed](bug-proxy-delays-clients-write.md).
 The bound of 16 MiB was only read. It assumes Linux's usual socket buffers, and larger ones stretch the 45 s in proportion.
 
 **A bug of this fix.** The kernel sends no probe while a reply is unacknowledged, which is the usual state of a busy connection. So a partition could still hold a write for a quarter of an hour. This was thought to be beyond the follower,

@@ -4,8 +4,10 @@ use std::io::{BufRead, BufReader, Write};
 use std::net::TcpStream;
 use std::time::Duration;
 
+use liana_client::{Client, Config};
+
 use crate::harness::{
-    DevCluster, TestEnv, eventually, pretend_suspend, read_until_closed, stall_before_reading,
+    DevCluster, TestEnv, editing_proxy, eventually, pretend_suspend, read_until_closed, stall_before_reading,
 };
 
 const FROZEN: &str = "a-follower-1";
@@ -99,4 +101,35 @@ fn a_follower_makes_no_keyed_write_that_has_waited_for_its_client_to_read_or_to_
     assert!(!read_until_closed(over_http).contains("\"token\""));
     assert!(read_until_closed(idle).ends_with("+OK\r\n"));
     assert_eq!(other.data("1 FRESH").as_deref(), Some("new"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_follower_makes_no_write_of_the_rust_client_that_a_proxy_has_held() -> liana_client::Result<()> {
+    let env = TestEnv::with_fault_injection();
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --threads 1");
+    let (report_hold, mut holds) = tokio::sync::mpsc::unbounded_channel();
+    let mut held = String::new();
+    let delay_put = move |commands: String| {
+        if commands.contains("OBJ.PUT") {
+            report_hold.send(()).unwrap();
+            return std::mem::replace(&mut held, commands);
+        }
+        // The connection for reads has neither of these commands.
+        let follows_put = commands.contains("OBJ.UPDATE") || commands.contains("LEASE");
+        if follows_put { std::mem::take(&mut held) + &commands } else { commands }
+    };
+    let proxy = editing_proxy(dev.node(FROZEN).client.clone().unwrap(), delay_put, |replies| replies);
+    let client = Client::connect(Config::new(&proxy).retry_for(Duration::from_secs(60))).await?;
+    tokio::select! {
+        written = client.put_object(1, "post", "late").into_future() => panic!("{written:?}"),
+        _ = holds.recv() => {}
+    }
+
+    let mut other = dev.client_of(FROZEN);
+    for seconds in (10..=60).step_by(10) {
+        pretend_suspend(&dev.data_folder(FROZEN), seconds);
+        other.write_with_retries("OBJ.PUT 2 post new");
+    }
+    assert!(!client.update_object(1, "found").await?.result);
+    Ok(())
 }

@@ -2,6 +2,7 @@
 
 import socket
 import threading
+import time
 from contextlib import closing, suppress
 
 import pytest
@@ -11,13 +12,14 @@ from liana import query
 from liana._core.reads import Reads
 from liana._core.sessions import windows
 from liana._core.writes import Write
+from liana._io.connection import encode
 
 
 class Tunnel:
     """An address that can be moved to another follower, as a name or a load balancer can."""
 
     def __init__(self, target):
-        self._target, self._streams = target, []
+        self._target, self._streams, self.passed = target, [], []
         self._listener = socket.create_server(("127.0.0.1", 0))
         self.address = f"127.0.0.1:{self._listener.getsockname()[1]}"
         threading.Thread(target=self._accept, daemon=True).start()
@@ -44,7 +46,21 @@ class Tunnel:
     def _copy(self, source, sink):
         with suppress(OSError):
             while data := source.recv(1 << 16):
+                self.passed.append(data)
                 sink.sendall(data)
+
+
+def test_a_write_waits_for_the_reply_to_a_recent_lease(connect, followers, monkeypatch):
+    """So the follower can refuse a write that a proxy has held, whatever the client's clocks say."""
+    with closing(Tunnel(followers[0].address)) as tunnel:
+        session, now = connect(tunnel.address, retry_for=30).session(), time.time
+        for ahead in 0, 16:
+            monkeypatch.setattr(time, "time", lambda ahead=ahead: now() + ahead)
+            tunnel.passed.clear()
+            while sum(b"OBJ.NEWID" in data for data in tunnel.passed) < 3:
+                session.new_id()
+            first = next(at for at, data in enumerate(tunnel.passed) if b"OBJ.NEWID" in data)
+            assert tunnel.passed[first - 2 : first] == [encode(("CLIENT", "LEASE")), b"+OK\r\n"]
 
 
 def test_no_write_goes_to_an_address_that_has_moved_to_another_region(connect, nodes, followers):

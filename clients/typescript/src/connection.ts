@@ -17,6 +17,9 @@ const PIECE_SIZE = 1 << 20;
 /** A retry that has waited this long for the handshake, as through a freeze, might outlive its ONCE key. */
 const HANDSHAKE_MS = 20_000;
 
+/** A follower takes a connection's writes for only 45 s after its last lease, so no proxy can hold one for long. */
+const RENEW_LEASE_MS = 15_000;
+
 export const SOCKET_TIMEOUT_MS = 6000;
 
 /** The options have the same names as in ioredis. */
@@ -74,6 +77,8 @@ export class Connection {
   /** The same socket, or the one below TLS. */
   readonly #tcp: Socket;
   readonly #opened = new Stopwatch();
+  #leased?: Stopwatch;
+  #awaitsLease = false;
   readonly #timeout: number;
   #timer?: NodeJS.Timeout;
   /** No command leaves until the handshake is answered, so any that fail before then were not sent. */
@@ -117,15 +122,7 @@ export class Connection {
   send(call: Call): void {
     call.attempts++;
     this.progress.sent++;
-    const attempt = {
-      call,
-      sentAt: performance.now(),
-      isHedged: false,
-      acknowledged: 0,
-      openTickets: 0,
-      reply: null,
-    };
-    this.#waiting.push(attempt);
+    this.#waiting.push(newAttempt(call, performance.now()));
     // A tick comes after the promises that are ready have run, so all of their commands share a packet.
     if (this.#unsent.push(call.command) === 1) process.nextTick(() => this.#flush());
     this.#timer ??= setTimeout(() => this.#checkDeadline(), this.#timeout);
@@ -231,7 +228,10 @@ export class Connection {
   }
 
   #flush(): void {
-    if (this.#handshakeRepliesLeft > 0 || this.isClosed || this.#unsent.length === 0) return;
+    if (this.#handshakeRepliesLeft > 0 || this.#awaitsLease || this.isClosed || this.#unsent.length === 0)
+      return;
+    // Only the connection for writes has a region.
+    if (this.region && (this.#leased?.elapsedMs() ?? Infinity) > RENEW_LEASE_MS) return this.#renewLease();
     const commands = this.#unsent;
     this.#unsent = [];
     let [start, size] = [0, 0];
@@ -240,6 +240,23 @@ export class Connection {
       this.#write(commands.slice(start, at + 1));
       [start, size] = [at + 1, 0];
     });
+  }
+
+  /** Nothing is sent until the reply, so the follower knows how old the later writes can be. */
+  #renewLease(): void {
+    const asked = (this.#leased = new Stopwatch());
+    this.#awaitsLease = true;
+    // An older follower replies with an error, and takes writes without a lease.
+    const settle = () => {
+      this.#awaitsLease = false;
+      if (asked.elapsedMs() > HANDSHAKE_MS) this.close(new Error("it took too long to renew the lease"));
+      this.#flush();
+    };
+    const command = encode(["CLIENT", "LEASE"]);
+    const call = { command, hasItems: false, acknowledgments: 0, settle, attempts: 1, isSettled: false };
+    const firstUnsent = this.#waiting.length - this.#unsent.length;
+    this.#waiting.splice(firstUnsent, 0, newAttempt(call, this.#waiting[firstUnsent]!.sentAt));
+    this.#socket.write(command);
   }
 
   #write(commands: (string | Buffer)[]): void {
@@ -253,6 +270,10 @@ export class Connection {
     this.#timer = left !== undefined && left > 0 ? setTimeout(() => this.#checkDeadline(), left) : undefined;
     if (oldest && !this.#timer) this.close(new Error(`it was silent for ${this.#timeout} ms`));
   }
+}
+
+function newAttempt(call: Call, sentAt: number): Attempt {
+  return { call, sentAt, isHedged: false, acknowledged: 0, openTickets: 0, reply: null };
 }
 
 /** Finds an error in a reply. READ puts the error of a single item among the other items' answers. */

@@ -7,6 +7,7 @@ import { test } from "node:test";
 import { split } from "../src/connection.js";
 import { Connections } from "../src/connections.js";
 import { InvalidCommand } from "../src/index.js";
+import { encode } from "../src/resp.js";
 import { windows } from "../src/session.js";
 import { LIANA_ADDR, connect, followers, graph, newId } from "./cluster.js";
 
@@ -26,6 +27,34 @@ test("no write goes to an address that has moved to another region", async (cont
   hangUp();
   for (let count = 0; count < 20; count++)
     equal((await graph.locate(await client.session().newId())).home, "virginia");
+});
+
+test("a write waits for the reply to a recent lease, so the follower can refuse one that a proxy has held", async (context) => {
+  const passed: string[] = [];
+  const tunnel = createServer((near) => {
+    const far = dial(split(LIANA_ADDR));
+    for (const socket of [near, far])
+      socket.on("data", (data) => passed.push(String(data))).on("error", () => {});
+    near
+      .pipe(far)
+      .pipe(near)
+      .on("close", () => far.destroy());
+  });
+  const connections = new Connections({});
+  context.after(() => (connections.close(), tunnel.close()));
+  await once(tunnel.listen(0, "127.0.0.1"), "listening");
+  const address = `127.0.0.1:${(tunnel.address() as AddressInfo).port}`;
+  const now = Date.now();
+  for (const ahead of [0, 16_000]) {
+    context.mock.method(Date, "now", () => now + ahead);
+    passed.length = 0;
+    await connections.send(address, "write", ["OBJ.NEWID"], undefined, undefined, "virginia");
+    const before = passed.slice(
+      0,
+      passed.findIndex((data) => data.includes("OBJ.NEWID")),
+    );
+    deepEqual(before.slice(-2), [encode(["CLIENT", "LEASE"]), "+OK\r\n"]);
+  }
 });
 
 test("a follower's two connections are different origins, so neither is allowed an older answer", async () => {

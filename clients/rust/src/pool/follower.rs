@@ -9,6 +9,7 @@ use tokio::sync::OnceCell;
 
 use super::activity::{Activity, Tracked};
 use super::dial::{Command, Connection, Dialer};
+use super::lease::Lease;
 use super::stopwatch::Stopwatch;
 use super::timeouts::{ANSWER_WITHIN, SEND_WITHIN};
 use crate::error::{Error, Result};
@@ -24,7 +25,7 @@ pub enum ConnectionKind {
 }
 
 /// A connection that is dialled once for all waiting callers, and then shared until it fails.
-type LazyConnection = Arc<OnceCell<Result<Connection>>>;
+type LazyConnection = Arc<(OnceCell<Result<Connection>>, Lease)>;
 
 pub struct Follower {
     pub name: String,
@@ -88,16 +89,34 @@ impl Follower {
     ) -> Result<Value> {
         let mut tracked =
             if connection_kind == ConnectionKind::Reads { Some(self.activity.track()) } else { None };
-        let on_reply = || tracked.iter_mut().for_each(Tracked::note_reply);
         let lazy_connection = self.lazy_connection(connection_kind).clone();
         let began = Stopwatch::start();
-        let dialled = lazy_connection.get_or_init(|| self.dialer.dial()).await.clone();
+        let (cell, lease) = &*lazy_connection;
+        let dialled = cell.get_or_init(|| self.dialer.dial()).await.clone();
         let mut connection = dialled.inspect_err(|_| self.disconnect(connection_kind, &lazy_connection))?;
-        if began.elapsed() > SEND_WITHIN {
-            return Err(Error::Unavailable(format!("connecting to {} took too long", self.dialer.address())));
-        }
-        let reason = match tokio::time::timeout(timeout, connection.call(command.into(), on_reply)).await {
-            Ok(Ok(reply)) => {
+        let attempt = async {
+            let held = match connection_kind {
+                ConnectionKind::Reads => None,
+                // Boxing keeps the future of every read small.
+                ConnectionKind::Writes => Some(Box::pin(lease.hold(&mut connection)).await?),
+            };
+            if began.elapsed() > SEND_WITHIN {
+                return Ok(None);
+            }
+            let on_reply = || {
+                drop(held);
+                tracked.iter_mut().for_each(Tracked::note_reply)
+            };
+            connection.call(command.into(), on_reply).await.map(Some)
+        };
+        let reason = match tokio::time::timeout(timeout, attempt).await {
+            Ok(Ok(None)) => {
+                return Err(Error::Unavailable(format!(
+                    "connecting to {} took too long",
+                    self.dialer.address()
+                )));
+            }
+            Ok(Ok(Some(reply))) => {
                 let outcome = reply::checked(reply);
                 if connection_kind == ConnectionKind::Reads && matches!(outcome, Err(Error::Overloaded(_))) {
                     self.activity.note_overloaded();

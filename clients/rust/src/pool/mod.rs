@@ -8,6 +8,7 @@ mod dial;
 mod discovery;
 mod follower;
 mod hedge;
+mod lease;
 mod priority;
 mod revocations;
 mod stopwatch;

@@ -8,6 +8,7 @@ use liana_protocol::resp::{ClientAttribute, ClientRequest, CommandId, Reply, Slo
 
 use super::state::Session;
 use crate::monitoring::{ClientRecord, SlowCommand, Trace, printable_name};
+use crate::timeouts::CONNECTION_LEASE;
 
 impl Session {
     /// Adds the connection to `CLIENT LIST`, until the session is dropped.
@@ -56,6 +57,10 @@ impl Session {
             ClientRequest::Id => {
                 let id = self.client;
                 self.reply().integer(id);
+            }
+            ClientRequest::Lease => {
+                self.lease_ends_at = self.arrived_at + CONNECTION_LEASE;
+                self.reply().status("OK");
             }
             ClientRequest::List(ids) => {
                 self.account.last_command = Some(CommandId::of(b"CLIENT"));

@@ -38,7 +38,8 @@ impl Session {
         view: &NodeView,
         thread: &mut ThreadState,
     ) {
-        if self.may_have_old_input || (self.may_have_old_keys && request.once.is_some()) {
+        let may_be_old = self.may_have_old_input || thread.now.steady > self.lease_ends_at;
+        if may_be_old || (self.may_have_old_keys && request.once.is_some()) {
             self.ended = true;
             return;
         }

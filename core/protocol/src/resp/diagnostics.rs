@@ -26,6 +26,8 @@ pub enum ClientRequest<'w> {
     GetName,
     /// `CLIENT ID`.
     Id,
+    /// `CLIENT LEASE`: the client will send nothing more until it has the reply, so its later writes are no older than this.
+    Lease,
     /// `CLIENT LIST`, of the connections with these ids, or of all connections.
     List(Option<Box<[u64]>>),
 }
@@ -71,6 +73,7 @@ pub(super) fn client<'w>(subcommand: &[u8], arguments: &mut Arguments<'_, 'w>) -
         }
         b"GETNAME" => ClientRequest::GetName,
         b"ID" => ClientRequest::Id,
+        b"LEASE" => ClientRequest::Lease,
         b"LIST" => ClientRequest::List(listed_ids(arguments)?),
         _ => return Err(invalid(format!("unknown subcommand {} of CLIENT", quoted(subcommand)))),
     })

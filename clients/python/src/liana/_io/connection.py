@@ -19,6 +19,9 @@ from .settings import Settings
 MAX_COMMAND_BYTES = 16 << 20
 # A retry that has waited this long for the handshake, as through a freeze, might outlive its ONCE key.
 HANDSHAKE_SECONDS = 20
+# A follower takes a connection's writes for only 45 s after its lease, so no proxy can hold one long.
+RENEW_LEASE_SECONDS = 15
+LEASE = ("CLIENT", "LEASE")
 
 
 def encode(words: Words) -> bytes:
@@ -100,6 +103,8 @@ class Connection:
         self._tickets: dict[int, tuple[Attempt, int | None]] = {}
         self._timer: Cancellable | None = None
         self._opened = Stopwatch()
+        self._leased: Stopwatch | None = None
+        self._awaits_lease = False
         host, _, port = origin.address.rpartition(":")
         loop.connect(self, host.strip("[]"), int(port))
 
@@ -223,9 +228,32 @@ class Connection:
             call.step.settle(call.place, error or outcome)
 
     def _flush(self) -> None:
-        if self._transport and self._unsent and not self._handshake_replies_left and not self.is_closed:
-            self._transport.write(b"".join(self._unsent))
-            self._unsent.clear()
+        is_held = self._handshake_replies_left or self._awaits_lease
+        if is_held or self.is_closed or not self._transport or not self._unsent:
+            return
+        # Only the connection for writes has a region.
+        if self._region and (not self._leased or self._leased.elapsed() > RENEW_LEASE_SECONDS):
+            return self._renew_lease(self._transport)
+        self._transport.write(b"".join(self._unsent))
+        self._unsent.clear()
+
+    def _renew_lease(self, transport: Transport) -> None:
+        """Nothing is sent until the reply, so the follower knows how old the later writes can be."""
+        self._leased = asked = Stopwatch()
+        self._awaits_lease = True
+
+        def take_reply() -> None:
+            # An older follower replies with an error, and takes writes without a lease.
+            self._awaits_lease = False
+            if asked.elapsed() > HANDSHAKE_SECONDS:
+                self.close("it took too long to renew the lease")
+            self._flush()
+
+        call = Call(Request(self.origin.address, "write", LEASE), encode(LEASE), Step(1, take_reply), 0)
+        call.attempts += 1
+        first_unsent = len(self._waiting) - len(self._unsent)
+        self._waiting.insert(first_unsent, Attempt(call, self._waiting[first_unsent].deadline))
+        transport.write(call.command)
 
     def _check_deadline(self) -> None:
         oldest, self._timer = next(self.attempts(), None), None

@@ -36,7 +36,7 @@ After an ordinary restart of most voters, such a position gets `TRIMMED`, althou
 The same holds after a change of voters, since P may come from [their fork](bug-former-voters-elect.md#the-second-review). A refusal is the lesser harm. The ids of entries, the version just before one, and the positions of `XINFO STREAM` are always accepted.
 
 **Review.** Both arguments hold for a consumer that sends only a position, as a stock client does. The first does not hold for Liana's own clients, whose cursor could also hold the nonce of the position's primary, or a hash of its change.
-On a busy shard, 61 of 300 of the Python client's lost cursors passed (`testing/defects/tools/lost_cursor_passes_by_chance_on_old_disks.py`). That fix is still to try.
+On a busy shard, 61 of 300 of the Python client's lost cursors passed (`testing/defects/tools/lost_cursor_passes_by_chance_on_old_disks.py`). That is [now fixed](bug-lost-cursor-passes.md).
 
 Versions ran ahead of the clock on four busy cores, by 0.26 s after 2.6 million changes of one shard in 8 s. Such a lead makes floors wait for a barrier, makes a failover leap, and beyond a minute keeps a write from raising a fence fully.
 Keys, the feed's retention and `MAXAGE` go by the shard's age or time, and not by its versions.

@@ -168,6 +168,21 @@ fn a_checkpoint_that_is_trimmed_or_is_another_clusters_stops_the_command() {
 }
 
 #[test]
+fn a_checkpoint_with_the_same_positions_from_another_history_stops_the_command() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    Client::connect(&env.address()).write_all((0..100).map(|id| format!("OBJ.PUT {id} note text")));
+    for start in ["now", "oldest", "snapshot"] {
+        let command = format!("changes --connect {} --checkpoint {start} --from {start}", env.address());
+        env.run(&format!("{command} --until-caught-up"));
+        let mut checkpoint: Value = serde_json::from_slice(&std::fs::read(env.path(start)).unwrap()).unwrap();
+        checkpoint["stamps"]["0"] = json!(checkpoint["stamps"]["0"].as_u64().expect("it has a stamp") ^ 1);
+        std::fs::write(env.path(start), checkpoint.to_string()).unwrap();
+        assert!(env.run_failing(&command).contains("changes have been missed"));
+    }
+}
+
+#[test]
 fn the_command_ends_quietly_when_its_reader_has_gone() {
     let env = TestEnv::new();
     let _server = env.serve("");

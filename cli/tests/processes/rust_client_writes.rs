@@ -5,7 +5,7 @@ use std::time::Duration;
 use liana_client::{Change, ChangeOp, Changes, Client, Config, Error, Link, Result, Session, Start, item};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::harness::{DevCluster, TestEnv};
+use crate::harness::{DevCluster, TestEnv, editing_proxy};
 
 async fn connect(dev: &DevCluster<'_>, follower: &str) -> Result<Client> {
     let config = Config::new(dev.node(follower).client.as_ref().unwrap());
@@ -125,6 +125,29 @@ async fn a_cursor_whose_changes_are_no_longer_kept_is_trimmed() -> Result<()> {
     let mut feed = db.changes(Start::Cursor(&cursor)).await?;
     assert!(matches!(feed.poll(Duration::from_secs(5)).await, Err(Error::Trimmed(_))));
     assert_eq!(db.changes(Start::Now).await?.poll(Duration::ZERO).await?, []);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_position_with_the_stamp_of_another_history_is_trimmed() -> Result<()> {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let change_last_digit = |commands: String| {
+        let mut bytes = commands.clone().into_bytes();
+        if commands.contains("XREAD") && !commands.ends_with("\n0-0\r\n") {
+            bytes[commands.len() - 3] ^= 1;
+        }
+        String::from_utf8(bytes).unwrap()
+    };
+    let db = Client::connect(&editing_proxy(env.address(), change_last_digit, |replies| replies)).await?;
+    let mut block = db.block();
+    (0..100).for_each(|id| block.push(db.put_object(id, "post", "")));
+    block.commit(&mut Session::new()).await?;
+    let mut from_the_beginning = db.changes(Start::Beginning).await?;
+    take(&mut from_the_beginning, 100).await?;
+    for mut feed in [from_the_beginning, db.changes(Start::Now).await?] {
+        assert!(matches!(feed.poll(Duration::ZERO).await, Err(Error::Trimmed(_))));
+    }
     Ok(())
 }
 

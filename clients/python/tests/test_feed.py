@@ -1,6 +1,7 @@
 import itertools
 
 import pytest
+from conftest import ADDRESS
 from test_retries import DISCOVERY, play
 
 import liana
@@ -90,6 +91,37 @@ def test_a_cursor_has_the_form_that_all_clients_share():
     assert decode_cursor(cursor, "ours", 3) == positions
     with pytest.raises(liana.InvalidCommand):
         decode_cursor(cursor, "theirs", 3)
+
+    stamped = [(36, 0, 0), (36, 0, 2**32 - 1)]
+    assert encode_cursor(list(map(encode_position, stamped)), "ours") == "10-0-0.10-0-1z141z3_18q7"
+    assert decode_cursor("10-0-0.10-0-1z141z3_18q7", "ours", 2) == stamped
+
+
+def with_other_stamps(cursor, cluster_id, shards):
+    """The cursor that another history would have given for the same ids."""
+    positions = decode_cursor(cursor, cluster_id, shards)
+    changed = [(*position[:2], *[stamp ^ 1 for stamp in position[2:]]) for position in positions]
+    return encode_cursor(list(map(encode_position, changed)), cluster_id)
+
+
+def test_a_cursor_with_the_same_ids_from_another_history_is_trimmed(graph, id):
+    with liana.Client(ADDRESS) as client:
+        reader = client.changes()._reader
+    graph.session().put_object(id, "post", "")
+    from_the_beginning = graph.changes(start="beginning")
+    next(from_the_beginning)
+    for feed in from_the_beginning, graph.changes():
+        graph.changes(feed.cursor).poll(0)
+        with pytest.raises(liana.Trimmed):
+            graph.changes(with_other_stamps(feed.cursor, reader._cluster_id, len(reader._streams))).poll(0)
+
+
+def test_the_feed_of_an_older_follower_is_read_without_stamps():
+    reader = FeedReader(Calls(["one:1"], None, retry_for=60), page_size=10, socket_timeout=6)
+    info, refusal = {b"max-deleted-entry-id": b"0-0", b"last-generated-id": b"5-0"}, liana.InvalidCommand()
+    play(reader.open(None, "now"), *DISCOVERY, *[info] * 4, *[refusal] * 4)
+    _, (_, second) = play(reader.fetch(0), refusal, None)
+    assert "STAMPED" not in second.words and second.words[-1] == "5-0"
 
 
 def test_a_trimmed_feed_is_an_error_of_its_own_and_is_not_retried():

@@ -7,7 +7,7 @@
 
 import { randomInt } from "node:crypto";
 import type { Calls } from "./calls.js";
-import { type Position, decodeCursor, encodeCursor, encodePosition } from "./cursor.js";
+import { type Position, decodeCursor, encodeCursor, encodePosition, positionOf, spell } from "./cursor.js";
 import { InvalidCommand, Trimmed } from "./errors.js";
 import { type Change, exact } from "./values.js";
 import { type Reply, type Word, infoField, intOption } from "./wire.js";
@@ -109,8 +109,11 @@ export class Changes implements AsyncIterable<Change> {
   async #readPage(waitMs: number): Promise<void> {
     const blockMs = Math.ceil(Math.min(waitMs, this.longestBlockMs));
     const options = ["COUNT", this.pageSize, ...intOption("BLOCK", blockMs > 0 ? blockMs : undefined)];
-    const ids = this.#positions.map(({ version, sequence }) => `${version}-${sequence}`);
-    const reply = await this.#ask(["XREAD", ...options, "STREAMS", ...this.#streams, ...ids]);
+    const ids = this.#positions.map((position) => spell(position, 10));
+    const words = [...options, "STREAMS", ...this.#streams, ...ids];
+    const reply = await this.#askForStamps(["XREAD", "STAMPED", ...words], () =>
+      this.#ask(["XREAD", ...words]),
+    );
     // Another cluster at the same address refuses every position but the start, and may have more shards.
     if (
       ids.every((id) => id === "0-0") &&
@@ -127,16 +130,24 @@ export class Changes implements AsyncIterable<Change> {
     const positions: Position[] = [];
     for (let first = 0; first < this.#streams.length; first += INFO_WINDOW) {
       const streams = this.#streams.slice(first, first + INFO_WINDOW);
-      for (const reply of await Promise.all(
-        streams.map((stream) => this.#ask(["XINFO", "STREAM", stream])),
-      )) {
-        const info = mapOf(reply);
-        const oldest = decodePosition(info.get("max-deleted-entry-id"));
-        const last = decodePosition(info.get("last-generated-id"));
-        positions.push(start === "now" && isBefore(oldest, last) ? last : oldest);
-      }
+      positions.push(...(await Promise.all(streams.map((stream) => this.#findEnd(stream, start)))));
     }
     return positions;
+  }
+
+  async #findEnd(stream: string, start: "now" | "oldest"): Promise<Position> {
+    const info = mapOf(await this.#ask(["XINFO", "STREAM", stream]));
+    const oldest = decodePosition(info.get("max-deleted-entry-id"));
+    const last = decodePosition(info.get("last-generated-id"));
+    const id = spell(start === "now" && isBefore(oldest, last) ? last : oldest, 10);
+    return decodePosition(await this.#askForStamps(["XINFO", "POSITION", stream, id], () => id));
+  }
+
+  /** An older follower has no stamps, and refuses the command. */
+  #askForStamps(words: Word[], otherwise: () => Reply): Promise<Reply> {
+    return this.#ask(words).catch((error) =>
+      error instanceof InvalidCommand ? otherwise() : Promise.reject(error),
+    );
   }
 
   #ask(words: Word[]): Promise<Reply> {
@@ -165,8 +176,7 @@ function decodeStream(stream: string, entries: Reply[]): Entry[] {
 }
 
 function decodePosition(id: Reply): Position {
-  const [version = "", sequence = ""] = String(id).split("-");
-  return { version: BigInt(version), sequence: BigInt(sequence) };
+  return positionOf(String(id).split("-").map(BigInt));
 }
 
 function decodeChange(version: bigint, fields: Map<string, Reply>): Change {

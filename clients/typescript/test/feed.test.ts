@@ -1,7 +1,7 @@
 import { deepEqual, equal, ok, rejects, throws } from "node:assert/strict";
 import { test } from "node:test";
 import { decodeCursor, encodeCursor, encodePosition } from "../src/cursor.js";
-import { type Change, type Changes, InvalidCommand, query } from "../src/index.js";
+import { type Change, type Changes, InvalidCommand, Trimmed, query } from "../src/index.js";
 import { connect, graph, newId, newIds } from "./cluster.js";
 
 async function take(feed: Changes, count: number, ids: bigint[]): Promise<Change[]> {
@@ -85,4 +85,23 @@ test("a cursor has the form that all clients share", () => {
   equal(cursor, "0.hq1ol1dkw0.1y2p0ij32e8e7-11_pos");
   deepEqual(decodeCursor(cursor, "ours", 3), positions);
   throws(() => decodeCursor(cursor, "theirs", 3), InvalidCommand);
+
+  const stamped = [0n, 2n ** 32n - 1n].map((stamp) => ({ version: 36n, sequence: 0n, stamp }));
+  equal(encodeCursor(stamped.map(encodePosition), "ours"), "10-0-0.10-0-1z141z3_18q7");
+  deepEqual(decodeCursor("10-0-0.10-0-1z141z3_18q7", "ours", 2), stamped);
+});
+
+test("a cursor with the same ids from another history is trimmed", async () => {
+  await graph.session().putObject(newId(), "post", "");
+  const fromTheBeginning = await graph.changes(null, { start: "beginning" });
+  await fromTheBeginning.poll();
+  const { id, shards } = fromTheBeginning["cluster"];
+  for (const { cursor } of [fromTheBeginning, await graph.changes()]) {
+    await (await graph.changes(cursor)).poll(0);
+    const positions = decodeCursor(cursor, id, shards).map((it) => ({
+      ...it,
+      stamp: it.stamp && it.stamp ^ 1n,
+    }));
+    await rejects((await graph.changes(encodeCursor(positions.map(encodePosition), id))).poll(0), Trimmed);
+  }
 });

@@ -113,6 +113,16 @@ test("a reader that has seen no change does not cross into another cluster", asy
   await rejects(feed.poll(0), Trimmed);
 });
 
+test("the feed of an older follower is read without stamps", async () => {
+  const [info, refusal] = [
+    ["max-deleted-entry-id", "0-0", "last-generated-id", "5-0"],
+    errorFor("ERR unknown"),
+  ];
+  const { calls, sent } = scripted(...Array(4).fill(info), ...Array(5).fill(refusal), null);
+  deepEqual(await (await Changes.open(calls, undefined, {}, 6000)).poll(0), []);
+  deepEqual([sent.at(-1)?.words[1], sent.at(-1)?.words.at(-1)], ["COUNT", "5-0"]);
+});
+
 test("a read gives up on the third refusal", async () => {
   const { calls } = scripted(...Array(3).fill(new Overloaded()));
   await rejects(calls.read([query.obj(1)], PLAIN), Overloaded);

@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use liana_model::feed::{EarlierEnd, FeedEntry, FeedId, FeedPage, FeedQuery};
+use liana_model::feed::{EarlierEnd, FeedEntry, FeedId, FeedPage, FeedQuery, PageStamps};
 use liana_model::{Millis, NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Message};
 use liana_store::engine::Result;
@@ -61,16 +61,19 @@ pub struct FeedBatch {
 /// The result of a [`FeedBatch`]. A page is `None` if its read met damage.
 pub struct FeedResults {
     is_recent: bool,
-    pages: Vec<(PageRequest, Option<FeedPage>)>,
+    pages: Vec<(PageRequest, Option<StampedPage>)>,
 }
+
+type StampedPage = (FeedPage, PageStamps);
 
 impl FeedReads {
     /// Answers the request at once if that needs no disk, and otherwise queues it.
     pub fn request(&mut self, request: PageRequest, store: &Store, connections: &mut Connections, now: Now) {
-        let page = readable_feed(store, request.shard, now).and_then(|feed| feed.empty_page(request.query));
+        let feed = readable_feed(store, request.shard, now);
+        let page = feed.and_then(|feed| Some(request.stamp(feed.empty_page(request.query)?, &feed)));
         let queue = self.queue(page.is_none() && request.is_recent(store, now));
         if let FeedQuery::Range { after: FeedId::END, .. } = request.query
-            && let Some((page, earlier)) = page.clone().zip(earlier_ends(store, request.shard, now))
+            && let Some(((page, _), earlier)) = page.clone().zip(earlier_ends(store, request.shard, now))
         {
             let reply = Message::FeedEnd { request: request.request, page: page.into(), earlier };
             request.send(&reply, connections);
@@ -107,7 +110,7 @@ impl FeedReads {
         queue.running_batches -= 1;
         for (request, page) in results.pages {
             queue.sent_bytes +=
-                page.iter().flat_map(|page| &page.entries).map(FeedEntry::size).sum::<usize>();
+                page.iter().flat_map(|(page, _)| &page.entries).map(FeedEntry::size).sum::<usize>();
             request.answer(page, connections);
         }
     }
@@ -162,8 +165,20 @@ impl PageRequest {
         }
     }
 
-    fn answer(&self, page: Option<FeedPage>, connections: &mut Connections) {
-        self.send(&Message::FeedPage { request: self.request, page }, connections);
+    fn stamp(&self, page: FeedPage, feed: &FeedView) -> StampedPage {
+        let stamps = feed.stamps(self.query, &page);
+        (page, stamps)
+    }
+
+    fn answer(&self, page: Option<StampedPage>, connections: &mut Connections) {
+        let request = self.request;
+        let reply = match page {
+            Some((page, stamps)) if !stamps.is_empty() => {
+                Message::StampedFeedPage { request, page: page.into(), stamps }
+            }
+            _ => Message::FeedPage { request, page: page.map(|(page, _)| page) },
+        };
+        self.send(&reply, connections);
     }
 
     fn send(&self, reply: &Message, connections: &mut Connections) {
@@ -178,6 +193,7 @@ impl FeedBatch {
         let mut pages = Vec::new();
         for (request, feed) in self.requests {
             let page = unless_damaged(feed.page(&self.reader, request.query))?;
+            let page = page.map(|page| request.stamp(page, &feed));
             pages.push((request, page));
         }
         Ok(FeedResults { is_recent: self.is_recent, pages })

@@ -13,20 +13,27 @@ const RADIX: u32 = 36;
 pub struct Position {
     pub version: Version,
     pub sequence: u64,
+    /// Names the primary that made the change, since a later change may get the id of one that was lost.
+    pub stamp: Option<u32>,
 }
 
 impl Position {
     fn from_digits(text: &str, radix: u32) -> Option<Position> {
         let (version, sequence) = text.split_once('-').unwrap_or((text, "0"));
+        let (sequence, stamp) = match sequence.split_once('-') {
+            Some((sequence, stamp)) => (sequence, Some(u32::from_str_radix(stamp, radix).ok()?)),
+            None => (sequence, None),
+        };
         let number = |digits| u64::from_str_radix(digits, radix).ok();
-        Some(Position { version: number(version)?, sequence: number(sequence)? })
+        Some(Position { version: number(version)?, sequence: number(sequence)?, stamp })
     }
 }
 
-/// The protocol spells a position in decimal, as `VERSION-SEQ`.
+/// The protocol spells a position in decimal, as `VERSION-SEQ` or `VERSION-SEQ-STAMP`.
 impl fmt::Display for Position {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        write!(formatter, "{}-{}", self.version, self.sequence)
+        write!(formatter, "{}-{}", self.version, self.sequence)?;
+        self.stamp.map_or(Ok(()), |stamp| write!(formatter, "-{stamp}"))
     }
 }
 
@@ -45,9 +52,13 @@ pub fn encode(positions: &[Position], cluster_id: &str) -> String {
             text.push('.');
         }
         push_number(&mut text, position.version);
-        if position.sequence > 0 {
+        if position.sequence > 0 || position.stamp.is_some() {
             text.push('-');
             push_number(&mut text, position.sequence);
+        }
+        if let Some(stamp) = position.stamp {
+            text.push('-');
+            push_number(&mut text, stamp.into());
         }
     }
     let mut checksum = crc16::State::<crc16::XMODEM>::new();
@@ -86,9 +97,13 @@ mod tests {
     #[test]
     fn a_cursor_has_the_form_that_all_clients_share() {
         let positions = [(0, 0), (1_800_000_000_000_000, 0), (i64::MAX as u64, 37)]
-            .map(|(version, sequence)| Position { version, sequence });
+            .map(|(version, sequence)| Position { version, sequence, stamp: None });
         assert_eq!(encode(&positions, "ours"), CURSOR);
         assert_eq!(decode(CURSOR, "ours", 3), Ok(positions.into()));
+
+        let stamped = [0, u32::MAX].map(|stamp| Position { version: 36, sequence: 0, stamp: Some(stamp) });
+        assert_eq!(encode(&stamped, "ours"), "10-0-0.10-0-1z141z3_18q7");
+        assert_eq!(decode("10-0-0.10-0-1z141z3_18q7", "ours", 2), Ok(stamped.into()));
     }
 
     #[test]

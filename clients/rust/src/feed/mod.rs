@@ -104,7 +104,7 @@ impl Changes {
         Changes { page_size: changes.max(1), ..self }
     }
 
-    /// The position after the last change that was returned. Save it once that change is dealt with. It has about 11
+    /// The position after the last change that was returned. Save it once that change is dealt with. It has about 20
     /// characters for each shard, all from `a-z 0-9 _ - .`.
     pub fn cursor(&self) -> String {
         cursor::encode(&self.positions, &self.cluster_id)
@@ -139,19 +139,12 @@ impl Changes {
     }
 
     async fn fetch(&mut self, wait: Duration) -> Result<()> {
-        let mut command = redis::cmd("XREAD");
-        command.arg("COUNT").arg(self.page_size);
-        if !wait.is_zero() {
-            command.arg("BLOCK").arg(wait.min(LONGEST_BLOCK).as_micros().div_ceil(1000) as u64);
-        }
-        command.arg("STREAMS");
-        for shard in 0..self.positions.len() {
-            command.arg(stream_name(shard));
-        }
-        for position in &self.positions {
-            command.arg(position.to_string());
-        }
-        let mut entries = decode_streams(self.ask(&command).await?, self.positions.len())?;
+        let reply = match self.ask(&self.read_command(wait, Some("STAMPED"))).await {
+            // An older follower has no stamps.
+            Err(Error::Invalid(_)) => self.ask(&self.read_command(wait, None)).await,
+            reply => reply,
+        };
+        let mut entries = decode_streams(reply?, self.positions.len())?;
         // Another cluster at the same address refuses every position but the start, and may have more shards.
         if self.positions.iter().all(|&position| position == Position::default()) {
             let info: String = self.ask(&redis::cmd("INFO")).await?;
@@ -167,6 +160,22 @@ impl Changes {
         Ok(())
     }
 
+    fn read_command(&self, wait: Duration, option: Option<&str>) -> Cmd {
+        let mut command = redis::cmd("XREAD");
+        command.arg(option).arg("COUNT").arg(self.page_size);
+        if !wait.is_zero() {
+            command.arg("BLOCK").arg(wait.min(LONGEST_BLOCK).as_micros().div_ceil(1000) as u64);
+        }
+        command.arg("STREAMS");
+        for shard in 0..self.positions.len() {
+            command.arg(stream_name(shard));
+        }
+        for position in &self.positions {
+            command.arg(position.to_string());
+        }
+        command
+    }
+
     /// Finds the newest or the oldest position of a shard. The `$` of `XREAD` would not do for the newest, since the
     /// reply tells nothing of the shards that stay quiet.
     async fn find_end(&self, shard: usize, wants_newest: bool) -> Result<Position> {
@@ -174,7 +183,12 @@ impl Changes {
             self.ask(redis::cmd("XINFO").arg("STREAM").arg(stream_name(shard))).await?;
         let oldest: Position = take_field::<String>(&mut info, "max-deleted-entry-id")?.parse()?;
         let last: Position = take_field::<String>(&mut info, "last-generated-id")?.parse()?;
-        Ok(if wants_newest { last.max(oldest) } else { oldest })
+        let end = if wants_newest { last.max(oldest) } else { oldest };
+        let mut command = redis::cmd("XINFO");
+        match self.ask::<String>(command.arg("POSITION").arg(stream_name(shard)).arg(end.to_string())).await {
+            Err(Error::Invalid(_)) => Ok(end),
+            stamped => stamped?.parse(),
+        }
     }
 
     async fn ask<T: FromRedisValue>(&self, command: &Cmd) -> Result<T> {

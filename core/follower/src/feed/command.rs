@@ -7,7 +7,7 @@
 //! more entries share the rest in a second round, so one busy shard among many idle ones is still read in large pages.
 
 use liana_model::catalog::Catalog;
-use liana_model::feed::{EarlierEnd, FeedEntry, FeedPage};
+use liana_model::feed::{EarlierEnd, FeedEntry, FeedPage, PageStamps};
 use liana_model::{Millis, Now, Version};
 use liana_protocol::peer::Message;
 use liana_protocol::resp::{Code, Error, FeedCommand, stream_name};
@@ -40,7 +40,10 @@ pub(super) struct PendingCommand {
 impl PendingCommand {
     pub fn new(number: u64, job: FeedJob, context: &mut PartitionContext) -> PendingCommand {
         let new_stream = |&(shard, start)| Stream::new(shard, start, context.route_status(shard).version);
-        let streams: Vec<_> = job.request.streams.iter().map(new_stream).collect();
+        let mut streams: Vec<_> = job.request.streams.iter().map(new_stream).collect();
+        for (stream, &stamp) in streams.iter_mut().zip(job.request.stamps.iter().flatten()) {
+            stream.stamp = stamp;
+        }
         for stream in &streams {
             context.need_stream(stream.shard);
         }
@@ -98,6 +101,7 @@ impl PendingCommand {
         &mut self,
         index: usize,
         page: Option<FeedPage>,
+        stamps: PageStamps,
         earlier: &[EarlierEnd],
         requests: &mut Requests,
         context: &mut PartitionContext,
@@ -112,6 +116,7 @@ impl PendingCommand {
         }
         // The position that stands for `$` need not be that of a change.
         page.is_position_lost &= stream.version_at_start.is_none();
+        page.is_position_lost |= stream.has_other_stamp_than(&stamps);
         // An `XRANGE` has no second round, so its one page cannot have a gap in the middle.
         if matches!(command, FeedCommand::Read { .. }) && stream.has_gap_before(&page) {
             self.trimmed = Some(Code::Trimmed.because(format!(
@@ -146,7 +151,7 @@ impl PendingCommand {
         let next_version = page.watermark.saturating_add(1);
         let shard = stream.shard;
         self.held_bytes += page.entries.iter().map(FeedEntry::size).sum::<usize>();
-        stream.append(page);
+        stream.append(page, stamps);
         self.unanswered -= 1;
         self.has_reached_any = true;
         if self.is_waiting_for_entries(context.now) {
@@ -200,7 +205,7 @@ impl PendingCommand {
     fn block(&self) -> Millis {
         match self.job.request.command {
             FeedCommand::Read { block } => block,
-            FeedCommand::Range { .. } | FeedCommand::Info => 0,
+            FeedCommand::Range { .. } | FeedCommand::Info | FeedCommand::Position => 0,
         }
     }
 

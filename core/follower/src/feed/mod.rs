@@ -1,4 +1,4 @@
-//! Serves the [change feed](liana_model::feed): `XREAD`, `XRANGE` and `XINFO STREAM`. Nothing of it is cached.
+//! Serves the [change feed](liana_model::feed): `XREAD`, `XRANGE` and `XINFO`. Nothing of it is cached.
 //!
 //! One command may name every shard, so one partition takes the whole command, and asks the source of each shard for a
 //! page. The source has applied every write that this follower has acknowledged, so a client finds its own writes in
@@ -32,7 +32,7 @@ mod type_names;
 use std::collections::BTreeMap;
 
 use liana_model::Version;
-use liana_model::feed::{EarlierEnd, FeedPage};
+use liana_model::feed::{EarlierEnd, FeedPage, PageStamps};
 use liana_protocol::resp::{Code, Error};
 
 use self::command::PendingCommand;
@@ -93,13 +93,14 @@ impl FeedReads {
         &mut self,
         request: u64,
         page: Option<FeedPage>,
+        stamps: PageStamps,
         earlier: &[EarlierEnd],
         context: &mut PartitionContext,
     ) {
         let Some((number, stream)) = self.requests.remove(&request) else { return };
         let command = self.commands.get_mut(&number).expect("a command's requests end with it");
         self.held_bytes -= command.held_bytes();
-        command.take_page(stream, page, earlier, &mut self.requests, context);
+        command.take_page(stream, page, stamps, earlier, &mut self.requests, context);
         self.held_bytes += command.held_bytes();
         let must_free_memory = self.held_bytes > MAX_HELD_BYTES && command.held_bytes() > 0;
         if must_free_memory || command.is_ready(context.now) {

@@ -1,9 +1,9 @@
-//! Writes the replies to `XREAD`, `XRANGE` and `XINFO STREAM`, in the forms that Redis 7 gives them.
+//! Writes the replies to `XREAD`, `XRANGE` and `XINFO`, in the forms that Redis 7 gives them.
 
 use liana_model::Key;
 use liana_model::catalog::Catalog;
-use liana_model::feed::{FeedChange, FeedEntry, FeedId};
-use liana_protocol::resp::{Code, Error, FeedCommand, Protocol, Reply, stream_name};
+use liana_model::feed::{FeedChange, FeedEntry, FeedId, StampedId};
+use liana_protocol::resp::{Code, Error, FeedCommand, FeedStart, Protocol, Reply, stream_name};
 
 use super::stream::Stream;
 use crate::job::FeedJob;
@@ -12,10 +12,14 @@ pub(super) fn render(job: &FeedJob, streams: &[Stream], catalog: &Catalog) -> Re
     let mut bytes = Vec::new();
     let reply = &mut Reply::new(&mut bytes, job.protocol);
     match job.request.command {
-        FeedCommand::Read { .. } => write_streams(reply, job.protocol, streams, catalog)?,
+        FeedCommand::Read { .. } => write_streams(reply, job, streams, catalog)?,
         FeedCommand::Range { .. } if job.request.count == 0 => _ = reply.nil_array(),
-        FeedCommand::Range { .. } => write_entries(reply, &streams[0], catalog)?,
+        FeedCommand::Range { .. } => write_entries(reply, &streams[0], false, catalog)?,
         FeedCommand::Info => write_info(reply, &streams[0], catalog)?,
+        FeedCommand::Position => {
+            let FeedStart::After(id) = streams[0].start else { unreachable!("its position is never `$`") };
+            reply.bulk(StampedId { id, stamp: streams[0].stamp }.to_string());
+        }
     }
     Ok(bytes)
 }
@@ -23,10 +27,11 @@ pub(super) fn render(job: &FeedJob, streams: &[Stream], catalog: &Catalog) -> Re
 /// The streams that have entries are a map in RESP3, and an array of pairs in RESP2.
 fn write_streams(
     reply: &mut Reply,
-    protocol: Protocol,
+    job: &FeedJob,
     streams: &[Stream],
     catalog: &Catalog,
 ) -> Result<(), Error> {
+    let protocol = job.protocol;
     let with_entries: Vec<_> = streams.iter().filter(|stream| !stream.entries.is_empty()).collect();
     match protocol {
         _ if with_entries.is_empty() => reply.nil_array(),
@@ -38,7 +43,7 @@ fn write_streams(
             reply.array(2);
         }
         reply.bulk(stream_name(stream.shard));
-        write_entries(reply, stream, catalog)?;
+        write_entries(reply, stream, job.request.stamps.is_some(), catalog)?;
     }
     Ok(())
 }
@@ -58,22 +63,31 @@ fn write_info(reply: &mut Reply, stream: &Stream, catalog: &Catalog) -> Result<(
     for (name, entry) in [("first-entry", first), ("last-entry", stream.entries.last())] {
         reply.bulk(name);
         match entry {
-            Some(entry) => write_entry(reply, entry, stream, catalog)?,
+            Some(entry) => write_entry(reply, entry, None, stream, catalog)?,
             None => _ = reply.nil(),
         }
     }
     Ok(())
 }
 
-fn write_entries(reply: &mut Reply, stream: &Stream, catalog: &Catalog) -> Result<(), Error> {
+fn write_entries(
+    reply: &mut Reply,
+    stream: &Stream,
+    is_stamped: bool,
+    catalog: &Catalog,
+) -> Result<(), Error> {
     reply.array(stream.entries.len());
-    stream.entries.iter().try_for_each(|entry| write_entry(reply, entry, stream, catalog))
+    let mut entries = stream.entries.iter().zip(&stream.entry_stamps);
+    entries.try_for_each(|(entry, stamp)| {
+        write_entry(reply, entry, stamp.filter(|_| is_stamped), stream, catalog)
+    })
 }
 
 /// An entry is its id, and a flat array of field names and values, which are all strings.
 fn write_entry(
     reply: &mut Reply,
     entry: &FeedEntry,
+    stamp: Option<u32>,
     stream: &Stream,
     catalog: &Catalog,
 ) -> Result<(), Error> {
@@ -82,7 +96,7 @@ fn write_entry(
         let name = stream.type_names.name(list.kind, entry.id.version, catalog);
         name.ok_or_else(|| Code::Unavailable.because("this follower has not yet heard of a link type"))
     };
-    reply.array(2).bulk(entry.id.to_string());
+    reply.array(2).bulk(StampedId { id: entry.id, stamp }.to_string());
     let mut begin = |fields: usize, op: &str, id: u64, kind: &[u8]| {
         reply.array(2 * fields).bulk("op").bulk(op).bulk("id").bulk(id.to_string()).bulk("type").bulk(kind);
     };

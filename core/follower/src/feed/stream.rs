@@ -1,6 +1,6 @@
 //! What one command has asked for, and has received, of one shard's feed.
 
-use liana_model::feed::{EarlierEnd, FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery};
+use liana_model::feed::{EarlierEnd, FeedEntry, FeedId, FeedInfo, FeedPage, FeedQuery, PageStamps};
 use liana_model::{ClockBounds, Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::resp::{FeedCommand, FeedRequest, FeedStart};
 
@@ -16,8 +16,11 @@ pub(super) struct Stream {
     pub shard: ShardId,
     /// Where the next page starts.
     pub start: FeedStart,
-    /// The entries that will go into the reply.
+    /// The stamp of that position, if it is known.
+    pub stamp: Option<u32>,
+    /// The entries that will go into the reply, and their stamps.
     pub entries: Vec<FeedEntry>,
+    pub entry_stamps: Vec<Option<u32>>,
     /// The feed's extent as of the latest page. It is `None` until the stream has been reached.
     pub info: Option<FeedInfo>,
     pub progress: Progress,
@@ -42,7 +45,9 @@ impl Stream {
         Stream {
             shard,
             start,
+            stamp: None,
             entries: Vec::new(),
+            entry_stamps: Vec::new(),
             info: None,
             progress: Progress::Due,
             barrier: Barrier::default(),
@@ -65,7 +70,7 @@ impl Stream {
         let through = match request.command {
             FeedCommand::Info => return FeedQuery::Ends,
             FeedCommand::Range { through } => through,
-            FeedCommand::Read { .. } => FeedId::END,
+            FeedCommand::Read { .. } | FeedCommand::Position => FeedId::END,
         };
         // A query that matches nothing still shows where the feed ends.
         let after = match self.start {
@@ -80,6 +85,12 @@ impl Stream {
     pub fn has_gap_before(&self, page: &FeedPage) -> bool {
         fail::fail_point!("feed-hides-trimming", |_| false);
         matches!(self.start, FeedStart::After(position) if position < page.info.trimmed_through)
+    }
+
+    /// Whether the replica has the stream's position from another primary than the consumer does.
+    pub fn has_other_stamp_than(&self, stamps: &PageStamps) -> bool {
+        fail::fail_point!("feed-ignores-stamp", |_| false);
+        self.stamp.zip(stamps.position).is_some_and(|(given, actual)| given != actual)
     }
 
     /// Whether the page's replica may simply be yet to reach the stream's position.
@@ -109,7 +120,10 @@ impl Stream {
     }
 
     /// Appends the page's entries, and moves the position past them.
-    pub fn append(&mut self, page: FeedPage) {
+    pub fn append(&mut self, page: FeedPage, mut stamps: PageStamps) {
+        stamps.entries.resize(page.entries.len(), None);
+        self.stamp = stamps.entries.last().copied().unwrap_or(self.stamp.or(stamps.position));
+        self.entry_stamps.extend(stamps.entries);
         if let Some(last) = page.entries.last() {
             self.start = FeedStart::After(last.id);
         } else if self.start == FeedStart::Now {

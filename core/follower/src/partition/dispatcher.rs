@@ -52,6 +52,7 @@ impl Dispatcher {
             ConnectionEvent::Message(
                 message @ (Message::Scanned { request, .. }
                 | Message::FeedPage { request, .. }
+                | Message::StampedFeedPage { request, .. }
                 | Message::FeedEnd { request, .. }),
             ) => self.pass(self.layout.partition_of_request(request), peer, message),
             ConnectionEvent::Message(Message::Heartbeat { stamp, replicas }) => {

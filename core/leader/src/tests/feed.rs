@@ -10,7 +10,7 @@ fn read_after(request: u64, after: FeedId) -> Message {
 
 fn take_pages(cluster: &mut Cluster) -> Vec<u64> {
     let request_of = |message| match message {
-        Message::FeedPage { request, page: Some(page) } if page.entries.len() == 1 => Some(request),
+        Message::StampedFeedPage { request, page, .. } if page.entries.len() == 1 => Some(request),
         _ => None,
     };
     cluster.take_messages(FOLLOWER).into_iter().filter_map(request_of).collect()

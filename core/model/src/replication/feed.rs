@@ -3,6 +3,9 @@
 //! The feed is part of a shard's replicated state, so its entries and their ids are the same on every replica. A
 //! consumer's position is only the id of the last entry that it has handled. No server remembers anything about a
 //! consumer, so a consumer can stall, or move to another follower or region, at no cost to anyone.
+//!
+//! If changes are lost, a later change may get the id of a lost one. So a consumer can ask for [`StampedId`]s, which also
+//! say which primary made the change.
 
 use std::fmt;
 
@@ -21,6 +24,15 @@ pub struct FeedId {
     pub version: Version,
     /// Counts from 0 among the shard's changes of that version.
     pub sequence: u64,
+}
+
+/// A position, and the primary that gave it out. Its text is `VERSION-SEQUENCE-STAMP`, or that of the id if it has no stamp.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StampedId {
+    /// The position.
+    pub id: FeedId,
+    /// The [nonce](crate::history) of that primary, if it is known.
+    pub stamp: Option<u32>,
 }
 
 /// One committed change.
@@ -124,6 +136,15 @@ pub struct FeedPage {
     pub is_position_lost: bool,
 }
 
+/// The [stamps](StampedId) that go with a [`FeedPage`], as far as its replica knows them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PageStamps {
+    /// The stamp that the query's position has in the replica's history.
+    pub position: Option<u32>,
+    /// The stamp of each entry.
+    pub entries: Vec<Option<u32>>,
+}
+
 /// Where a replica's feed ended a short while before the replica made a page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EarlierEnd {
@@ -178,6 +199,31 @@ impl FeedId {
 impl fmt::Display for FeedId {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         write!(formatter, "{}-{}", self.version, self.sequence)
+    }
+}
+
+impl StampedId {
+    /// Parses an id as [`FeedId::parse`] does, with or without a stamp.
+    pub fn parse(text: &[u8]) -> Option<StampedId> {
+        if let Some(id) = FeedId::parse(text, 0) {
+            return Some(StampedId { id, stamp: None });
+        }
+        let (id, stamp) = str::from_utf8(text).ok()?.rsplit_once('-')?;
+        Some(StampedId { id: FeedId::parse(id.as_bytes(), 0)?, stamp: Some(stamp.parse().ok()?) })
+    }
+}
+
+impl fmt::Display for StampedId {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}", self.id)?;
+        self.stamp.map_or(Ok(()), |stamp| write!(formatter, "-{stamp}"))
+    }
+}
+
+impl PageStamps {
+    /// Whether no stamp is known, as before [`Format::SAFEGUARDS`](crate::format::Format::SAFEGUARDS).
+    pub fn is_empty(&self) -> bool {
+        self.position.is_none() && self.entries.iter().all(Option::is_none)
     }
 }
 

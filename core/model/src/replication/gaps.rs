@@ -76,6 +76,11 @@ impl VersionGaps {
         self.term_of(version).is_some_and(|term| term.skips(version))
     }
 
+    /// The nonce of the primary that handed out the version, if that is remembered. The history must have come that far.
+    pub fn nonce_at(&self, version: Version) -> Option<u32> {
+        self.term_of(version).filter(|term| term.first <= version).map(|term| term.nonce)
+    }
+
     /// What a copy that knows the terms up to this version lacks, if anything: the new terms, and the end of its last.
     pub fn news_after(&self, version: Version) -> Option<VersionGaps> {
         let has_news = self.0.last().is_some_and(|term| term.first > version);
@@ -175,9 +180,8 @@ impl KnownVersions {
 
     /// The stamp of the version, if the history is known to have it.
     pub fn stamp_of(&self, version: Version) -> Option<Stamp> {
-        let term =
-            self.gaps.term_of(version).filter(|term| (term.first..=self.through).contains(&version))?;
-        Some(Stamp { history: self.history.0 as u32, nonce: term.nonce })
+        let nonce = self.gaps.nonce_at(version).filter(|_| version <= self.through)?;
+        Some(Stamp { history: self.history.0 as u32, nonce })
     }
 
     /// Whether the stamp is of the history that the follower has followed.

@@ -61,9 +61,8 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
         Heartbeat { .. } | Seals(_) | Followers(_) | TokenKeys(_) | Stream { .. } => {
             Err(Forbidden::LeadersOnly)
         }
-        HedgeAnswer(_) | Scanned { .. } | FeedPage { .. } | FeedEnd { .. } | Introduction(_) | Mark(_) => {
-            Err(Forbidden::LeadersOnly)
-        }
+        HedgeAnswer(_) | Scanned { .. } | Introduction(_) | Mark(_) => Err(Forbidden::LeadersOnly),
+        FeedPage { .. } | StampedFeedPage { .. } | FeedEnd { .. } => Err(Forbidden::LeadersOnly),
     }
 }
 

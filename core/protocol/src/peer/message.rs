@@ -11,7 +11,7 @@
 //! | Writes | `Propose`, `ProposeAsAdmin` | `Outcome`, `ForwardingFailed` |
 //! | Detecting old disks | `LastReported`, `SealedReminder`, `FurthestSeen`, `SeenInEarlierEra` | `Seals`, `FurthestSeen` |
 //! | Scans | `Scan` | `Scanned` |
-//! | The change feed | `ReadFeed` | `FeedPage`, `FeedEnd` |
+//! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd` |
 //!
 //! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `Propose` and `Outcome`. They send `TokenKeys` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
@@ -19,7 +19,7 @@
 
 use bytes::Bytes;
 use liana_model::command::{Command, Outcome};
-use liana_model::feed::{EarlierEnd, FeedPage, FeedQuery};
+use liana_model::feed::{EarlierEnd, FeedPage, FeedQuery, PageStamps};
 use liana_model::history::ShardPosition;
 use liana_model::incarnation::Mark;
 use liana_model::query::Query;
@@ -280,6 +280,16 @@ pub enum Message {
 
     /// Comes before each batch of a leader's messages to a leader with which it shares a shard.
     Mark(Mark),
+
+    /// `FeedPage` for a page that has stamps, which only [`Format::SAFEGUARDS`](liana_model::format::Format::SAFEGUARDS) keeps.
+    StampedFeedPage {
+        /// The request's number.
+        request: u64,
+        /// The page.
+        page: Box<FeedPage>,
+        /// The stamps of the query's position, and of the page's entries.
+        stamps: PageStamps,
+    },
 }
 
 impl Message {

@@ -1,6 +1,6 @@
-//! The grammar of the commands that read the change feed: `XREAD`, `XRANGE` and `XINFO STREAM`.
+//! The grammar of the commands that read the change feed: `XREAD`, `XRANGE` and `XINFO`.
 
-use liana_model::feed::FeedId;
+use liana_model::feed::{FeedId, StampedId};
 use liana_model::{Millis, ShardId};
 
 use super::arguments::{Arguments, Keyword, Parsed, set_once, unexpected};
@@ -17,6 +17,8 @@ pub struct FeedRequest {
     pub command: FeedCommand,
     /// Each stream's shard, and where to start in it. There is at least one, and only `XREAD` can have more.
     pub streams: Vec<(ShardId, FeedStart)>,
+    /// If `XREAD` has the option `STAMPED`, the [stamp](StampedId) that came with each stream's position.
+    pub stamps: Option<Vec<Option<u32>>>,
     /// The most entries to return from each stream.
     pub count: u64,
 }
@@ -36,6 +38,8 @@ pub enum FeedCommand {
     },
     /// `XINFO STREAM`.
     Info,
+    /// `XINFO POSITION`, which gives a position its stamp.
+    Position,
 }
 
 /// Where a read starts in one stream.
@@ -66,11 +70,13 @@ pub(super) fn parse(name: &[u8], arguments: &mut Arguments) -> Parsed<Option<Fee
 fn read(arguments: &mut Arguments) -> Parsed<FeedRequest> {
     let mut count = None;
     let mut block = None;
+    let mut stamped = None;
     loop {
         let word = arguments.word("STREAMS")?;
         match Keyword::new(word).as_bytes() {
             b"COUNT" => set_once(&mut count, arguments.number("the count")?, word)?,
             b"BLOCK" => set_once(&mut block, arguments.number("the time to block")?, word)?,
+            b"STAMPED" => set_once(&mut stamped, (), word)?,
             b"STREAMS" => break,
             _ => return Err(unexpected(word)),
         }
@@ -85,11 +91,16 @@ fn read(arguments: &mut Arguments) -> Parsed<FeedRequest> {
         Some(0) => MAX_BLOCK,
         Some(block) => block.min(MAX_BLOCK),
     };
-    Ok(FeedRequest { command: FeedCommand::Read { block }, streams: streams(arguments)?, count })
+    let mut stamps = stamped.map(|()| Vec::new());
+    let streams = streams(arguments, stamps.as_mut())?;
+    Ok(FeedRequest { command: FeedCommand::Read { block }, streams, stamps, count })
 }
 
-/// Parses the rest of an `XREAD`: all the names, and then all the ids.
-fn streams(arguments: &mut Arguments) -> Parsed<Vec<(ShardId, FeedStart)>> {
+/// Parses the rest of an `XREAD`: all the names, and then all the ids. They may have stamps only if there is a list for those.
+fn streams(
+    arguments: &mut Arguments,
+    mut stamps: Option<&mut Vec<Option<u32>>>,
+) -> Parsed<Vec<(ShardId, FeedStart)>> {
     let words = std::mem::take(&mut arguments.words);
     if words.is_empty() || !words.len().is_multiple_of(2) {
         return Err(invalid("STREAMS takes the streams' names, and then one id or '$' for each"));
@@ -102,7 +113,12 @@ fn streams(arguments: &mut Arguments) -> Parsed<Vec<(ShardId, FeedStart)>> {
         if std::mem::replace(&mut is_named[usize::from(shard)], true) {
             return Err(invalid(format!("the stream {} is named twice", quoted(name))));
         }
-        let start = if id == b"$" { FeedStart::Now } else { FeedStart::After(entry_id(id, 0)?) };
+        let (start, stamp) = match StampedId::parse(id) {
+            Some(StampedId { id, stamp }) if stamps.is_some() => (FeedStart::After(id), stamp),
+            _ if id == b"$" => (FeedStart::Now, None),
+            _ => (FeedStart::After(entry_id(id, 0)?), None),
+        };
+        stamps.iter_mut().for_each(|stamps| stamps.push(stamp));
         streams.push((shard, start));
     }
     Ok(streams)
@@ -125,17 +141,27 @@ fn range(arguments: &mut Arguments) -> Parsed<FeedRequest> {
         Some(word) => return Err(unexpected(word)),
     };
     let streams = vec![(shard, FeedStart::After(after))];
-    Ok(FeedRequest { command: FeedCommand::Range { through }, streams, count })
+    Ok(FeedRequest { command: FeedCommand::Range { through }, streams, stamps: None, count })
 }
 
 fn info(arguments: &mut Arguments) -> Parsed<FeedRequest> {
     let word = arguments.word("the subcommand")?;
-    if !word.eq_ignore_ascii_case(b"STREAM") {
-        return Err(invalid(format!("unknown subcommand {} of XINFO; there is only STREAM", quoted(word))));
-    }
+    let (command, count) = match Keyword::new(word).as_bytes() {
+        b"STREAM" => (FeedCommand::Info, u64::MAX),
+        b"POSITION" => (FeedCommand::Position, 0),
+        _ => {
+            let word = quoted(word);
+            return Err(invalid(format!(
+                "unknown subcommand {word} of XINFO; there are STREAM and POSITION"
+            )));
+        }
+    };
     let shard = shard_of_stream(arguments.word("the stream")?, arguments)?;
-    let streams = vec![(shard, FeedStart::After(FeedId::START))];
-    Ok(FeedRequest { command: FeedCommand::Info, streams, count: u64::MAX })
+    let position = match command {
+        FeedCommand::Position => entry_id(arguments.word("the id")?, 0)?,
+        _ => FeedId::START,
+    };
+    Ok(FeedRequest { command, streams: vec![(shard, FeedStart::After(position))], stamps: None, count })
 }
 
 fn shard_of_stream(name: &[u8], arguments: &Arguments) -> Parsed<ShardId> {
@@ -193,6 +219,15 @@ mod tests {
         let request = parsed("XREAD block 0 count 5 streams changes:2 changes:0 7 $").unwrap();
         assert_eq!(request.streams, [(2, after(7, 0)), (0, FeedStart::Now)]);
         assert_eq!((request.command, request.count), (FeedCommand::Read { block: MAX_BLOCK }, 5));
+    }
+
+    #[test]
+    fn only_a_stamped_read_takes_stamps() {
+        let request = parsed("XREAD STAMPED STREAMS changes:2 changes:0 changes:1 7-1-9 7-1 $").unwrap();
+        assert_eq!(request.streams, [(2, after(7, 1)), (0, after(7, 1)), (1, FeedStart::Now)]);
+        assert_eq!(request.stamps, Some(vec![Some(9), None, None]));
+        assert_eq!(parsed("XREAD STREAMS changes:2 7-1-9"), None);
+        assert_eq!(parsed("XREAD STAMPED STREAMS changes:2 7-1-9-9"), None);
     }
 
     #[test]

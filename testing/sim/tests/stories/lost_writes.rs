@@ -1,7 +1,7 @@
 //! A server goes back to an old disk, or is recovered, and only a token or a position in the feed remembers a lost write.
 
 use liana_model::recovery::CopyState;
-use liana_model::{Id, Key, Version};
+use liana_model::{Id, Version};
 use liana_sim::clients::Reply;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
@@ -108,6 +108,48 @@ fn the_token_of_a_lost_write_is_refused_after_hundreds_of_restarts() -> Checked 
     Ok(())
 }
 
+#[test]
+fn a_stamp_shows_that_a_position_is_lost_although_a_new_change_has_its_id() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    let read = |cluster: &mut Cluster, position: &str| {
+        send(cluster, &format!("XREAD STAMPED COUNT 1 STREAMS changes:{SHARD} {position}"))
+    };
+    let (kept, _) = write(&mut cluster, id, "kept", "")?;
+    let kept = text(&send(&mut cluster, &format!("XINFO POSITION changes:{SHARD} {kept}"))?);
+    cluster.run_for(SECOND)?;
+    let old_disks = back_up(&cluster, &[HOME.leader]);
+    cluster.world.set_clock(HOME.leader, FAST as i64);
+    let (version, _) = write(&mut cluster, id, "lost", "")?;
+    let lost = text(&read(&mut cluster, &kept)?.parts()[0].parts()[1].parts()[0].parts()[0]);
+    cluster.world.kill(HOME.follower);
+    cluster.world.set_clock(HOME.leader, 0);
+    restore_old_disks(&mut cluster, old_disks)?;
+    cluster.world.start(HOME.follower)?;
+    cluster.run_for(5 * SECOND)?;
+
+    write_through(&mut cluster, id, version)?;
+    assert!(!is_trimmed(&mut cluster, version)?, "the version has not been used again");
+    assert_eq!(read(&mut cluster, &lost)?.code(), Some("TRIMMED"));
+    assert_eq!(read(&mut cluster, &kept)?.code(), None);
+    Ok(())
+}
+
+fn set_clock_to(cluster: &mut Cluster, version: Version) {
+    let skew = version as i64 - (liana_sim::EPOCH + cluster.world.now()) as i64;
+    cluster.world.set_clock(HOME.leader, skew);
+}
+
+/// Once its clock has gone back again, a history uses its versions one after another.
+fn write_through(cluster: &mut Cluster, id: Id, version: Version) -> Checked {
+    set_clock_to(cluster, version - 2 * MS);
+    let (mut last, _) = write(cluster, id, format!("before-{version}"), "")?;
+    cluster.world.set_clock(HOME.leader, 0);
+    while last <= version {
+        (last, _) = write(cluster, id, format!("after-{last}"), "")?;
+    }
+    Ok(())
+}
+
 /// The lost history's clock was fast, so the new one comes to the same versions, and to a restart's gap among them.
 #[test]
 fn a_recovery_trims_every_lost_position_and_locks_no_user_out_although_the_clock_was_fast() -> Checked {
@@ -126,19 +168,8 @@ fn a_recovery_trims_every_lost_position_and_locks_no_user_out_although_the_clock
     assert_refuses(&mut cluster, id)?;
     recover_all(&mut cluster, HOME.leader, CopyState::Rebuilding)?;
 
-    // Once its clock has gone back again, the new history uses its versions one after another.
-    let set_clock_to = |cluster: &mut Cluster, version: Version| {
-        let skew = version as i64 - (liana_sim::EPOCH + cluster.world.now()) as i64;
-        cluster.world.set_clock(HOME.leader, skew);
-    };
-    for (number, (version, _)) in lost.iter().enumerate().step_by(20) {
-        set_clock_to(&mut cluster, version - 2 * MS);
-        write(&mut cluster, id, format!("first-{number}"), "")?;
-        cluster.world.set_clock(HOME.leader, 0);
-        while cluster.model.items.latest(Key::object(id)).version <= *version {
-            let data = format!("after-{}", cluster.model.counters(SHARD).0);
-            write(&mut cluster, id, data, "")?;
-        }
+    for (version, _) in lost.iter().step_by(20) {
+        write_through(&mut cluster, id, *version)?;
         assert!(is_trimmed(&mut cluster, *version)?);
     }
 

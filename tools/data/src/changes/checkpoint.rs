@@ -6,25 +6,33 @@ use std::io::{ErrorKind, Write};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use liana_model::feed::FeedId;
+use liana_model::feed::{FeedId, StampedId};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{Cluster, Shard};
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Checkpoint {
     cluster: String,
     /// Every change up to these positions has been printed. A shard has none until its snapshot has begun.
     positions: BTreeMap<Shard, FeedId>,
+    /// The stamps of those positions that have one.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    stamps: BTreeMap<Shard, u32>,
     /// The shards whose objects and links have not all been printed yet.
     needs_snapshot: BTreeSet<Shard>,
 }
 
 impl Checkpoint {
-    pub fn at(cluster: &Cluster, positions: &[FeedId]) -> Checkpoint {
-        let positions = cluster.shards.clone().zip(positions.iter().copied()).collect();
-        Checkpoint { cluster: cluster.id.clone(), positions, needs_snapshot: BTreeSet::new() }
+    pub fn at(cluster: &Cluster, positions: &[StampedId]) -> Checkpoint {
+        let mut checkpoint = Checkpoint { cluster: cluster.id.clone(), ..Checkpoint::default() };
+        cluster
+            .shards
+            .clone()
+            .zip(positions)
+            .for_each(|(shard, &position)| checkpoint.advance(shard, position));
+        checkpoint
     }
 
     pub fn before_snapshot(cluster: &Cluster) -> Checkpoint {
@@ -69,8 +77,10 @@ impl Checkpoint {
     }
 
     /// If an earlier snapshot of the shard was interrupted, its position is kept.
-    pub fn begin_snapshot(&mut self, shard: Shard, position: FeedId) {
-        self.positions.entry(shard).or_insert(position);
+    pub fn begin_snapshot(&mut self, shard: Shard, position: StampedId) {
+        if !self.positions.contains_key(&shard) {
+            self.advance(shard, position);
+        }
     }
 
     pub fn end_snapshot(&mut self, shard: Shard) {
@@ -78,12 +88,17 @@ impl Checkpoint {
     }
 
     /// Each shard's position, in the order of the shards.
-    pub fn positions(&self) -> Vec<FeedId> {
+    pub fn positions(&self) -> Vec<StampedId> {
         assert!(self.needs_snapshot.is_empty(), "the feed is read only after the snapshot");
-        self.positions.values().copied().collect()
+        self.positions
+            .iter()
+            .map(|(shard, &id)| StampedId { id, stamp: self.stamps.get(shard).copied() })
+            .collect()
     }
 
-    pub fn advance(&mut self, shard: Shard, position: FeedId) {
-        self.positions.insert(shard, position);
+    pub fn advance(&mut self, shard: Shard, position: StampedId) {
+        self.positions.insert(shard, position.id);
+        self.stamps.remove(&shard);
+        self.stamps.extend(position.stamp.map(|stamp| (shard, stamp)));
     }
 }

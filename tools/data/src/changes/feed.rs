@@ -5,7 +5,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use liana_client::Error;
-use liana_model::feed::FeedId;
+use liana_model::feed::{FeedId, StampedId};
 use redis::{Value, cmd, from_redis_value};
 
 use crate::cluster::{Cluster, Shard};
@@ -20,18 +20,26 @@ const PROBE_FOR: Duration = Duration::from_secs(10);
 pub struct Entry {
     pub shard: Shard,
     pub id: FeedId,
+    pub stamp: Option<u32>,
     pub fields: HashMap<String, Vec<u8>>,
 }
 
 /// Returns the next entries of every shard that has any, or none after a short wait.
-pub async fn read(cluster: &Cluster, positions: &[FeedId]) -> Result<Vec<Entry>> {
-    let mut command = cmd("XREAD");
-    command.arg("BLOCK").arg(BLOCK_MS).arg("STREAMS");
-    command.arg(cluster.shards.clone().map(stream_name).collect::<Vec<_>>());
-    command.arg(positions.iter().map(FeedId::to_string).collect::<Vec<_>>());
-    let streams: Option<BTreeMap<String, Vec<Value>>> = cluster.client.call(&command).await?;
+pub async fn read(cluster: &Cluster, positions: &[StampedId]) -> Result<Vec<Entry>> {
+    let ask = async |option: Option<&str>| {
+        let mut command = cmd("XREAD");
+        command.arg(option).arg("BLOCK").arg(BLOCK_MS).arg("STREAMS");
+        command.arg(cluster.shards.clone().map(stream_name).collect::<Vec<_>>());
+        command.arg(positions.iter().map(StampedId::to_string).collect::<Vec<_>>());
+        cluster.client.call(&command).await
+    };
+    let streams: Option<BTreeMap<String, Vec<Value>>> = match ask(Some("STAMPED")).await {
+        // An older follower has no stamps.
+        Err(Error::Invalid(_)) => ask(None).await?,
+        reply => reply?,
+    };
     // Another cluster at the same address refuses every position but the start, and may have more shards.
-    if positions.iter().all(|&position| position == FeedId::START) {
+    if positions.iter().all(|position| position.id == FeedId::START) {
         let info: String = cluster.client.call(&cmd("INFO")).await?;
         let is_same = info.lines().any(|line| line.strip_prefix("cluster_id:") == Some(&cluster.id));
         anyhow::ensure!(is_same, "the cluster has been replaced; start again from a snapshot");
@@ -43,7 +51,8 @@ pub async fn read(cluster: &Cluster, positions: &[FeedId]) -> Result<Vec<Entry>>
             shard.filter(|shard| cluster.shards.contains(shard)).context("XREAD named an unknown stream")?;
         for entry in stream {
             let (id, fields): (String, _) = from_redis_value(entry)?;
-            entries.push(Entry { shard, id: parse_id(&id)?, fields });
+            let StampedId { id, stamp } = parse_id(&id)?;
+            entries.push(Entry { shard, id, stamp, fields });
         }
     }
     Ok(entries)
@@ -61,30 +70,40 @@ pub async fn check_in_touch(cluster: &Cluster) -> Result<()> {
 }
 
 /// For each shard, the position after the last change that has reached the follower's region.
-pub async fn current_ends(cluster: &Cluster) -> Result<Vec<FeedId>> {
+pub async fn current_ends(cluster: &Cluster) -> Result<Vec<StampedId>> {
     positions_from_info(cluster, "last-generated-id").await
 }
 
 /// For each shard, the oldest position that has not been trimmed.
-pub async fn oldest_positions(cluster: &Cluster) -> Result<Vec<FeedId>> {
+pub async fn oldest_positions(cluster: &Cluster) -> Result<Vec<StampedId>> {
     positions_from_info(cluster, "max-deleted-entry-id").await
 }
 
-async fn positions_from_info(cluster: &Cluster, field: &str) -> Result<Vec<FeedId>> {
+async fn positions_from_info(cluster: &Cluster, field: &str) -> Result<Vec<StampedId>> {
     let ask = async |shard| {
         let mut info: HashMap<String, Value> =
             cluster.client.call(cmd("XINFO").arg("STREAM").arg(stream_name(shard))).await?;
         let id: String = from_redis_value(info.remove(field).context("XINFO STREAM lacks a field")?)?;
-        Ok((shard, parse_id(&id)?))
+        Ok((shard, stamped(cluster, shard, parse_id(&id)?.id).await?))
     };
     let positions = BTreeMap::from_iter(cluster.for_each_shard(cluster.shards.clone(), ask).await?);
     Ok(positions.into_values().collect())
+}
+
+/// Gives the position its stamp, unless the cluster is too old to have stamps.
+pub async fn stamped(cluster: &Cluster, shard: Shard, id: FeedId) -> Result<StampedId> {
+    let mut command = cmd("XINFO");
+    command.arg("POSITION").arg(stream_name(shard)).arg(id.to_string());
+    match cluster.client.call::<String>(&command).await {
+        Err(Error::Invalid(_)) => Ok(StampedId { id, stamp: None }),
+        reply => parse_id(&reply?),
+    }
 }
 
 fn stream_name(shard: Shard) -> String {
     format!("changes:{shard}")
 }
 
-fn parse_id(text: &str) -> Result<FeedId> {
-    FeedId::parse(text.as_bytes(), 0).with_context(|| format!("'{text}' is not the id of a feed entry"))
+fn parse_id(text: &str) -> Result<StampedId> {
+    StampedId::parse(text.as_bytes()).with_context(|| format!("'{text}' is not the id of a feed entry"))
 }

@@ -26,7 +26,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use liana_admin::ConnectArgs;
-use liana_model::feed::FeedId;
+use liana_model::feed::{FeedId, StampedId};
 
 use self::checkpoint::Checkpoint;
 use self::event::Event;
@@ -144,7 +144,8 @@ async fn snapshot(cluster: &Cluster, shard: Shard, output: &RefCell<Output>) -> 
         return Ok(());
     }
     let mut scan = cluster.start_scan(shard).await?;
-    output.borrow_mut().checkpoint.begin_snapshot(shard, FeedId::end_of(scan.read_view.version));
+    let position = feed::stamped(cluster, shard, FeedId::end_of(scan.read_view.version)).await?;
+    output.borrow_mut().checkpoint.begin_snapshot(shard, position);
     output.borrow_mut().save()?;
     while let Some(page) = scan.next_page().await? {
         output.borrow_mut().print(&Event::all_of_page(shard, page))?;
@@ -154,17 +155,17 @@ async fn snapshot(cluster: &Cluster, shard: Shard, output: &RefCell<Output>) -> 
 }
 
 /// Prints the feed for ever, or until every shard has reached its position in `ends`.
-async fn follow(cluster: &Cluster, ends: Option<&[FeedId]>, output: &RefCell<Output>) -> Result<()> {
+async fn follow(cluster: &Cluster, ends: Option<&[StampedId]>, output: &RefCell<Output>) -> Result<()> {
     loop {
         let positions = output.borrow().checkpoint.positions();
-        if ends.is_some_and(|ends| ends.iter().zip(&positions).all(|(end, position)| end <= position)) {
+        if ends.is_some_and(|ends| ends.iter().zip(&positions).all(|(end, position)| end.id <= position.id)) {
             return output.borrow_mut().save();
         }
         let entries = feed::read(cluster, &positions).await?;
         let mut output = output.borrow_mut();
         output.print(&entries.iter().map(Event::of_entry).collect::<Result<Vec<_>>>()?)?;
         for entry in &entries {
-            output.checkpoint.advance(entry.shard, entry.id);
+            output.checkpoint.advance(entry.shard, StampedId { id: entry.id, stamp: entry.stamp });
         }
         if output.has_unsaved_lines && output.saved_at.elapsed() >= SAVE_EVERY {
             output.save()?;

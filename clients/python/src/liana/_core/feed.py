@@ -85,12 +85,16 @@ class FeedReader:
         deadline = math.inf if timeout is None else time.monotonic() + timeout
         while not self._fetched:
             block_ms = int(1000 * min(deadline - time.monotonic(), self._longest_block))
-            words: list[str | int] = ["XREAD", "COUNT", self._page_size]
+            words: list[str | int] = ["COUNT", self._page_size]
             if block_ms > 0:
                 words += ("BLOCK", block_ms)
             words += ("STREAMS", *self._streams)
-            words += [f"{version}-{sequence}" for version, sequence in self._positions]
-            [reply] = yield from self._ask([tuple(words)])
+            words += map(_entry_id, self._positions)
+            try:
+                [reply] = yield from self._ask([("XREAD", "STAMPED", *words)])
+            except InvalidCommand:
+                # An older follower has no stamps.
+                [reply] = yield from self._ask([("XREAD", *words)])
             yield from self._check_cluster()
             self._fetched.extend(_decode_streams(reply or {}))
             if time.monotonic() >= deadline:
@@ -105,14 +109,24 @@ class FeedReader:
 
     def _find_ends(self, start: Start) -> Plan[list[Position]]:
         """XREAD's own `$` would not do, since it tells nothing of the shards that stay quiet."""
-        positions = []
+        positions: list[Position] = []
         for first in range(0, len(self._streams), INFO_WINDOW):
             streams = self._streams[first : first + INFO_WINDOW]
+            ends = []
             for info in (yield from self._ask([("XINFO", "STREAM", stream) for stream in streams])):
                 oldest = _decode_position(info[b"max-deleted-entry-id"])
                 newest = max(oldest, _decode_position(info[b"last-generated-id"]))
-                positions.append(newest if start == "now" else oldest)
+                ends.append(newest if start == "now" else oldest)
+            positions += yield from self._stamp(streams, ends)
         return positions
+
+    def _stamp(self, streams: list[str], positions: list[Position]) -> Plan[list[Position]]:
+        pairs = zip(streams, map(_entry_id, positions), strict=True)
+        try:
+            replies = yield from self._ask([("XINFO", "POSITION", *pair) for pair in pairs])
+        except InvalidCommand:
+            return positions
+        return list(map(_decode_position, replies))
 
     def _ask(self, commands: list[Words]) -> Plan[list[Any]]:
         route = self._first_route + int((time.monotonic() - self._opened_at) / FOLLOWER_SECONDS)
@@ -135,8 +149,11 @@ def _decode_streams(reply: dict[bytes, Any]) -> list[tuple[Position, int, Change
 
 
 def _decode_position(entry_id: bytes) -> Position:
-    version, _, sequence = entry_id.partition(b"-")
-    return int(version), int(sequence)
+    return tuple(map(int, entry_id.split(b"-")))
+
+
+def _entry_id(position: Position) -> str:
+    return "-".join(map(str, position))
 
 
 def _decode_change(version: int, words: list[Any]) -> Change:

@@ -48,11 +48,18 @@ impl PartitionState {
                 self.context.sources[usize::from(shard)].keep_evidence(from, position)
             }
             Message::FeedPage { request, page } => {
-                self.feed_reads.page_arrived(request, page, &[], &mut self.context)
+                self.feed_reads.page_arrived(request, page, Default::default(), &[], &mut self.context)
             }
-            Message::FeedEnd { request, page, earlier } => {
-                self.feed_reads.page_arrived(request, Some(*page), &earlier, &mut self.context)
+            Message::StampedFeedPage { request, page, stamps } => {
+                self.feed_reads.page_arrived(request, Some(*page), stamps, &[], &mut self.context)
             }
+            Message::FeedEnd { request, page, earlier } => self.feed_reads.page_arrived(
+                request,
+                Some(*page),
+                Default::default(),
+                &earlier,
+                &mut self.context,
+            ),
             Message::Scanned { request, page } => self.scans.scanned(request, page, &mut self.context),
             _ => {}
         }

@@ -2,11 +2,16 @@
 
 import asyncio
 import os
+import selectors
 import signal
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
 
+import pytest
 from conftest import ADDRESS
 
 import liana
@@ -86,3 +91,36 @@ def test_a_child_writes_through_a_session_in_which_its_parent_was_writing(id):
     with liana.Client(ADDRESS) as graph:
         session = graph.session()
         assert session._in_order(fork_during_a_write())
+
+
+@pytest.mark.parametrize("iterations", range(1, 7))
+def test_a_child_that_runs_the_loop_sends_nothing_on_a_connection_that_was_being_opened(id, iterations):
+    def fork_while_connecting(loop):
+        read = loop.create_task(graph.session().get(query.obj(id), fresh=True))
+        for _ in range(iterations):
+            loop.stop()
+            loop.run_forever()
+        before = sent()
+
+        def run_the_loop():
+            loop.run_until_complete(asyncio.sleep(0.2))
+            return True
+
+        assert succeeds_in_a_child(run_the_loop)
+        assert sent() == before, "the child has written to its parent's socket"
+        assert loop.run_until_complete(read) is None
+
+    def sent():
+        """The field `tcpi_bytes_sent` of each of this process's TCP connections."""
+        counts = {}
+        for path in [path for path in Path("/proc/self/fd").iterdir() if path.is_socket()]:
+            with suppress(OSError), socket.socket(fileno=os.dup(int(path.name))) as stream:
+                counts[path.name] = stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 208)[200:]
+        return counts
+
+    graph = liana.asyncio.Client(ADDRESS, retry_for=60)
+    # A child would share the registrations of epoll with its parent.
+    with asyncio.Runner(loop_factory=lambda: asyncio.SelectorEventLoop(selectors.PollSelector())) as runner:
+        runner.run(graph.topology())
+        fork_while_connecting(runner.get_loop())
+        runner.run(graph.close())

@@ -7,7 +7,7 @@ from typing import Any, cast
 
 from .._core.monitor import Monitor
 from .._core.steps import Pause, Plan, T
-from .forks import PerProcess, keep_from_children
+from .forks import PerProcess, keep_from_children, this_process
 from .loop import NO_LINGER, Cancellable, Receiver
 from .pool import Pool
 from .settings import Settings
@@ -47,21 +47,40 @@ class Runner:
         return asyncio.get_running_loop().call_later(seconds, callback)
 
     def connect(self, receiver: Receiver, host: str, port: int) -> None:
-        task = asyncio.create_task(self._connect(receiver, host, port))
+        task = asyncio.create_task(self._connect(_Protocol(receiver), host, port))
         self._connecting.get().add(task)
         task.add_done_callback(self._connecting.get().discard)
 
-    async def _connect(self, receiver: Receiver, host: str, port: int) -> None:
-        loop, protocol = asyncio.get_running_loop(), cast(asyncio.Protocol, receiver)
+    async def _connect(self, protocol: "_Protocol", host: str, port: int) -> None:
+        loop = asyncio.get_running_loop()
         try:
             async with asyncio.timeout(self._settings.socket_connect_timeout):
                 tls = self._settings.tls_context
                 transport, _ = await loop.create_connection(lambda: protocol, host, port, ssl=tls)
-            keep_from_children(transport)
             if not transport.is_closing():
                 transport.get_extra_info("socket").setsockopt(*NO_LINGER)
         except OSError as error:
-            receiver.connection_lost(error)
+            protocol.connection_lost(error)
+
+
+class _Protocol(asyncio.Protocol):
+    """Gives the receiver its connection, but only in the process that asked for it."""
+
+    def __init__(self, receiver: Receiver) -> None:
+        self._receiver, self._process = receiver, this_process()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        stream = cast(asyncio.Transport, transport)
+        if self._process != this_process():
+            return stream.abort()
+        keep_from_children(stream)
+        self._receiver.connection_made(stream)
+
+    def data_received(self, data: bytes) -> None:
+        self._receiver.data_received(data)
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._receiver.connection_lost(error)
 
 
 def _complete(answered: asyncio.Future[None]) -> None:

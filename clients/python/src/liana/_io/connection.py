@@ -151,15 +151,6 @@ class Connection:
     def connection_lost(self, error: Exception | None) -> None:
         self.close(str(error) or repr(error) if error else "it closed the connection")
 
-    def eof_received(self) -> None:
-        """asyncio calls this, and then `connection_lost`."""
-
-    def pause_writing(self) -> None:
-        """asyncio calls these two. Each caller waits for its answer, which bounds what is unsent."""
-
-    def resume_writing(self) -> None:
-        pass
-
     def data_received(self, data: bytes) -> None:
         self._parser.feed(data)
         while not self.is_closed and (reply := self._parser.gets()) is not False:

@@ -26,12 +26,16 @@ class PerProcess(Generic[T]):
         self._values: dict[_Process, T] = {}
 
     def get(self) -> T:
-        process = os.getpid(), _forks
+        process = this_process()
         if process not in self._values:
             with self._locks.setdefault(process, threading.Lock()):
                 if process not in self._values:
                     self._values[process] = self._make()
         return self._values[process]
+
+
+def this_process() -> _Process:
+    return os.getpid(), _forks
 
 
 def keep_from_children(transport: asyncio.BaseTransport) -> None:

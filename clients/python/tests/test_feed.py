@@ -119,13 +119,13 @@ def test_a_cursor_with_the_same_ids_from_another_history_is_trimmed(graph, id):
 def test_the_feed_of_an_older_follower_is_read_without_stamps():
     reader = FeedReader(Calls(["one:1"], None, retry_for=60), page_size=10, socket_timeout=6)
     info, refusal = {b"max-deleted-entry-id": b"0-0", b"last-generated-id": b"5-0"}, liana.InvalidCommand()
-    play(reader.open(None, "now"), *DISCOVERY, *[info] * 4, *[refusal] * 4)
+    play(reader.open(None, "now"), *DISCOVERY, DISCOVERY[0], *[info] * 4, *[refusal] * 4)
     _, (_, second) = play(reader.fetch(0), refusal, None)
     assert "STAMPED" not in second.words and second.words[-1] == "5-0"
 
 
 def test_a_trimmed_feed_is_an_error_of_its_own_and_is_not_retried():
     reader = FeedReader(Calls(["one:1"], None, retry_for=60), page_size=10, socket_timeout=6)
-    play(reader.open(None, "beginning"), *DISCOVERY)
+    play(reader.open(None, "beginning"), *DISCOVERY, DISCOVERY[0])
     with pytest.raises(liana.Trimmed, match="changes:2"):
         play(reader.fetch(1), error_for("TRIMMED", "changes:2 has kept only the changes after 9-0"))

@@ -100,9 +100,16 @@ def test_a_batch_repeats_only_its_unsettled_writes_and_reports_only_those_as_unk
 
 def test_a_reader_that_has_seen_no_change_does_not_cross_into_another_cluster(calls):
     reader = FeedReader(calls, 10, 6)
-    play(reader.open(None, "beginning"))
+    play(reader.open(None, "beginning"), DISCOVERY[0])
     with pytest.raises(liana.Trimmed):
         play(reader.fetch(0), None, b"cluster_id:another\r\n")
+
+
+def test_a_new_reader_reads_every_shard_of_the_cluster_that_is_there_now(calls):
+    reader, info = FeedReader(calls, 10, 6), b"cluster_id:restored\r\nshards:6\r\n"
+    play(reader.open(None, "beginning"), info)
+    _, (read, _) = play(reader.fetch(0), None, info)
+    assert "changes:5" in read.words
 
 
 def test_a_read_gives_up_on_the_third_refusal(calls):

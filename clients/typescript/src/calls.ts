@@ -44,7 +44,7 @@ export class Calls {
   /** Sends the writes together, and gives a reply or an error for each. */
   async writeBatch(writes: readonly PendingWrite[], token: string): Promise<(Reply | LianaError)[]> {
     // Otherwise each write of a new client would look for the followers.
-    await this.cluster();
+    if (!this.region.isKnown) await this.region.discover(new Attempts(this.retryForMs));
     return Promise.all(
       writes.map(({ id, words, once }) => this.write(id, words, token, once).catch(asOutcome)),
     );
@@ -65,11 +65,6 @@ export class Calls {
   /** Gives one short token that covers them all. The follower needs no other node for this. */
   async mergeTokens(id: bigint, tokens: readonly string[]): Promise<string> {
     return String(await this.ask(id, "write", ["SESSION.MERGE", ...tokens]));
-  }
-
-  async cluster(): Promise<{ id: string; shards: number }> {
-    if (!this.region.isKnown) await this.region.discover(new Attempts(this.retryForMs));
-    return this.region.cluster;
   }
 
   async ask(

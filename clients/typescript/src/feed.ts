@@ -61,7 +61,9 @@ export class Changes implements AsyncIterable<Change> {
     if (!["now", "oldest", "beginning"].includes(start))
       throw new InvalidCommand(`start must be 'now', 'oldest' or 'beginning', not '${start}'`);
     if (pageSize < 1) throw new InvalidCommand("pageSize must be at least 1");
-    const cluster = await calls.cluster();
+    // The cluster may have been replaced since the client found its followers.
+    const info = await calls.ask(0n, "write", ["INFO"]);
+    const cluster = { id: infoField(info, "cluster_id"), shards: Number(infoField(info, "shards")) };
     // A longer wait would look like a silent follower.
     const feed = new Changes(calls, cluster, exact(pageSize), Math.min(LONGEST_BLOCK_MS, socketTimeout / 2));
     if (cursor !== undefined) feed.#positions = decodeCursor(cursor, cluster.id, cluster.shards);

@@ -11,8 +11,6 @@ import { type Reply, type Word, decodeNodes, infoField } from "./wire.js";
 const REDISCOVER_MS = 60_000;
 
 export class Region {
-  /** It is known once the followers are. */
-  cluster = { id: "", shards: 0 };
   readonly #health = new Health();
   /** A seed address is known to work from here, perhaps through a tunnel, so it overrides TOPOLOGY's. */
   readonly #reachedAt = new Map<string, string>();
@@ -97,7 +95,6 @@ export class Region {
     };
     const info = await ask("INFO");
     const field = (name: string) => infoField(info, name);
-    this.cluster = { id: field("cluster_id"), shards: Number(field("shards")) };
     this.name ??= field("region");
     if (this.seeds.includes(address)) this.#reachedAt.set(field("node"), address);
     const [topology, owners] = [await ask("TOPOLOGY"), await ask("CLUSTER", "SLOTS", this.name)];

@@ -1,6 +1,6 @@
 // Runs of answers that a real cluster cannot be made to give on cue.
 
-import { deepEqual, equal, notEqual, rejects } from "node:assert/strict";
+import { deepEqual, equal, notEqual, ok, rejects } from "node:assert/strict";
 import { test } from "node:test";
 import { Calls } from "../src/calls.js";
 import { Conflict, NoPermission, Overloaded, Trimmed, UnknownOutcome, errorFor } from "../src/errors.js";
@@ -102,13 +102,13 @@ test("a batch keeps its results, and joins its tokens, if they cannot be merged"
 });
 
 test("a trimmed feed is an error of its own, and is not retried", async () => {
-  const { calls } = scripted(errorFor("TRIMMED changes:2 has kept only the changes after 9-0"));
+  const { calls } = scripted(DISCOVERY[0], errorFor("TRIMMED changes:2 has kept only the changes after 9-0"));
   const feed = await Changes.open(calls, undefined, { start: "beginning" }, 6000);
   await rejects(feed.poll(), Trimmed);
 });
 
 test("a reader that has seen no change does not cross into another cluster", async () => {
-  const { calls } = scripted(null, "cluster_id:another\r\n");
+  const { calls } = scripted(DISCOVERY[0], null, "cluster_id:another\r\n");
   const feed = await Changes.open(calls, undefined, { start: "beginning" }, 6000);
   await rejects(feed.poll(0), Trimmed);
 });
@@ -118,9 +118,16 @@ test("the feed of an older follower is read without stamps", async () => {
     ["max-deleted-entry-id", "0-0", "last-generated-id", "5-0"],
     errorFor("ERR unknown"),
   ];
-  const { calls, sent } = scripted(...Array(4).fill(info), ...Array(5).fill(refusal), null);
+  const { calls, sent } = scripted(DISCOVERY[0], ...Array(4).fill(info), ...Array(5).fill(refusal), null);
   deepEqual(await (await Changes.open(calls, undefined, {}, 6000)).poll(0), []);
   deepEqual([sent.at(-1)?.words[1], sent.at(-1)?.words.at(-1)], ["COUNT", "5-0"]);
+});
+
+test("a new reader reads every shard of the cluster that is there now", async () => {
+  const info = "cluster_id:restored\r\nshards:6\r\n";
+  const { calls, sent } = scripted(info, null, info);
+  await (await Changes.open(calls, undefined, { start: "beginning" }, 6000)).poll(0);
+  ok(sent.at(-2)?.words.includes("changes:5"));
 });
 
 test("a read gives up on the third refusal", async () => {

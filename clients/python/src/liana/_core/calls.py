@@ -73,12 +73,6 @@ class Calls:
         merged: bytes = yield from self._ask(Command(id, "write", ("SESSION.MERGE", *tokens)))
         return merged.decode()
 
-    def cluster(self) -> Plan[tuple[str, int]]:
-        """Gives the cluster's id, and its number of shards."""
-        if self._region.needs_discovery():
-            yield from self._region.discover(Attempts(self._retry_for))
-        return self._region.cluster_id, self._region.shards
-
     def define_link(self, type: str, inverse: str | None) -> Plan[None]:
         yield from self._ask(
             Command(0, "write", ("LINK.DEFINE", type, *present(INVERSE=inverse)), is_write=True)

@@ -50,7 +50,10 @@ class FeedReader:
     def open(self, cursor: str | bytes | None, start: Start) -> Plan[None]:
         if start not in ("now", "oldest", "beginning"):
             raise InvalidCommand(f"start must be 'now', 'oldest' or 'beginning', not {start!r}")
-        self._cluster_id, shards = yield from self._calls.cluster()
+        # The cluster may have been replaced since the client found its followers.
+        [reply] = yield from self._ask([("INFO",)])
+        info = decode_info(reply)
+        self._cluster_id, shards = info.get("cluster_id", ""), int(info["shards"])
         self._streams = [f"changes:{shard}" for shard in range(shards)]
         if isinstance(cursor, bytes):
             cursor = cursor.decode(errors="replace")

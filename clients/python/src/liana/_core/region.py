@@ -20,9 +20,6 @@ class Region:
     def __init__(self, seeds: Sequence[str], name: str | None) -> None:
         self.name = name
         self._seeds = seeds
-        # These two describe the whole cluster, and are known once the followers are.
-        self.cluster_id = ""
-        self.shards = 0
         self.monitor = Monitor()
         self._health = Health()
         self._router: Router | None = None
@@ -119,7 +116,6 @@ class Region:
         if not addresses:
             raise InvalidCommand(f"the cluster has no follower in a region called {self.name!r}")
         self._rediscover_at = time.monotonic() + REDISCOVER_SECONDS
-        self.cluster_id, self.shards = info.get("cluster_id", ""), int(info["shards"])
         self._router = Router(addresses, owners)
         self.monitor.watch(addresses)
 

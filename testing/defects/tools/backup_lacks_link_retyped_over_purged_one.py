@@ -4,15 +4,9 @@ has the old type, and the backup takes the new one for doomed. It exits with 0, 
 The retypes come just before the tool's last views are asked for, whichever way it finds its cut. The second run hides the commands of format 10."""
 
 from harness import *
+from proxy import start_proxy
 
 PERSON, MOVED = 50_000, range(0, 20_000, 100)
-
-
-def receive(connection):
-    try:
-        return connection.recv(1 << 16)
-    except ConnectionError:
-        return b""
 
 
 def links_kept(run, hides_cuts):
@@ -23,31 +17,23 @@ def links_kept(run, hides_cuts):
     c.many(enc("LINK.ADD", fan, "likes", PERSON) for fan in MOVED)
     shard, shards = c("LOCATE", PERSON)[0], int(re.search(rb"^shards:(\d+)", c("INFO"), re.M)[1])
     c.many([enc("LINK.CLEAR", PERSON, "fans"), enc("SHARD.PAUSE", shard, 30_000)])
-    views, retyped, one_at_a_time = [0], threading.Event(), threading.Lock()
+    views, retyped = [0], threading.Event()
 
-    def pass_on(source, destination, is_tool):
-        while data := receive(source):
-            with one_at_a_time:
-                if hides_cuts:
-                    data = data.replace(b"SHARD.OPENCUT", b"SHARD.DISABLE").replace(b"SHARD.CLOSECUT", b"SHARD.DISABLED")
-                views[0] += is_tool * (data.count(b"SHARD.READVIEW") + data.count(b"SHARD.OPENCUT"))
-                if views[0] > 2 * shards and not retyped.is_set():
-                    # The purged list's view must be the earlier one. A release that opens two views has it already.
-                    if b"SHARD.OPENCUT" in data:
-                        assert c("SHARD.OPENCUT", shard, 1)[0] > 0
-                    # One at a time, they could outlast the tool's pause on a busy machine, and it would start again.
-                    c.s.sendall(b"".join(enc("LINK.RETYPE", fan, "likes", PERSON, "follows") for fan in MOVED))
-                    assert all(c.read()[0] == 1 for _ in MOVED)
-                    retyped.set()
-            destination.sendall(data)
+    def retype_before_last_views(data, _):
+        if hides_cuts:
+            data = data.replace(b"SHARD.OPENCUT", b"SHARD.DISABLE").replace(b"SHARD.CLOSECUT", b"SHARD.DISABLED")
+        views[0] += data.count(b"SHARD.READVIEW") + data.count(b"SHARD.OPENCUT")
+        if views[0] > 2 * shards and not retyped.is_set():
+            # The purged list's view must be the earlier one. A release that opens two views has it already.
+            if b"SHARD.OPENCUT" in data:
+                assert c("SHARD.OPENCUT", shard, 1)[0] > 0
+            # One at a time, they could outlast the tool's pause on a busy machine, and it would start again.
+            c.s.sendall(b"".join(enc("LINK.RETYPE", fan, "likes", PERSON, "follows") for fan in MOVED))
+            assert all(c.read()[0] == 1 for _ in MOVED)
+            retyped.set()
+        return data
 
-    def proxy(listener):
-        while True:
-            tool, server = listener.accept()[0], socket.create_connection(("127.0.0.1", PORT))
-            for ends in (tool, server, True), (server, tool, False):
-                threading.Thread(target=pass_on, args=ends, daemon=True).start()
-
-    threading.Thread(target=proxy, args=(socket.create_server(("127.0.0.1", PORT + 900 + run)),), daemon=True).start()
+    start_proxy(PORT + 900 + run, retype_before_last_views)
     code, output = liana("backup", "--connect", f"127.0.0.1:{PORT + 900 + run}", f"{TMP}/copy-{run}")
     assert code == 0 and retyped.is_set(), output
     kill(original)

@@ -2,33 +2,20 @@
 for such writes. When the write arrives, it overwrites the newer value of the copy for good."""
 
 from pgtools import *
+from proxy import start_proxy
 import pgtools
 
 PROXY = PORT + 10
 delayed = []
 
 
-def pump(source, destination, is_upstream):
-    "Passes bytes on, and points discovery at the proxy. It keeps back the write of the karma 1, with its connection."
-    try:
-        while chunk := source.recv(1 << 16):
-            if is_upstream and b'{"karma":1}' in chunk:
-                return delayed.append((destination, chunk))
-            destination.sendall(chunk.replace(b":%d\r\n" % PORT, b":%d\r\n" % PROXY))
-    except OSError:
-        pass
-
-
-def proxy(listener):
-    while True:
-        client, server = listener.accept()[0], socket.create_connection(("127.0.0.1", PORT))
-        for ends in (client, server, True), (server, client, False):
-            threading.Thread(target=pump, args=ends, daemon=True).start()
+def keep_back_karma_1(chunk, server):
+    return delayed.append((server, chunk)) if b'{"karma":1}' in chunk else chunk
 
 
 serve()
 postgres()
-threading.Thread(target=proxy, args=(socket.create_server(("127.0.0.1", PROXY)),), daemon=True).start()
+start_proxy(PROXY, keep_back_karma_1, lambda replies: replies.replace(b":%d\r\n" % PORT, b":%d\r\n" % PROXY))
 sql("CREATE TABLE users (id bigint PRIMARY KEY, karma int); INSERT INTO users VALUES (1, 0)")
 mapping("""[[objects]]\ntable = "users"\ntype = "user"\nid_space = 1\n""")
 pgtools.PORT = PROXY

@@ -3,34 +3,23 @@ value. A quarter of an hour later the proxy delivers the first attempt, which is
 """
 
 from clienttools import *
+from proxy import start_proxy
 
 sys.path.insert(0, os.path.dirname(__file__) + "/../uptime")
 from fast_time import FastTime
 
 clock = FastTime()
 assert serve(env=clock.env).ok
-connect, listener, held = socket.create_connection, socket.create_server(("127.0.0.1", 0)), []
+connect, held = socket.create_connection, []
 
 
-def pump(source, target):
-    try:
-        while data := source.recv(1 << 16):
-            if b"OBJ.PUT" in data and not held:
-                return held.append((target, data))
-            target.sendall(data)
-    except OSError:
-        pass
-
-
-def proxy():
-    while True:
-        ends = listener.accept()[0], connect(("127.0.0.1", PORT))
-        [threading.Thread(target=pump, args=pair, daemon=True).start() for pair in (ends, ends[::-1])]
+def hold_first_put(data, follower):
+    return held.append((follower, data)) if b"OBJ.PUT" in data and not held else data
 
 
 direct = C()
-threading.Thread(target=proxy, daemon=True).start()
-socket.create_connection = lambda _, *more: connect(listener.getsockname(), *more)
+start_proxy(PORT + 900, hold_first_put)
+socket.create_connection = lambda _, *more: connect(("127.0.0.1", PORT + 900), *more)
 session = client.Client(ADDRESS).session()
 session.put_object(1, "t", "old")
 session.put_object(1, "t", "new")

@@ -11,3 +11,5 @@
 **Cost.** The unfinished shards' rows are printed again.
 
 **Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.
+
+**Review.** A second reviewer killed the server 14 times, during the snapshot and the feed, under puts and deletes. The command carried on, and its output gave the same objects as the graph.

@@ -11,3 +11,6 @@
 **Cost.** If an object that was last shown by a `FRESH` read is deleted, the next plain read of it becomes a `FRESH` one, which fails while the region is cut off.
 
 **Review.** An independent reviewer ran the Python reproduction again, and it held. No new attack was tried.
+
+**Review.** A second reviewer put the Python and TypeScript clients through a fallback, after `FRESH`, `MAXAGE`, `SESSION` and plain reads of updated, created and deleted objects and of lists, cached or not.
+Of 80 cases, 76 kept their answer or were refused. In the others, an object that the client had only ever seen absent came back, which is [a stated limit](../docs/hedging.md#monotonic-reads-across-followers).

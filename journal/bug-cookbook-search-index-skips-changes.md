@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.
+
+**Review.** A second reviewer ran the recipe over some 60,000 posts while the server was killed 14 times and the index 7 times, with posts of broken UTF-8, half an emoji, a NUL, deep nesting and a huge number. The index ended equal to the graph.

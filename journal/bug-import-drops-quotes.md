@@ -11,3 +11,6 @@
 **Cost.** An export with tabs has a quoted header, or only quoted columns if it has no header. Those of earlier releases need `--quoted true`.
 
 **Review.** An independent reviewer exported and imported quotes, tabs, line breaks and a byte order mark, as CSV and with tabs, with and without a header. Every byte came back.
+
+**Review.** A second reviewer imported 400 random files of quotes, delimiters, line breaks and marks, with each kind of quoting and either column first. Each row of a valid file was imported exactly, or was reported.
+Some were [reported wrongly](bug-import-refuses-byte-order-mark.md). Unquoted text that happens to be valid CSV with another meaning is read as CSV, as it must be.

@@ -46,6 +46,8 @@ impl Splitter {
         let mut bytes_used = 0;
         let mut fields = 0;
         self.parser.reset();
+        // The parser skips an empty line, and would drop a byte order mark from the first text that it gets.
+        self.parser.read_record(b"\n", &mut [0], &mut [0]);
         loop {
             bytes.resize(text.len(), 0);
             ends.resize(text.len(), 0);

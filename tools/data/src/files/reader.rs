@@ -121,6 +121,15 @@ mod tests {
     }
 
     #[test]
+    fn a_byte_order_mark_is_text_except_at_the_start_of_the_file() {
+        let mut columns = Columns::default();
+        columns.id = Some("id".into());
+        let lines = Lines::new("a.csv", "\u{feff}data,id\n\u{feff}text,1\n".as_bytes()).unwrap();
+        let mut reader = Reader::new(lines, &Dialect::default(), false, &columns).unwrap();
+        assert_eq!(reader.next().unwrap(), Some((2, object(1, "\u{feff}text"))));
+    }
+
+    #[test]
     fn a_file_with_tabs_is_taken_for_quoted_only_if_it_begins_with_a_quote() {
         let rows = read("a.tsv", false, "id\tdata\n1\t\"To be\n2\tplain\n3\t5\"\n4\t\"Hi\"\n").unwrap();
         let valid: Vec<_> = rows.into_iter().filter(|(_, row)| row.is_ok()).collect();

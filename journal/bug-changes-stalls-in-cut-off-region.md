@@ -12,6 +12,8 @@
 
 **Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.
 
+**Review.** A second reviewer read the change and ran its tests, and tried no new attack.
+
 **Found later.**
 
 - [`liana changes` stayed in a region that was cut off, if that region's own shards were busy](bug-changes-stalls-beside-busy-shards.md)

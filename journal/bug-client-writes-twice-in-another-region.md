@@ -9,3 +9,5 @@
 **Test.** `no_write_goes_to_another_region_by_a_second_address_or_by_one_that_has_moved`, and the tests of a moved address in `test_connections.py` and `connections.test.ts`.
 
 **Cost.** One more command for each connection. An application must make a new client to use another region, also that of a restored cluster with other names.
+
+**Review.** An independent reviewer had a proxy drop the reply to an add, a block and a batch of the Python and TypeScript clients, and then lead to another region, for good or for two seconds. The Python client also had an address there. Each object was made once.

@@ -12,10 +12,8 @@
 
 **Review.** A reviewer restored one backup three times at one address. Each cluster refused every position that was tried of its predecessors, 240 in the end, including those of the restored ones.
 
+**Review.** A second reviewer opened a new reader on a client that had outlived its cluster. It [missed the additional shards](bug-new-reader-has-old-shards.md), which is now fixed.
+
 **Found later.**
 
 - [A consumer that had seen no change crossed into a restored cluster](bug-new-consumer-crosses-into-restored-cluster.md)
-
-**Review.** The argument holds: the server refuses every position that the old cluster can have given out, except 0. `liana changes` had no test, and now has `the_command_does_not_cross_into_another_cluster_although_it_has_seen_no_change`.
-
-**Review.** A second reviewer opened a new reader on a client that had outlived its cluster. It [missed the additional shards](bug-new-reader-has-old-shards.md), which is now fixed.

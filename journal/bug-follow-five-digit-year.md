@@ -11,3 +11,5 @@
 **The cost.** None.
 
 **Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.
+
+**Review.** A second reviewer copied the years 10000, 20245, 294276 and 44 BC, and `infinity`. The command carried on.

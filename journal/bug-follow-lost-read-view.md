@@ -11,3 +11,5 @@
 **The cost.** None.
 
 **Review.** In an independent reviewer's run with kills of Liana, one broke off a scan. The command carried on, and nothing differed.
+
+**Review.** A second reviewer killed Liana ten times, during the copy, the stream and the scan for a `TRUNCATE`. The command carried on, and `--compare` found no difference.

@@ -12,11 +12,8 @@
 
 **Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.
 
+**Review.** The test of bad values, `test_arguments_that_hiredis_would_crash_on_or_garble_are_refused`, was seen to fail with each of its three checks disabled. Without the first, it crashes the interpreter.
+
 **Found later.**
 
 - [The Python client crashed on a very long number, and garbled a strided `memoryview`](bug-python-client-garbles-odd-values.md)
-
-A second review sent batches with odd values, and with sizes on both sides of the limit, through the Python and TypeScript clients. In Python, a number of over 4,300 digits crashed the process in hiredis,
-or as an id made the batch raise after 1,000 writes, and a `memoryview` with a stride was saved as other bytes. All three are now refused (`test_arguments_that_hiredis_would_crash_on_or_garble_are_refused`), which costs a look at each word.
-
-**Review.** That test was seen to fail with each of its three checks disabled. Without the first, it crashes the interpreter.

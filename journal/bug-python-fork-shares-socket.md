@@ -12,10 +12,8 @@
 
 **Review.** An independent reviewer forked, and forked again, while four threads used the client, and forked from inside a busy asyncio loop. No process got another's reply. 
 
+**Review.** A second reviewer forked at each iteration of the loop while the asyncio client was connecting, and [put the parent's replies out of step](bug-python-fork-while-connecting.md). That is now fixed.
+
 **Found later.**
 
 - [After a fork, a Python child hung on a session that its parent had been using](bug-python-child-inherits-session-lock.md)
-
-**Review.** An independent reviewer forked, and forked again, while four threads used the client, and forked from inside a busy asyncio loop. No process got another's reply. But a child hung for ever if it wrote through a session in which a thread of its parent had been writing, because it inherited the session's lock. Each process now has its own (`test_a_child_writes_through_a_session_in_which_its_parent_was_writing`).
-
-**Review.** A second reviewer forked at each iteration of the loop while the asyncio client was connecting, and [put the parent's replies out of step](bug-python-fork-while-connecting.md). That is now fixed.

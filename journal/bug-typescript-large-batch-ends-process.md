@@ -11,3 +11,5 @@
 **Cost.** A batch of large writes takes a round trip for each 8 MiB.
 
 **Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.
+
+**Review.** A second reviewer sent batches of 150,000 small writes, and of 120 MB in characters of three bytes, through the Python and TypeScript clients, and each write succeeded. TypeScript blocks of 200,000 writes and of 600 MB were refused with `InvalidCommand`.

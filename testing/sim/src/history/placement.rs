@@ -20,7 +20,9 @@ impl Model {
     ) {
         let was_made_before_upgrade =
             once.is_some_and(|once| self.is_placed.contains_key(&(shard, once.digest)));
-        if is_in_time {
+        // A placement that proposes nothing only looks for an earlier attempt, and does not use up the key.
+        let is_proposal = placement.delegate.is_some() || !placement.shards.is_empty();
+        if is_in_time && is_proposal {
             self.is_placed.entry((shard, placement.key)).or_insert(!was_made_before_upgrade);
         }
     }

@@ -15,4 +15,4 @@ background thread. Now the position's sync overlaps the log's next one, and the 
 | 1.0 s | 1.3 to 2.0 s | 3.1 s or more, and two `UNKNOWN` | 2.6 to 3.0 s |
 | 1.4 s | 1.7 to 2.8 s | all `UNKNOWN` | all `UNKNOWN` |
 
-The last row remains a cost of the fix.
+The last row was [fixed later](bug-serial-syncs.md), and the background thread is gone.

@@ -4,7 +4,6 @@
 
 | Script | How it shows | The cause |
 |---|---|---|
-| `failover_on_slow_disks_is_late.py` | With syncs of 1.4 s, a write that was sent 6.8 s after the loss of its primary failed. With syncs of 1 s, the last to fail was sent after 3.8 s. Since [every voter syncs twice for each commit](bug-last-second-lost-silently.md), writes fail with no loss at all: one of three at 0.7 s, and all at 1 s. | The votes, the new term's first entry and the write each wait for a sync, one after another. |
 | `position_between_changes_is_trimmed_after_restart.py` | After a plain restart of a server, two of three positions between its changes got `TRIMMED`. | Voters that have restarted together may be on old disks, and [such a position may be a lost one](bug-lost-position-reused.md). |
 | `cut_region_refuses_http_after_others_blocks.py` | New HTTP connections were refused 40 of 40 lists that a new Redis connection could read. | An HTTP read must see all that its follower has acknowledged, and the follower keeps no changes of a block. Promise 7 does not yield to that. |
 

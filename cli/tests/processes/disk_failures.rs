@@ -1,7 +1,8 @@
 //! Disks that fill up, fail to sync or lose power.
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpStream;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::Command;
@@ -93,6 +94,32 @@ fn a_standalone_server_syncs_its_synced_position_before_each_acknowledgment() {
         db.write_with_retries(&format!("OBJ.PUT {id} item data"));
         assert!(syncs() > before);
     }
+}
+
+/// Otherwise a write would wait for both syncs of the commit before it.
+#[test]
+fn the_log_is_synced_again_while_the_synced_position_is_and_no_write_is_acknowledged_meanwhile() {
+    let env = TestEnv::with_fault_injection();
+    let data = env.path("data");
+    fs::create_dir(&data).unwrap();
+    record_syncs(&data);
+    let _server = env.serve("");
+    Client::connect(&env.address()).write_with_retries("OBJ.PUT 1 item first");
+    break_disk(&data, "held");
+    wait_for("a sync of the position", || fs::metadata(env.path("data.held")).ok().filter(|it| it.len() > 0));
+
+    let log_syncs = || fs::read_to_string(env.path("data.synced")).unwrap().matches(".log").count();
+    let mut writer = TcpStream::connect(env.address()).unwrap();
+    let before = log_syncs();
+    wait_for("two more syncs of the log", || {
+        writer.write_all(b"OBJ.PUT 1 item later\r\n").unwrap();
+        (log_syncs() >= before + 2).then_some(())
+    });
+    let mut reply = String::new();
+    BufReader::new(writer).read_line(&mut reply).unwrap();
+    assert!(reply.starts_with('-'), "{reply}");
+    repair_disk(&data, "held");
+    Client::connect(&env.address()).write_with_retries("OBJ.PUT 1 item last");
 }
 
 /// One power cut may damage the end of the log on every voter, so none may count on the others to notice.

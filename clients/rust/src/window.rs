@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// How long writes should queue. A follower times a write out after 4.2 seconds, and a commit across distant regions
+/// How long writes should queue. A follower times a write out within 4.5 seconds, and a commit across distant regions
 /// takes up to one second.
 const TARGET_DELAY: Duration = Duration::from_secs(2);
 /// The smallest window. It is enough to notice that a stalled cluster has recovered.

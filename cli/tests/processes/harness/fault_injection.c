@@ -1,6 +1,7 @@
 // Preloaded into nodes, to make the system misbehave while one of these control files exists beside a node's --data DIR:
 //   DIR.full    writes to files in DIR fail with ENOSPC
 //   DIR.nosync  syncs of those files fail with EIO
+//   DIR.held    a sync of the synced position adds a byte to it, and stops until it is removed
 //   DIR.synced  each sync adds a line to it: how much of the file was written when the sync began, and its path
 //   DIR.clock   the wall clock is off by the seconds that it holds; the monotonic clock is left alone
 //   DIR.slept   the machine has been suspended for the seconds that it holds, which only CLOCK_BOOTTIME counts
@@ -52,7 +53,18 @@ ssize_t write(int file, const void *bytes, size_t count) {
     return fails(file, "full", ENOSPC) ? -1 : REAL(write)(file, bytes, count);
 }
 
+static void hold_if_asked(int file) {
+    int control = open_control_file("held", O_WRONLY | O_APPEND);
+    if (control < 0) return;
+    char path[4096] = "";
+    struct stat status;
+    if (is_in_data(file, path) && strstr(path, "/synced-") && write(control, "x", 1) == 1)
+        while (!fstat(control, &status) && status.st_nlink > 0) usleep(1000);
+    close(control);
+}
+
 static int sync_with(int (*real)(int), int file) {
+    hold_if_asked(file);
     struct stat before;
     off_t position = lseek(file, 0, SEEK_CUR);
     if (fails(file, "nosync", EIO) || fstat(file, &before) || real(file)) return -1;

@@ -54,7 +54,8 @@ impl TestEnv {
     }
 }
 
-/// Makes writes fail (`full`) or syncs fail (`nosync`). The data folder must have existed when its node started.
+/// Makes writes fail (`full`), syncs fail (`nosync`), or the synced position's syncs wait (`held`).
+/// The data folder must have existed when its node started.
 pub fn break_disk(data: &Path, fault: &str) {
     fs::write(data.with_extension(fault), "").unwrap();
 }

@@ -84,6 +84,7 @@ impl Session {
             self.output.text_bytes() + COMMAND_BYTES.min(self.size_limits.replies.saturating_sub(unsent));
         let taken = self.parse_commands(input, view, thread);
         self.answer_batch(input, view, thread);
+        self.note_waiting_commands();
         taken
     }
 

@@ -11,10 +11,10 @@ use super::block_order::{Cluster, Released};
 use super::new_ids::NewIds;
 use super::state::Session;
 use super::thread_state::ThreadState;
-use crate::job::{JobKind, PartitionJob, Path, ReplyId, WriteJob, error_reply};
+use crate::job::{JobKind, PartitionJob, Path, ReadJob, ReplyId, WriteDeadline, WriteJob, error_reply};
 use crate::monitoring::Trace;
 use crate::shared::{Gauge, NodeView};
-use crate::timeouts::{HANDOVER_PAUSE, TIME_TO_COMMIT, WRITE_TIMEOUT};
+use crate::timeouts::{HANDOVER_PAUSE, TIME_TO_COMMIT};
 
 /// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
 const FEW_PENDING_BYTES: usize = 16 << 10;
@@ -89,7 +89,10 @@ impl Session {
             has_few_pending_writes,
             has_waited_long: false,
             admin_password,
-            deadline: self.arrived_at + WRITE_TIMEOUT,
+            deadline: WriteDeadline {
+                arrived_at: self.arrived_at,
+                waiting_since: self.waiting_since.clone(),
+            },
         };
         let has_no_outage = |shard| view.shared.route_status(shard).outage.is_none();
         let may_reroute = view.topology().format() >= Format::SAFEGUARDS;
@@ -124,8 +127,9 @@ impl Session {
     fn start_released(&mut self, released: Vec<Released>, thread: &mut ThreadState) {
         let mut released = VecDeque::from(released);
         while let Some(Released { mut job, time_needed }) = released.pop_front() {
-            if job.deadline > thread.now.steady + time_needed {
-                job.has_waited_long = job.deadline < thread.now.steady + HANDOVER_PAUSE + TIME_TO_COMMIT;
+            if job.deadline.earliest() > thread.now.steady + time_needed {
+                job.has_waited_long =
+                    job.deadline.earliest() < thread.now.steady + HANDOVER_PAUSE + TIME_TO_COMMIT;
                 thread.jobs.push(PartitionJob(JobKind::Write(job)));
                 continue;
             }
@@ -138,6 +142,16 @@ impl Session {
         }
         self.release_blocked_reads(thread);
         self.release_blocked_feed_reads(thread);
+        self.note_waiting_commands();
+    }
+
+    /// Tells the unanswered writes how long they may take.
+    #[inline]
+    pub(super) fn note_waiting_commands(&self) {
+        let read = self.blocked_reads.front().map(ReadJob::arrived_at);
+        let feed_read = self.blocked_feed_reads.front().map(|job| job.arrived_at);
+        let untaken = self.paused.then_some(self.arrived_at);
+        self.waiting_since.set([read, feed_read, untaken].into_iter().flatten().min());
     }
 
     fn fill_write_reply(

@@ -83,6 +83,32 @@ impl RaftNode {
         }
     }
 
+    /// Sends the entry that has just been proposed to a peer that has yet to answer the term's first append. The library
+    /// would wait for that answer, so the first writes after an election would wait for two syncs of the peer in turn.
+    ///
+    /// The tracker stays as it was. If the logs do not agree, the peer rejects this append too, and the library ignores
+    /// a rejection of anything but its probe.
+    pub fn send_behind_first_probe(&mut self, peer: NodeId) {
+        let (last, term, commit_index) = (self.last_index(), self.term(), self.commit_index());
+        let Some(progress) = self.peer(peer).map(|peer| peer.0) else { return };
+        let probe = progress.next_idx;
+        let awaits_first_probe = progress.state == ProgressState::Probe
+            && progress.paused
+            && (commit_index + 1..last).contains(&probe)
+            && self.raw.raft.raft_log.match_term(probe, term)
+            && !self.raw.raft.raft_log.match_term(probe - 1, term);
+        if awaits_first_probe {
+            self.set_probe(peer, last, false);
+            self.raw.raft.send_append(raft_id(peer));
+            self.set_probe(peer, probe, true);
+        }
+    }
+
+    fn set_probe(&mut self, peer: NodeId, next_index: u64, is_sent: bool) {
+        let progress = self.progress_mut(peer).expect("the peer is a member");
+        (progress.next_idx, progress.paused) = (next_index, is_sent);
+    }
+
     /// Acts as if the peer had acknowledged the log up to `index` in `term`.
     pub fn acknowledge_for(&mut self, peer: NodeId, term: u64, index: u64) {
         self.step(Message {

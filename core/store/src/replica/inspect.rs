@@ -15,6 +15,11 @@ use crate::read::Reader;
 use crate::state::{EntryPayload, OutboxCursor};
 
 impl Replica {
+    /// The latest term that the replica has heard of, whether or not it has saved that yet.
+    pub fn term(&self) -> u64 {
+        self.raft.term()
+    }
+
     /// The indexes of the entries that the log still holds.
     pub fn log_span(&self) -> Range<u64> {
         self.raft.first_index()..self.raft.last_index() + 1

@@ -252,6 +252,16 @@ impl Store {
         self.sync
     }
 
+    /// Tells the store that the writes of this sync are durable, although the engine could not yet tell if damage took
+    /// them away. That is enough for a vote. The call is optional, and [`Store::synced`] must still follow.
+    pub fn logged(&mut self, sync: u64, connections: &mut Connections) {
+        for shard in &self.awaiting_sync {
+            if self.replicas.get_mut(shard).is_some_and(|replica| replica.logged(sync, connections)) {
+                self.needs_flush.insert(*shard);
+            }
+        }
+    }
+
     /// Tells the store that the sync with this number is done. Acknowledgments and votes that waited for it are sent.
     pub fn synced(&mut self, sync: u64, connections: &mut Connections) {
         self.synced = sync;

@@ -18,8 +18,9 @@
 //! 4. The node acknowledges the writes.
 //!
 //! The position is therefore never ahead of what is durable, so it raises no false alarm, and never behind what was
-//! acknowledged. The other voters cannot stand in for step 3, since one power cut may damage the end of every log. A
-//! background thread syncs the other file once the position has rested for a second, and at a clean stop.
+//! acknowledged. The other voters cannot stand in for step 3, since one power cut may damage the end of every log. The
+//! files are synced in turn. Even an idle store syncs every few seconds, so neither lags for long, and a clean stop
+//! syncs both.
 //!
 //! There are two files, so that losing one loses nothing. Each file has two checksummed slots in different pages:
 //!
@@ -35,11 +36,8 @@ use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
-use std::sync::{Arc, Mutex};
-use std::thread::JoinHandle;
-use std::time::Duration;
+use std::sync::Mutex;
 
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{bad_sectors, spare_copies};
@@ -49,7 +47,6 @@ const LATEST_SLOT: u64 = 0;
 const DURABLE_SLOT: u64 = 4096;
 /// A slot holds a number and its checksum, as two little-endian 64-bit integers.
 const SLOT_BYTES: usize = 16;
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 
 /// What the files say. The variants are in ascending order, so that the best of several slots is their maximum.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -119,12 +116,6 @@ impl SyncedPosition {
 
 /// Keeps the synced position up to date while the store is open.
 pub struct SyncedPositionWriter {
-    shared: Arc<Shared>,
-    /// The thread that syncs the files. Dropping the sender makes it sync once more and end.
-    thread: Option<(Sender<()>, JoinHandle<()>)>,
-}
-
-struct Shared {
     files: Vec<File>,
     latest: Mutex<SyncedPosition>,
     /// What each file's durable slot holds. The lock is held while one of them is written and synced.
@@ -135,31 +126,19 @@ impl SyncedPositionWriter {
     pub fn start(data: &Path, sequence: u64) -> io::Result<SyncedPositionWriter> {
         let position = SyncedPosition::Through(sequence);
         let saved = Mutex::new([position; FILES.len()]);
-        let shared = Arc::new(Shared { files: position.reset(data)?, latest: Mutex::new(position), saved });
-        let (running, stopped) = bounded(0);
-        let thread_shared = shared.clone();
-        let thread = std::thread::Builder::new()
-            .name("synced-position".into())
-            .spawn(move || thread_shared.sync_periodically(&stopped))?;
-        Ok(SyncedPositionWriter { shared, thread: Some((running, thread)) })
+        Ok(SyncedPositionWriter { files: position.reset(data)?, latest: Mutex::new(position), saved })
     }
 
     /// Records that the writes up to `sequence` are durable. Call this after their sync, and before acknowledging
     /// them.
     pub fn advance(&self, sequence: u64) -> io::Result<()> {
-        let mut latest = self.shared.latest.lock().expect("no holder panics");
+        let mut latest = self.latest.lock().expect("no holder panics");
         *latest = SyncedPosition::Through(sequence).max(*latest);
-        self.shared.files.iter().try_for_each(|file| file.write_all_at(&latest.encode(), LATEST_SLOT))
+        self.files.iter().try_for_each(|file| file.write_all_at(&latest.encode(), LATEST_SLOT))
     }
 
-    /// Makes the latest position durable.
+    /// Makes the latest position durable, in the file that has the older one.
     pub fn save(&self) -> io::Result<()> {
-        self.shared.save_in_older_file()
-    }
-}
-
-impl Shared {
-    fn save_in_older_file(&self) -> io::Result<()> {
         let mut saved = self.saved.lock().expect("no holder panics");
         let latest = *self.latest.lock().expect("no holder panics");
         let older = saved.iter_mut().zip(&self.files).min_by_key(|(saved, _)| **saved);
@@ -169,29 +148,11 @@ impl Shared {
         }
         Ok(())
     }
-
-    fn sync_periodically(&self, stopped: &Receiver<()>) {
-        let mut seen = SyncedPosition::Unknown;
-        loop {
-            let is_stopping = stopped.recv_timeout(SYNC_INTERVAL) != Err(RecvTimeoutError::Timeout);
-            // While the position moves, the commits sync the files in turn, and must not have to wait for this thread.
-            let latest = *self.latest.lock().expect("no holder panics");
-            if std::mem::replace(&mut seen, latest) == latest || is_stopping {
-                // After a failure the next round tries again. The store's own syncs report a disk that has stopped working.
-                _ = self.files.iter().try_for_each(|_| self.save_in_older_file());
-            }
-            if is_stopping {
-                return;
-            }
-        }
-    }
 }
 
 impl Drop for SyncedPositionWriter {
     fn drop(&mut self) {
-        if let Some((running, thread)) = self.thread.take() {
-            drop(running);
-            _ = thread.join();
-        }
+        // One file already covers all that was acknowledged, so a failure loses nothing.
+        _ = self.files.iter().try_for_each(|_| self.save());
     }
 }

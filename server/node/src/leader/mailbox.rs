@@ -45,6 +45,7 @@ pub struct Inbox {
 #[derive(Default)]
 struct Shared {
     input_bytes: AtomicUsize,
+    logged: AtomicU64,
     synced: AtomicU64,
     /// This is a flag and not a count, because a worker that has missed ticks must not run them all at once.
     tick_is_due: AtomicBool,
@@ -86,6 +87,11 @@ impl Mailbox {
         _ = self.reads.send(results);
     }
 
+    /// The worker is not woken for this. It matters only on a disk so slow that the next tick is soon enough.
+    pub fn put_logged(&self, sync: u64) {
+        self.shared.logged.fetch_max(sync, Ordering::Release);
+    }
+
     pub fn put_synced(&self, sync: u64) {
         self.shared.synced.fetch_max(sync, Ordering::Release);
     }
@@ -113,6 +119,11 @@ impl Inbox {
 
     pub fn take_tick(&self) -> bool {
         self.shared.tick_is_due.swap(false, Ordering::Acquire)
+    }
+
+    /// Returns the number of the worker's last sync that has made the write-ahead log durable.
+    pub fn logged(&self) -> u64 {
+        self.shared.logged.load(Ordering::Acquire)
     }
 
     /// Returns the number of the worker's last sync that has finished.

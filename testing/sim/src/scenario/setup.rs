@@ -23,6 +23,7 @@ pub fn draw(random: &mut Random, spec: fn(&mut Random) -> ClusterSpec) -> Setup 
     setup.latencies = Latencies {
         iteration: random.pick(&[0, 0, 300, 3 * MS]),
         sync: random.pick(&[200, 5 * MS, 30 * MS]),
+        confirm: random.clone().fork().pick(&[0, 200, 5 * MS, 30 * MS]),
         read: random.pick(&[100, 5 * MS, 60 * MS]),
     };
     setup.leader.hot_threshold = random.pick(&[1, 1, 2, 64]);

@@ -63,6 +63,10 @@ pub enum DiskWork {
         numbers: Vec<(usize, u64)>,
         batches: usize,
     },
+    /// The second step of a sync, which may overlap the next sync.
+    Confirm {
+        numbers: Vec<(usize, u64)>,
+    },
     Read {
         worker: usize,
         batch: ReadBatch,

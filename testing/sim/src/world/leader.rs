@@ -26,6 +26,7 @@ const STALLED_ONE_IN: u64 = 8;
 
 /// A disk operation whose result a worker has yet to be given.
 enum Finished {
+    Logged(u64),
     Sync(u64),
     Read(ReadResults),
 }
@@ -35,6 +36,10 @@ pub struct LeaderProcess {
     workers: Vec<Worker>,
     /// Whether a sync of the disk is in progress.
     syncing: bool,
+    /// The same, for the second step of a sync.
+    confirming: bool,
+    /// The workers' numbers for the syncs whose second step has yet to begin.
+    unconfirmed: Vec<(usize, u64)>,
     /// Decides which workers and outputs are late.
     random: Random,
 }
@@ -89,7 +94,14 @@ impl LeaderProcess {
         let fence = Fence::new(me, workers[0].leader.saved_incarnations()?, nonce, above_incarnation, now);
         let dispatcher =
             Dispatcher::new(me, workers[0].leader.topology().clone(), assignment, token_keys, fence);
-        Ok(LeaderProcess { dispatcher, workers, syncing: false, random })
+        Ok(LeaderProcess {
+            dispatcher,
+            workers,
+            syncing: false,
+            confirming: false,
+            unconfirmed: Vec::new(),
+            random,
+        })
     }
 
     pub fn leaders(&self) -> impl Iterator<Item = &Leader> {
@@ -140,6 +152,7 @@ impl LeaderProcess {
         self.dispatcher.mux.exchange(now.steady, || uncorrected);
         let mut work = self.run_workers(is_tick, now)?;
         work.extend(self.begin_sync(disk));
+        work.extend(self.begin_confirmation());
         transport.send(self.dispatcher.mux.connections(), environment);
         self.dispatcher.mux.note_sent();
         Ok(work)
@@ -195,7 +208,15 @@ impl LeaderProcess {
         Some(DiskWork::Sync { numbers, batches: disk.unsynced() })
     }
 
-    pub fn finish(&mut self, work: DiskWork, disk: &MemoryEngine) -> Result<()> {
+    fn begin_confirmation(&mut self) -> Option<DiskWork> {
+        if self.confirming || self.unconfirmed.is_empty() {
+            return None;
+        }
+        self.confirming = true;
+        Some(DiskWork::Confirm { numbers: std::mem::take(&mut self.unconfirmed) })
+    }
+
+    pub fn finish(&mut self, work: DiskWork, disk: &MemoryEngine, has_second_step: bool) -> Result<()> {
         match work {
             DiskWork::Read { worker, batch } => {
                 self.workers[worker].finished.push(Finished::Read(batch.run()?))
@@ -203,12 +224,25 @@ impl LeaderProcess {
             DiskWork::Sync { numbers, batches } => {
                 disk.sync(batches);
                 self.syncing = false;
-                for (worker, number) in numbers {
-                    self.workers[worker].finished.push(Finished::Sync(number));
+                if has_second_step || self.confirming || !self.unconfirmed.is_empty() {
+                    self.report(&numbers, Finished::Logged);
+                    self.unconfirmed.extend(numbers);
+                } else {
+                    self.report(&numbers, Finished::Sync);
                 }
+            }
+            DiskWork::Confirm { numbers } => {
+                self.confirming = false;
+                self.report(&numbers, Finished::Sync);
             }
         }
         Ok(())
+    }
+
+    fn report(&mut self, numbers: &[(usize, u64)], step: fn(u64) -> Finished) {
+        for &(worker, number) in numbers {
+            self.workers[worker].finished.push(step(number));
+        }
     }
 }
 
@@ -235,6 +269,7 @@ impl Worker {
         self.inputs.drain(..).try_for_each(|input| leader.handle(input, now))?;
         for finished in self.finished.drain(..) {
             match finished {
+                Finished::Logged(number) => leader.logged(number),
                 Finished::Sync(number) => leader.synced(number),
                 Finished::Read(results) => leader.read_done(results),
             }

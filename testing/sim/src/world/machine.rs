@@ -210,7 +210,7 @@ impl Machine {
     pub fn finish(&mut self, work: DiskWork) -> Checked {
         let Some(Process::Leader(process)) = &mut self.process else { return Ok(()) };
         process
-            .finish(work, &self.disk)
+            .finish(work, &self.disk, self.latencies.confirm > 0)
             .or_else(|error| violated!(Promise::NoCrash, "node {}: {error}", self.me))
     }
 
@@ -311,6 +311,7 @@ impl Machine {
             let longest = match work {
                 DiskWork::Read { .. } => self.latencies.read,
                 DiskWork::Sync { .. } => self.latencies.sync,
+                DiskWork::Confirm { .. } => self.latencies.confirm,
             };
             let delay = environment.random.in_range(longest / 4..=longest);
             let event = Event::Disk { node: self.me, incarnation: self.incarnation, work: Box::new(work) };

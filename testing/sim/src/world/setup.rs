@@ -35,6 +35,8 @@ pub struct Latencies {
     pub iteration: Micros,
     /// For one sync of the disk.
     pub sync: Micros,
+    /// For the second step of a sync, in which the server saves its synced position.
+    pub confirm: Micros,
     /// For one batch of reads from the disk.
     pub read: Micros,
 }
@@ -59,7 +61,7 @@ impl Setup {
             follower_page_bytes: 1 << 20,
             stream_policy: StreamPolicy::AllShards,
             unsubscribe_policy: UnsubscribePolicy::default(),
-            latencies: Latencies { iteration: 0, sync: 2 * MS, read: MS },
+            latencies: Latencies { iteration: 0, sync: 2 * MS, confirm: 0, read: MS },
         }
     }
 }

@@ -38,6 +38,7 @@ mod recovery_steps;
 mod replay;
 mod restarts;
 mod second_copy;
+mod serial_syncs;
 mod slow_disks;
 mod snapshots;
 mod stale_followers;

@@ -53,7 +53,7 @@ fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bo
         has_few_pending_writes: true,
         has_waited_long: false,
         admin_password: None,
-        deadline: 0,
+        deadline: Default::default(),
     };
     let topology =
         &Topology::new(ClusterSpec { shards: 8, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) }).unwrap();

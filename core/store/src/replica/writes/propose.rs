@@ -121,6 +121,9 @@ impl Replica {
         if !self.raft.propose(data) {
             return Err(batch);
         }
+        for voter in self.state.members().all_voters().filter(|&voter| voter != self.node.id) {
+            self.raft.send_behind_first_probe(voter);
+        }
         let position = LogPosition { term, index: self.raft.last_index() };
         if payload.members.is_some() {
             primary.membership_change_index = position.index;

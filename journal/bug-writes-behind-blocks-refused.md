@@ -14,8 +14,7 @@ that had waited for earlier writes was refused.
 - A write that has had to wait is sent only if its round trips, by the cluster config, fit into the time that is left. Otherwise it gets `OVERLOADED`. The old fixed allowance of 1.8 s ended in `UNKNOWN` between distant regions.
 
 **What still waits.** A merge is not relayed, because a shard must be free to turn it away for its cost, and cannot turn away the parts behind it. A block with conditions must be decided on their shard. A purge's deletes
-take yet another path. A block behind plain writes, or behind two chains, waits once, and all that follows it starts with it. `chain_of_merges_and_blocks_is_shed.py` shows the refusal. It comes with at least 1.4 s left, so a chain
-that needs between 2.8 and 4.2 s can be shed although it might have finished.
+take yet another path. A block behind plain writes, or behind two chains, waits once, and all that follows it starts with it. `chain_of_merges_and_blocks_is_shed.py` shows the refusal. A chain that could have finished [was shed too](bug-chain-shed-early.md).
 
 | Option that we did not build | Why not |
 |---|---|

@@ -9,7 +9,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
-- A pipeline that is deeper than a connection's bounds waits in its socket, where no deadline runs. In an attempt with 40 MB of writes in a partition, the slowest answer took 4.9 s.
 - Many stalled connections to other nodes, with 16 MiB each, can take a leader past its margin of memory.
 - A flood of merges or of large ranges made up to 0.5% of another client's reads late, in a benchmark.
 - On disks that take 50 ms, a shard can lack a primary for 6 s after two of its three voters have restarted. `testing/promises/run.py PROGRAM slow --episodes amnesia,amnesia,amnesia` shows it.

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 
 use liana_health::Stage;
+use liana_model::Now;
 use liana_model::command::Operation;
 use liana_model::format::Format;
-use liana_protocol::resp::{Code, WriteRequest};
+use liana_protocol::resp::{Code, Error, WriteRequest};
 
 use super::block_order::{Cluster, Released};
 use super::new_ids::NewIds;
@@ -14,7 +15,7 @@ use super::thread_state::ThreadState;
 use crate::job::{JobKind, PartitionJob, Path, ReadJob, ReplyId, WriteDeadline, WriteJob, error_reply};
 use crate::monitoring::Trace;
 use crate::shared::{Gauge, NodeView};
-use crate::timeouts::{HANDOVER_PAUSE, TIME_TO_COMMIT};
+use crate::timeouts::{HANDOVER_PAUSE, SHED_BACKLOG_FOR, TIME_TO_COMMIT, WRITE_TIMEOUT};
 
 /// A connection with no more than this in unanswered writes is not the cause of a full queue of writes.
 const FEW_PENDING_BYTES: usize = 16 << 10;
@@ -41,6 +42,11 @@ impl Session {
         let may_be_old = self.may_have_old_input || thread.now.steady > self.lease_ends_at;
         if may_be_old || (self.may_have_old_keys && request.once.is_some()) {
             self.ended = true;
+            return;
+        }
+        if thread.now.steady < self.sheds_backlog_until {
+            thread.activity.wrote(0, Some(Code::Overloaded));
+            self.reply().error(&too_deep());
             return;
         }
         let has_few_pending_writes =
@@ -87,7 +93,7 @@ impl Session {
             path: Path::Direct,
             placing,
             has_few_pending_writes,
-            has_waited_long: false,
+            last_chance: None,
             admin_password,
             deadline: WriteDeadline {
                 arrived_at: self.arrived_at,
@@ -99,6 +105,7 @@ impl Session {
         let cluster = Cluster {
             topology: view.topology(),
             me: view.me(),
+            now: thread.now.steady,
             may_reroute: &|shard| may_reroute && has_no_outage(shard),
         };
         if let Some(job) = self.block_order.admit(job, &cluster, &view.shared.held_writes) {
@@ -114,35 +121,52 @@ impl Session {
         trace: &Trace,
         thread: &mut ThreadState,
     ) {
-        let released = self.fill_write_reply(reply_id, reply, trace, thread);
+        if reply.starts_with(b"-") && trace.waits.total() >= WRITE_TIMEOUT - TIME_TO_COMMIT {
+            self.shed_backlog(thread.now);
+        }
+        self.fill_write_reply(reply_id, reply, trace, thread);
+        let released = self.block_order.finish(reply_id, thread.now.steady);
         self.start_released(released, thread);
     }
 
     /// Takes back a block that now knows which shard decides it.
     pub(super) fn resume_block(&mut self, job: WriteJob, thread: &mut ThreadState) {
-        let released = self.block_order.resume(job);
+        let released = self.block_order.resume(job, thread.now.steady);
         self.start_released(released, thread);
     }
 
     fn start_released(&mut self, released: Vec<Released>, thread: &mut ThreadState) {
         let mut released = VecDeque::from(released);
         while let Some(Released { mut job, time_needed }) = released.pop_front() {
-            if job.deadline.earliest() > thread.now.steady + time_needed {
-                job.has_waited_long =
+            let last_chance = job.deadline.current().saturating_sub(time_needed);
+            if (self.sheds_backlog_until..last_chance).contains(&thread.now.steady) {
+                let has_waited_long =
                     job.deadline.earliest() < thread.now.steady + HANDOVER_PAUSE + TIME_TO_COMMIT;
+                job.last_chance = has_waited_long.then_some(last_chance);
                 thread.jobs.push(PartitionJob(JobKind::Write(job)));
                 continue;
             }
+            self.shed_backlog(thread.now);
             // A partition would refuse this write only on its next tick, so a long chain of them would be answered late.
             thread.activity.wrote(0, Some(Code::Overloaded));
             let mut trace = Trace { shard: Some(job.shard), ..Trace::default() };
             trace.waits.enter(Stage::WriteQueue, 0);
             let reply = error_reply(&WriteJob::waited_too_long(Code::Overloaded));
-            released.extend(self.fill_write_reply(job.reply_id, reply, &trace, thread));
+            self.fill_write_reply(job.reply_id, reply, &trace, thread);
+            released.extend(self.block_order.cancel(job.reply_id, thread.now.steady));
         }
         self.release_blocked_reads(thread);
         self.release_blocked_feed_reads(thread);
         self.note_waiting_commands();
+    }
+
+    /// Called when a write has run out of time. No deadline runs for input that the session has left unread, so each
+    /// further part of a deep pipeline would get five seconds of its own.
+    fn shed_backlog(&mut self, now: Now) {
+        let is_full = self.paused && !self.has_yielded && self.untaken_bytes() >= self.read_ahead_limit;
+        if is_full && !self.has_too_much_unsent() {
+            self.sheds_backlog_until = now.steady + SHED_BACKLOG_FOR;
+        }
     }
 
     /// Tells the unanswered writes how long they may take.
@@ -160,10 +184,14 @@ impl Session {
         reply: Vec<u8>,
         trace: &Trace,
         thread: &mut ThreadState,
-    ) -> Vec<Released> {
+    ) {
         self.fill_reply(reply_id, reply.into(), trace, thread);
         self.defines.remove(&reply_id);
         self.own_writes.remove(&reply_id);
-        self.block_order.finish(reply_id)
     }
+}
+
+fn too_deep() -> Error {
+    Code::Overloaded
+        .because("the write waited too long behind this connection's earlier writes; keep fewer unanswered")
 }

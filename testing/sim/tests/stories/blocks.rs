@@ -5,8 +5,8 @@ use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::recovery::CopyState;
 use liana_model::{Id, Key, NodeId};
 use liana_sim::clients::{CommandId, FRIEND, Options, Read, Reply};
-use liana_sim::world::Setup;
-use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_sim::world::{Latencies, Setup};
+use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -147,7 +147,7 @@ fn a_block_that_used_up_its_time_behind_others_does_not_call_its_shard_overloade
         let [home, near, _] = ids_in_each_region(&cluster);
         let client = cluster.connect(FAR.follower);
         let mut commands = Vec::new();
-        for (number, ids) in (0..20).zip([[home, near], [near, home]].into_iter().cycle()) {
+        for (number, ids) in (0..30).zip([[home, near], [near, home]].into_iter().cycle()) {
             let data = format!(r#"{{"{number}":1}}"#);
             let edit = ObjectEdit::Merge(data.clone().into());
             let writes = [Operation::Object { id: ids[0], if_version: None, edit }, put(ids[1], data)];
@@ -189,9 +189,8 @@ fn send_pipeline(cluster: &mut Cluster, follower: NodeId, operations: Vec<Operat
     operations.into_iter().map(send).collect()
 }
 
-/// The merge waits over a second for the block, and the change of primary then takes longer than the merge has left.
-#[test]
-fn a_write_that_used_up_its_time_behind_a_block_does_not_report_an_outage() -> Checked {
+/// The merge waits over a second for the block, and then for a change of primary whose vote takes that long to sync.
+fn merge_behind_a_block_in_a_failover(sync: Micros) -> Checked<Reply> {
     let (mut cluster, _) = start_cluster(far_apart())?;
     let [home, near, _] = ids_in_each_region(&cluster);
     let merge =
@@ -200,8 +199,20 @@ fn a_write_that_used_up_its_time_behind_a_block_does_not_report_an_outage() -> C
     let commands = send_pipeline(&mut cluster, FAR.follower, writes);
     cluster.run_for(920 * MS)?;
     cluster.world.kill(HOME.leader);
+    cluster.world.set_latencies(NEAR.leader, Latencies { sync, ..far_apart().latencies });
     assert_eq!(cluster.reply(commands[0])?.code(), None);
-    let reply = cluster.reply(commands[1])?;
+    cluster.reply(commands[1])
+}
+
+#[test]
+fn a_write_that_has_waited_for_a_block_still_outlasts_an_ordinary_failover() -> Checked {
+    assert_eq!(merge_behind_a_block_in_a_failover(far_apart().latencies.sync)?.code(), None);
+    Ok(())
+}
+
+#[test]
+fn a_write_that_used_up_its_time_behind_a_block_does_not_report_an_outage() -> Checked {
+    let reply = merge_behind_a_block_in_a_failover(4 * SECOND)?;
     assert!(format!("{reply:?}").contains("waited too long"), "{reply:?}");
     Ok(())
 }

@@ -254,3 +254,61 @@ fn a_block_that_a_handover_turns_away_does_not_fail_for_a_later_write_to_another
     }
     Ok(())
 }
+
+/// A block of two shards and a merge into its second object, which must take turns.
+fn turns(cluster: &Cluster, rounds: u64) -> Vec<Operation> {
+    let [home, near, _] = ids_in_each_region(cluster);
+    (0..rounds)
+        .flat_map(|n| [block([put(home, n), put(near, format!(r#"{{"put":{n}}}"#))]), merge(near, n)])
+        .collect()
+}
+
+#[test]
+fn writes_that_take_turns_are_shed_only_when_their_time_is_used_up_and_never_left_unknown() -> Checked {
+    for (once, round_trip) in
+        [false, true].into_iter().flat_map(|once| [2, 40, 150, 280].map(|ms| (once, ms)))
+    {
+        for sync in [2 * MS, 50 * MS, 200 * MS] {
+            let mut setup = three_regions();
+            let distances = setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0);
+            distances.for_each(|rtt| *rtt = round_trip as f64);
+            setup.latencies.sync = sync;
+            let (mut cluster, _) = start_cluster(setup)?;
+            let operations = turns(&cluster, if round_trip < 40 { 500 } else { 40 });
+            let writes = register(&mut cluster, operations, once);
+            let sent_at = cluster.world.now();
+            let mut last_saved = 0;
+            let mut shed = 0;
+            for command in send(&mut cluster, FAR.follower, &writes) {
+                match cluster.reply(command)?.code() {
+                    None => last_saved = cluster.world.now() - sent_at,
+                    Some("OVERLOADED") => shed += 1,
+                    other => panic!("{other:?} with round trips of {round_trip} ms and syncs of {sync} µs"),
+                }
+            }
+            // The next write would have taken four round trips and two commits, and ended after this time.
+            let next_end = last_saved + 4 * round_trip * MS + 4 * sync;
+            assert!(
+                shed > 0 && next_end > 4150 * MS,
+                "{shed} shed, {next_end} µs, {round_trip} ms, {sync} µs"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// The clients' own check demands each answer within five seconds of its command, wherever the command has waited.
+#[test]
+fn a_pipeline_of_writes_that_is_deeper_than_its_connections_bounds_is_answered_in_time() -> Checked {
+    let (mut cluster, _) = start_cluster(far_apart())?;
+    cluster.clients.allow_failures();
+    let [home, near, _] = ids_in_each_region(&cluster);
+    let turn = |n| {
+        let large = put(home, format!("{n}{}", "x".repeat(200_000)));
+        [block([large, put(near, format!(r#"{{"put":{n}}}"#))]), merge(near, n)]
+    };
+    let codes = codes_of_pipeline(&mut cluster, (0..120).flat_map(turn).collect(), false)?;
+    assert!(codes.iter().all(|code| code == "ok" || code == "OVERLOADED"), "{codes:?}");
+    cluster.run_for(SECOND)?;
+    cluster.audit()
+}

@@ -21,6 +21,7 @@
 //!
 //! Nothing else waits, since a client library shares one connection among many users.
 
+mod pace;
 mod reroute;
 mod subject;
 #[cfg(test)]
@@ -32,6 +33,7 @@ use liana_model::command::Operation;
 use liana_model::{Id, Millis, ShardId};
 use smallvec::SmallVec;
 
+use self::pace::Pace;
 pub(super) use self::reroute::Cluster;
 use self::reroute::reroute;
 use self::subject::{Subject, subjects_of};
@@ -49,12 +51,13 @@ pub(super) struct BlockOrder {
     queues: BTreeSet<(Subject, ReplyId)>,
     block_queues: BTreeSet<(Subject, ReplyId)>,
     unanswered_purges: usize,
+    pace: Pace,
 }
 
 /// A write that has been held, and may now start.
 pub(super) struct Released {
     pub job: WriteJob,
-    /// See [`WriteJob::time_needed`].
+    /// With less than this left before its deadline, the write would probably end in `UNKNOWN`.
     pub time_needed: Millis,
 }
 
@@ -91,6 +94,8 @@ struct UnansweredWrite {
     /// The shard whose log the write enters, if the write may be part of a chain.
     via: Option<ShardId>,
     state: State,
+    /// When the write has started, plus its round trips.
+    due_at: Millis,
 }
 
 enum State {
@@ -102,7 +107,7 @@ enum State {
 struct Held {
     /// `None` while the block's own coordinator is being asked to delegate it.
     job: Option<WriteJob>,
-    time_needed: Millis,
+    round_trips: Millis,
     /// Counts the job while it is held. Afterwards its partition counts it.
     _charge: Charge,
 }
@@ -129,7 +134,14 @@ impl BlockOrder {
             _ if kind == WriteKind::Single => wanted.filter(|&via| via == job.shard),
             _ => coordinator_of(&job),
         };
-        let mut write = UnansweredWrite { subjects, kind, via, state: State::Started(None) };
+        let round_trips = job.round_trips(cluster.topology, cluster.me);
+        let mut write = UnansweredWrite {
+            subjects,
+            kind,
+            via,
+            state: State::Started(None),
+            due_at: cluster.now + round_trips,
+        };
         let is_delegating = matches!(job.path, Path::Delegating(_));
         let ready = match self.chain_for(&write, reply_id) {
             Ok(chain) if !is_delegating => {
@@ -137,10 +149,9 @@ impl BlockOrder {
                 Some(WriteJob { chain, ..job })
             }
             _ => {
-                let time_needed = job.time_needed(cluster.topology, cluster.me);
                 let _charge = held.add(job.request.operation.footprint());
                 let (ready, job) = if is_delegating { (Some(job), None) } else { (None, Some(job)) };
-                write.state = State::Held(Box::new(Held { job, time_needed, _charge }));
+                write.state = State::Held(Box::new(Held { job, round_trips, _charge }));
                 ready
             }
         };
@@ -156,7 +167,7 @@ impl BlockOrder {
     }
 
     /// Takes back a block whose coordinator has answered. An earlier attempt may have fixed another shard than was proposed.
-    pub fn resume(&mut self, job: WriteJob) -> Vec<Released> {
+    pub fn resume(&mut self, job: WriteJob, now: Millis) -> Vec<Released> {
         let reply_id = job.reply_id;
         let Some(UnansweredWrite { via, state: State::Held(held), .. }) = self.writes.get_mut(&reply_id)
         else {
@@ -164,11 +175,32 @@ impl BlockOrder {
         };
         *via = coordinator_of(&job);
         held.job = Some(job);
-        self.release(BTreeSet::from([reply_id]))
+        let released = self.release(BTreeSet::from([reply_id]), now);
+        self.with_time_needed(released)
     }
 
     /// Forgets a write that has been answered. Returns the jobs that may now start, in their order.
-    pub fn finish(&mut self, reply_id: ReplyId) -> Vec<Released> {
+    pub fn finish(&mut self, reply_id: ReplyId, now: Millis) -> Vec<Released> {
+        let due_at = self.writes.get(&reply_id).map(|write| write.due_at);
+        let released = self.remove(reply_id, now);
+        if let Some(due_at) = due_at.filter(|_| !released.is_empty()) {
+            self.pace.note_turn(now.saturating_sub(due_at));
+        }
+        self.with_time_needed(released)
+    }
+
+    /// The same, for a write that was never sent, and so shows nothing of how long writes take.
+    pub fn cancel(&mut self, reply_id: ReplyId, now: Millis) -> Vec<Released> {
+        let released = self.remove(reply_id, now);
+        self.with_time_needed(released)
+    }
+
+    fn with_time_needed(&self, jobs: Vec<(WriteJob, Millis)>) -> Vec<Released> {
+        let estimate = |(job, round_trips)| Released { job, time_needed: self.pace.time_needed(round_trips) };
+        jobs.into_iter().map(estimate).collect()
+    }
+
+    fn remove(&mut self, reply_id: ReplyId, now: Millis) -> Vec<(WriteJob, Millis)> {
         let Some(finished) = self.writes.remove(&reply_id) else { return Vec::new() };
         self.unanswered_purges -= usize::from(finished.kind == WriteKind::Purge);
         let mut candidates = BTreeSet::new();
@@ -182,11 +214,12 @@ impl BlockOrder {
                 candidates.extend(later_in(&self.queues, subject, reply_id).take_while(is_link));
             }
         }
-        self.release(candidates)
+        self.release(candidates, now)
     }
 
-    /// Starts those of the writes that need no longer wait, and then those that waited only for them to start.
-    fn release(&mut self, mut candidates: BTreeSet<ReplyId>) -> Vec<Released> {
+    /// Starts those of the writes that need no longer wait, and then those that waited only for them to start. Returns
+    /// each job with its round trips.
+    fn release(&mut self, mut candidates: BTreeSet<ReplyId>, now: Millis) -> Vec<(WriteJob, Millis)> {
         let mut released = Vec::new();
         while let Some(reply_id) = candidates.pop_first() {
             let write = &self.writes[&reply_id];
@@ -204,8 +237,8 @@ impl BlockOrder {
                 }
             };
             if let State::Held(held) = std::mem::replace(&mut write.state, State::Started(chain)) {
-                let time_needed = held.time_needed;
-                released.extend(held.job.map(|job| Released { job: WriteJob { chain, ..job }, time_needed }));
+                write.due_at = now + held.round_trips;
+                released.extend(held.job.map(|job| (WriteJob { chain, ..job }, held.round_trips)));
             }
             let next_of = |&subject: &Subject| later_in(&self.queues, subject, reply_id).next();
             candidates.extend(write.subjects.iter().filter_map(next_of));

@@ -2,14 +2,15 @@
 
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
-use liana_model::{NodeId, ShardId};
+use liana_model::{Millis, NodeId, ShardId};
 
 use crate::job::{Path, Placing, WriteJob};
 
-/// What the choice of a path depends on.
+/// What the admission of a write depends on.
 pub struct Cluster<'a> {
     pub topology: &'a Topology,
     pub me: NodeId,
+    pub now: Millis,
     /// Whether other shards' writes may be sent by way of this shard.
     pub may_reroute: &'a dyn Fn(ShardId) -> bool,
 }

@@ -51,17 +51,19 @@ fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bo
         inverse_shard: None,
         block_shards,
         has_few_pending_writes: true,
-        has_waited_long: false,
+        last_chance: None,
         admin_password: None,
         deadline: Default::default(),
     };
     let topology =
         &Topology::new(ClusterSpec { shards: 8, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) }).unwrap();
-    order.admit(job, &Cluster { topology, me: 1, may_reroute: &|_| false }, &Charges::default()).is_some()
+    order
+        .admit(job, &Cluster { topology, me: 1, now: 0, may_reroute: &|_| false }, &Charges::default())
+        .is_some()
 }
 
 fn released_by(order: &mut BlockOrder, reply_id: ReplyId) -> Vec<ReplyId> {
-    order.finish(reply_id).iter().map(|released| released.job.reply_id).collect()
+    order.finish(reply_id, 0).iter().map(|released| released.job.reply_id).collect()
 }
 
 #[test]

@@ -9,7 +9,7 @@ use crate::clients::writes::SentWrite;
 use crate::history::Model;
 use crate::time::{MS, Micros};
 use crate::violation::{Checked, Promise, check, violated};
-use crate::world::World;
+use crate::world::{Latencies, World};
 
 impl Clients {
     /// Parses and checks the replies that the follower has written. Call this after each of its iterations.
@@ -102,8 +102,9 @@ impl Clients {
             is_excused = is_exception && sent.must_succeed == Some(Promise::ReadsOutliveTheWan);
         }
         if let Command::Write(write) = &sent.command {
-            is_excused = is_refused_for_waiting(write, &reply, world.now() - sent.since)
-                || write.is_refused_for_its_home(&reply, *follower, world, model);
+            is_excused =
+                is_refused_for_waiting(write, &reply, world.now() - sent.since, world.setup().latencies)
+                    || write.is_refused_for_its_home(&reply, *follower, world, model);
         }
         if !succeeded
             && !is_excused
@@ -118,16 +119,27 @@ impl Clients {
 
 /// A write that waits for a connection's earlier writes must still be answered in five seconds, so a long enough queue of
 /// them ends in a refusal. The refusal must give that reason, and must not come while the write could still be served.
-fn is_refused_for_waiting(write: &SentWrite, reply: &Reply, waited: Micros) -> bool {
+fn is_refused_for_waiting(write: &SentWrite, reply: &Reply, waited: Micros, latencies: Latencies) -> bool {
     /// The follower's timeout for a write, less a millisecond of rounding.
     const TIMEOUT: Micros = 4199 * MS;
-    /// The follower allows a write its round trips and some slack, and never less than the minimum.
+    /// The follower allows a write its round trips, this slack, and what its earlier writes took beyond their round trips.
     const SLACK: Micros = 300 * MS;
-    const LEAST_TIME_TO_COMMIT: Micros = 1400 * MS;
+    /// However long those took, it allows no more than this, or than the round trips and the slack.
+    const CAUTIOUS_TIME_TO_COMMIT: Micros = 1400 * MS;
     /// A single earlier write is no excuse, because it must not take that long, unless a fault allows it to fail.
     const SHORTEST_QUEUE: u64 = 2;
-    (write.writes_ahead >= SHORTEST_QUEUE || write.follows_unpromised_write)
-        && waited + (write.time_to_commit + SLACK).max(LEAST_TIME_TO_COMMIT) >= TIMEOUT
-        && matches!(reply.code(), Some("OVERLOADED" | "UNAVAILABLE"))
-        && matches!(reply, Reply::Error(text) if text.contains(" the write waited too long"))
+    let is_for_waiting = matches!(reply, Reply::Error(text) if text.contains(" the write waited too long"));
+    let cautious = (write.time_to_commit + SLACK).max(CAUTIOUS_TIME_TO_COMMIT);
+    if write.follows_unpromised_write {
+        return is_for_waiting
+            && matches!(reply.code(), Some("OVERLOADED" | "UNAVAILABLE"))
+            && waited + cautious >= TIMEOUT;
+    }
+    // A write makes up to three commits. Each may wait for an earlier sync and an earlier read as well as for its own.
+    let commit = 2 * (latencies.sync + latencies.confirm + latencies.read) + 8 * latencies.iteration;
+    let overrun = 3 * commit + write.time_to_commit / 16;
+    is_for_waiting
+        && reply.code() == Some("OVERLOADED")
+        && write.writes_ahead >= SHORTEST_QUEUE
+        && waited + cautious.min(write.time_to_commit + overrun * 3 / 2 + SLACK) >= TIMEOUT
 }

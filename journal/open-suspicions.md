@@ -13,5 +13,5 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - A flood of merges or of large ranges made up to 0.5% of another client's reads late, in a benchmark.
 - On disks that take 50 ms, a shard can lack a primary for 6 s after two of its three voters have restarted. `testing/promises/run.py PROGRAM slow --episodes amnesia,amnesia,amnesia` shows it.
 - With slow disks, reads were once [shed for 39 s](bug-long-shedding-on-slow-disks.md). An attempt to reproduce that failed.
-- `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400, and `endless_deep_pages_fail_none_of_a_neighbours_commands` fails on cores that are shared with heavy work.
+- `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept.

@@ -149,7 +149,10 @@ impl Overload {
         self.input_wait = self.input_wait.max(input_wait);
         self.own_wait = self.own_wait.max(own_wait);
         if own_wait >= WITH_PRIORITY.start_wait {
-            load.backlogged_until = now.steady + REDRAW_EVERY;
+            // Shedding takes a connection's backlog away, so the connection must go on counting as backlogged. A backlog
+            // that has ended before shedding begins is no cause of it.
+            let counts_for = if self.backlogged.is_on { REDRAW_EVERY } else { WITHOUT_PRIORITY.max_dip };
+            load.backlogged_until = load.backlogged_until.max(now.steady + counts_for);
         }
         load.step(if own_wait > 0 { own_wait + self.common_wait } else { 0 }, now);
     }

@@ -164,3 +164,17 @@ fn a_write_is_refused_only_while_reads_are() {
     assert!(overload.refuses_miss(Some(0), &load, now));
     assert!(overload.refuses_write(Some(0), &load, now));
 }
+
+#[test]
+fn a_neighbour_is_not_shed_for_a_backlog_of_its_own_that_ended_before_the_flood() {
+    let mut follower = Follower::default();
+    let mut neighbour = ClientLoad::new(1);
+    follower.overload.note_backlog(&mut neighbour, 100, follower.now);
+    follower.offer(500_000, 1);
+    let mut refused = 0;
+    for _ in 0..500 {
+        refused += follower.offer(200, 10).0.len();
+        assert!(!follower.overload.refuses_miss(None, &neighbour, follower.now));
+    }
+    assert!(refused > 0);
+}

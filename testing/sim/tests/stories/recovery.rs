@@ -113,7 +113,11 @@ fn half_a_snapshot_from_before_a_recovery_does_not_come_back_as_a_copy() -> Chec
         let copy = find_copy(&cluster, chosen, SHARD, state).expect("the node has that copy");
         let half_snapshot = unlisted_copy(&cluster).expect("half a snapshot has arrived");
         cluster.recover(SHARD, (chosen, copy), &VOTERS)?;
-        let history = |cluster: &Cluster| Some(cluster.world.store(FAR.leader)?.replica(SHARD)?.history());
+        // A status may bring the new history first, but the new copy has no row until it has saved the primary's term.
+        let history = |cluster: &Cluster| {
+            let replica = cluster.world.store(FAR.leader)?.replica(SHARD)?;
+            replica.primary().map(|_| replica.history())
+        };
         assert!(cluster.run_until(SECOND, |cluster| history(cluster) > Some(World::FIRST_HISTORY))?);
         cluster.run_for(10 * MS)?;
         let listed = listed_copies(&cluster);

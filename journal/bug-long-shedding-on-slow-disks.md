@@ -6,6 +6,7 @@
 
 **What was tried.** In the simulator, every leader's syncs took up to 2, 4 and 8 s for a minute, under four writes a second, and no read was refused. Nor was one in a region that was cut off with syncs of up to 4 s.
 With real processes, a region came back 15 MB behind while every sync took 2 s, and none of 15,720 reads was refused in 40 s. So slow syncs alone do not cause it, and the trial's 18 MB/s of writes probably exceeded what its disk could take.
+A third attempt is `slow_syncs_shed_reads_for_long.py`: a leader restarts 30 MB behind, and every disk then takes 2 s under continuous writes of 100 KB. No read was refused in 42 s.
 
 The second case does show, in the profile `slow` of [the promises' check](../testing/promises): 29 of 12,060 reads were refused after the only leader restarted during a partition.
 

@@ -10,8 +10,5 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Refusals and delays
 
 - Many stalled connections to other nodes, with 16 MiB each, can take a leader past its margin of memory.
-- A flood of merges or of large ranges made up to 0.5% of another client's reads late, in a benchmark.
-- On disks that take 50 ms, a shard can lack a primary for 6 s after two of its three voters have restarted. `testing/promises/run.py PROGRAM slow --episodes amnesia,amnesia,amnesia` shows it.
-- With slow disks, reads were once [shed for 39 s](bug-long-shedding-on-slow-disks.md). An attempt to reproduce that failed.
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept.

@@ -1,6 +1,6 @@
-"""All voters of a shard go back to old disks, while the only nodes that have seen its later write, two followers, are cut off from them.
+"""All voters of a shard go back to old disks, while the only node that has seen its later write, a follower, is cut off from them.
 The other leaders were down, and are as old.
-A witness survives, so promise 9 demands a refusal. No voter can tell this from an ordinary restart while those followers are down.
+A witness survives, so promise 9 demands a refusal. No voter can tell this from an ordinary restart while that follower is down.
 """
 
 from harness import *
@@ -24,7 +24,7 @@ for node in VOTERS:
 must("resume", *VOTERS)
 C().many([enc("OBJ.PUT", id, "post", "new")])
 time.sleep(2)
-must("isolate", "b-follower-1", "b-follower-2")
+must("isolate", "b-follower-1")
 must("kill", "a")
 for node in VOTERS:
     shutil.rmtree(data(node))

@@ -40,6 +40,28 @@ pub enum GroupMessage {
         /// The sender's steady time.
         stamp: u64,
     },
+    /// A restarted primary asks whether the receiver has other entries in the places of its own. Only [`Format::SAFEGUARDS`] has this.
+    CompareProposals(ProposalHashes),
+    /// The answer.
+    ProposalsCompared {
+        /// The proposals' term.
+        term: u64,
+        /// Whether the sender has another entry of that term at one of their indexes.
+        differ: bool,
+    },
+}
+
+/// Consecutive entries of one term.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ProposalHashes {
+    /// The history that the log belongs to.
+    pub history: HistoryId,
+    /// The entries' term.
+    pub term: u64,
+    /// The index of the first.
+    pub first: u64,
+    /// A hash of each one's data.
+    pub hashes: Vec<u64>,
 }
 
 impl GroupMessage {
@@ -52,6 +74,8 @@ impl GroupMessage {
             GroupMessage::SendSnapshot(order) => Some(order.history),
             GroupMessage::RequestHandover
             | GroupMessage::Syncing { .. }
+            | GroupMessage::CompareProposals(_)
+            | GroupMessage::ProposalsCompared { .. }
             | GroupMessage::Received { .. }
             | GroupMessage::SnapshotProgress(..) => None,
         }

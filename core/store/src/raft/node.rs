@@ -6,14 +6,13 @@ use bytes::Bytes;
 use liana_model::NodeId;
 use liana_model::cluster::LogPosition;
 use liana_protocol::peer::raft::RaftMessage;
-use raft::eraftpb::{Message, MessageType};
+use raft::eraftpb::{Entry, Message, MessageType};
 use raft::{Config, GetEntriesContext, RawNode, Ready, StateRole};
 
 use super::conf_change;
 use super::log::{Log, snapshot_at};
 use super::messages::{self, node_id, raft_id};
-use crate::engine::{DiskError, Engine, Result, WriteBatch};
-use crate::settings::{Settings, StartMode};
+use crate::engine::{DiskError, Engine, Result};
 use crate::state::{Members, StateMachine};
 use crate::timeouts::LEASE_TICKS;
 
@@ -38,21 +37,15 @@ pub struct RaftNode {
 }
 
 impl RaftNode {
-    /// Opens the log that belongs to `state`.
+    /// Opens the log that belongs to `state`. `append_bytes` limits how much of the log goes in one message.
     pub fn open(
         me: NodeId,
         engine: Arc<dyn Engine>,
         state: &StateMachine,
-        settings: &Settings,
+        append_bytes: usize,
     ) -> Result<RaftNode> {
-        let members = conf_change::conf_state(state.members());
-        let mut log = Log::open(engine.clone(), state.prefix(), members, state.applied())?;
-        // Another voter has each of them that was committed.
-        if settings.start == StartMode::Reverted && state.members().all_voters().count() > 1 {
-            let mut batch = WriteBatch::new(engine);
-            log.drop_own_proposals(raft_id(me), &mut batch);
-            batch.write()?;
-        }
+        let log =
+            Log::open(engine, state.prefix(), conf_change::conf_state(state.members()), state.applied())?;
         let config = Config {
             applied: state.applied().index,
             election_tick: LEASE_TICKS,
@@ -61,7 +54,7 @@ impl RaftNode {
             // Entries and heartbeat rounds keep a group alive, so the library's own heartbeats are as rare as it
             // allows.
             heartbeat_tick: LEASE_TICKS - 1,
-            max_size_per_msg: settings.append_bytes as u64,
+            max_size_per_msg: append_bytes as u64,
             max_inflight_msgs: MAX_APPENDS_IN_FLIGHT,
             max_committed_size_per_ready: COMMITTED_BYTES_PER_READY,
             check_quorum: true,
@@ -250,6 +243,12 @@ impl RaftNode {
 
     pub fn last_position(&self) -> LogPosition {
         LogPosition { term: self.raw.raft.raft_log.last_term(), index: self.last_index() }
+    }
+
+    /// The unapplied entries that this member has proposed as the primary of its present term.
+    pub fn own_proposals(&self) -> Vec<&Entry> {
+        let is_own = |entry: &&Entry| self.raw.raft.vote == self.raw.raft.id && entry.term == self.term();
+        self.log().unapplied_after(0).filter(is_own).collect()
     }
 
     pub fn commit_index(&self) -> u64 {

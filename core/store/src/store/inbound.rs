@@ -34,6 +34,9 @@ impl Store {
             self.needs_flush.insert(shard);
             let context = &mut Context { now, connections, batch: &mut self.batch, events: &mut self.events };
             replica.receive(from, message, context);
+            if replica.has_refuted_proposals() {
+                self.drop_own_proposals(shard)?;
+            }
         } else if let (GroupMessage::Status(status), Some(replica)) = (message, self.replicas.get_mut(&shard))
         {
             replica.judge_status(&status);

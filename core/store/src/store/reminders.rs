@@ -37,7 +37,7 @@ impl Store {
             return;
         }
         replica.note_reported(reported);
-        if is_writable {
+        if is_writable && !replica.has_later_proposal_at(&reported) {
             replica.commit_reported(reported.entry);
             self.needs_flush.insert(shard);
         }

@@ -11,7 +11,7 @@ use super::Store;
 use crate::copies::{self, Inventory};
 use crate::engine::{DiskError, ReadableRows, Result, Space, keys, read_each};
 use crate::replica::{LocalNode, Replica};
-use crate::settings::{Settings, StartMode};
+use crate::settings::StartMode;
 
 impl Store {
     /// The cluster config that the store has adopted.
@@ -117,10 +117,26 @@ impl Store {
         self.set_node(node);
         self.open_saved_replicas()?;
         if self.node.settings.start == StartMode::Reverted {
-            let settings = Settings { start: StartMode::Recovering, ..self.node.settings };
-            self.set_node(LocalNode { settings, ..(*self.node).clone() });
+            Vec::from_iter(self.replicas.keys().copied())
+                .into_iter()
+                .try_for_each(|shard| self.drop_own_proposals(shard))?;
         }
         self.adopt_config(topology)
+    }
+
+    /// Opens the replica again without [the entries that it had proposed](crate::replica::recovery::own_proposals), if it has any.
+    pub(super) fn drop_own_proposals(&mut self, shard: ShardId) -> Result<()> {
+        if !self.replicas.get_mut(&shard).is_some_and(|replica| replica.drop_own_proposals(&mut self.batch)) {
+            return Ok(());
+        }
+        tracing::warn!(
+            shard,
+            "this primary had gone back in time, so it drops the entries that it had proposed"
+        );
+        let (inventory, _) = self.close(shard);
+        inventory.save(&mut self.batch);
+        self.batch.write()?;
+        self.open_replica(inventory)
     }
 
     fn latest_saved_config(&self) -> Result<Option<Topology>> {

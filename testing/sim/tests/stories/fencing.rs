@@ -279,23 +279,34 @@ fn a_primary_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_lost_powe
     Ok(())
 }
 
+/// The primary comes back as a secondary, as the candidate with the longest log, or alone with a follower's reminder.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_primary_that_is_resumed_from_a_snapshot_and_then_restarted_keeps_no_entry_in_place_of_a_committed_one()
 -> Checked {
-    let snapshot = hang(&mut start_cluster(three_regions())?.0, HOME.leader)?;
-    let (mut cluster, id) = start_cluster(three_regions())?;
-    cluster.clients.allow_failures();
-    save(&mut cluster, HOME.follower, put(id, "kept"))?;
+    for (peers_restart, is_reminded) in [(false, false), (true, false), (false, true)] {
+        let snapshot = hang(&mut start_cluster(three_regions())?.0, HOME.leader)?;
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        cluster.clients.allow_failures();
+        save(&mut cluster, HOME.follower, put(id, "kept"))?;
+        cluster.run_for(if is_reminded { 300 * MS } else { 0 })?;
 
-    cluster.world.isolate(&[HOME.leader]);
-    cluster.world.exchange_machine(snapshot);
-    cluster.run_for(SECOND)?;
-    cluster.world.kill(HOME.leader);
-    cluster.run_for(5 * SECOND)?;
-    cluster.world.heal()?;
-    let outcome = cluster.await_healthy();
-    assert!(outcome.is_ok(), "the defect: {outcome:?}");
-    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "kept");
+        cluster.world.isolate(&[HOME.leader]);
+        cluster.world.exchange_machine(snapshot);
+        [NEAR.leader, FAR.leader]
+            .into_iter()
+            .filter(|_| peers_restart)
+            .for_each(|node| cluster.world.kill(node));
+        cluster.run_for(SECOND)?;
+        cluster.world.kill(HOME.leader);
+        cluster.world.start(HOME.leader)?;
+        if is_reminded {
+            cluster.world.reconnect(&HOME.nodes(), &HOME.nodes());
+        }
+        cluster.run_for(5 * SECOND)?;
+        cluster.world.heal()?;
+        let outcome = cluster.await_healthy();
+        assert!(outcome.is_ok(), "the defect: {outcome:?}");
+        assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "kept");
+    }
     Ok(())
 }

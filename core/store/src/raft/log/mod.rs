@@ -158,10 +158,10 @@ impl Log {
         }
     }
 
-    /// Drops the unapplied entries that this node has proposed as the primary of its present term.
-    pub(super) fn drop_own_proposals(&mut self, own_id: u64, batch: &mut WriteBatch) {
+    /// raft-rs is not told, so the log must be opened again.
+    pub fn drop_unapplied_of_term(&mut self, term: u64, batch: &mut WriteBatch) {
         fail::fail_point!("reverted-primary-keeps-entries", |_| ());
-        while self.vote == own_id && self.unapplied.back().is_some_and(|entry| entry.term == self.term) {
+        while self.unapplied.back().is_some_and(|entry| entry.term == term) {
             self.remove_last_entry(batch);
         }
     }

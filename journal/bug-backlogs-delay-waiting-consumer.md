@@ -11,4 +11,4 @@ of its position, which is old whenever the shard has been idle. In three runs of
 
 **Test.** `a_consumer_that_has_caught_up_does_not_wait_behind_backlogs`, which fails with one queue.
 
-**Cost.** A worker can send 80 MiB of feed a second, and run four batches at once, which is twice as much as before.
+**Cost.** A worker can send 40 MiB of feed a second, and run four batches at once, which is twice as much as before.

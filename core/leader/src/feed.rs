@@ -17,7 +17,7 @@ use crate::damage::unless_damaged;
 
 /// Further requests are refused, and their followers ask again.
 const MAX_QUEUED: usize = 4096;
-/// No batch is started once the pages of this tick have this size. That is 40 MiB a second for each queue.
+/// No batch is started once the pages of this tick have this size. That is 20 MiB a second for each queue.
 const BYTES_PER_TICK: usize = 2 << 20;
 const MAX_RUNNING_BATCHES: usize = 2;
 /// A consumer has a backlog if it lacks a change that is older than this. It must outlast a few round trips between regions.

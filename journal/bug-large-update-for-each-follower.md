@@ -5,6 +5,6 @@
 - **Fix.** An update carries at most 4 MiB of links. A list whose change does not fit gets a change without data that follows no version, on which a cache of any release drops the list. The same run now peaks at 314 MiB.
 - **Tests.** `an_update_invalidates_the_lists_for_whose_new_links_it_has_no_room`, and `testing/defects/writes/large_block_is_copied_for_each_follower.py`.
 - **Cost.** The next read of such a list is a miss. No format changes.
-- **Left.** Objects are always sent whole, so a block of merges can still put 16 MiB in each follower's update.
+- **Since.** [Objects count too](bug-stalled-followers-exhaust-leader.md).
 
 **Review.** An independent reviewer read how a follower applies an invalidation, and found no fault.

@@ -24,7 +24,7 @@ impl Settings {
     pub const HOT_THRESHOLD: u64 = 64;
     /// The server's `purge_links_per_tick`, which is 10,000 links a second.
     pub const PURGE_LINKS_PER_TICK: usize = 1000;
-    /// The server's `largest_replay_bytes`: three quarters of what a connection may buffer before it is closed.
+    /// The server's `largest_replay_bytes`: three quarters of what the connections may buffer before one is closed.
     pub const LARGEST_REPLAY_BYTES: usize = 96 << 20;
 
     /// Returns one worker's share of the limits. The store divides its own.

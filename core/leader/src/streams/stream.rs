@@ -12,7 +12,7 @@ use liana_store::Replica;
 use super::context::SendContext;
 use super::replay_buffer::{ReplayBuffer, trim_state};
 use super::replay_pacer::ReplayPacer;
-use super::subscribers::Subscribers;
+use super::subscribers::{Subscribers, invalidate_excess};
 use crate::timeouts::HOT_UPDATE_INTERVAL;
 
 /// With no more subscribers than this, throttling saves little, so it never delays a waiting client.
@@ -160,7 +160,8 @@ impl Stream {
         if !self.buffer.can_replay_from(from.version) || replica.relation(from) != Relation::Reached {
             return None;
         }
-        let missed = self.buffer.changes_after(from.version, subscriptions, 0, context.cache);
+        let mut missed = self.buffer.changes_after(from.version, subscriptions, 0, context.cache);
+        invalidate_excess(&mut missed, context.connections.room(follower));
         if pacer.try_charge(follower, &missed) { Some(missed) } else { None }
     }
 

@@ -16,8 +16,10 @@ use smallvec::SmallVec;
 use super::context::SendContext;
 use super::replay_buffer::ReplayBuffer;
 
-/// The most data of links in one update. It is what a block may carry, so ordinary writes seldom reach it.
-const MAX_LINK_BYTES_IN_UPDATE: usize = block::MAX_BYTES;
+/// The most data in one update. It is what a block may carry, so ordinary writes seldom reach it.
+const MAX_BYTES_IN_UPDATE: usize = block::MAX_BYTES;
+/// A change with no more data than this is always sent, since an invalidation would save little and cost a miss.
+const SMALL_CHANGE_BYTES: usize = 256;
 
 /// The leader's record of one follower's stream.
 pub struct Subscriber {
@@ -215,7 +217,7 @@ impl Subscriber {
                 }
                 None => Vec::new(),
             };
-            invalidate_excess(&mut changes);
+            invalidate_excess(&mut changes, context.connections.room(follower).min(MAX_BYTES_IN_UPDATE));
             if self.gets_seals && self.sent_version < watermark.version {
                 buffer.send_seal(follower, context.connections);
             }
@@ -249,14 +251,14 @@ impl Subscriber {
     }
 }
 
-/// Invalidates the lists whose changes do not fit in an update. A small block of retypes can move 64 MiB of links, and
-/// each follower's update is a copy of its own.
-fn invalidate_excess(changes: &mut [Change]) {
-    let mut room = MAX_LINK_BYTES_IN_UPDATE;
-    for change in changes.iter_mut().filter(|change| !change.key.is_object()) {
-        match room.checked_sub(change.data_len()) {
-            Some(left) => room = left,
-            None => change.make_invalidation(),
+/// Invalidates the items whose changes do not fit in `room` bytes. Each follower's update is a copy of its own, which
+/// stays in memory while the follower is stalled, and a small block of retypes can move 64 MiB of links.
+pub fn invalidate_excess(changes: &mut [Change], mut room: usize) {
+    for change in changes {
+        let is_optional = change.data_len() > SMALL_CHANGE_BYTES && change.key != Key::CATALOG;
+        if is_optional && change.data_len() > room {
+            change.make_invalidation();
         }
+        room = room.saturating_sub(change.data_len());
     }
 }

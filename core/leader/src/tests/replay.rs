@@ -4,6 +4,7 @@ use liana_model::catalog::LinkType;
 use liana_model::change::Change;
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::list::{Capacity, Link, List};
+use liana_model::object::Object;
 use liana_protocol::peer::{ConnectionEvent, StreamEvent};
 
 use super::cluster::*;
@@ -87,4 +88,27 @@ fn an_update_invalidates_the_lists_for_whose_new_links_it_has_no_room() {
     let patched: Vec<_> = changes.iter().filter_map(|change| change.patch(&[], Capacity::CACHE)).collect();
     assert_eq!(patched.len(), block::MAX_BYTES / Link::MAX_DATA);
     assert!(patched.iter().all(|state| List::decode(state).count == 1));
+}
+
+#[test]
+fn a_congested_follower_is_sent_small_changes_and_drops_a_large_object_that_has_changed() {
+    let mut cluster = Cluster::one_region();
+    let ids: Vec<_> = cluster.ids_on(0).take(2).collect();
+    cluster.open_stream(FOLLOWER);
+    for &id in &ids {
+        cluster.write(put(id, "old"));
+        cluster.fetch(FOLLOWER, Key::object(id));
+    }
+    cluster.take_events(FOLLOWER);
+
+    cluster.congest(LEADER, FOLLOWER);
+    cluster.write(put(ids[0], "small"));
+    cluster.write(put(ids[1], &"large".repeat(1000)));
+    cluster.wait(300);
+
+    let [small, large] = &cluster.take_changes(FOLLOWER)[..] else { panic!("two objects have changed") };
+    let old = Object { version: 1, kind: b"post", data: b"old" }.encode();
+    assert!(small.patch(&old, Capacity::CACHE).unwrap().ends_with(b"small"));
+    assert_eq!(large.data_len(), 0);
+    assert_eq!([&old[..], &[]].map(|state| large.patch(state, Capacity::CACHE)), [None, None]);
 }

@@ -49,9 +49,10 @@ impl Change {
         }
     }
 
-    /// Makes a list's change follow no version, so that it needs no data, and a cache drops the list instead.
+    /// Makes the change follow no version, so that it needs no data, and a cache drops the item instead. That holds for
+    /// an object too, whose state begins with its version as a list's does.
     pub fn make_invalidation(&mut self) {
-        debug_assert!(!self.key.is_object(), "only a list's change names the version that it follows");
+        debug_assert!(self.key != Key::CATALOG, "a follower must be sent every change of the catalog");
         self.effect = Effect::List { follows: Version::MAX, removed: None, added: None };
     }
 

@@ -4,6 +4,7 @@
 //! The logic only appends to these buffers. The *driver*, which is the server or the simulator, carries the bytes and
 //! dials the peers.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::NodeId;
@@ -16,8 +17,10 @@ use crate::buffer::discard;
 /// With more bytes pending than this, the connection is *congested*: the peer's requests are shed, and it is sent only
 /// what it could not ask for again, such as a stream's changes.
 const CONGESTED_BYTES: usize = 16 << 20;
-/// With more bytes pending than this, the connection is closed. A slow peer thus costs bounded memory, and catches up
-/// on a new connection.
+/// With more bytes pending than this on all connections together, each that has more than an equal share is congested.
+const SHARED_BYTES: usize = 32 << 20;
+/// With more bytes pending than this on all connections together, the one with the most is closed. Slow peers thus cost
+/// bounded memory however many they are, and catch up on new connections.
 const OVERFLOWING_BYTES: usize = 128 << 20;
 const MAX_RESERVED: usize = 64 << 10;
 
@@ -67,6 +70,9 @@ pub struct Connections {
     unsent: BTreeSet<NodeId>,
     /// The peers that the driver should dial.
     wanted: BTreeSet<NodeId>,
+    /// How many connections are up, and how many bytes are pending on them all.
+    up: usize,
+    total_pending: usize,
     congestion_limit: usize,
     bytes_sent: BTreeMap<NodeId, u64>,
 }
@@ -79,6 +85,8 @@ impl Connections {
             connections,
             unsent: BTreeSet::new(),
             wanted: BTreeSet::new(),
+            up: 0,
+            total_pending: 0,
             congestion_limit: CONGESTED_BYTES,
             bytes_sent: BTreeMap::new(),
         }
@@ -92,6 +100,8 @@ impl Connections {
     /// Records that a connection has come up or gone down. Any bytes for the earlier connection are dropped, because
     /// the peer may have restarted since they were written.
     pub fn set_connected(&mut self, peer: NodeId, up: bool) {
+        self.up = self.up + usize::from(up) - usize::from(self.is_up(peer));
+        self.total_pending -= self.pending(peer).len();
         let connection = &mut self.connections[usize::from(peer)];
         *connection = Connection { up, generation: connection.generation + 1, ..Connection::default() };
         self.unsent.remove(&peer);
@@ -112,9 +122,7 @@ impl Connections {
 
     /// Queues the message. If there is no connection, it drops the message, asks for one, and returns false.
     pub fn send(&mut self, peer: NodeId, message: &Message) -> bool {
-        let Some(bytes) = self.buffer(peer) else { return false };
-        encode(message, bytes);
-        true
+        self.append(peer, |bytes| encode(message, bytes))
     }
 
     /// Sends the message to each of the peers, and encodes it only once.
@@ -124,9 +132,7 @@ impl Connections {
             if encoded.is_empty() {
                 encode(message, &mut encoded);
             }
-            if let Some(bytes) = self.buffer(peer) {
-                bytes.extend_from_slice(&encoded);
-            }
+            self.append(peer, |bytes| bytes.extend_from_slice(&encoded));
         }
     }
 
@@ -146,7 +152,21 @@ impl Connections {
 
     /// Whether the bytes in this buffer alone congest the connection.
     pub(crate) fn is_congested_locally(&self, peer: NodeId) -> bool {
-        self.pending(peer).len() > self.congestion_limit
+        let pending = self.pending(peer).len();
+        pending > self.congestion_limit || (self.total_pending > SHARED_BYTES && pending > self.equal_share())
+    }
+
+    /// How many more bytes the peer may be sent out of the memory that all connections share.
+    pub fn room(&self, peer: NodeId) -> usize {
+        if self.is_congested(peer) {
+            return 0;
+        }
+        let unused = SHARED_BYTES.saturating_sub(self.total_pending);
+        unused.max(self.equal_share().saturating_sub(self.pending(peer).len()))
+    }
+
+    fn equal_share(&self) -> usize {
+        SHARED_BYTES / self.up.max(1)
     }
 
     /// Tells a worker's buffer whether the node's real connection is congested.
@@ -157,6 +177,7 @@ impl Connections {
     /// Takes all pending bytes, to be [forwarded](Connections::forward) to another `Connections` that is told of the
     /// same connection events.
     pub fn take_outgoing(&mut self) -> Vec<Outgoing> {
+        self.total_pending = 0;
         let take = |peer: NodeId| {
             let connection = &mut self.connections[usize::from(peer)];
             assert_eq!(connection.sent, 0, "bytes are either consumed here or forwarded");
@@ -177,6 +198,7 @@ impl Connections {
         if connection.generation != generation {
             return;
         }
+        self.total_pending += bytes.len();
         if connection.bytes.is_empty() {
             connection.bytes = bytes;
         } else {
@@ -185,9 +207,20 @@ impl Connections {
         self.unsent.insert(peer);
     }
 
-    /// Whether so many bytes are pending that the driver must close the connection.
-    pub fn is_overflowing(&self, peer: NodeId) -> bool {
-        self.pending(peer).len() > OVERFLOWING_BYTES
+    /// The peers whose connections the driver must close, because too many bytes are pending.
+    pub fn overflowing(&self) -> Vec<NodeId> {
+        let mut excess = self.total_pending.saturating_sub(OVERFLOWING_BYTES);
+        if excess == 0 {
+            return Vec::new();
+        }
+        let mut peers = Vec::from_iter(0..self.connections.len() as NodeId);
+        peers.sort_by_key(|&peer| Reverse(self.pending(peer).len()));
+        peers.retain(|&peer| {
+            let must_close = excess > 0;
+            excess = excess.saturating_sub(self.pending(peer).len());
+            must_close
+        });
+        peers
     }
 
     /// The peers that have been given bytes since the last call.
@@ -218,6 +251,7 @@ impl Connections {
             connection.sent <= connection.bytes.len(),
             "the driver sent more bytes than were pending"
         );
+        self.total_pending -= count;
         *self.bytes_sent.entry(peer).or_default() += count as u64;
         if connection.sent * 2 >= connection.bytes.len() {
             discard(&mut connection.bytes, connection.sent);
@@ -225,11 +259,60 @@ impl Connections {
         }
     }
 
-    fn buffer(&mut self, peer: NodeId) -> Option<&mut Vec<u8>> {
+    fn append(&mut self, peer: NodeId, write: impl FnOnce(&mut Vec<u8>)) -> bool {
         if !self.want(peer) {
-            return None;
+            return false;
         }
         self.unsent.insert(peer);
-        Some(&mut self.connections[usize::from(peer)].bytes)
+        let bytes = &mut self.connections[usize::from(peer)].bytes;
+        let before = bytes.len();
+        write(bytes);
+        self.total_pending += bytes.len() - before;
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PEERS: NodeId = 32;
+    const MIB: usize = 1 << 20;
+
+    fn connected() -> Connections {
+        let mut connections = Connections::new(PEERS.into());
+        (0..PEERS).for_each(|peer| connections.set_connected(peer, true));
+        connections
+    }
+
+    fn queue(connections: &mut Connections, peer: NodeId, count: usize) {
+        connections.append(peer, |bytes| bytes.resize(bytes.len() + count, 0));
+    }
+
+    #[test]
+    fn stalled_peers_share_one_bound_and_leave_the_others_their_share() {
+        let mut connections = connected();
+        for peer in 1..PEERS {
+            while !connections.is_congested(peer) {
+                queue(&mut connections, peer, 64 << 10);
+            }
+        }
+        assert!((0..PEERS).map(|peer| connections.pending(peer).len()).sum::<usize>() < 66 * MIB);
+        assert_eq!([0, 5].map(|peer| connections.room(peer)), [MIB, 0]);
+
+        connections.set_connected(1, false);
+        (2..PEERS).for_each(|peer| connections.consume(peer, connections.pending(peer).len()));
+        assert_eq!(connections.room(5), SHARED_BYTES);
+    }
+
+    #[test]
+    fn the_connections_with_the_most_bytes_are_closed_until_the_rest_fit() {
+        let mut connections = connected();
+        (0..16).for_each(|peer| queue(&mut connections, peer, 8 * MIB));
+        assert!(connections.overflowing().is_empty());
+        for (peer, count) in [(3, MIB), (7, 2 * MIB), (20, 8 * MIB)] {
+            queue(&mut connections, peer, count);
+        }
+        assert_eq!(connections.overflowing(), [7, 3]);
     }
 }

@@ -128,7 +128,7 @@ impl Connection {
             .is_some_and(|peer| (1..FULL_PACKET_BYTES).contains(&outgoing.pending(peer).len()))
     }
 
-    /// Sends the rest of the greeting, and then the peer's pending bytes. Fails if the peer is too far behind.
+    /// Sends the rest of the greeting, and then the peer's pending bytes.
     pub fn write(&mut self, outgoing: &mut Connections, now: Now) -> io::Result<()> {
         self.greeting.drain(..self.socket.write(&self.greeting)?);
         if !self.greeting.is_empty() {
@@ -141,6 +141,6 @@ impl Connection {
             self.pacer.note(now.steady);
             outgoing.consume(peer, sent);
         }
-        if outgoing.is_overflowing(peer) { Err(io::Error::other("it does not keep up")) } else { Ok(()) }
+        Ok(())
     }
 }

@@ -44,6 +44,8 @@ const MEMORY_PER_CONNECTION: usize = 64 << 10;
 const MIN_CONNECTIONS: usize = 256;
 /// The limit on connections, divided by this number, is kept for those that have not logged in.
 const STRANGERS_SHARE_DIVISOR: usize = 16;
+/// How many requests of callers that have logged in may begin before the thread looks at its sockets again.
+const REQUESTS_PER_ROUND: usize = 16;
 
 /// What all connections of the HTTP port share.
 struct Server {
@@ -55,6 +57,7 @@ struct Server {
     strangers: Arc<Strangers>,
     /// A permit for each connection that may be logged in, and so be safe from eviction.
     places: Arc<Semaphore>,
+    turns: Semaphore,
 }
 
 /// Serves `router` for ever. At the limit on connections, a new one takes the place of one that has not logged in.
@@ -79,6 +82,7 @@ pub async fn serve_http(
         lifecycle: context.lifecycle.clone(),
         strangers: Strangers::new(),
         places: Arc::new(Semaphore::new(connections - connections.div_ceil(STRANGERS_SHARE_DIVISOR))),
+        turns: Semaphore::new(REQUESTS_PER_ROUND),
     });
     loop {
         let Ok((stream, address)) = listener.accept().await else {
@@ -158,8 +162,14 @@ impl Server {
                 role.may_post_config &= request.uri().path() == CONFIG_PATH && !self.is_removed(certificate);
                 request.extensions_mut().insert(role);
             }
-            let waited = clock::now().since(caller.drained_at.load(Relaxed));
-            handle_request(request, waited, &router, &session)
+            let (sent_after, must_queue) = (caller.drained_at.load(Relaxed), caller.is_known());
+            let (router, session) = (&router, &session);
+            async move {
+                if must_queue {
+                    await_turn(&self.turns).await;
+                }
+                handle_request(request, clock::now().since(sent_after), router, session).await
+            }
         });
         serve_for(HTTP_CONNECTION_LIFETIME, &http, stream, service).await;
     }
@@ -193,6 +203,13 @@ async fn serve_for(
     });
     // There is time for one more request to come, and then for its response.
     _ = timeout(lifetime + 2 * HTTP_TIMEOUT, http.serve_connection(TokioIo::new(stream), service)).await;
+}
+
+/// One thread serves every connection. If thousands of them were ready to run, each step of a probe's new connection would
+/// wait behind them all. So they wait here instead, in order.
+async fn await_turn(turns: &Semaphore) {
+    let _turn = turns.acquire().await;
+    tokio::task::yield_now().await;
 }
 
 fn announce_close(response: &mut Response) {
@@ -232,6 +249,23 @@ mod tests {
     use tokio::io::{AsyncReadExt, AsyncWriteExt, duplex};
 
     use super::*;
+
+    #[tokio::test]
+    async fn few_waiting_requests_begin_before_a_socket_that_has_become_readable_is_served() {
+        let (mut probe, mut server) = tokio::net::UnixStream::pair().unwrap();
+        let turns = Arc::new(Semaphore::new(REQUESTS_PER_ROUND));
+        let begun = Arc::new(std::sync::atomic::AtomicUsize::new(0));
+        for _ in 0..2000 {
+            let (turns, begun) = (turns.clone(), begun.clone());
+            tokio::spawn(async move {
+                await_turn(&turns).await;
+                begun.fetch_add(1, Relaxed);
+            });
+        }
+        let serve = tokio::spawn(async move { server.read_u8().await.map(|_| begun.load(Relaxed)) });
+        probe.write_u8(0).await.unwrap();
+        assert!(serve.await.unwrap().unwrap() < 500);
+    }
 
     #[tokio::test]
     async fn a_request_that_comes_at_the_end_of_a_connections_lifetime_is_answered_and_is_the_last() {

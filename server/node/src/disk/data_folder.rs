@@ -43,13 +43,13 @@ pub struct DataFolder {
 
 impl DataFolder {
     /// Returns the id of the cluster that owns the folder, if the folder has a valid identity.
-    pub fn cluster_id(path: &Path) -> Option<String> {
-        Identity::read(path).map(|identity| identity.cluster)
+    pub fn cluster_id(path: &Path) -> Result<Option<String>> {
+        Ok(Identity::read(path)?.map(|identity| identity.cluster))
     }
 
     /// Returns the folder's format, if the folder has a valid identity.
-    pub fn format(path: &Path) -> Option<Format> {
-        Identity::read(path).map(|identity| identity.format)
+    pub fn format(path: &Path) -> Result<Option<Format>> {
+        Ok(Identity::read(path)?.map(|identity| identity.format))
     }
 
     /// Fails unless the node may use the folder. Changes nothing.
@@ -57,7 +57,7 @@ impl DataFolder {
         Identity::check_format(path)?;
         ensure!(!path.join(REPLACED).exists(), explain_replacement(path));
         Formats::KNOWN.check(topology.format()).map_err(|unknown| anyhow!("the cluster {unknown}"))?;
-        let Some(found) = Identity::read(path) else { return check_has_no_foreign_files(path) };
+        let Some(found) = Identity::read(path)? else { return check_has_no_foreign_files(path) };
         found.check_matches(&Identity::new(topology, me), path)?;
         ensure!(
             topology.epoch() > 0 || topology.format() <= found.format,
@@ -90,7 +90,7 @@ impl DataFolder {
         if topology.node(me).role == Role::Leader {
             folder.mark_if_new().with_context(cannot_use)?;
         }
-        let format = topology.format().max(DataFolder::format(path).unwrap_or_default());
+        let format = topology.format().max(DataFolder::format(path)?.unwrap_or_default());
         folder.write_identity(&Identity::new(topology, me).with_format(format)).with_context(cannot_use)?;
         Ok(folder)
     }
@@ -157,13 +157,13 @@ impl DataFolder {
     }
 
     fn write_identity(&self, identity: &Identity) -> Result<()> {
-        if Identity::read(&self.path).is_none() && self.path.join(STORE).exists() {
+        if Identity::read(&self.path)?.is_none() && self.path.join(STORE).exists() {
             tracing::warn!("no file says whose this data folder is; taking it to be {}'s", identity.node);
         }
         for name in identity::FILES {
             let written = identity.save_as(&self.path, name);
             // While one of the two identity files is intact, a full disk must not keep the node from serving reads.
-            if Identity::read(&self.path).is_none() {
+            if Identity::read(&self.path)?.is_none() {
                 written?;
             }
         }
@@ -282,5 +282,19 @@ mod tests {
         assert!(claim().is_err());
         fs::remove_file(folder.path().join(REPLACED)).unwrap();
         assert!(claim().is_ok());
+    }
+
+    #[test]
+    fn a_folder_whose_identity_cannot_be_read_is_not_taken_for_one_that_has_none() {
+        let topology = Topology::new(ClusterSpec::uniform(1, 3, 1, Survive::Node)).unwrap();
+        let folder = tempfile::tempdir().unwrap();
+        DataFolder::claim(folder.path(), &topology, 0, false).unwrap();
+        let is_usable = identity::FILES.map(|name| {
+            // A folder can be opened, but not read.
+            fs::remove_file(folder.path().join(name)).unwrap();
+            fs::create_dir(folder.path().join(name)).unwrap();
+            DataFolder::check(folder.path(), &topology, 0).is_ok()
+        });
+        assert_eq!(is_usable, [true, false]);
     }
 }

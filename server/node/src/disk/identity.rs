@@ -1,7 +1,7 @@
 //! The files that record which node owns a data folder, and the folder's format.
 
 use std::fs::File;
-use std::io::{self, Write};
+use std::io::{self, ErrorKind, Write};
 use std::path::Path;
 use std::sync::Mutex;
 
@@ -9,6 +9,7 @@ use anyhow::{Result, anyhow, ensure};
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
 use liana_model::format::{Format, Formats};
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -72,7 +73,9 @@ impl Identity {
     /// writes them again, and takes the format from the store.
     pub fn raise_format(folder: &Path, format: Format) -> io::Result<()> {
         let _guard = lock(&RAISING_FORMAT);
-        let Some(older) = Identity::read(folder).filter(|found| found.format < format) else { return Ok(()) };
+        let Some(older) = Identity::read(folder)?.filter(|found| found.format < format) else {
+            return Ok(());
+        };
         let raised = older.with_format(format);
         FILES.into_iter().try_for_each(|name| raised.save_as(folder, name))?;
         tracing::info!(%format, "the data folder has a new format, so older releases will refuse it");
@@ -83,7 +86,7 @@ impl Identity {
     /// which takes one sync and no free space.
     pub fn save_as(&self, folder: &Path, name: &str) -> io::Result<()> {
         let path = folder.join(name);
-        let present = Identity::read_file(&path);
+        let present = Identity::read_file(&path).unwrap_or(None);
         if present.as_ref() == Some(self) {
             return Ok(());
         }
@@ -132,15 +135,29 @@ impl Identity {
     }
 
     /// Returns the identity from an intact file. A crash can leave the two with different formats, and then the newer
-    /// one counts.
-    pub fn read(folder: &Path) -> Option<Identity> {
-        let intact = FILES.into_iter().rev().filter_map(|name| Identity::read_file(&folder.join(name)));
-        intact.max_by_key(|identity| identity.format)
+    /// one counts. Fails if only a file that cannot be read may have it, since that error may pass.
+    pub fn read(folder: &Path) -> io::Result<Option<Identity>> {
+        let files = FILES.map(|name| Identity::read_file(&folder.join(name)));
+        let intact = files.iter().rev().flatten().flatten().max_by_key(|identity| identity.format).cloned();
+        match files.into_iter().find_map(Result::err) {
+            Some(error) if intact.is_none() => Err(error),
+            _ => Ok(intact),
+        }
     }
 
     /// Returns `None` if the file is missing or damaged.
-    fn read_file(file: &Path) -> Option<Identity> {
-        let identity: Identity = toml::from_str(&bad_sectors::read_text(file)?).ok()?;
-        (identity.checksum == identity.compute_checksum()).then_some(identity)
+    fn read_file(file: &Path) -> io::Result<Option<Identity>> {
+        let bytes = match bad_sectors::read(file).and_then(|bytes| bytes.ok_or(Errno::IO.into())) {
+            Ok(bytes) => bytes,
+            Err(error) if matches!(error.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                return Ok(None);
+            }
+            Err(error) => {
+                let advice = "If its sector is bad for good, move it away";
+                return Err(io::Error::other(format!("cannot read {}: {error}. {advice}", file.display())));
+            }
+        };
+        let identity = str::from_utf8(&bytes).ok().and_then(|text| toml::from_str::<Identity>(text).ok());
+        Ok(identity.filter(|identity| identity.checksum == identity.compute_checksum()))
     }
 }

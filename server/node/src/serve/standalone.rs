@@ -74,7 +74,7 @@ fn serve_alone(
     let leader_keys = open_keyring(&options, &node_name(Role::Leader))?;
     let follower_keys = open_keyring(&options, &node_name(Role::Follower))?;
     let id =
-        DataFolder::cluster_id(&options.data).unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
+        DataFolder::cluster_id(&options.data)?.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
     let client = listen_on(ports.client, &options)?;
     let http = listen_on(ports.http, &options)?;
     let cluster = listen_on_stable_port(ports.cluster, xxh3_64(id.as_bytes()) as u16, &options)?;
@@ -96,7 +96,7 @@ fn serve_alone(
     let nodes = vec![leader, follower];
     let topology = Topology::new(match saved {
         Some(saved) => ClusterSpec { nodes, ..saved.spec().clone() },
-        None => first_spec(id, DataFolder::format(&options.data).unwrap_or(Formats::KNOWN.newest), nodes),
+        None => first_spec(id, DataFolder::format(&options.data)?.unwrap_or(Formats::KNOWN.newest), nodes),
     })?;
 
     let tiers = vec![

@@ -10,6 +10,7 @@ use liana_leader::{Dispatcher, Leader, Settings, operator};
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
 use liana_model::feed::FeedRetention;
 use liana_model::history::HistoryId;
+use liana_model::recovery::{CopyReport, Recovery, Unreadable};
 use liana_model::token_keys::TokenKey;
 use liana_model::{NodeId, Now};
 use liana_protocol::peer::{self, ConnectionEvent, Connections, Forbidden, Message};
@@ -137,6 +138,38 @@ impl Harness {
         self.serial += 1;
         self.leaders[usize::from(leader)] = open(&self.topology, leader, self.serial);
         self.reconnect_peers(leader);
+    }
+
+    /// Gives the first leader a later cluster config, which it passes on.
+    pub fn adopt(&mut self, topology: Topology) {
+        self.topology = Arc::new(topology);
+        self.leaders[0].dispatcher.mux.adopt(self.topology.clone());
+        self.tick();
+    }
+
+    /// The first leader's copies, in the order of their shards.
+    pub fn copies(&mut self) -> Vec<CopyReport> {
+        operator::copies(&Vec::from_iter(&mut self.leaders[0].workers)).unwrap()
+    }
+
+    /// Recovers each shard that is lost from the first leader's copy, as `liana recover` would.
+    pub fn recover(&mut self) {
+        let copies = self.copies();
+        for copy in &copies {
+            let order = Recovery {
+                shard: copy.shard,
+                copy: copy.number,
+                above_history: copy.position.history,
+                above_term: copy.term,
+                above_version: copy.position.version,
+                above_cursor: copies.iter().map(|copy| copy.highest_cursor).max().unwrap(),
+                above_type: copies.iter().map(|copy| copy.highest_type).max().unwrap(),
+                accepted_damage: Unreadable::digest(&[]),
+            };
+            // The leader declines if the shard is not lost.
+            let workers = &mut Vec::from_iter(&mut self.leaders[0].workers);
+            _ = operator::recover(workers, order, self.thread_state.now).unwrap();
+        }
     }
 
     /// Starts the follower again, with a new connection of the client's.

@@ -200,7 +200,9 @@ mod tests {
         let mut versions = SeenVersions::new(CONNECTION_ITEMS);
         for id in 1..=300_000 {
             versions.note(Key::object(id), SeenVersion::written(0, id));
-            assert!(versions.bytes() < (2200 << 10) + (1 << 20));
+            // A filter of 256 KiB may be added only once 65,536 dropped items have filled the last.
+            let filters = (id as usize - versions.items.len()).div_ceil(65_536);
+            assert!(versions.bytes() < (2200 << 10) + filters * (256 << 10));
         }
         assert!((1..=300_000).all(|id| versions.get(0, Key::object(id)).version >= id));
         assert!(

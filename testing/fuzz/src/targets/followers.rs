@@ -2,15 +2,21 @@
 //!
 //! A thief with a follower's key may write to the graph. But whatever it has written, the link types must be unchanged
 //! afterwards, and every shard must still take writes, and give its whole feed and a scan.
+//!
+//! In some rounds the thief also reports positions, which may stop a shard. A recovery must then undo that, and lose nothing.
+
+use std::ops::Range;
 
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
-use liana_model::cluster::Survive;
+use liana_model::cluster::{ClusterSpec, ConfigChanges, Survive, Topology};
 use liana_model::command::{Command, Digest, Fence, LinkEdit, ObjectEdit, Operation, Write};
 use liana_model::once::{Once, Placement, strong_digest};
 use liana_model::pipeline::{Handling, Pipelining, Run};
 use liana_model::purge::PurgeTarget;
-use liana_model::{NodeId, ShardId};
+use liana_model::recovery::CopyReport;
+use liana_model::subscriptions::Subscriptions;
+use liana_model::{Id, NodeId, ShardId};
 use liana_protocol::peer::{Message, Proposal};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -20,15 +26,27 @@ use crate::harness::Harness;
 use crate::mutation::{number, pick};
 use crate::runner::Round;
 
+/// Objects that the thief is most unlikely to name.
+const UNTOUCHED: Range<Id> = 770_001..770_005;
+
 pub fn run_round(random: &mut SmallRng, round: &mut Round) {
+    let reports_positions = random.random_ratio(1, 3);
     let mut harness = Harness::new(Survive::Nothing, false);
+    if reports_positions {
+        harness.adopt(with_eras(&harness.topology));
+    }
+    let read_untouched = format!("READ{}", UNTOUCHED.map(|id| format!(" OBJ {id}")).collect::<String>());
+    UNTOUCHED.for_each(|id| _ = call(&mut harness, &format!("OBJ.PUT {id} t x")));
+    let untouched = call(&mut harness, &read_untouched);
     let types = call(&mut harness, "LINK.TYPES");
     let origin = harness.nodes() - 1;
     (0..2).for_each(|shard| _ = call(&mut harness, &format!("SHARD.FENCE {shard} 1 1")));
     let mut last = write_with_key(random, None);
     while !round.is_over() {
-        let message = if random.random_ratio(1, 4) {
-            other_message(random)
+        let message = if reports_positions && random.random_ratio(1, 30) {
+            position_report(random, &harness.copies())
+        } else if random.random_ratio(1, 4) {
+            other_message(random, reports_positions)
         } else {
             // A retry meets what its first attempt has left, perhaps by another path.
             let write =
@@ -48,6 +66,11 @@ pub fn run_round(random: &mut SmallRng, round: &mut Round) {
     // The follower has been sent the answers to the thief's requests.
     harness.restart_follower();
     (0..30).for_each(|_| harness.tick());
+    if reports_positions {
+        harness.recover();
+        (0..30).for_each(|_| harness.tick());
+    }
+    assert_eq!(call(&mut harness, &read_untouched), untouched);
     call(&mut harness, "LINK.DEFINE a");
     assert_eq!(call(&mut harness, "LINK.TYPES"), types);
     for shard in 0..harness.topology.catalog_shard() {
@@ -71,14 +94,54 @@ fn call(harness: &mut Harness, command: &str) -> String {
     reply
 }
 
-/// Any message but a write, which could be an admin's here, and a report of a loss, which may stop a shard.
-fn other_message(random: &mut SmallRng) -> Message {
+/// A config in which every shard's voters have changed, so that a position with a very high version lies on a fork.
+fn with_eras(first: &Topology) -> Topology {
+    let mut changes = ConfigChanges { epoch: 1, ..first.changes().clone() };
+    let (era, version) = (1_u64, 1_u64 << 55);
+    let encoded = postcard::to_stdvec(&vec![(era, version)]).unwrap();
+    for placement in &mut changes.shards {
+        placement.voter_changes = postcard::from_bytes(&encoded).unwrap();
+    }
+    Topology::new(ClusterSpec { changes: Some(changes), ..first.spec().clone() }).unwrap()
+}
+
+/// Any message but a write, which could be an admin's here.
+fn other_message(random: &mut SmallRng, reports_positions: bool) -> Message {
     loop {
         match postcard::from_bytes(&random_message(random)).unwrap() {
             Message::Propose(_) | Message::ProposeAsAdmin(_) => {}
-            Message::FurthestSeen { .. } | Message::Subscribe { .. } | Message::Hedge(_) => {}
-            Message::SeenInEarlierEra { .. } => {}
+            Message::FurthestSeen { .. }
+            | Message::SeenInEarlierEra { .. }
+            | Message::Subscribe { .. }
+            | Message::Hedge(_)
+                if !reports_positions => {}
             message => return message,
+        }
+    }
+}
+
+/// Reports a shard's true position with a few numbers changed, since a leader ignores most that are wholly random.
+fn position_report(random: &mut SmallRng, copies: &[CopyReport]) -> Message {
+    let CopyReport { shard, mut position, .. } = pick(random, copies);
+    let entry = &mut position.entry;
+    for field in [&mut position.history.0, &mut position.version, &mut entry.term, &mut entry.index] {
+        if random.random_ratio(1, 3) {
+            *field = pick(random, &[0, *field]).wrapping_add(number(random));
+        }
+    }
+    match random.random_range(0..4) {
+        0 => Message::FurthestSeen { shard, position },
+        1 => Message::LastReported { shard, reported: position },
+        2 => Message::SeenInEarlierEra { shard, position, age: number(random) },
+        _ => {
+            let (stream, at_least) = (number(random), number(random));
+            Message::Subscribe {
+                shard,
+                stream,
+                from: position,
+                at_least,
+                subscriptions: Subscriptions::new(1),
+            }
         }
     }
 }

@@ -8,3 +8,5 @@
 - **Left.** Such a block still reads its gigabyte on its worker's thread, twice if it succeeds.
 
 **Review.** The old and the new check were compared by reading, and give the same outcomes and costs before format 10. One of the two scripts was run again, and held.
+
+**Further review.** All four workers of a leader with `--memory 256MiB` got blocks of conditional puts, updates and merges at once, each on 250 objects of 1 MiB, and then deletes that succeeded. It peaked at 348 MiB.

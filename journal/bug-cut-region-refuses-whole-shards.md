@@ -14,3 +14,5 @@ A follower that is short of `--client-memory` still drops everything but the flo
 **Found later.**
 
 - [A region that was cut off refused items to a connection that had read 700,000 others](bug-cut-region-refuses-after-many-reads.md)
+
+**Review.** The test of that bound is strict again: at every step, it allows one filter for each 65,536 items that have been dropped so far.

@@ -10,3 +10,5 @@
 - **Cost.** A large answer about a cached list now reads the store. No format changes.
 
 **Review.** Both scripts were run again, and held. Reading found no path that leaks the count of bytes. A stream's updates had [no budget](bug-large-update-for-each-follower.md), and now have one.
+
+**Further review.** 32 connections sent `READ`s that named 1,000 objects of 1 MiB, or 999 ranges or links of 60 KB, and `LINK.GET`s of 1,000 such links. A leader with `--memory 256MiB` peaked at 360 MiB.

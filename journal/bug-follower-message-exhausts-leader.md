@@ -13,3 +13,5 @@ stops at 128 KiB of them, or at 2 MiB in a `Subscribe`.
 **Cost.** One counter in the decoder.
 
 **Review.** The script held again, and the codec's test fails once the limit on structure is raised.
+
+**Further review.** A thief flooded a leader with `--memory 256MiB` with writes of one byte, 1 MiB and 16 MiB, with queries and with requests for heartbeats, and read no answer. The leader peaked at 373 MiB.

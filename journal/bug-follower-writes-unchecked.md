@@ -15,3 +15,6 @@ and the new fuzzer `liana-fuzz followers`.
 **Cost.** A few comparisons for each write.
 
 **Review.** The scripts held again, and `liana-fuzz followers` fails once the validation is turned off. The refusal of a format that is not finalised had no test. `a_followers_proposal_of_a_format_that_is_not_finalised_reaches_no_worker` now fails without it.
+
+**Further review.** `liana-fuzz followers` had skipped the four kinds of message that report a position, since those may stop a shard. A third of its rounds now send them, with true positions that are slightly changed and a config that has eras.
+They then demand that a recovery restores every shard with its objects. Without the recovery, `FurthestSeen` and `SeenInEarlierEra` each fail a round. With it, 2.5 million inputs found nothing.

@@ -11,3 +11,5 @@
 **Cost.** Such writes get `OVERLOADED` at the documented limit.
 
 **Review.** An independent reviewer read the change and reran its reproduction, which held. Nothing new was tried.
+
+**Further review.** With the leader paused, 400 connections at a time queued blocks of 1,000 links, merges of 1 MB or 20,000 purges behind blocks. A follower with `--memory 256MiB` peaked at 351 MiB.

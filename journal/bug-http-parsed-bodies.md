@@ -12,3 +12,5 @@ sent.
 **Cost.** One more pass over each body.
 
 **Review.** The script held again, and the unit test fails once the limit on values is raised.
+
+**Further review.** A reviewer put strings and numbers of 7 MB in thirteen places of the bodies of four routes, around fields named `data`. The follower went no higher than 95 MiB.

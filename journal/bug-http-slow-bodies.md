@@ -11,3 +11,5 @@
 **Cost.** A client on a link slower than 256 KiB/s cannot move bodies of many megabytes. A client that keeps sending at that rate can still fill the budget.
 
 **Review.** With only the deadline for unread responses turned off, the test fails at that step.
+
+**Further review.** Five chunked bodies sent 6 MB at once, and then a byte a second with long chunk extensions. Each was dropped after 31 s.

@@ -12,3 +12,5 @@ have 32 MiB of their own. The number of connections follows `--client-memory`, w
 **Cost.** While the budget is full, reads get 429 from 16 KiB. A `--client-memory` below 128 MiB allows fewer than 2,048 connections.
 
 **Review.** The script held again.
+
+**Further review.** 400 connections pipelined requests whose responses were just under 16 KiB, or 6 MiB, and read nothing. The follower peaked at 169 MiB, against a bound of 352.

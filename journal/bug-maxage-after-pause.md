@@ -13,3 +13,5 @@ counted its inputs. The last of these could date a link and its version before t
 **Cost.** One reading of the clocks for each 32 sockets.
 
 **Review.** An independent reviewer read where the follower's workers, its partitions and the leader's workers read the clock, found no reading that comes before its input, and reran the script, which held.
+
+**Further review.** In twelve pauses of 0.4 to 2 s, 600 reads over HTTP, and 600 `READ`s behind a pipeline or in a block, all saw the write from the start of the pause.

@@ -12,3 +12,6 @@
 **Found later.**
 
 - [Before format 10, one block of merges still stalled its worker](bug-old-format-merges-stall-worker.md)
+
+**Further review.** On three voters in formats 8 and 9, a reviewer sent blocks of 150 merges into objects of 1 MiB that failed at their last write, passed the limit early or late, conflicted, met another block's writes, or named each object twice, and 100 small blocks at once.
+A write to another shard took at most 1.0 s, and the replicas agreed, also with one of the last release. After a kill of the primary it took 0.8 s, but 10 s in the cluster that had a voter of the last release. Such a block's own shard waits about 10 s on busy cores, so the block ends in `UNKNOWN`.

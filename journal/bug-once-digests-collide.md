@@ -21,3 +21,5 @@ While the upgrade is finalised, keyed writes wait for a moment, and one that a l
 All 6,727 acknowledgments of about 1,800 writes agreed with each write's first.
 
 **Review.** With the key hashes, eight kinds of keyed write and block were retried through two followers during a rolling upgrade, the finalisation and failovers. All 2,019 acknowledgments of 978 writes agreed with each write's first.
+
+**Further review.** The edits to the older unit tests only give their keys a hash. No assertion changed, and the golden rows of formats 8 and 9 still have none.

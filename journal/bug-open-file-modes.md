@@ -13,3 +13,5 @@ users outside its group.
 **Cost.** A job that copies backups as another user needs `chmod` first.
 
 **Review.** The script held again, and a new data folder had the mode 0700.
+
+**Further review.** With a umask of 0, no other user could enter the keys, a data folder or a backup.

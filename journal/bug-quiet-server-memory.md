@@ -6,3 +6,5 @@
   so a memtable is now flushed when it has 10,000.
 - **Tests.** `the_ranges_that_expire_once_keys_leave_no_gap_and_do_not_overlap`, `range_deletions_do_not_collect_in_a_memtable_that_never_fills`.
 - **Cost.** None. The same rows remain, so there is no new format.
+
+**Review.** A reviewer let 15 days pass, with the default compactions and a keyed write about every 25 minutes. The server peaked at 95 MiB, and took 62 MiB to start after a crash.

@@ -12,3 +12,5 @@ evictable. Probes take no place, with or without keys.
 **Cost.** 1,920 HTTP connections can be logged in, where 2,048 could.
 
 **Review.** The script held again.
+
+**Further review.** Busy connections, unlike idle ones, [still delayed the probe](bug-readers-requests-delay-probes.md). That is fixed.

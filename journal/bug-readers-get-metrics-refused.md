@@ -10,3 +10,5 @@ memory is really freed.
 **Test.** `reports_that_are_not_read_take_bounded_memory_and_get_no_other_refused`.
 
 **Cost.** One copy of each such response. A slow reader can lose its response, once 32 MiB of later ones are waiting.
+
+**Review.** While up to 1,800 connections pipelined requests for the metrics, the status or the OpenAPI document, and read nothing, `/metrics` was always answered, and no node passed 145 MiB. But the probes [were late](bug-readers-requests-delay-probes.md), which is fixed.

@@ -13,3 +13,5 @@ in the tools and in the Rust client. In Python, `ssl_ca_certs` alone turns TLS o
 **Cost.** None. A password with neither `--ca` nor `rediss://` is still sent without TLS, as asked.
 
 **Review.** The script held again. Python's `ssl_ca_certs` had no test. `test_an_authority_alone_turns_tls_on` now fails without the fix.
+
+**Further review.** A reviewer captured all packets while `status`, `check`, `backup`, `recover`, `upgrade`, `changes` and `reconfigure` ran with `rediss://`, `REDISS://`, `valkeys://` and a mixed list. None carried the password. `status` and `recover` refuse such a URL.

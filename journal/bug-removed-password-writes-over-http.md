@@ -13,3 +13,5 @@ at once.
 **Cost.** An idle HTTP connection that last used a retired password is closed, as one for RESP is.
 
 **Review.** The script held again.
+
+**Further review.** Four writes were left unfinished across the removal: a block, half of a command, an HTTP body with Basic credentials, and HTTP headers on a connection that had last shown another user. None was made.

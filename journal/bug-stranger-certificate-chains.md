@@ -15,3 +15,5 @@ A first version refused any second certificate. That shut out OpenSSL's clients,
 **Cost.** A proxy in front of a node cannot show the `liana` commands a chain with an intermediate under `--ca`.
 
 **Review.** Both scripts held again. curl with a node's certificate (TLS 1.2 and 1.3) and `redis-cli --tls` worked in a cluster of this release and the one before, and through each step of a rotation of the CA.
+
+**Further review.** A thousand handshakes with chains of 1 to 3,000 certificates, some of them the cluster's own authority, cost a leader 0.6 s of CPU in all, and no memory.

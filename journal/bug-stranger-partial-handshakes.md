@@ -13,3 +13,5 @@ the same buffers. So the port for clients charges a stranger twice the bytes tha
 **Cost.** If more than 64 new HTTP connections are each part of the way through a first request's head of over 8 KiB, the oldest are closed.
 
 **Review.** The script held again. A config that is posted without a login gets 401, and with a follower's certificate or the role `write` it gets 403. Visitors on the port for peers were [not bounded](bug-visitors-exhaust-leader.md), and now are.
+
+**Further review.** 6,500 strangers sent parts of handshakes of 15 and 60 KB to all four ports, or huge and pipelined logins. The follower peaked at 77 MiB, and the leader at 52.

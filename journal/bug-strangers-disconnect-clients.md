@@ -11,3 +11,5 @@
 **Cost.** None for a client that has logged in.
 
 **Review.** The script held again, and 500 honest clients that connected at once all logged in.
+
+**Further review.** Beside 6,500 strangers with unfinished handshakes, or huge and pipelined logins, a client kept its connection, and new logins and probes succeeded.

@@ -15,3 +15,5 @@ followers`.
 **Cost.** One barrier on the catalog for each page that has a type which the follower cannot name.
 
 **Review.** The script held again.
+
+**Further review.** A thief proposed links whose type, inverse or both were undefined, and of the type 65,535. After its revocation the feed, `LINK.DEFINE`, a purge, a backup and `liana check` worked.

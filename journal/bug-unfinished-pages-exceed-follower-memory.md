@@ -6,3 +6,5 @@
   Beyond the bound only the largest answer proceeds, so answers that a leader has shed cannot pile up. A tick no longer counts the memory once for each waiting query.
 - **Test.** `a_follower_keeps_few_of_the_first_pages_of_thousands_of_large_answers`.
 - **Cost.** Under such a load a first page is read twice. While the largest unfinished answer waits for a shard that cannot be reached, the partition's other large answers wait too, until its read expires.
+
+**Review.** 32 connections read ranges of 57 MB, pages of 6 MB, the feed, and `READ`s of 1,000 large items. With `--memory 256MiB` and two threads, the follower peaked at 295 MiB, and the leader at 360.

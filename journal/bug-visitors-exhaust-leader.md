@@ -11,3 +11,5 @@ the bound is still the number of connections.
 **Test.** `security::hostile_follower::a_key_that_the_config_does_not_admit_keeps_only_one_connection`, which fails without the fix.
 
 **Cost.** None.
+
+**Review.** A removed follower's key made 100 visits, each with 400,000 pings or 20 MiB of one message. The leader's memory did not grow, and it took writes.

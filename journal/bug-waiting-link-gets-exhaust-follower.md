@@ -11,3 +11,5 @@
 **Cost.** Reads of over 16 ids that miss get `OVERLOADED` once such reads hold a quarter of `--client-memory`.
 
 **Review.** An independent reviewer read the change and reran its reproduction, which held. Nothing new was tried.
+
+**Further review.** With the leader paused, 400 connections at a time queued `READ`s of 1,000 ranges or links, or open blocks of `LINK.GET`s, behind writes. A follower with `--memory 256MiB` peaked at 353 MiB.

@@ -150,7 +150,7 @@ fn a_backup_holds_a_link_that_is_retyped_over_a_purged_one() {
 
         // The retypes fall between the purged list's first view and the other shards' last. Those that the purged list's
         // shard orders come last, since their inverses make the other shards open their views.
-        moved.sort_by_key(|&fan| Topology::ordering_id_first(fan, PERSON).0 == PERSON);
+        let is_last = |fan| Topology::ordering_id_first(fan, PERSON).0 == PERSON;
         let (mut db, shard) = (Client::connect(&scene.env.address()), scene.shard);
         let (mut views, shards) = (0, db.call::<redis::InfoDict>("INFO").get::<usize>("shards").unwrap());
         let retype = move |commands: String| {
@@ -159,8 +159,11 @@ fn a_backup_holds_a_link_that_is_retyped_over_a_purged_one() {
             if views > 2 * shards && !moved.is_empty() && way == Way::Markers {
                 db.write(&format!("SHARD.OPENCUT {shard} 1"));
             }
-            for fan in moved.extract_if(.., |_| views > 2 * shards) {
-                db.write(&format!("LINK.RETYPE {fan} likes {PERSON} follows"));
+            // They are pipelined, since the tool gives up if the proxy stands still for long.
+            for last in [false, true] {
+                let is_next = |fan: &mut u64| views > 2 * shards && is_last(*fan) == last;
+                let fans = moved.extract_if(.., is_next);
+                db.write_all(fans.map(|fan| format!("LINK.RETYPE {fan} likes {PERSON} follows")));
             }
             commands
         };

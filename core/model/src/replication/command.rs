@@ -312,6 +312,16 @@ pub enum Outcome {
     HighestType(TypeId),
     /// The outcome of [`AdminCommand::ReadCut`], in the order in which the shard has made the writes.
     LateWrites(Vec<LateWrite>),
+    /// As [`Outcome::OutboxApplied`], but the delivery has stopped at a [move](OutboxPayload::Move). A recovery has left the
+    /// destination with other data or with none, so the source must send the whole row.
+    OutboxNeedsData {
+        /// The sequence number before the move's.
+        through: u64,
+        /// As for `OutboxApplied`.
+        watermark: Version,
+        /// As for `OutboxApplied`.
+        versions: Vec<(u64, Version)>,
+    },
 }
 
 /// What a client is told of a committed write, and what its token must cover.

@@ -5,11 +5,14 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::block::BlockPart;
-use crate::command::{Digest, Receipt, WRITE_HEADER_BYTES, Write};
+use crate::command::{Digest, Receipt, WRITE_HEADER_BYTES, Write, link_digest};
 use crate::cut::CutMarker;
 use crate::history::ShardPosition;
 use crate::purge::PurgeDelete;
 use crate::{Id, Key, TypeId, Version};
+
+/// A retype's data up to this size is sent, since it is not much larger than the rest of its row.
+const MAX_SENT_BYTES: usize = 256;
 
 /// One row of an outbox. The destination applies a source's rows in order, and each exactly once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,23 +48,12 @@ pub enum OutboxPayload {
     PurgeDelete(PurgeDelete),
     /// A client's write that the source has only [relayed](crate::pipeline). It is the one kind that may be rejected.
     Relayed(Box<Write>),
-    /// The other side of a `LINK.RETYPE` of a large link, without the data, which the destination has already.
+    /// The other side of a `LINK.RETYPE` of a large link, without the data, which the destination has already. An outbox
+    /// holds the whole `Inverse`, and only [a delivery](OutboxWrite::without_moved_data) has this.
     Move {
         /// It removes the link from one list, and sets it in another with empty data.
         inverse: InverseWrite,
         /// The [digest](crate::command::link_digest) of the link's time and data.
-        digest: u64,
-    },
-    /// Asks for an inverse write that repeats this assignment with the link's present value. The sender could not make a
-    /// move, because a recovery had left it with another value or with none.
-    LinkWanted(LinkAssignment),
-    /// The retry of a retype of a large link. Its move may have failed, so the destination must show that it has the link.
-    MoveCheck {
-        /// It has no assignments.
-        inverse: InverseWrite,
-        /// The destination's side of the link under its new type, without a value.
-        link: LinkAssignment,
-        /// As in a move.
         digest: u64,
     },
     /// As `Inverse`, for a [repair](crate::command::LinkEdit::is_repair).
@@ -133,6 +125,20 @@ impl OutboxWrite {
         OutboxWrite { payload, first_number: None }
     }
 
+    /// Turns the inverse of a large retype into a move. A retype is a few bytes, but moves up to 64 KiB. With that data,
+    /// one block would send 64 MB ahead of every other client's inverse writes.
+    pub fn without_moved_data(mut self) -> OutboxWrite {
+        if let OutboxPayload::Inverse(inverse) = &mut self.payload
+            && let [LinkAssignment { value: None, .. }, LinkAssignment { value: Some((time, data)), .. }] =
+                &mut inverse.assignments[..]
+            && data.len() > MAX_SENT_BYTES
+        {
+            let digest = link_digest(Some((*time, &std::mem::take(data))));
+            self.payload = OutboxPayload::Move { inverse: std::mem::take(inverse), digest };
+        }
+        self
+    }
+
     /// See [`Command::retypes`](crate::command::Command::retypes).
     pub fn retypes(&self) -> usize {
         match &self.payload {
@@ -140,7 +146,7 @@ impl OutboxWrite {
                 part.writes.iter().filter(|(_, write)| write.is_retype()).count()
             }
             OutboxPayload::Relayed(write) => write.operation.retypes(),
-            OutboxPayload::Move { .. } | OutboxPayload::MoveCheck { .. } => 1,
+            OutboxPayload::Move { .. } => 1,
             _ => 0,
         }
     }
@@ -150,10 +156,9 @@ impl OutboxWrite {
         match &self.payload {
             OutboxPayload::Inverse(inverse)
             | OutboxPayload::Repair(inverse)
-            | OutboxPayload::Move { inverse, .. }
-            | OutboxPayload::MoveCheck { inverse, .. } => inverse.size(),
+            | OutboxPayload::Move { inverse, .. } => inverse.size(),
             OutboxPayload::Relayed(write) => write.operation.size(),
-            OutboxPayload::PurgeDelete(_) | OutboxPayload::LinkWanted(_) => WRITE_HEADER_BYTES,
+            OutboxPayload::PurgeDelete(_) => WRITE_HEADER_BYTES,
             OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.size()).sum(),
         }
     }

@@ -12,7 +12,7 @@ use liana_model::{Id, Key, ShardId};
 
 use super::applier::Applier;
 use super::assignments::{Assignments, LinkId, both_directions};
-use super::entry::CommandResult;
+use super::entry::{CommandResult, PendingInverse};
 use crate::engine::Result;
 
 impl Applier<'_> {
@@ -28,7 +28,6 @@ impl Applier<'_> {
         let (id1, kind, _) = link;
         let named_list = Key::list(id1, kind.id);
         let is_add = matches!(edit, LinkEdit::Add { .. } | LinkEdit::AddIf { .. });
-        let is_retype = matches!(edit, LinkEdit::Retype(_));
         let is_repair = edit.is_repair();
         let may_be_one_sided = self.deletes_either_side(&edit);
         let (local, mut remote): (Assignments, Assignments) = self
@@ -69,11 +68,9 @@ impl Applier<'_> {
             source_version: write_version,
         };
         if is_repair {
-            let row = OutboxPayload::Repair(inverse.clone());
-            return Ok(self.await_move(inverse_shard, row, inverse, receipt));
-        }
-        if is_retype {
-            return Ok(self.add_retype_to_outbox(inverse_shard, inverse, receipt));
+            let sequence = self.push_to_outbox(inverse_shard, OutboxPayload::Repair(inverse.clone()));
+            let pending = PendingInverse { receipt, to: inverse_shard, sequence, write: inverse, is_repair };
+            return Ok(CommandResult::AwaitsInverse(pending));
         }
         Ok(self.add_to_outbox(inverse_shard, inverse, receipt))
     }
@@ -109,7 +106,7 @@ impl Applier<'_> {
         inverse_shard: Option<ShardId>,
         digest: Digest,
     ) -> Result<CommandResult> {
-        let (Some(inverse_shard), Operation::Link { id1, id2, edit, .. }) = (inverse_shard, operation) else {
+        let (Some(inverse_shard), Operation::Link { id1, edit, .. }) = (inverse_shard, operation) else {
             return Ok(receipt.into());
         };
         let version_request = if self.is_local(*id1) {
@@ -119,9 +116,6 @@ impl Applier<'_> {
             Some(VersionRequest::Retry(digest))
         };
         let empty = InverseWrite { version_request, ..InverseWrite::default() };
-        if let LinkEdit::Retype(new_kind) = *edit {
-            return self.add_retried_retype_to_outbox(inverse_shard, (*id1, new_kind, *id2), empty, receipt);
-        }
         Ok(self.add_to_outbox(inverse_shard, empty, receipt))
     }
 

@@ -101,7 +101,7 @@ impl Applier<'_> {
     /// that shard has applied the inverse write.
     pub fn add_to_outbox(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
         let sequence = self.push_to_outbox(to, OutboxPayload::Inverse(write.clone()));
-        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_move: false })
+        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_repair: false })
     }
 
     /// Saves a row for the shard `to`, and returns its sequence number.
@@ -152,16 +152,22 @@ impl Applier<'_> {
         let mut versions = Vec::new();
         let mut parts = Vec::new();
         let mut late = Vec::new();
+        let mut needs_data = false;
         let marker = lineage.map(|lineage| lineage.cut).unwrap_or_default();
         let next_expected = cursor.received.saturating_add(1);
         if first <= next_expected {
             let duplicates = (next_expected - first) as usize;
-            for write in writes.into_iter().skip(duplicates) {
+            for mut write in writes.into_iter().skip(duplicates) {
                 cursor.received = cursor.received.saturating_add(1);
                 // A source that was recovered from an old copy does not know which of its writes have arrived. To apply
                 // one again would undo the later writes to the link, of which this shard may have the last copy.
                 if write.first_number.is_some_and(|number| number <= cursor.received_before_jump) {
                     continue;
+                }
+                if !self.complete_move(&mut write.payload)? {
+                    cursor.received -= 1;
+                    needs_data = true;
+                    break;
                 }
                 let is_late = self.is_late(marker, cursor.received);
                 if is_late
@@ -182,16 +188,11 @@ impl Applier<'_> {
                         cursor.source_version = cursor.source_version.max(inverse.source_version);
                         versions.push((cursor.received, self.apply_repair(inverse)?));
                     }
-                    OutboxPayload::Move { inverse, digest } => {
+                    OutboxPayload::Move { inverse, .. } => {
                         cursor.source_version = cursor.source_version.max(inverse.source_version);
-                        versions
-                            .extend(self.apply_move(from, inverse, digest)?.map(|it| (cursor.received, it)));
+                        versions.extend(self.apply_inverse_write(inverse)?.map(|it| (cursor.received, it)));
+                        self.rows.write_feed_ahead()?;
                     }
-                    OutboxPayload::MoveCheck { inverse, link, digest } => {
-                        let version = self.check_move(from, inverse, link, digest)?;
-                        versions.extend(version.map(|it| (cursor.received, it)));
-                    }
-                    OutboxPayload::LinkWanted(wanted) => self.send_wanted_link(from, wanted)?,
                     OutboxPayload::Relayed(write) => {
                         parts.push((cursor.received, self.apply_relayed(*write)?))
                     }
@@ -207,10 +208,10 @@ impl Applier<'_> {
             self.rows.put(self.prefix.outbox_cursor(from), cursor.encode());
             self.applied.highest_cursor = self.applied.highest_cursor.max(cursor.received);
         }
-        let outcome = Outcome::OutboxApplied {
-            through: cursor.received,
-            watermark: self.applied.watermark.version,
-            versions,
+        let (through, watermark) = (cursor.received, self.applied.watermark.version);
+        let outcome = match needs_data {
+            true => Outcome::OutboxNeedsData { through, watermark, versions },
+            false => Outcome::OutboxApplied { through, watermark, versions },
         };
         Ok(if parts.is_empty() { outcome.into() } else { CommandResult::AppliedParts(outcome, parts) })
     }

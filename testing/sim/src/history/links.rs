@@ -142,11 +142,9 @@ impl Model {
         };
         for (number, mut logged) in (first..).zip(sent).filter(is_new) {
             let version_before = self.shards[usize::from(to)].version;
-            if let OutboxPayload::Move { inverse, digest } = &mut logged.payload {
-                self.complete_move((from, to), inverse, *digest);
-            }
-            if let OutboxPayload::MoveCheck { link, digest, .. } = &logged.payload {
-                self.check_move((from, to), link, *digest);
+            if !self.complete_move(&mut logged.payload) {
+                self.outboxes.entry((from, to)).or_default().done = number - 1;
+                break;
             }
             if number > base {
                 let mut pending = self.outboxes[&(from, to)].issued[&number].clone();
@@ -154,13 +152,6 @@ impl Model {
                     (&mut pending, &logged.payload)
                 {
                     self.track_once_keys(to, part, writes);
-                }
-                if let (Pending::Inverse(_, _, edits, version), OutboxPayload::Move { inverse, .. }) =
-                    (&pending, &logged.payload)
-                    && inverse.assignments.len() < edits.len()
-                {
-                    // The client's write stays pending, so it must not be acknowledged.
-                    pending = Pending::PurgeInverse(edits[..1].to_vec(), *version);
                 }
                 self.apply_pending((from, to), pending)?;
             } else {
@@ -175,16 +166,13 @@ impl Model {
     fn apply_logged_row(&mut self, (from, to): (ShardId, ShardId), payload: OutboxPayload) -> Checked {
         match payload {
             OutboxPayload::PurgeDelete(delete) => self.apply_purge_delete(to, delete),
-            OutboxPayload::Inverse(inverse)
-            | OutboxPayload::Move { inverse, .. }
-            | OutboxPayload::MoveCheck { inverse, .. } => {
+            OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } => {
                 self.purges.note_delivery(from, to, inverse.source_version);
                 let version = self.next_version(to);
                 self.apply_logged(inverse, version)?;
             }
             OutboxPayload::Repair(_) => unreachable!("only the tools repair links"),
             OutboxPayload::BlockPart(part) => self.apply_logged_part(to, part),
-            OutboxPayload::LinkWanted(wanted) => self.send_wanted_link((from, to), wanted),
             OutboxPayload::Relayed(write) => self.write_passed_on(to, *write, true)?,
         }
         Ok(())
@@ -209,7 +197,6 @@ impl Model {
                 self.apply_edits(&edits, named, version, &mut effect);
                 self.registry.writes[write].effect = Some(Effect { pending: false, ..effect });
             }
-            Pending::LinkWanted(wanted) => self.send_wanted_link((from, shard), wanted),
             Pending::Retry => _ = self.next_version(shard),
             Pending::BlockPart { writes, is_retry } => self.apply_part(shard, &writes, is_retry),
             Pending::Relayed(write) => self.write_passed_on(shard, write, false)?,

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use liana_model::command::{LinkAssignment, Write};
+use liana_model::command::Write;
 use liana_model::history::ShardPosition;
 use liana_model::purge::PurgeDelete;
 use liana_model::{Id, Key, Version};
@@ -41,8 +41,6 @@ pub enum Pending {
     BlockPart { writes: Vec<WriteId>, is_retry: bool },
     /// A client's write that the source has only passed on.
     Relayed(Write),
-    /// The destination must send the present value of this link of the source's.
-    LinkWanted(LinkAssignment),
 }
 
 /// The state of the inverse writes from one source to one destination.

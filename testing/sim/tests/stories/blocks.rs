@@ -4,7 +4,7 @@ use liana_model::block::{Block, BlockWrite};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::recovery::CopyState;
 use liana_model::{Id, Key, NodeId};
-use liana_sim::clients::{CommandId, FRIEND, Options, Read, Reply};
+use liana_sim::clients::{CommandId, FRIEND, LIKES, Options, Read, Reply};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
@@ -260,5 +260,28 @@ fn a_block_s_retry_does_not_write_again_on_a_shard_that_was_recovered_without_it
     let retry = cluster.call(NEAR.follower, |cluster, client| cluster.send_write(client, write, None))?;
     assert_eq!(retry.code(), Some("UNKNOWN"));
     save(&mut cluster, NEAR.follower, link(near, "later"))?;
+    cluster.audit()
+}
+
+/// The recovered shard has lost the link's data, so it must ask for that before the retype can be acknowledged.
+#[test]
+fn a_retype_whose_data_had_to_be_fetched_is_acknowledged() -> Checked {
+    let (mut cluster, home) = start_cluster(voter_and_learner())?;
+    let topology = cluster.world.topology().clone();
+    let link = |id2, edit| Operation::Link { id1: home, kind: FRIEND, id2, edit };
+    let is_ordered_at_home =
+        |&id: &Id| topology.shards_for(&link(id, LinkEdit::Delete)) == Some((SHARD, Some(1)));
+    let near = cluster.ids_on(1).find(is_ordered_at_home).unwrap();
+    save(
+        &mut cluster,
+        NEAR.follower,
+        link(near, LinkEdit::Add { time: None, data: "x".repeat(1000).into() }),
+    )?;
+    cluster.run_for(5 * SECOND)?;
+    wipe(&mut cluster, &[NEAR.leader])?;
+    assert_refuses(&mut cluster, near)?;
+    recover_all(&mut cluster, NEAR.leader, CopyState::Rebuilding)?;
+
+    save(&mut cluster, NEAR.follower, link(near, LinkEdit::Retype(LIKES)))?;
     cluster.audit()
 }

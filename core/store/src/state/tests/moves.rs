@@ -20,28 +20,20 @@ fn retyped(is_delivered: bool) -> (Shard, Shard) {
         source.deliver_all(&mut destination);
     }
     source.apply(Command::TrimOutbox { to: destination.number(), through: u64::MAX });
-    retype(&mut source, &destination);
+    source.edit_link(alice, FOLLOWS, bob, LinkEdit::Retype(MUTES));
     (source, destination)
 }
 
-/// Every call after the first is a retry.
-fn retype(source: &mut Shard, destination: &Shard) -> CommandResult {
-    let (id1, id2) = (source.some_id(), destination.some_id());
-    let operation = Operation::Link { id1, kind: FOLLOWS, id2, edit: LinkEdit::Retype(MUTES) };
-    source.apply(Command::Write(Write { operation, once: Some(once_of([7; 16])), expires: Millis::MAX }))
-}
-
-/// Retries the retype, and returns whether its leader would acknowledge it.
-fn is_retry_acknowledged(source: &mut Shard, destination: &mut Shard) -> bool {
-    let CommandResult::AwaitsInverse(pending) = retype(source, destination) else { panic!() };
-    let first = pending.sequence;
-    let write = source.batch.load(source.state.prefix.outbox_write(pending.to, first)).unwrap().unwrap();
+/// Delivers the retype as a move.
+fn deliver_move(source: &Shard, destination: &mut Shard) -> Outcome {
+    let first = source.state.last_sequence();
+    let row = source.state.prefix.outbox_write(destination.number(), first);
+    let write = source.batch.load::<OutboxWrite>(row).unwrap().unwrap().without_moved_data();
+    assert!(write.size() < 100);
     let delivery =
         Command::OutboxWrites { from: source.number(), confirmed: first - 1, first, writes: vec![write] };
-    let CommandResult::Final(Outcome::OutboxApplied { versions, .. }) = destination.apply(delivery) else {
-        panic!()
-    };
-    !pending.is_move || !versions.is_empty()
+    let CommandResult::Final(outcome) = destination.apply(delivery) else { panic!() };
+    outcome
 }
 
 fn assert_is_moved(source: &Shard, destination: &Shard) {
@@ -53,43 +45,19 @@ fn assert_is_moved(source: &Shard, destination: &Shard) {
 }
 
 #[test]
-fn the_outbox_carries_a_retype_without_the_links_data() {
+fn a_retype_is_delivered_without_the_links_data() {
     let (source, mut destination) = retyped(true);
-    let row = source.state.prefix.outbox_write(destination.number(), source.state.last_sequence());
-    assert!(source.batch.load::<OutboxWrite>(row).unwrap().unwrap().size() < 100);
-    source.deliver_all(&mut destination);
+    assert!(matches!(deliver_move(&source, &mut destination), Outcome::OutboxApplied { .. }));
     assert_is_moved(&source, &destination);
-    assert!(destination.state.outbox_backlogs().is_empty());
 }
 
 #[test]
 fn a_destination_that_has_lost_the_link_does_not_confirm_the_move_and_asks_for_the_data() {
-    let (mut source, mut destination) = retyped(false);
-    let first = source.state.last_sequence();
-    let write =
-        source.batch.load(source.state.prefix.outbox_write(destination.number(), first)).unwrap().unwrap();
-    let delivery =
-        Command::OutboxWrites { from: source.number(), confirmed: first - 1, first, writes: vec![write] };
-    let result = destination.apply(delivery);
-    assert!(
-        matches!(&result, CommandResult::Final(Outcome::OutboxApplied { versions, .. }) if versions.is_empty())
-    );
+    let (source, mut destination) = retyped(false);
+    let outcome = deliver_move(&source, &mut destination);
+    let before = source.state.last_sequence() - 1;
+    assert!(matches!(outcome, Outcome::OutboxNeedsData { through, .. } if through == before));
 
-    destination.deliver_all(&mut source);
     source.deliver_all(&mut destination);
     assert_is_moved(&source, &destination);
-}
-
-#[test]
-fn the_retry_of_a_retype_is_acknowledged_only_once_the_destination_has_the_link() {
-    for is_delivered in [true, false] {
-        let (mut source, mut destination) = retyped(is_delivered);
-        source.deliver_all(&mut destination);
-        assert_eq!(is_retry_acknowledged(&mut source, &mut destination), is_delivered);
-
-        destination.deliver_all(&mut source);
-        source.deliver_all(&mut destination);
-        assert!(is_retry_acknowledged(&mut source, &mut destination));
-        assert_is_moved(&source, &destination);
-    }
 }

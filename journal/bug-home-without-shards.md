@@ -13,7 +13,6 @@ and must then get its first id. So it sends its key shard a [placement](bug-keye
 
 **Review.** By reading only: the empty placement was followed through a first attempt, a retry that was made, placed or delegated, and a refusal. Nothing was found. Keyed blocks that are pipelined during a failover were not run.
 
-**An add that names no region** was still homed elsewhere, if its follower's region had no shard (`add_through_region_without_shards_is_homed_elsewhere.py`). The same refusal now covers it, and the same test.
-So a region takes no plain `OBJ.ADD` or `OBJ.NEWID` until it is home to a shard, which includes a drained region, and one that is being added. `HOME` with another region, and `NEAR`, still work there.
-The simulator allows this one refusal, if the follower's own config gives its region no shard. Its model took an empty placement for one that uses up the key, which failed a seed, and no longer does.
-Refusing the move that empties a region would not have covered a new region, nor a cluster with fewer shards than regions.
+**Found later.**
+
+- [An add through a region without shards was homed in another](bug-add-through-region-without-shards.md)

@@ -138,9 +138,12 @@ pub fn shards_needed(operation: &Operation, topology: &Topology) -> (Vec<ShardId
     (shards, may_need_any)
 }
 
-/// Whether the write makes a new id, although the follower's cluster config gives its region no shard.
+/// Whether the write makes a new id, although the follower's cluster config gives its region no shard, and has not drained it.
 pub fn lacks_home(operation: &Operation, follower: NodeId, world: &World) -> bool {
-    let has_no_shard = |config: &Topology| !config.is_home_to_a_shard(config.region_of(follower));
+    let has_no_shard = |config: &Topology| {
+        let region = config.region_of(follower);
+        config.changes().is_active(region) && !config.is_home_to_a_shard(region)
+    };
     world.config_at(follower).is_some_and(|config| has_no_shard(config) && shards_needed(operation, config).1)
 }
 

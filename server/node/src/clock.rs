@@ -1,7 +1,10 @@
 //! The machine's steady clock and wall clock. The logic in `core/` never reads a clock, and is given the time instead.
 
 use std::sync::LazyLock;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{
+    AtomicU64,
+    Ordering::{Acquire, Relaxed, Release},
+};
 use std::time::{Duration, Instant, SystemTime};
 
 use liana_model::{ClockBounds, Millis, Now};
@@ -10,7 +13,8 @@ use liana_model::{ClockBounds, Millis, Now};
 pub const DEFERRED_WORK_DELAY: Duration = Duration::from_millis(5);
 
 static START: LazyLock<(Instant, Duration)> = LazyLock::new(|| (Instant::now(), since_boot()));
-/// The process's [`ClockBounds`]. Each bound holds by itself, so they need not change together.
+/// The process's [`ClockBounds`]. Each bound holds by itself, so they need not change together. But a thread that no
+/// longer sees a jump must see the bounds that allow for it, so `VALID_UP_TO_US` is written last and read first.
 static EARLIEST_US: AtomicU64 = AtomicU64::new(ClockBounds::NONE.earliest_us);
 static LATEST_US: AtomicU64 = AtomicU64::new(ClockBounds::NONE.latest_us);
 static VALID_UP_TO_US: AtomicU64 = AtomicU64::new(ClockBounds::NONE.valid_up_to_us);
@@ -54,14 +58,14 @@ pub fn offset_ms() -> i64 {
 pub fn set_bounds(bounds: ClockBounds) {
     EARLIEST_US.store(bounds.earliest_us, Relaxed);
     LATEST_US.store(bounds.latest_us, Relaxed);
-    VALID_UP_TO_US.store(bounds.valid_up_to_us, Relaxed);
+    VALID_UP_TO_US.store(bounds.valid_up_to_us, Release);
 }
 
 fn bounds() -> ClockBounds {
     ClockBounds {
+        valid_up_to_us: VALID_UP_TO_US.load(Acquire),
         earliest_us: EARLIEST_US.load(Relaxed),
         latest_us: LATEST_US.load(Relaxed),
-        valid_up_to_us: VALID_UP_TO_US.load(Relaxed),
     }
 }
 

@@ -53,8 +53,8 @@ pub struct ClockBounds {
     pub earliest_us: u64,
     /// The latest that it can have been.
     pub latest_us: u64,
-    /// A wall clock that is further ahead of the steady clock than this is not corrected. It has jumped since the bounds
-    /// were measured, as a right clock does when the steady clock has been stopped with its machine.
+    /// A wall clock that is further ahead of the steady clock than this has jumped since the bounds were measured, as it
+    /// does when the steady clock has been stopped with its machine. It is [`Self::TOLERANCE`] beyond the last reading.
     pub valid_up_to_us: u64,
 }
 
@@ -68,10 +68,23 @@ impl ClockBounds {
     /// Replaces the reading of a wrong wall clock by the nearest time that is within the bounds.
     #[inline]
     pub fn correct(self, own: Now) -> Now {
-        let nearest = self.nearest_to(own);
-        let is_wrong = nearest.abs_diff(own.wall_us) > Self::TOLERANCE * 1000;
-        let has_jumped = own.wall_us > nearest && own.started_at_us() > self.valid_up_to_us;
-        if is_wrong && !has_jumped { Now { wall_us: nearest, ..own } } else { own }
+        let bounds = self.after_jump(own).unwrap_or(self);
+        if bounds.is_wrong(own) { Now { wall_us: bounds.nearest_to(own), ..own } } else { own }
+    }
+
+    /// The bounds that are left if the wall clock has jumped ahead. Unless the jump has put it right, the machine may
+    /// have been stopped for that long, which even a clock that is behind shows.
+    #[inline]
+    pub fn after_jump(self, own: Now) -> Option<ClockBounds> {
+        let jump_us = own.started_at_us().checked_sub(self.valid_up_to_us).filter(|&excess| excess > 0)?
+            + Self::TOLERANCE * 1000;
+        let stop_us = if self.is_wrong(own) { jump_us } else { 0 };
+        Some(ClockBounds { earliest_us: self.earliest_us.saturating_add(stop_us), ..Self::NONE })
+    }
+
+    #[inline]
+    fn is_wrong(self, own: Now) -> bool {
+        self.nearest_to(own).abs_diff(own.wall_us) > Self::TOLERANCE * 1000
     }
 
     /// By how many milliseconds the wall clock is at least ahead. It is negative if the clock is behind.

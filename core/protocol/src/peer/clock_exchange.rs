@@ -12,8 +12,9 @@
 //! Leaders tell each other their uncorrected time, so that the votes are independent. A follower may be connected to a
 //! single leader, so it is told the corrected time.
 //!
-//! A node that reaches too few peers keeps its last bounds. A follower whose wall clock jumps ahead drops its upper bound
-//! and asks again, because its machine may have been stopped, and `MAXAGE` is safe only with the later of two times.
+//! A node that reaches too few peers keeps its last bounds. A follower whose wall clock jumps ahead drops its upper bound,
+//! raises its lower one and asks again, because its machine may have been stopped, and `MAXAGE` is safe only with the
+//! later of two times.
 
 use std::collections::BTreeMap;
 
@@ -55,6 +56,8 @@ pub struct ClockExchange {
     samples: BTreeMap<NodeId, Sample>,
     round: u64,
     next_round_at: Millis,
+    /// When the last jump was noticed. The steady clock does not show the age of a reply to an earlier request.
+    jumped_at: Millis,
     bounds: ClockBounds,
 }
 
@@ -68,6 +71,7 @@ impl ClockExchange {
             samples: BTreeMap::new(),
             round: 0,
             next_round_at: ROUND_INTERVAL,
+            jumped_at: 0,
             bounds: ClockBounds::NONE,
         }
     }
@@ -105,12 +109,13 @@ impl ClockExchange {
     pub fn run(&mut self, own: Now, topology: &Topology, connections: &mut Connections) {
         let mut to_ask = std::mem::take(&mut self.newly_connected);
         let role = topology.node(self.me).role;
-        let has_jumped = own.started_at_us() > self.bounds.valid_up_to_us;
-        if has_jumped {
+        if let Some(bounds) = self.bounds.after_jump(own) {
             self.samples.clear();
-            self.bounds.latest_us = ClockBounds::NONE.latest_us;
+            self.bounds = bounds;
+            self.jumped_at = own.steady;
+            self.next_round_at = own.steady;
         }
-        if own.steady >= self.next_round_at || has_jumped {
+        if own.steady >= self.next_round_at {
             self.bounds.earliest_us = self.bounds.earliest_us.saturating_sub(DRIFT_PER_ROUND_US);
             self.bounds.latest_us = self.bounds.latest_us.saturating_add(DRIFT_PER_ROUND_US);
             self.next_round_at = own.steady + ROUND_INTERVAL;
@@ -133,7 +138,9 @@ impl ClockExchange {
     fn add_sample(&mut self, peer: NodeId, weight: u64, asked_at: Millis, wall_us: u64, own: Now) {
         let has_young_sample =
             self.samples.get(&peer).is_some_and(|sample| self.round - sample.round < ROUNDS_KEPT / 2);
-        if asked_at > own.steady || (own.since(asked_at) > SLOW_REPLY && has_young_sample) {
+        if !(self.jumped_at..=own.steady).contains(&asked_at)
+            || (own.since(asked_at) > SLOW_REPLY && has_young_sample)
+        {
             return;
         }
         // The steady clock counts whole milliseconds, so each bound allows for one more.
@@ -225,5 +232,41 @@ mod tests {
     #[test]
     fn replies_that_were_delayed_do_not_make_a_right_clock_look_wrong() {
         assert_eq!(error_left(0, &LEADERS.map(|peer| (peer, 0)), 60_000), 0);
+    }
+
+    /// A follower whose clock is an hour behind has heard a leader's time, and has asked again. It then reads its wall
+    /// clock `jump` later, with its steady clock 1 ms on. Returns how far its time has moved at once, and after the
+    /// exchange has run, with the old reply if that was on its way.
+    fn time_moved_by(jump: i64, has_old_reply: bool) -> [i64; 2] {
+        let topology = Topology::new(ClusterSpec::uniform(1, 3, 2, Survive::Node)).unwrap();
+        let reading =
+            |steady, ahead: i64| Now { steady, wall_us: TRUE_TIME.saturating_add_signed(ahead * 1000) };
+        let reply = Message::ClockReading { stamp: 0, wall_us: TRUE_TIME };
+        let mut exchange = ClockExchange::new(FOLLOWERS[0]);
+        exchange.receive(LEADERS[0], &reply);
+        exchange.run(reading(0, -HOUR), &topology, &mut Connections::new(5));
+
+        let now = reading(1, jump - HOUR);
+        let moved = |bounds: ClockBounds| (bounds.correct(now).wall_us as i64 - TRUE_TIME as i64) / 1000;
+        let at_once = moved(exchange.bounds());
+        if has_old_reply {
+            exchange.receive(LEADERS[0], &reply);
+        }
+        exchange.run(now, &topology, &mut Connections::new(5));
+        [at_once, moved(exchange.bounds())]
+    }
+
+    #[test]
+    fn a_slow_clock_that_was_outvoted_still_shows_how_long_the_machine_was_stopped() {
+        for stop in [20_000, 2 * HOUR] {
+            assert!(time_moved_by(stop, false).iter().all(|moved| moved.abs_diff(stop) <= 2), "{stop}");
+        }
+        assert_eq!(time_moved_by(HOUR, false), [0, 0], "a clock that was put right shows no stop");
+    }
+
+    #[test]
+    fn a_reply_from_before_a_stop_does_not_set_the_time_back() {
+        let [_, moved] = time_moved_by(2 * HOUR, true);
+        assert!(moved >= HOUR, "{moved}");
     }
 }

@@ -173,6 +173,19 @@ fn rows_that_were_written_while_a_table_was_a_partition_are_copied() {
 }
 
 #[test]
+fn rows_that_were_written_while_a_partitions_parent_was_published_are_copied() {
+    let setup = "CREATE PUBLICATION liana FOR TABLE users, posts, likes WITH (publish_via_partition_root);
+        CREATE TABLE parent (LIKE users INCLUDING ALL) PARTITION BY RANGE (id);
+        ALTER TABLE parent ATTACH PARTITION users DEFAULT";
+    let changes = [
+        "ALTER PUBLICATION liana ADD TABLE parent",
+        "INSERT INTO users (karma) VALUES (1)",
+        "ALTER PUBLICATION liana DROP TABLE parent",
+    ];
+    assert_copied_after(setup, &changes);
+}
+
+#[test]
 fn rows_that_were_written_while_another_column_had_a_mapped_name_are_copied() {
     let swap = "ALTER TABLE posts RENAME body TO spare; ALTER TABLE posts RENAME draft TO body;
         ALTER TABLE posts RENAME spare TO draft";

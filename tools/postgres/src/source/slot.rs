@@ -90,7 +90,8 @@ impl Postgres {
     }
 
     /// Whether the publication has every change to every mapped table. It does not count a table that is published only
-    /// through its schema, since that table could leave the schema and return without a trace.
+    /// through its schema, since that table could leave the schema and return without a trace. Nor does it count a
+    /// partition under `publish_via_partition_root`, whose changes go to any ancestor that is published for a while.
     pub fn is_published(&mut self, name: &str, schema: &Schema) -> Result<bool> {
         // Only PostgreSQL 15 and later have row filters, so the query cannot name that column.
         let sql = format!(
@@ -98,6 +99,7 @@ impl Postgres {
                  to_regclass(format('%I.%I', schemaname, tablename)) published
              WHERE pubname = '{name}' AND pubinsert AND pubupdate AND pubdelete AND pubtruncate
              AND (puballtables OR EXISTS (SELECT FROM pg_publication_rel WHERE prpubid = p.oid AND prrelid = published))
+             AND NOT (pubviaroot AND (SELECT relispartition FROM pg_class WHERE oid = published))
              AND to_jsonb(t) ->> 'rowfilter' IS NULL"
         );
         let published = self.query(&sql)?;

@@ -12,15 +12,15 @@ use super::thread_state::ThreadState;
 use crate::job::{FeedJob, JobKind, PartitionJob};
 
 const MAX_UNANSWERED: usize = 64;
-/// A command with no more streams than this takes about as much memory as any other that waits.
-const FEW_STREAMS: usize = 8;
+/// The streams that the commands which wait for writes may name together. No partition counts their memory yet.
+const MAX_BLOCKED_STREAMS: usize = 8 * MAX_UNANSWERED;
 /// The size of the entries that a connection's only unanswered command asks for.
 const REPLY_BYTES: usize = 512 << 10;
 
 impl Session {
     /// Returns false if the session must pause. The command waits for the connection's own writes, which it must show.
     pub(super) fn read_feed(&mut self, request: FeedRequest, thread: &mut ThreadState) -> bool {
-        if (!self.own_writes.is_empty() && !may_be_overtaken(&request))
+        if (!self.own_writes.is_empty() && !self.may_be_overtaken(&request))
             || self.feed_reads.len() >= MAX_UNANSWERED
         {
             return false;
@@ -55,9 +55,11 @@ impl Session {
             thread.jobs.push(PartitionJob(JobKind::Feed(Box::new(job))));
         }
     }
-}
 
-/// Whether the connection's later commands may go ahead while this one waits. A read from `$` would skip their writes.
-fn may_be_overtaken(request: &FeedRequest) -> bool {
-    request.streams.len() <= FEW_STREAMS && request.streams.iter().all(|&(_, start)| start != FeedStart::Now)
+    /// Whether the connection's later commands may go ahead while this one waits. A read from `$` would skip their writes.
+    fn may_be_overtaken(&self, request: &FeedRequest) -> bool {
+        let blocked: usize = self.blocked_feed_reads.iter().map(|job| job.request.streams.len()).sum();
+        blocked + request.streams.len() <= MAX_BLOCKED_STREAMS
+            && request.streams.iter().all(|&(_, start)| start != FeedStart::Now)
+    }
 }

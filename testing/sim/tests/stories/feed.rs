@@ -312,3 +312,23 @@ fn reads_of_the_feed_between_writes_hold_up_no_later_write() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn reads_of_a_dozen_streams_between_writes_hold_up_no_later_write() -> Checked {
+    let mut setup = three_regions();
+    setup.spec = ClusterSpec { shards: 12, ..setup.spec };
+    let (mut cluster, id) = start_cluster(setup)?;
+    let client = cluster.connect(FAR.follower);
+    let positions = (0..12).map(|shard| (shard, FeedId::START)).collect();
+    let read = FeedRead { positions, count: Some(1), block_ms: None };
+    let mut commands = Vec::new();
+    for round in 0..100 {
+        let write = cluster.model.registry.register(put(id, round), false).expect("the write is new");
+        let sent = [cluster.send_write(client, write, None), cluster.send_feed_read(client, read.clone())];
+        commands.extend(sent.map(|command| cluster.keep_reply(command)));
+    }
+    for command in commands {
+        assert_eq!(cluster.reply(command)?.code(), None);
+    }
+    Ok(())
+}

@@ -1,0 +1,16 @@
+# Writes that are pipelined between reads from `$`, or of many streams, are refused
+
+**It is partly fixed.** It is what [an earlier fix](bug-feed-reads-delay-writes.md) left.
+
+**How it showed.** Of 200 pairs of `OBJ.PUT` and `XREAD`, 100 ms from the primary and with no fault, 182 writes got `UNAVAILABLE` or `UNKNOWN` if the reads were from `$`, and 183 if they named 12 streams.
+
+**Cause.** Such a read paused its connection until the earlier writes were answered, so each pair took a round trip of its own.
+
+**Fix.** The limit of eight streams for each waiting read is now one of 512 for all of a connection's waiting reads, which bounds their memory as before.
+
+**Test.** The story `reads_of_a_dozen_streams_between_writes_hold_up_no_later_write`, which failed without the fix.
+
+**Cost.** None.
+
+**What remains.** Reads of hundreds of streams still take turns, since nothing else counts their memory while they wait. So does a read from `$`, which must follow the earlier writes and skip none of the later ones
+(`testing/defects/writes/dollar_reads_between_writes_are_refused.py`). It would have to take its position from the earlier writes' answers, which has not been tried.

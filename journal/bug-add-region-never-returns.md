@@ -9,3 +9,5 @@
 **Test.** `a_region_counts_as_added_once_its_config_has_been_sent_however_many_digits_its_round_trip_has`.
 
 **Cost.** None.
+
+**Review.** A reviewer tried eleven more round trips, among them `1e-9`, `-0`, `1e308`, `NaN` and one halfway between two microseconds. Each was refused, or committed exactly one config. A cluster whose own file had all the digits could be reconfigured too.

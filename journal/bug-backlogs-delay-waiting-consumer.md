@@ -12,3 +12,5 @@ of its position, which is old whenever the shard has been idle. In three runs of
 **Test.** `a_consumer_that_has_caught_up_does_not_wait_behind_backlogs`, which fails with one queue.
 
 **Cost.** A worker can send 40 MiB of feed a second, and run four batches at once, which is twice as much as before.
+
+**Review.** A reviewer read the backlog with 48 loops of `XRANGE`, and with 32 of `XINFO` and pages of 1,000 small changes. The slowest of 20 changes reached the consumer after 0.02 s and 0.23 s.

@@ -9,3 +9,5 @@
 **Test.** `a_replica_that_was_damaged_before_its_first_entry_obeys_no_second_request_to_bootstrap`.
 
 **Cost.** None.
+
+**Review.** A reviewer damaged a bootstrapped store's graph, its feed, and several spaces in turn, and it declined a second request each time. On real processes, a leader was killed during the bootstrap and its log damaged, five times. Each second `liana bootstrap` failed, and no write was lost.

@@ -9,3 +9,5 @@
 **Test.** `a_cluster_that_has_been_reconfigured_is_not_bootstrapped`.
 
 **Cost.** None.
+
+**Review.** A reviewer gave the command the original file while all of the empty nodes, or all but one, had the saved one. It refused, and after `liana recover` the cluster took writes and could be reconfigured. A saved file without its epoch is not accepted at all.

@@ -10,4 +10,6 @@
 
 **Cost.** Format 10, because replicas must choose the same id. Formats 8 and 9 keep the bug.
 
-**Review.** An independent reviewer read the change and reran its reproduction, which held. Nothing new was tried.
+**Review.** An independent reviewer read the change and reran its reproduction, which held.
+
+**Review.** A second reviewer sent 150 blocks that mixed up to three adds, with `NEAR`, `HOME` or `ONCE`, with conditional puts, updates, deletes and merges of the next ids, in any order, and killed a leader halfway. No add got an id that had a condition, and each kept its data.

@@ -9,3 +9,5 @@
 **The tests.** The story `a_hit_that_is_taken_back_does_not_count_as_seen`, and `cut_region_refuses_list_never_shown.py`.
 
 **The cost.** One allocation for each batch of reads that shows a version which a local replica lacks.
+
+**Review.** A reviewer sent other mixes of hits and misses as the region was cut off: the miss first, a deep range, a time range and an object. Each new connection was answered from one version, and one that had been shown the newer version did not go back.

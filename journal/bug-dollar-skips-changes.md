@@ -15,4 +15,6 @@ with the page. Neither test compares two nodes' clocks. A change whose version i
 **Cost.** One more request if a change is in doubt. A consumer may be given changes that were made just before its command, if its follower had not yet heard of them, and the replica got them within a few round trips.
 The ages need format 10. Before that nothing is skipped either, but any change of the last 2 s that the follower had not heard of is delivered.
 
-**Review.** An independent reviewer read the second fix, and found no way to skip a change while the clocks are within 2 s of each other. No new attack was run.
+**Review.** An independent reviewer read the second fix, and found no way to skip a change while the clocks are within 2 s of each other.
+
+**Review.** A second reviewer ran three consumers from `$` on real processes, while their follower, its leader and the primary were paused and leaders were killed. None of 444 replies skipped a write that was sent 50 ms or more after its command. The clocks were right.

@@ -5,3 +5,5 @@
 - **Fix.** A repair that loses rows gives the new instance an empty block cache.
 - **Test.** `a_cached_index_does_not_lead_to_a_bad_block_that_a_patch_has_cut_off`.
 - **Cost.** Misses are slower until the cache is warm again. Pinned indexes are held twice until the old instance's last snapshot ends.
+
+**Review.** A reviewer flipped two bytes just past the data blocks, where the index begins, and six within them, in each of two tables at once, under writes and a compaction every ten seconds. No repair was repeated, both shards were rebuilt, and `liana check` passed.

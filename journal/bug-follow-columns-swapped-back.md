@@ -9,3 +9,5 @@
 **Test.** `rows_that_were_written_while_another_column_had_a_mapped_name_are_copied`.
 
 **Cost.** Harmless changes to two such columns cost a new copy too. The checkpoint holds a number for each column.
+
+**Review.** A reviewer exchanged the names within one transaction, while the command was stopped, through a partition's parent, and with a column that was added and dropped again. The values were right after `--wait` each time.

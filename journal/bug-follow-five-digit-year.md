@@ -10,6 +10,8 @@
 
 **The cost.** None.
 
-**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.
+**Review.** An independent reviewer ran the reproduction again, and it held.
 
 **Review.** A second reviewer copied the years 10000, 20245, 294276 and 44 BC, and `infinity`. The command carried on.
+
+**Review.** A third streamed 300 links with times between the years 10000 and 292,000, next to leap days and the ends of years, from a database with another time zone and date style. Each time equalled PostgreSQL's own, and `--compare` found no difference.

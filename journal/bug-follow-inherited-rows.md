@@ -10,4 +10,6 @@
 
 **The cost.** None.
 
-**Review.** An independent reviewer ran the reproduction again, and it held. No new attack was tried.
+**Review.** An independent reviewer ran the reproduction again, and it held.
+
+**Review.** A second reviewer added a child just before `--wait`, and by `INHERIT` while the command was stopped, and `--wait` failed both times. A mapped table that is itself a child stayed right through an `UPDATE` and a `TRUNCATE` of its parent.

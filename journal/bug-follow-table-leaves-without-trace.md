@@ -9,3 +9,5 @@
 **Test.** `rows_that_were_written_while_a_table_was_unlogged_are_copied` and `rows_that_were_written_while_a_table_was_a_partition_are_copied`.
 
 **Cost.** With such a publication, `TRUNCATE` and `VACUUM FULL` cost a new copy. The publication that the command makes itself is of neither kind.
+
+**Review.** A reviewer deleted a row of an unlogged table, and wrote through a passing parent under the command's own publication, and both arrived. But [a partition's parent could join the publication](bug-follow-partition-sent-as-parent.md) without a trace, which is fixed.

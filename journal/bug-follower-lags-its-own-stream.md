@@ -9,3 +9,5 @@
 **The tests.** `a_follower_that_lags_its_own_current_source_holds_its_reads_until_it_has_caught_up`, `a_backlog_is_taken_in_slices_and_keeps_its_place_before_later_inputs`, and `lagging_follower_serves_stale_hits.py`, which now allows no slack.
 
 **The cost.** Such a follower answers `OVERLOADED` for the partition's shards. Each input costs one reading of the clock.
+
+**Review.** A reviewer limited a follower to 3% of a core, while links in its cached lists were replaced as fast as possible. It refused 50 of 70 reads of counts, and no answer was over 2.8 s stale.

@@ -9,3 +9,5 @@
 **Test.** `an_incoming_sole_voter_that_is_rebuilding_is_elected_if_it_has_the_longer_log`.
 
 **Cost.** None.
+
+**Review.** A reviewer ran 56 variants of the story, with other lengths of the unsynced write's head start, and a restart of either voter up to 3 s later. Each elected a primary and took a write. On real processes, three moves of sole voters finished although both ends were killed, and lost no write.

@@ -15,3 +15,5 @@ counted its inputs. The last of these could date a link and its version before t
 **Review.** An independent reviewer read where the follower's workers, its partitions and the leader's workers read the clock, found no reading that comes before its input, and reran the script, which held.
 
 **Further review.** In twelve pauses of 0.4 to 2 s, 600 reads over HTTP, and 600 `READ`s behind a pipeline or in a block, all saw the write from the start of the pause.
+
+**Review.** Another reviewer paused the follower, its leader and the primary, and killed leaders, 29 times in a minute. None of 2,106 reads of a list with `MAXAGE` 0, 100 or 500, alone or in `READ`, missed a write.

@@ -11,4 +11,6 @@ A leader does not, because a version that it has put ahead stays ahead.
 
 **Cost.** After a follower's clock has wrongly jumped ahead, its `MAXAGE` reads need a barrier until a leader has told it the time, which takes up to 5 s. Each reading of the clocks takes one more call, without a system call.
 
-**Review.** An independent reviewer read the change and reran the script, which held. Nothing new was tried.
+**Review.** An independent reviewer read the change and reran the script, which held.
+
+**Review.** A second reviewer stopped cut-off followers for 15 s with every steady clock, as a hypervisor does. Those with a right or a fast wall clock refused `MAXAGE`, but [one with a slow clock answered](bug-slow-clock-hides-stop.md), and [a late reading undid the fix](bug-clock-reply-from-before-stop.md). Both are fixed.

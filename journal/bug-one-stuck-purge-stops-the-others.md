@@ -6,3 +6,5 @@
 - **Test.** `a_purge_that_waits_for_an_unreachable_shard_does_not_stop_one_that_needs_no_other`.
 - **Cost.** Purges may put 16,384 rows in the outbox for each destination that is away, and not in all. A paused purge reads one step again on each of its turns.
 - **Not chosen.** Sending no delete again while the destination has a backlog would stall a purge for good on a busy pair of shards, if a recovery had lost its deletes.
+
+**Review.** A reviewer stuck 198 small purges, with 23,760 links in all, behind a paused leader. A purge whose inverses were on a third shard, and a `LINK.CLEAR`, finished in 3.3 s, and all the others once the leader was back.

@@ -8,3 +8,5 @@
 - **Cost.** None.
 
 The scans at first ran [while the leader's workers were paused](bug-recovery-pauses-workers.md).
+
+**Review.** A reviewer salvaged one list of 600,000 links with three bad blocks, and killed the leader a second into its recovery. The second recovery took 10 s and 81 MiB, and the list's count and pages agreed, as did 1,000 lookups.

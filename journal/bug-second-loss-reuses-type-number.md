@@ -9,3 +9,5 @@ It was found after [an earlier fix](bug-new-link-type-inherits-lost-links.md).
 - **Cost.** Two commands, an outcome, a refusal and a row in format 10. After a recovery of the catalog, a shard that is away holds up new types. A cluster whose catalog has ever been recovered, even from a complete copy, gets no new type before it has finalised format 10.
 
 **Review.** A reviewer read the rule, and found no fault. 3,000 new damage seeds passed, in which 17 catalogs were given their link types back.
+
+**Review.** A second reviewer lost the catalog twice on real processes, with the lost type stored only as an inverse, on a leader that was paused and not dead. `LINK.DEFINE` was refused while it was away, also after a restart of the catalog's leader, and none of eight later types had a list.

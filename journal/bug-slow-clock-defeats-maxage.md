@@ -12,4 +12,6 @@ That still excused the rest of a run once all clocks had jumped ahead together. 
 
 **Cost.** A node that is cut off ignores a change of its clock until it has reached its peers again, or has restarted.
 
-**Review.** An independent reviewer read the change and reran the script, which held. Nothing new was tried.
+**Review.** An independent reviewer read the change and reran the script, which held.
+
+**Review.** A second reviewer set a right clock and a slow one back by ten minutes while their followers were cut off, and both refused `MAXAGE` after 15 s and after 80 s. A [stop of the machine](bug-slow-clock-hides-stop.md) did defeat it, which is fixed.

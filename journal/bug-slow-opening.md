@@ -9,3 +9,5 @@
 - **Tests.** `saved_replicas_are_opened_concurrently`, `a_leader_is_not_overdue_while_it_opens_its_store_again`.
 - **Cost.** An opening that hangs for good passes `/health`, as it always has at a first start.
 - **What remains.** A store that was rolled back or salvaged still opens its replicas one after another.
+
+**Review.** A reviewer killed a leader with 255 shards in the middle of its opening, on a disk that takes 20 ms. The next start was ready after 3.5 s, and `liana check` passed. A salvaged store was not tried.

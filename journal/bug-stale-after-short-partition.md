@@ -16,3 +16,5 @@ The local replica also [catches up](bug-two-cut-regions-refuse.md) with that pos
 If the local leader is down or cut off, or format 10 has not been finalised, a shard without a primary is refused until its turns have come.
 
 **Review.** The report was sent in the older formats too, and [now waits for format 10](bug-two-cut-regions-refuse.md). The rule for holding reads was only read.
+
+**Review.** A second reviewer cut a region of a cluster of 24 leaders off in one direction for 3 s, killed the other two, and started one of them on very slow disks. With and without a restart of two local leaders, no answer was stale from 3.1 s after the heal on.

@@ -11,3 +11,5 @@
 **Cost.** `liana reconfigure file` makes one write.
 
 **Review.** A reviewer took 24 backups, two at a time, while clients kept defining link types and using them in blocks, and while leaders were killed and the tool's follower was cut off. Each could be restored, and had every block that was acknowledged before it began.
+
+**Review.** A second reviewer cut only the leaders' traffic to two of three followers, and gave those two to `reconfigure file`, `remove` and `resume`. The file had the latest change, and every object was there once the removed leader was off.

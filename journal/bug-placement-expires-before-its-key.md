@@ -10,3 +10,6 @@ Minutes later, after a home has moved, another attempt follows the old placement
 **Test.** `a_placement_lasts_as_long_after_each_attempt_as_a_key_does`.
 
 **Cost.** One small row for each retry of a placed write. Placements exist only in format 10.
+
+**Review.** A reviewer had 80 keyed adds refused on real processes, moved a home, made them after 280 s, restarted the key shards' leader, and retried through another follower after 565 s. Each retry got the first id and version.
+18 of the objects were made on a shard that had left the region since their refused attempt, as their placement required.

@@ -10,3 +10,5 @@ the replicas page by page, so all must end a page at the same row.
 **Tests.** `a_retry_takes_over_the_read_of_a_slow_page` and `a_retry_gets_a_page_that_came_too_late_without_another_read`.
 
 **Cost.** A worker may keep 16 more pages. The tools retry a command for 20 seconds, so a page that takes longer still fails them.
+
+**Review.** A reviewer took a backup of the same cluster on the slow disks. It was complete, and took 192 s for 20 MiB.

@@ -9,16 +9,21 @@ use redis::{
     Arg, AsyncConnectionConfig, Cmd, ConnectionAddr, ConnectionInfo, ErrorKind, IntoConnectionInfo, Pipeline,
     ProtocolVersion, RedisError, RedisResult, TlsCertificates, Value,
 };
+use tokio::sync::Semaphore;
 
 use super::discovery::check_region;
+use super::follower::ConnectionKind;
 use super::revocations::{Connector, Driver};
 use super::tickets::Tickets;
 use super::timeouts::CONNECT_WITHIN;
 use crate::config::Config;
 use crate::error::{Error, Result};
 
-/// How many commands may wait for the socket. They are sent together, and callers wait while the queue is full.
-const MAX_QUEUED_COMMANDS: usize = 4096;
+/// How many reads may wait for the socket. They are sent together, and callers wait while the queue is full.
+const MAX_QUEUED_READS: usize = 4096;
+/// A write that waited for room might follow a renewal of its [lease](super::lease) too early. So their queue has no
+/// bound, except that it takes nothing while a renewal is unanswered.
+const MAX_QUEUED_WRITES: usize = Semaphore::MAX_PERMITS;
 /// Enough for the framing of one word.
 const WORD_OVERHEAD: usize = 32;
 
@@ -163,7 +168,7 @@ impl Dialer {
         self.info.addr().to_string()
     }
 
-    pub async fn dial(&self) -> Result<Connection> {
+    pub async fn dial(&self, connection_kind: ConnectionKind) -> Result<Connection> {
         let client = match self.authority.clone() {
             None => redis::Client::open(self.info.clone()),
             root_cert => redis::Client::build_with_tls(
@@ -181,7 +186,10 @@ impl Dialer {
                 push_receiver.handle_push(push);
                 Ok::<_, ()>(())
             })
-            .set_pipeline_buffer_size(MAX_QUEUED_COMMANDS);
+            .set_pipeline_buffer_size(match connection_kind {
+                ConnectionKind::Reads => MAX_QUEUED_READS,
+                ConnectionKind::Writes => MAX_QUEUED_WRITES,
+            });
         let open = async {
             let (mut shared, _driver) = match &self.connector {
                 Some(connector) => {

@@ -4,6 +4,7 @@ use std::sync::atomic::{AtomicBool, AtomicU16, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures_util::future::Either;
 use redis::Value;
 use tokio::sync::OnceCell;
 
@@ -92,22 +93,28 @@ impl Follower {
         let lazy_connection = self.lazy_connection(connection_kind).clone();
         let began = Stopwatch::start();
         let (cell, lease) = &*lazy_connection;
-        let dialled = cell.get_or_init(|| self.dialer.dial()).await.clone();
-        let mut connection = dialled.inspect_err(|_| self.disconnect(connection_kind, &lazy_connection))?;
-        let attempt = async {
-            let held = match connection_kind {
-                ConnectionKind::Reads => None,
-                // Boxing keeps the future of every read small.
-                ConnectionKind::Writes => Some(Box::pin(lease.hold(&mut connection)).await?),
-            };
+        if !cell.initialized() {
+            // This caller may stop polling, as in a `select!`, and the others must not wait for it.
+            let (dialled, dialer) = (lazy_connection.clone(), self.dialer.clone());
+            let dial = async move { _ = dialled.0.get_or_init(|| dialer.dial(connection_kind)).await };
+            _ = tokio::spawn(dial).await;
+        }
+        let dialled = cell.get().ok_or_else(|| Error::Unavailable("the runtime is shutting down".into()))?;
+        let connection = dialled
+            .as_ref()
+            .inspect_err(|_| self.disconnect(connection_kind, &lazy_connection))
+            .map_err(Error::clone)?;
+        let call = async {
             if began.elapsed() > SEND_WITHIN {
                 return Ok(None);
             }
-            let on_reply = || {
-                drop(held);
-                tracked.iter_mut().for_each(Tracked::note_reply)
-            };
-            connection.call(command.into(), on_reply).await.map(Some)
+            let on_reply = || tracked.iter_mut().for_each(Tracked::note_reply);
+            connection.clone().call(command.into(), on_reply).await.map(Some)
+        };
+        let attempt = match connection_kind {
+            ConnectionKind::Reads => Either::Left(call),
+            // Boxing keeps the future of every read small.
+            ConnectionKind::Writes => Either::Right(Box::pin(async { lease.run(connection, call).await? })),
         };
         let reason = match tokio::time::timeout(timeout, attempt).await {
             Ok(Ok(None)) => {

@@ -27,14 +27,14 @@ fn wall_time() -> SystemTime {
 use self::tests::wall_time;
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::cell::Cell;
 
     use super::super::*;
     use super::SystemTime;
     use crate::routing::Routes;
 
-    thread_local!(static SUSPENDED: Cell<Duration> = Cell::default());
+    thread_local!(pub static SUSPENDED: Cell<Duration> = Cell::default());
 
     pub fn wall_time() -> SystemTime {
         SystemTime::now() + SUSPENDED.get()

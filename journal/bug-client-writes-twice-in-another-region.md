@@ -11,3 +11,5 @@
 **Cost.** One more command for each connection. An application must make a new client to use another region, also that of a restored cluster with other names.
 
 **Review.** An independent reviewer had a proxy drop the reply to an add, a block and a batch of the Python and TypeScript clients, and then lead to another region, for good or for two seconds. The Python client also had an address there. Each object was made once.
+
+**Review.** A second reviewer did the same to an add of the Rust client. It made one object, and returned its id or an unknown outcome.

@@ -18,3 +18,6 @@ Two primaries draw the same nonce with a chance of one in 2^32.
 
 **Cost.** A message of format 10, with up to six more bytes for each entry. A cursor has about 20 characters for each shard, where it had 11, and earlier clients refuse it. So does an earlier `liana changes` its checkpoint.
 Starting from now takes a second command for each shard. Against an older follower, each read of the feed is sent twice.
+
+**Review.** Consumers changed region for each page through finalising, kills, pauses, partitions and restarts of all leaders, which made 37 terms. No version had two stamps, and no position got `TRIMMED`, then or when 600 were tried again.
+`liana changes` missed nothing. The three clients gave the same cursor and resumed each other's, and one without stamps still worked. The story fails if stamps are ignored. A shard's recovery was only read: it drops the stamps and trims the feed.

@@ -9,3 +9,5 @@
 **Test.** "A new reader reads every shard of the cluster that is there now", in `test_retries.py` and `retries.test.ts`.
 
 **Cost.** One more round trip to open a reader.
+
+**Review.** Both tests were seen to fail without the fix. The scripted tests that now answer one more `INFO` assert what they did before.

@@ -13,4 +13,7 @@ loses at most a connection. No format is needed. An older follower answers `ERR`
 
 **Tests.** `freezes::a_follower_makes_no_write_of_the_rust_client_that_a_proxy_has_held`, and "a write waits for the reply to a recent lease" in `test_connections.py` and `connections.test.ts`.
 
-**Cost.** A connection for writes waits for one round trip to its follower when it opens, and then at most once in 15 s. In the Rust client, each command on it also takes a shared lock.
+**Cost.** A connection for writes waits for one round trip to its follower when it opens, and then at most once in 15 s. In the Rust client, each command on it also takes a lock.
+
+**Review.** The Rust client's lock [let one unpolled command stall all writes](bug-unpolled-command-holds-up-others.md), and was replaced. Then 48 tasks wrote for 50 s through three renewals, with cancellations, and no write failed.
+Nothing follows a lease before its reply, even behind 10,000 queued commands, so a proxy cannot hold the two together. The client also wrote through an upgrade from the last release.

@@ -9,3 +9,5 @@
 **Test.** `test_a_child_that_runs_the_loop_sends_nothing_on_a_connection_that_was_being_opened`, which forks at each iteration of the loop.
 
 **Cost.** One more call for each read of the socket. A child that runs its parent's loop shares that loop's `epoll`, so the parent's connection may still time out, and is then opened again.
+
+**Review.** Four of the test's six cases fail without the fix. The fix was otherwise only read.

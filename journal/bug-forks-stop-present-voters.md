@@ -28,3 +28,6 @@ But the fork's link stayed in the destination's list, and the source never had i
 
 The contract says that the two sides end up agreeing, whatever fails. A refusal brings the operator, and the runbook's steps after a recovery include `liana check --repair`. To go on would leave wrong answers that nothing reports.
 The cursor is also a witness that [may have been down](bug-loss-passes-for-fork.md): a link that a fast clock had dated, and that was lost before the move, leaves the same row.
+
+**Review.** An independent reviewer agrees with both refusals. With old clocks, the two executions have the same inputs. For the cursor, only the last sentence shows that no node can tell:
+a destination that had applied a lost link under fast clocks has the same row, and the same old config. That the fork's links cannot be taken back is a limit of this design, which `liana check --repair` overcomes.

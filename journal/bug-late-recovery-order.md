@@ -9,3 +9,5 @@
 **Test.** `an_order_is_declined_if_the_node_has_heard_of_a_later_history_since_the_copy_was_listed`.
 
 **Cost.** None.
+
+**Review.** An independent reviewer checked that the rule cannot block a recovery for good. An empty replica that has only heard of the later history reports it, and accepts an order from a new listing. The test now checks that too.

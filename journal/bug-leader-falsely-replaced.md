@@ -13,3 +13,5 @@ number, and its peers object if another process is running. The false verdict is
 **Cost.** A replaced process whose peers have all restarted may restart once more before it is told to stop. No format changes.
 
 **Later.** That remaining verdict was reproduced, and [no clock decides it any more](bug-two-processes-one-voter.md#the-second-fix).
+
+**Review.** An independent reviewer varied the story: an empty disk or an old one, a peer that returns before the fast time or after it, and a leader that is cut off at that very time. It was never taken for replaced.

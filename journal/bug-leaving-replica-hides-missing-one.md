@@ -6,3 +6,5 @@
 - **Fix.** A replica reports that it is leaving, and is then not counted.
 - **Test.** `a_replica_that_is_leaving_does_not_stand_in_for_one_that_is_missing`, which failed without the fix. The seed passes with it.
 - **Cost.** One more field in a node's report. A node of the last release does not send it, and its replicas are counted as before.
+
+**Review.** An independent reviewer read the count with a primary that is leaving, a recovered voter that the config does not name, and the last release's reports, and found no fault. A leader that has yet to adopt the config is counted as before until it does.

@@ -5,3 +5,5 @@
 - **Fix.** It keeps neither, and a repair copies the file. The engine also [renews the MANIFEST](bug-new-manifest-looks-damaged.md) once it has grown by 64 MiB.
 - **Test.** `a_start_does_not_load_a_long_manifest_into_memory`.
 - **Cost.** None of its own.
+
+**Review.** An independent reviewer also tore the last edit of the 900 MiB. The start took 51 MiB, and kept every object.

@@ -20,3 +20,6 @@ Fixed for a learner. A former voter's own disk can still pass, if a fast clock h
 At two, the disk with the lost writes is put back. In the other the voter merely restarts at noon, and the cluster grows likewise. At one, its disk from before noon is started while it is cut off, and makes the same write. It is stopped, and started again at two.
 
 All disks and inputs are then the same. To refuse would let one old disk stop an intact majority, with no wrong clock, and the first execution needs a wrong clock and two changes of disk. So the shard serves, the copy stays in quarantine, and its leader logs an error.
+
+**Review.** An independent reviewer changed the voters twice while a learner was down or cut off, with right clocks and with fast ones, and got no false loss. The first test fails with the planted defect's rule.
+[A damaged learner](bug-damaged-learner-passes-for-fork.md) still hid the loss. The reviewer agrees that the two executions above leave the same disks and inputs, since the incarnations and the files' times follow the fast clock too.

@@ -10,3 +10,5 @@
 **Test.** `a_moving_shard_is_not_called_lost_while_its_intact_voter_is_out_of_reach`.
 
 **Cost.** If such a holder is gone for good, it must be started with an empty folder before the shard can be recovered, as `liana recover` says. No format changes.
+
+**Review.** An independent reviewer wiped four sets of the holders in the middle of a move. The shard was called lost exactly when its voter was among them (`a_moving_shard_is_called_lost_only_if_its_voter_is_among_the_wiped`).

@@ -10,3 +10,5 @@ It cannot close: what a replica has told nobody, nobody in a region that is cut 
 **The test.** The story `a_disk_that_is_seconds_old_is_noticed_in_every_one_of_many_shards_that_have_no_stream`.
 
 **The cost.** With over 256 shards, each follower handles one heartbeat entry a second for each replica in its region. The messages take the place of pings on connections that were open anyway.
+
+**Review.** An independent reviewer tried 1,024 shards, a follower that had restarted, disks that were 1.2 s and 1.7 s old, and a second restart of the leader. No read was answered from the old disk.

@@ -21,3 +21,6 @@ those terms, both have a nonce that the voters do not know and a version below a
 Where the items have not been written again, a comparison of the two copies could tell, and is not made. The copy is kept.
 
 **Review.** A reviewer read the rows of ended terms, and their use by snapshots and recoveries, and found no fault.
+
+**Review.** A second reviewer looked for a healthy copy whose last change is missing from the feed, after trims, a retention of 0, recoveries and salvages, by reading, and found none. The script still shows the remainder.
+The argument holds only where the items have been written again, so the remainder is open, and not impossible.

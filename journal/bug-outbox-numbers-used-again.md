@@ -73,3 +73,6 @@ On real processes, a leader of the last release answered the probes, and its cur
 
 **Review.** An independent reviewer read this pace, and the probes that begin again. Every destination is reached in each pass, also with a share of less than one. Stories showed that [an old answer counted for the new probes](bug-old-probe-answer-counts.md),
 that [a move ended them](bug-promoted-learner-does-not-probe.md), and that [awaited probes were repeated on every tick](bug-awaited-probes-not-paced.md). Each worker takes a whole leader's share, so the 320 destinations are multiplied by the number of workers.
+
+**Review.** Another reviewer read the highest possible cursor against snapshots, recoveries, a former primary's deliveries and the finalising of format 10, and found no false loss. [A fifth voter did not probe](bug-fifth-voter-does-not-probe.md).
+The two executions of a fork that restarts have the same numbers, but not the same links: in the second, D has inverses that the source lacks. A comparison of the links could tell, so that case is open, and not impossible.

@@ -10,3 +10,5 @@ more is recommended, and the listing says what each choice loses.
 **Test.** `after_a_rollback_a_branch_with_writes_is_recommended_before_a_longer_one_of_empty_entries`.
 
 **Cost.** None. While any copy is on an earlier release, the old ranking is used.
+
+**Review.** An independent reviewer found that [probes counted as changes](bug-probes-count-as-changes.md). The script holds.

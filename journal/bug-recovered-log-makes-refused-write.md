@@ -8,3 +8,6 @@
 - **Cost.** Such a command may have succeeded the first time, and is then lost with the other items of the range that the operator has accepted to lose. So are the other writes of its block that had not been delivered.
 - **What a copy cannot tell.** An unverified copy that lacks an object, with `IFVERSION 0` in its log, is the same bytes whether a missing table held that object or it never existed. The operator is told that any row of such a copy may be stale or missing.
   The same holds for a lost `ONCE` key or fence, which the report calls lost bookkeeping.
+
+**Review.** An independent reviewer found that [such a block misled the writes after it](bug-undecided-block-misleads-recovery.md). The reviewer agrees that the copy's rows and log cannot tell a missing object from one that never existed.
+Its change feed may still name the object, so a scan of the feed could tell for a recent one, and is not made.

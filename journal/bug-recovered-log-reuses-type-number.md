@@ -7,3 +7,5 @@
 - **Tests.** `a_type_in_the_log_does_not_get_a_number_of_an_unreadable_catalog` and `a_type_in_the_log_of_an_unverified_copy_is_defined_only_if_the_catalog_is_the_latest`. Both failed without the fix, and the seed passes with it.
 - **Cost.** Eight bytes in one row of the catalog's shard, in format 10. A catalog that was last written in an older format has no such record, so only its unreadable row is noticed.
 - **Not chosen.** Dropping every definition from the log of an unverified copy needs no format, but would lose recent types whenever a store has merely lost its list of files.
+
+**Review.** An independent reviewer read the longer row against its other readers, the older formats and a replay of the whole log, and found no fault.

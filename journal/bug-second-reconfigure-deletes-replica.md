@@ -10,3 +10,6 @@
 **Test.** `a_node_that_never_had_the_shard_is_awaited_however_often_the_move_is_redirected`.
 
 **Cost.** A move that is turned back waits for the holder to which it returns. No format changes.
+
+**Review.** An independent reviewer tried every series of four targets over three learners. As long as some node stays in the group, no empty node passes for a holder.
+If a shard leaves all of its nodes, is turned back, and is then given all of them at once, an empty learner is not awaited. That arrival deletes no replica. The script holds.

@@ -5,8 +5,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Lost data
 
 - A primary that is resumed from a snapshot and then restarted may [keep an entry of its own in place of a committed one](bug-resumed-primary-reuses-log-position.md), if it had entered a later term, if its clock had gone back too, or if its peers have truncated their logs exactly there.
-- Of five voters, the primary and one other are paused while the three others lose writes. Only the primary then [probes the cursors](bug-outbox-numbers-used-again.md). If it dies before it has finished, and the other succeeds it, a loss that only a cursor shows stays hidden until the next delivery.
-- A [supposed fork](bug-loss-passes-for-fork.md) is judged again only by a leader that rebuilds its replica. So a former voter that no longer holds the shard could hide a loss, and so could a learner whose copy is also damaged.
+- After [a block that a recovery cannot decide](bug-undecided-block-misleads-recovery.md), later rows of the outbox may get lower numbers than they first had. A destination that had the block's part could then take one for a duplicate, and leave a link one-sided or a block incomplete.
 
 ## Refusals and delays
 

@@ -178,6 +178,7 @@ pub enum Message {
     },
     /// A follower tells a replica how far it has seen the shard, so that the replica notices if writes were lost.
     /// From format 10 on, a read-only leader also sends one to its followers, who keep the evidence that it cannot save.
+    /// A leader that no longer holds the shard sends one to the holders, for a copy that has forked.
     FurthestSeen {
         /// The replica's shard.
         shard: ShardId,

@@ -70,9 +70,20 @@ fn count_changes(rows: &ReadableRows, state: &StateMachine, tail: &[LogEntry]) -
     let mut uncounted = Catalog::decode(&catalog).count();
     for entry in tail {
         let commands = EntryPayload::decode(&entry.data)?.map(|payload| payload.commands).unwrap_or_default();
-        uncounted += commands.iter().filter(|command| **command != Command::Barrier).count();
+        uncounted += commands.iter().filter(|command| may_change_graph(command)).count();
     }
     Ok(state.feed_info().entries_added + state.config_epoch() + uncounted as u64)
+}
+
+/// A shard that has gone back to old disks is probed by every other shard that has restarted with it.
+fn may_change_graph(command: &Command) -> bool {
+    match command {
+        Command::Write(_) | Command::Pipelined(..) | Command::PurgeSteps(_) => true,
+        Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => !writes.is_empty(),
+        Command::Barrier | Command::TrimOutbox { .. } | Command::HighestType | Command::ReserveTypes(_) => {
+            false
+        }
+    }
 }
 
 /// The end of the copy's log. It is of no use if the copy no longer says how far it has applied the log, because an

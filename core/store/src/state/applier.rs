@@ -1,7 +1,6 @@
 //! Executes the commands of one entry. The sibling modules add a method to [`Applier`] for each kind of command.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use liana_model::change::Change;
 use liana_model::cluster::Topology;
@@ -15,13 +14,14 @@ use super::AppliedState;
 use super::cut::Cut;
 use super::entry::{CommandResult, EntryPayload, PendingInverse};
 use super::feed_state::FeedWriter;
+use super::lost_rows::LostRows;
 use super::members::Members;
 use super::outbox_backlog::OutboxBacklog;
 use super::prefetch::Rows;
 use super::recent_destinations::RecentDestinations;
 use super::unfinished_purges::Purges;
 use super::upcoming_ids::UpcomingIds;
-use crate::engine::{CopyPrefix, RawKey, Result};
+use crate::engine::{CopyPrefix, Result};
 
 /// The state machine's fields and outputs, borrowed while one entry is applied.
 pub(super) struct Applier<'a> {
@@ -33,7 +33,7 @@ pub(super) struct Applier<'a> {
     pub highest_type: &'a mut Option<TypeId>,
     pub watches_until: &'a mut Millis,
     pub types_reserved_in: &'a mut HistoryId,
-    pub lost_rows: &'a [Range<RawKey>],
+    pub lost_rows: &'a mut LostRows,
     pub purges: &'a mut Purges,
     pub cut: &'a mut Cut,
     pub topology: &'a Topology,
@@ -148,6 +148,7 @@ impl Applier<'_> {
             );
         }
         let result = match operation {
+            Operation::Add { .. } if self.lost_rows.is_next_id_unknown() => Outcome::Unknown.into(),
             Operation::Add { kind, data } => self.add_object(&kind, &data, &[])?.into(),
             Operation::NewId => self.new_id()?.into(),
             Operation::Block(_) | Operation::Place(_) | Operation::Fenced { .. } => {

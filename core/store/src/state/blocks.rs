@@ -47,9 +47,14 @@ impl Applier<'_> {
             pending = self.apply_block_part(BlockPart { writes: own_writes, once, is_retry })?;
         } else {
             let avoid = self.ids_with_conditions(&own_writes);
+            let effects = self.lost_rows.effects_of(&own_writes);
             let checked = match self.check_conditions(own_writes)? {
                 Verdict::Accepted(writes) => writes,
                 Verdict::Refused(outcome) => return Ok(outcome.into()),
+                Verdict::Undecided => {
+                    self.lost_rows.note_undecided(effects);
+                    return Ok(Outcome::Conflict(0).into());
+                }
             };
             for (index, write) in checked {
                 pending.writes.push((index, self.apply_block_write(write, digest_of(once, index), &avoid)?));
@@ -123,6 +128,7 @@ impl Applier<'_> {
         let inverse_shard = write.as_ref().and_then(|write| write.shards(self.topology).1);
         let result = match write {
             None => self.receipt(0, 0).into(),
+            Some(BlockWrite::Add { .. }) if self.lost_rows.is_next_id_unknown() => Outcome::Unknown.into(),
             Some(BlockWrite::Add { kind, data, .. }) => self.add_object(&kind, &data, avoid)?.into(),
             Some(BlockWrite::NewId { .. }) => self.new_id()?.into(),
             Some(BlockWrite::Object { id, edit, .. }) => self.edit_object_unconditionally(id, edit)?.into(),

@@ -87,7 +87,7 @@ impl Applier<'_> {
     }
 
     fn is_as_expected(&self, list: Key, id2: Id, expected: u64) -> Result<bool> {
-        if self.has_lost_rows_of(list) {
+        if self.is_unknown(list, false) {
             return Ok(false);
         }
         if expected % 2 == 1 {

@@ -2,33 +2,87 @@
 //!
 //! The log holds commands and not their outcomes. A lost row looks like one that never existed, so a condition that was
 //! refused could now pass, and a link type could get the number of another. Such commands are refused.
+//!
+//! A block that is refused so may have been made. Its other items are then unknown too, and so is the next new id.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use liana_model::Key;
+use liana_model::block::{BlockWrite, WriteIndex};
 use liana_model::catalog::Catalog;
+use liana_model::{Id, Key};
 
 use super::StateMachine;
 use super::applier::Applier;
 use crate::engine::{RawKey, Read, ReadableRows, Result, Space, keys};
 
+/// What the end of a log cannot rely on. It is empty outside a recovery.
+#[derive(Default)]
+pub(super) struct LostRows {
+    ranges: Vec<Range<RawKey>>,
+    undecided: Effects,
+}
+
+/// What blocks may have changed.
+#[derive(Default)]
+pub(super) struct Effects {
+    /// The objects and the lists of these ids.
+    ids: BTreeSet<Id>,
+    takes_new_ids: bool,
+}
+
+impl LostRows {
+    /// What the writes would change. It is not worked out unless rows are lost.
+    pub fn effects_of(&self, writes: &[(WriteIndex, BlockWrite)]) -> Effects {
+        let mut effects = Effects::default();
+        if self.ranges.is_empty() {
+            return effects;
+        }
+        for (_, write) in writes {
+            match *write {
+                BlockWrite::Add { .. } | BlockWrite::NewId { .. } => effects.takes_new_ids = true,
+                BlockWrite::Object { id, .. } => effects.ids.extend([id]),
+                BlockWrite::Link { id1, id2, .. } => effects.ids.extend([id1, id2]),
+            }
+        }
+        effects
+    }
+
+    pub fn note_undecided(&mut self, block: Effects) {
+        self.undecided.ids.extend(block.ids);
+        self.undecided.takes_new_ids |= block.takes_new_ids;
+    }
+
+    /// Whether a new object could get the id that a client was given for another.
+    pub fn is_next_id_unknown(&self) -> bool {
+        self.undecided.takes_new_ids
+    }
+}
+
 impl StateMachine {
     /// The rows that cannot be read, and the catalog if it is older than the counters say. A missing table leaves no
     /// unreadable range, but may uncover an older row.
-    pub(super) fn find_lost_rows(&self, rows: &ReadableRows) -> Result<Vec<Range<RawKey>>> {
+    pub(super) fn find_lost_rows(&self, rows: &ReadableRows) -> Result<LostRows> {
         let mut lost = rows.skipped_in(Space::Graph, &self.prefix.all());
         let catalog = rows.get(Space::Graph, &self.prefix.item(Key::CATALOG))?.unwrap_or_default();
         if Catalog::decode(&catalog).version < self.applied.catalog_version {
             lost.push(self.prefix.heads_of(&(Key::CATALOG..=Key::CATALOG)));
         }
-        Ok(lost)
+        Ok(LostRows { ranges: lost, ..LostRows::default() })
     }
 }
 
 impl Applier<'_> {
-    /// Whether the item may have had rows that are gone. That is never so outside a recovery.
+    /// Whether a condition may have found the item otherwise than it is now. That is never so outside a recovery.
+    /// `is_present` says that the item is a single row, which is there.
+    pub fn is_unknown(&self, item: Key, is_present: bool) -> bool {
+        let may_have_been_added = item.is_object() && self.lost_rows.is_next_id_unknown();
+        self.lost_rows.undecided.ids.contains(&item.id)
+            || (!is_present && (may_have_been_added || self.has_lost_rows_of(item)))
+    }
+
     pub fn has_lost_rows_of(&self, item: Key) -> bool {
-        self.lost_rows.iter().any(|lost| {
+        self.lost_rows.ranges.iter().any(|lost| {
             let mut ranges = vec![self.prefix.heads_of(&(item..=item))];
             if !item.is_object() {
                 ranges.extend(self.prefix.link_rows_of(&(item..=item)));

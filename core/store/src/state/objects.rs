@@ -44,7 +44,7 @@ impl Applier<'_> {
         }
         let old = Object::decode(&state);
         let current_version = old.map_or(0, |object| object.version);
-        let is_unknown = old.is_none() && self.has_lost_rows_of(key);
+        let is_unknown = self.is_unknown(key, old.is_some());
         let has_condition = if_version.is_some() || matches!(edit, ObjectEdit::Put { keep_type: true, .. });
         if if_version.is_some_and(|expected| expected != current_version) || (is_unknown && has_condition) {
             return Ok(Outcome::Conflict(current_version));

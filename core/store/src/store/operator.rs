@@ -140,6 +140,8 @@ mod tests {
         let late = order_for(&store.copies().unwrap()[0]);
         store.follow_history(late.shard, HistoryId(7)).unwrap();
         assert_eq!(store.recover(late, Now::default()).unwrap(), Err(Declined::Outdated));
+        let listed_again = order_for(&store.copies().unwrap()[0]);
+        assert_eq!(store.recover(listed_again, Now::default()).unwrap(), Ok(()));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! No copy is given up, or deleted, while it may be the only one with some write.
 
-use liana_model::cluster::{Edit, Role};
+use liana_model::cluster::{Edit, Role, Survive};
 use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, Millis};
@@ -367,5 +367,25 @@ fn an_incoming_sole_voter_that_is_rebuilding_is_elected_if_it_has_the_longer_log
     restart_with_disks(&mut cluster, synced)?;
     cluster.world.start(NEAR.leader)?;
     assert!(cluster.run_until(10 * SECOND, |cluster| cluster.world.primary_of(SHARD).is_some())?);
+    Ok(())
+}
+
+#[test]
+fn a_moving_shard_is_called_lost_only_if_its_voter_is_among_the_wiped() -> Checked {
+    for wiped in [&[NEAR.leader][..], &[HOME.leader], &[HOME.leader, NEAR.leader], &[NEAR.leader, FAR.leader]]
+    {
+        let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Nothing))?;
+        save(&mut cluster, HOME.follower, put(id, "saved"))?;
+        cluster.clients.allow_failures();
+        cluster.world.kill(NEAR.leader);
+        reconfigure(&mut cluster, &[Edit::Home(SHARD, 1)], 5 * SECOND)?;
+        assert!(cluster.world.topology().placement(SHARD).is_moving());
+        wiped.iter().for_each(|&node| cluster.world.renew_cluster_file(node));
+        wipe(&mut cluster, wiped)?;
+        cluster.world.heal()?;
+        cluster.run_for(15 * SECOND)?;
+        let is_lost = cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD);
+        assert_eq!(is_lost, wiped.contains(&HOME.leader), "{wiped:?}");
+    }
     Ok(())
 }

@@ -456,6 +456,47 @@ fn a_learner_that_becomes_the_voter_takes_over_the_unfinished_probes() -> Checke
     Ok(())
 }
 
+/// The three could have had a term of their own, and the primary may die before it has probed.
+#[test]
+fn a_fifth_voter_must_probe_once_three_others_have_restarted_without_an_election() -> Checked {
+    let spec = ClusterSpec { shards: 3, copies: 2, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
+    let (mut cluster, _) = start_cluster(Setup { spec, ..three_regions() })?;
+    let primary = cluster.world.primary_of(SHARD).unwrap();
+    let mut peers = cluster.world.topology().group(SHARD).voters.clone();
+    peers.retain(|&voter| voter != primary);
+    let fifth = peers.remove(3);
+
+    cluster.clients.allow_failures();
+    peers.iter().for_each(|&peer| cluster.world.kill(peer));
+    peers.iter().try_for_each(|&peer| cluster.world.start(peer))?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(cluster.world.primary_of(SHARD), Some(primary));
+    assert!(cluster.world.store(fifth).unwrap().replica(SHARD).unwrap().must_probe_cursors());
+    Ok(())
+}
+
+/// `liana recover` ranks the branches of a shard by their changes.
+#[test]
+fn a_probe_at_the_end_of_a_log_does_not_count_as_a_change() -> Checked {
+    let mut groups = Groups::new(Format::SAFEGUARDS)?;
+    let destination = groups.destination;
+    let primary = groups.cluster.world.primary_of(destination).unwrap();
+    let changes = |groups: &Groups| groups.cluster.world.copies(primary, destination).unwrap()[0].changes;
+    let before = changes(&groups);
+    groups.restart_peers()?;
+    groups.cluster.run_for(8 * SECOND)?;
+
+    groups.restart_peers()?;
+    let latencies = Latencies { sync: 5 * SECOND, ..groups.cluster.world.setup().latencies };
+    for peer in groups.voters(destination).into_iter().filter(|&voter| voter != primary) {
+        groups.cluster.world.set_latencies(peer, latencies);
+    }
+    groups.cluster.run_for(2 * SECOND)?;
+    assert!(groups.cluster.world.copies(primary, destination).unwrap()[0].unapplied > 0);
+    assert_eq!(changes(&groups), before);
+    Ok(())
+}
+
 /// Each probe costs an entry in the destination's log, which is slow already.
 #[test]
 fn a_probe_for_which_a_write_waits_is_not_sent_again_on_every_tick() -> Checked {

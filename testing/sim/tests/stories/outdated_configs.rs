@@ -443,12 +443,14 @@ fn a_fork_does_not_stop_the_present_voters_however_often_they_have_changed_since
 enum Witness {
     CutOff(NodeId),
     Down(NodeId),
+    /// It is down, and has quarantined its copy as damaged.
+    Damaged(NodeId),
 }
 
 /// A sole voter loses a write that a clock had dated two minutes ahead, and the shard moves. The witness returns `wait` after
 /// that. If `has_own_term`, the old disk lacks the write's term.
 fn lose_write_before_a_move(witness: Witness, has_own_term: bool, wait: u64) -> Checked {
-    let (Witness::CutOff(away) | Witness::Down(away)) = witness;
+    let (Witness::CutOff(away) | Witness::Down(away) | Witness::Damaged(away)) = witness;
     let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Nothing))?;
     reconfigure(&mut cluster, &[Edit::Drain(2)], 30 * SECOND)?;
     let mut old_disks = back_up(&cluster, &cluster.world.tier(Role::Leader));
@@ -466,6 +468,12 @@ fn lose_write_before_a_move(witness: Witness, has_own_term: bool, wait: u64) -> 
     match witness {
         Witness::CutOff(node) => cluster.world.isolate(&[node]),
         Witness::Down(node) => cluster.world.kill(node),
+        Witness::Damaged(node) => {
+            cluster.world.isolate(&[node]);
+            flip_bit_in_object(&mut cluster, node, id);
+            cluster.run_for(SECOND)?;
+            cluster.world.kill(node);
+        }
     }
     cluster.world.waive_outsiders();
     let others = cluster.world.others(&[away]);
@@ -483,7 +491,7 @@ fn lose_write_before_a_move(witness: Witness, has_own_term: bool, wait: u64) -> 
     cluster.world.heal()?;
     cluster.run_for(10 * SECOND)?;
     assert!(cluster.lost_shards(&others).contains(&SHARD), "the defect: the loss is silent");
-    if away != FAR.leader {
+    if away != FAR.leader || matches!(witness, Witness::Damaged(_)) {
         return Ok(());
     }
     let copy = find_copy(&cluster, away, SHARD, CopyState::Live).expect("the witness keeps its copy");
@@ -625,6 +633,59 @@ fn a_learner_that_has_followed_a_fork_does_not_stop_the_present_voters() -> Chec
         cluster.await_healthy()?;
         assert!(find_copy(&cluster, learner, SHARD, CopyState::Damaged).is_some());
         cluster.world.kill(learner);
+    }
+    Ok(())
+}
+
+#[test]
+fn a_loss_before_a_move_is_not_taken_for_a_fork_if_its_witness_is_damaged() -> Checked {
+    lose_write_before_a_move(Witness::Damaged(FAR.leader), true, 70 * SECOND)
+}
+
+#[test]
+fn a_former_voter_that_no_longer_holds_the_shard_shows_a_loss_before_its_fork_and_no_other() -> Checked {
+    for has_lost_writes in [false, true] {
+        let (mut cluster, disk, id) =
+            if has_lost_writes { lose_term_and_grow(0)? } else { grown_from(Survive::Nothing)? };
+        let has_left = |cluster: &Cluster, shard| !cluster.world.topology().group(shard).has(HOME.leader);
+        for _ in 0..3 {
+            let add = add_node(cluster.world.topology(), 0, Role::Leader);
+            reconfigure(&mut cluster, &[add], 30 * SECOND)?;
+        }
+        let shard = (0..3).find(|&shard| has_left(&cluster, shard)).expect("the new leaders take shards");
+        fork_first_region(&mut cluster, disk, id, 0)?;
+        cluster.world.heal()?;
+        cluster.run_for(10 * SECOND)?;
+        assert!(find_copy(&cluster, HOME.leader, shard, CopyState::Damaged).is_some());
+        cluster.world.kill(HOME.leader);
+        cluster.world.start(HOME.leader)?;
+        cluster.run_for(10 * SECOND)?;
+        assert_eq!(cluster.lost_shards(&FAR.nodes()).contains(&shard), has_lost_writes);
+    }
+    Ok(())
+}
+
+#[test]
+fn voters_that_change_twice_while_a_learner_is_away_show_no_loss() -> Checked {
+    for (is_down, has_fast_clocks) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Nothing))?;
+        reconfigure(&mut cluster, &[Edit::Drain(2)], 30 * SECOND)?;
+        cluster.clients.allow_failures();
+        set_all_clocks(&mut cluster, if has_fast_clocks { 120 * SECOND as i64 } else { 0 })?;
+        save(&mut cluster, FAR.follower, put(id, "before"))?;
+        match is_down {
+            true => cluster.world.cut_power(FAR.leader),
+            false => cluster.world.isolate(&FAR.nodes()),
+        }
+        cluster.world.nodes().into_iter().for_each(|node| cluster.world.set_clock(node, 0));
+        for region in [1, 0] {
+            reconfigure(&mut cluster, &[Edit::Home(SHARD, region)], 30 * SECOND)?;
+            assert_eq!(cluster.world.topology().group(SHARD).voters, [[HOME, NEAR][region as usize].leader]);
+        }
+        cluster.run_for(15 * SECOND)?;
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+        save(&mut cluster, FAR.follower, put(id, "after"))?;
     }
     Ok(())
 }

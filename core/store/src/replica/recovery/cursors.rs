@@ -102,6 +102,14 @@ impl Replica {
         }
     }
 
+    /// If a majority of three voters restarts without an election, only the primary is left, and it notices that. Of more,
+    /// another may have been away with the primary, and may succeed it before its probes are finished.
+    pub(crate) fn doubt_probes_of_large_group(&mut self) {
+        if self.continuity.is_probed && !self.is_primary() && self.members().all_voters().count() > 3 {
+            self.continuity.is_probed = false;
+        }
+    }
+
     /// What a delivery from this replica says of its history. `accepted` is the last position that it has accepted.
     pub fn lineage(&self, to: ShardId, accepted: Option<ShardPosition>) -> Lineage {
         self.state.lineage(to, accepted)

@@ -12,12 +12,14 @@
 
 use liana_model::cluster::TERMS_PER_ERA;
 use liana_model::format::Format;
-use liana_model::history::{FailoverLog, ShardPosition};
+use liana_model::history::ShardPosition;
 use liana_model::{Millis, NodeId, Now, Version};
-use liana_protocol::peer::Message;
 use liana_protocol::peer::raft::{GroupMessage, RaftMessageKind};
+use liana_protocol::peer::{Connections, Message};
 
+use crate::copies::Traces;
 use crate::replica::Replica;
+use crate::state::Members;
 
 /// A version that is this far in the future came from a wrong clock.
 const MAX_VERSION_LEAD_US: u64 = 2_000_000;
@@ -55,12 +57,15 @@ impl Replica {
     /// Whether this replica, whose position the config takes for a fork, may instead be the witness of a loss.
     pub(crate) fn may_witness_loss(&self) -> bool {
         fail::fail_point!("absent-learner-taken-for-fork", |_| false);
-        let members = self.members();
+        !self.is_former_voter(self.members(), self.applied().term) && !self.version_ages.is_branch_alive
+    }
+
+    /// Whether this node is a voter of a branch that has these members in that term.
+    fn is_former_voter(&self, members: &Members, term: u64) -> bool {
         // A voter that only this branch has promoted had no part in the other's elections.
         let voters = if members.outgoing.is_empty() { &members.voters } else { &members.outgoing };
         let changes = &self.node.topology.placement(self.shard).voter_changes;
-        let is_former_voter = voters.contains(&self.node.id) && changes.has_era_of(self.applied().term);
-        !is_former_voter && !self.version_ages.is_branch_alive
+        voters.contains(&self.node.id) && changes.has_era_of(term)
     }
 
     /// What such a witness sends with its status, which the present voters ignore. It cannot tell how old its position is.
@@ -78,18 +83,52 @@ impl Replica {
         self.version_ages.forked = ages.live;
     }
 
-    /// A disk with lost writes may have been put back and have forked, so the terms before its position are judged too.
-    pub(super) fn doubt_forked_copy(&mut self, position: &ShardPosition, terms: &FailoverLog, now: Now) {
-        let mut ends = terms.last_terms(usize::MAX).into_iter().map(|(nonce, version)| ShardPosition {
-            nonce,
-            version,
-            ..*position
-        });
-        if let Some(before_change) = ends.find(|end| !self.is_fork(end)) {
-            self.observe_position(before_change);
+    pub(super) fn doubt_forked_copy(&mut self, position: &ShardPosition, traces: &Traces, now: Now) {
+        if let Some(before_fork) = self.last_end_before_fork(position, traces) {
+            self.observe_position(before_fork);
         }
-        let dated = self.version_ages.forked.filter(|&(version, _)| version == position.version);
-        self.doubt_fork(position, dated.map_or(0, |(_, since)| now.since(since)), now);
+        self.doubt_fork(position, self.age_of_forked_copy(position, traces, now), now);
+    }
+
+    /// A node that no longer holds the shard rebuilds no replica that could judge its copies, so the holders must.
+    pub(crate) fn show_forked_copies(&self, connections: &mut Connections, now: Now) {
+        let (shard, placement) = (self.shard, self.node.topology.placement(self.shard));
+        if placement.holders().any(|node| node == self.node.id) {
+            return;
+        }
+        for copy in self.inventory.quarantined().iter().filter(|copy| self.is_fork(&copy.position)) {
+            let Some(traces) = self.unreviewed_copies.get(&copy.number) else { continue };
+            let age = self.age_of_forked_copy(&copy.position, traces, now);
+            let before_fork = self.last_end_before_fork(&copy.position, traces);
+            for holder in placement.holders() {
+                if !connections.is_up(holder) {
+                    continue;
+                }
+                connections.send(holder, &Message::SeenInEarlierEra { shard, position: copy.position, age });
+                if let Some(position) = before_fork {
+                    connections.send(holder, &Message::FurthestSeen { shard, position });
+                }
+            }
+        }
+    }
+
+    /// A disk with lost writes may have been put back and have forked, so the terms before its position are judged too.
+    fn last_end_before_fork(&self, position: &ShardPosition, traces: &Traces) -> Option<ShardPosition> {
+        let terms = traces.failover_log.last_terms(usize::MAX).into_iter();
+        terms
+            .map(|(nonce, version)| ShardPosition { nonce, version, ..*position })
+            .find(|end| !self.is_fork(end))
+    }
+
+    /// A learner's copy may have been quarantined for its damage, without having shown that its branch was alive.
+    fn age_of_forked_copy(&self, position: &ShardPosition, traces: &Traces, now: Now) -> Millis {
+        let first = Members::first(self.node.topology.first_group(self.shard));
+        let is_voter = self.is_former_voter(traces.members.as_ref().unwrap_or(&first), position.entry.term);
+        match self.version_ages.forked {
+            Some((version, since)) if version == position.version => now.since(since),
+            _ if traces.is_damaged && !is_voter => Millis::MAX,
+            _ => 0,
+        }
     }
 
     /// Reports a loss if the config takes the position for a fork, but it may be older than the change of voters. A fork

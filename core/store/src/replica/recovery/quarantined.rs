@@ -23,7 +23,7 @@ impl Replica {
                 continue;
             };
             if self.is_fork(&copy.position) {
-                self.doubt_forked_copy(&copy.position, &traces.failover_log, context.now);
+                self.doubt_forked_copy(&copy.position, &traces, context.now);
                 continue;
             }
             let is_of_this_history = copy.position.history == self.history()

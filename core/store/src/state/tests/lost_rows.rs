@@ -107,3 +107,34 @@ fn conditions_hold_again_once_the_log_has_written_a_lost_object() {
     assert!(shard.is_accepted(put(id, None, "user", false).to_operation()));
     assert!(shard.is_accepted(put(id, None, "user", true).to_operation()));
 }
+
+/// A shard that has lost an object, and whose log goes on with a block that had found the object and made `write`.
+fn after_block_on_lost_object(write: BlockWrite) -> Shard {
+    let mut shard = Shard::new(0);
+    let id = shard.some_id();
+    shard.is_accepted(put(id, None, "user", false).to_operation());
+    shard.salvage_after_damage_to(Some(Key::object(id)));
+    shard.is_accepted(Operation::Block(Block(vec![put(id, None, "user", true), write])));
+    shard
+}
+
+#[test]
+fn a_write_that_was_refused_because_of_a_block_is_not_made_once_that_block_cannot_be_decided() {
+    let topology = Shard::new(0).topology;
+    let mut ids = (1000..).filter(|&id| topology.shard_of(id) == 0);
+    let (taken, other) = (ids.next().unwrap(), ids.next().unwrap());
+    let mut shard = after_block_on_lost_object(put(taken, None, "first", false));
+    assert!(!shard.is_accepted(put(taken, Some(0), "second", false).to_operation()));
+    assert!(!shard.is_accepted(Operation::Block(Block(vec![put(taken, Some(0), "second", false)]))));
+    assert!(shard.is_accepted(put(other, Some(0), "unrelated", false).to_operation()));
+}
+
+#[test]
+fn a_new_object_does_not_get_the_id_of_one_whose_block_cannot_be_decided() {
+    let add = |kind: &str| BlockWrite::Add { shard: 0, kind: kind.into(), data: Bytes::new() };
+    let mut shard = after_block_on_lost_object(add("first"));
+    let changes = shard.state.feed_info().entries_added;
+    shard.is_accepted(add("second").to_operation());
+    shard.is_accepted(Operation::Block(Block(vec![add("third")])));
+    assert_eq!(shard.state.feed_info().entries_added, changes);
+}

@@ -19,3 +19,8 @@ from an old disk could mean other writes by the same numbers. The message is the
 **Test.** The story `a_former_primary_answers_the_writes_whose_rows_its_successor_delivers_first` covers a link and a block, and fails without the fix. The seed passes.
 
 **Cost.** One more message for each delivery of inherited rows after a handover.
+
+**Review.** No bug was found. The two nodes' numbers mean the same rows unless one of them has gone back to an old disk, which breaks their connection. No test covered that guard, so the story
+`a_successor_passes_no_results_to_a_predecessor_that_has_restarted` now does, and fails without it. Random pipelines with handovers, cuts, and predecessors that restart from old disks passed the model in formats 8 to 10.
+On real processes in format 9, a predecessor of a2adec98 that could not reach the destination answered 8 of 8 blocks and links with the results that it was passed, and 4 of 8 when its successor was of a2adec98 too.
+A row that has no result is not passed on, so its reply still needs the predecessor's own delivery.

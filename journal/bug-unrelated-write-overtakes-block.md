@@ -12,3 +12,6 @@ When the other write was committed, the shard's queue compared the two by the or
 **Test.** The story `a_block_that_a_handover_turns_away_does_not_fail_for_a_later_write_to_another_item` fails without the fix. The seed passes.
 
 **Cost.** Eight bytes for each unanswered write.
+
+**Review.** No bug was found. A write joins a queue a second time only after a placement or a delegation, and until then the session holds every later write that shares an item with it.
+Random pipelines of blocks, links and puts, with and without keys, kept their order through handovers, congestion and restarts in formats 8 to 10. With the order of arrivals reversed, 26 of 30 such runs failed.

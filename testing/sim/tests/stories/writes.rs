@@ -255,3 +255,36 @@ fn a_former_primary_answers_the_writes_whose_rows_its_successor_delivers_first()
     }
     Ok(())
 }
+
+/// A predecessor on a new connection may have started from an old disk, and would take the results for those of other writes.
+#[test]
+fn a_successor_passes_no_results_to_a_predecessor_that_has_restarted() -> Checked {
+    for restarts in [false, true] {
+        let (mut cluster, _) = start_cluster(three_regions())?;
+        let [id2, _, id1] = ids_in_each_region(&cluster);
+        cluster.clients.allow_failures();
+        cluster.world.block_packets(&[HOME.leader], &[FAR.leader]);
+        send(&mut cluster, block([put(id2, "block"), put(id1, "block")]));
+        cluster.run_for(100 * MS)?;
+        cluster.world.begin_shutdown(HOME.leader);
+        assert!(cluster.run_until(2 * SECOND, |it| it.world.primary_of(SHARD) == Some(NEAR.leader))?);
+
+        cluster.world.block_packets(&[NEAR.leader], &[FAR.leader]);
+        cluster.run_for(100 * MS)?;
+        if restarts {
+            cluster.world.kill(HOME.leader);
+            cluster.world.start(HOME.leader)?;
+        }
+        cluster.run_for(300 * MS)?;
+        cluster.world.take_captured();
+        cluster.world.reconnect(&[NEAR.leader], &[FAR.leader]);
+        cluster.run_for(1500 * MS)?;
+
+        let is_result = |(from, to, message): &(NodeId, NodeId, Message)| {
+            (*from, *to) == (NEAR.leader, HOME.leader)
+                && matches!(message, Message::Outcome { outcome: Outcome::PartApplied { .. }, .. })
+        };
+        assert_eq!(cluster.world.take_captured().iter().any(is_result), !restarts);
+    }
+    Ok(())
+}

@@ -19,8 +19,10 @@ use tokio::sync::watch;
 use crate::disk::{ConfigRecord, DataFolder};
 use crate::metrics::Metrics;
 
-/// A follower answers every command within this time.
-const GRACE_PERIOD: Duration = Duration::from_secs(5);
+/// A follower answers every command within this time. The process must exit in the rest of its five seconds.
+const GRACE_PERIOD: Duration = Duration::from_millis(4800);
+/// A leader needs longer to exit, since it closes its store. By this time the writes that it had accepted are timing out.
+const LEADER_GRACE_PERIOD: Duration = Duration::from_millis(4200);
 /// How often a leader that lacks a record of the config looks for a new cluster file.
 const RECORD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -148,12 +150,24 @@ impl Lifecycle {
     pub async fn leave(&self, metrics: &Metrics) {
         self.leaving.store(true, Relaxed);
         let began = Instant::now();
-        while began.elapsed() < GRACE_PERIOD {
+        loop {
             tokio::time::sleep(POLL_INTERVAL).await;
-            if !self.leader_is_busy.load(Relaxed) && metrics.client_connections.get() == 0 {
+            let has_clients = metrics.client_connections.get() != 0;
+            if began.elapsed() >= grace_period(self.leader_is_busy.load(Relaxed), has_clients) {
                 return;
             }
         }
+    }
+}
+
+/// For how long after the signal a node with this unfinished work goes on.
+fn grace_period(leader_is_busy: bool, has_clients: bool) -> Duration {
+    if has_clients {
+        GRACE_PERIOD
+    } else if leader_is_busy {
+        LEADER_GRACE_PERIOD
+    } else {
+        Duration::ZERO
     }
 }
 
@@ -176,5 +190,20 @@ impl StopSignals {
             _ = self.interrupt.recv() => {}
             _ = self.terminate.recv() => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_that_cannot_finish_its_work_leaves_itself_time_to_exit_within_five_seconds() {
+        let time_to_exit = |leader_is_busy, has_clients| {
+            Duration::from_secs(5).saturating_sub(grace_period(leader_is_busy, has_clients) + POLL_INTERVAL)
+        };
+        assert!(time_to_exit(true, false) >= Duration::from_millis(700));
+        assert!(time_to_exit(false, true) >= Duration::from_millis(150));
+        assert!(time_to_exit(true, true) >= Duration::from_millis(150));
     }
 }

@@ -7,3 +7,6 @@
 - **Tests.** `a_congested_follower_is_sent_small_changes_and_drops_a_large_object_that_has_changed`, and the unit tests of `connections.rs`.
 - **Cost.** The next read of an invalidated item is a miss, which is shed while the connection is congested. While others are stalled, a healthy connection is congested sooner. No format changes: a cache of any release drops an object on such a change.
 - **Not chosen.** Closing connections alone. One large write to an object that a hundred healthy followers cache would disconnect some of them.
+
+**Review.** Followers of this release and of the last were paused again and again, while large objects were written and deleted. In 71,000 reads, with and without tokens, none went back or missed its own write, and none stayed stale.
+The script also held with eight workers, and the first test failed without the fix. But [many replays at once made the leader close connections](bug-replays-overflow-connections.md).

@@ -162,7 +162,7 @@ impl Stream {
         }
         let mut missed = self.buffer.changes_after(from.version, subscriptions, 0, context.cache);
         invalidate_excess(&mut missed, context.connections.room(follower));
-        if pacer.try_charge(follower, &missed) { Some(missed) } else { None }
+        pacer.admit(follower, missed)
     }
 
     pub fn advance(&mut self, replica: &Replica, changes: Vec<Change>, context: &mut SendContext, now: Now) {

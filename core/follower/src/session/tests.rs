@@ -1,11 +1,15 @@
-//! Tests of sessions whose jobs are never answered.
+//! Tests of sessions whose jobs reach no partition.
 
 use std::sync::Arc;
 
+use liana_health::Stage;
 use liana_model::catalog::Catalog;
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
+use liana_protocol::resp::Code;
 
 use super::{PipelineLimits, Session, ThreadState};
+use crate::job::{JobKind, error_reply};
+use crate::monitoring::Trace;
 use crate::shared::{NodeView, Schema, Shared};
 use crate::{PartitionLayout, Settings};
 
@@ -42,6 +46,25 @@ fn writes_that_are_held_behind_their_connections_earlier_ones_count_against_the_
     assert!((WRITE_BYTES / 2..WRITE_BYTES).contains(&held), "{held} bytes are held");
     drop(sessions);
     assert_eq!(shared.held_writes.total(), 0);
+}
+
+#[test]
+fn a_deep_pipeline_is_shed_for_a_write_that_ran_out_of_time_and_not_for_a_slow_verdict() {
+    use Code::*;
+    for (code, sheds) in
+        [(Unknown, true), (Unavailable, true), (Overloaded, true), (Conflict, false), (Err, false)]
+    {
+        let (shared, thread) = (follower(), &mut ThreadState::default());
+        thread.pipeline_limits = PipelineLimits::within(256 << 10);
+        let mut session = send(&"OBJ.PUT 1 post x IFVERSION 0\r\n".repeat(20_000), &shared, thread);
+        let JobKind::Write(first) = thread.jobs.drain(..).next().unwrap().0 else { panic!("not a write") };
+        let mut trace = Trace::default();
+        trace.waits.enter(Stage::WriteQueue, 3000);
+        session.finish_write(first.reply_id, error_reply(&code.because("of the test")), &trace, thread);
+        session.resume(&mut NodeView::open(&shared, 0), thread);
+
+        assert_eq!(thread.jobs.is_empty(), sheds, "{code:?}");
+    }
 }
 
 #[test]

@@ -121,7 +121,7 @@ impl Session {
         trace: &Trace,
         thread: &mut ThreadState,
     ) {
-        if reply.starts_with(b"-") && trace.waits.total() >= WRITE_TIMEOUT - TIME_TO_COMMIT {
+        if trace.waits.total() >= WRITE_TIMEOUT - TIME_TO_COMMIT && is_given_up(&reply) {
             self.shed_backlog(thread.now);
         }
         self.fill_write_reply(reply_id, reply, trace, thread);
@@ -189,6 +189,12 @@ impl Session {
         self.defines.remove(&reply_id);
         self.own_writes.remove(&reply_id);
     }
+}
+
+/// Whether the write has failed for lack of time. One that was refused for what it found has been served.
+fn is_given_up(reply: &[u8]) -> bool {
+    let has_code = |code: &Code| reply[1..].starts_with(code.as_str().as_bytes());
+    reply.starts_with(b"-") && [Code::Unknown, Code::Unavailable, Code::Overloaded].iter().any(has_code)
 }
 
 fn too_deep() -> Error {

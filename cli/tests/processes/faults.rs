@@ -159,7 +159,16 @@ fn a_slow_disk_delays_each_write_until_it_is_healed() {
 fn a_miss_that_waits_for_a_slow_disk_holds_up_no_other_miss() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --disk-faults");
-    dev.client("a").write_with_retries("OBJ.PUT 1 post in-a-table");
+    // A start reads some rows, and may cache their blocks. So the post lies between two others, and fills a block alone.
+    // The write after it also keeps the start from applying it again from the log.
+    let mut writer = dev.client("a");
+    let mut shard_of = |id| writer.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).0;
+    let shard = shard_of(1);
+    let neighbours = Vec::from_iter((1..).filter(|&id| shard_of(id) == shard).take(3));
+    for id in &neighbours {
+        writer.write_with_retries(&format!("OBJ.PUT {id} post {}", "x".repeat(8 << 10)));
+    }
+    let read_post = format!("OBJ.GET {}", neighbours[1]);
     // The restart moves the post into a table, and empties every cache.
     dev.fault("kill a");
     dev.fault("start a");
@@ -172,7 +181,7 @@ fn a_miss_that_waits_for_a_slow_disk_holds_up_no_other_miss() {
 
     dev.fault("slow-disk a --ms 3000");
     std::thread::scope(|scope| {
-        let slow_read = scope.spawn(|| other.try_call::<redis::Value>("OBJ.GET 1"));
+        let slow_read = scope.spawn(|| other.try_call::<redis::Value>(&read_post));
         std::thread::sleep(Duration::from_millis(200));
         let took = timed(|| miss_absent_objects(2000..2003));
         assert!(!slow_read.is_finished(), "the post did not come from the slow disk");

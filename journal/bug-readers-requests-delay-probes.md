@@ -5,3 +5,6 @@
 - **Fix.** The requests of callers that have logged in wait in a queue, from which sixteen begin before the thread looks at its sockets again. The probes of the same run take under 30 ms.
 - **Test.** `few_waiting_requests_begin_before_a_socket_that_has_become_readable_is_served`.
 - **Cost.** Each such request waits for one more poll of the sockets. That was not measured.
+
+**Review.** The test passed without the queue, because its probe was over before the flood had begun. Its flood now goes on, and its probe takes three steps, so it fails without the queue.
+The same flood from 1,800 connections that had not logged in, and so do not queue, delayed no probe by more than 150 ms: all but 64 of them are evicted.

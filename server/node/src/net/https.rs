@@ -258,13 +258,27 @@ mod tests {
         for _ in 0..2000 {
             let (turns, begun) = (turns.clone(), begun.clone());
             tokio::spawn(async move {
-                await_turn(&turns).await;
-                begun.fetch_add(1, Relaxed);
+                loop {
+                    await_turn(&turns).await;
+                    begun.fetch_add(1, Relaxed);
+                }
             });
         }
-        let serve = tokio::spawn(async move { server.read_u8().await.map(|_| begun.load(Relaxed)) });
-        probe.write_u8(0).await.unwrap();
-        assert!(serve.await.unwrap().unwrap() < 500);
+        // Like a handshake, the probe takes several steps, so it cannot be over before the flood has begun.
+        tokio::spawn(async move {
+            while let Ok(byte) = server.read_u8().await {
+                server.write_u8(byte).await.unwrap();
+            }
+        });
+        let probing = tokio::spawn(async move {
+            for step in 0..3 {
+                probe.write_u8(step).await.unwrap();
+                probe.read_u8().await.unwrap();
+            }
+            begun.load(Relaxed)
+        });
+        let begun = probing.await.unwrap();
+        assert!(begun < 500, "{begun} requests began");
     }
 
     #[tokio::test]

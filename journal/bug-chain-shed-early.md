@@ -25,3 +25,5 @@ A follower that sends it answers `UNKNOWN` in the second, and one that does not 
 | It lets a write fail if a shard by way of which it may go cannot take writes. | That must stay. A write that does not wait for a block is in the log of that block's coordinator, and shares its fate. Waiting instead would not help, since the block then uses up the time. |
 | `a_block_that_used_up_its_time_behind_others_does_not_call_its_shard_overloaded` accepts `OVERLOADED`. | That must stay, since its chain cannot finish. Its former workload is in `a_pipeline_of_blocks_that_meets_two_handovers_is_not_shed`, which accepts none. It now sends 30 blocks, because 20 no longer run out of time. |
 | `a_write_that_used_up_its_time_behind_a_block_does_not_report_an_outage` expected a refusal in an ordinary failover. | The write now succeeds, which a new story demands. The old one has a slower failover. |
+
+**Review.** The two executions do show that some margin is needed, though not how large it must be. The half second that is kept for a busy machine is a choice. The changed checks are as strict as before, and the simulator's is stricter.

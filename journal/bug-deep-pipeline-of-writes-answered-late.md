@@ -15,3 +15,6 @@ Such a load's commands can still wait for over five seconds before the follower 
 **Test.** The story `a_pipeline_of_writes_that_is_deeper_than_its_connections_bounds_is_answered_in_time`, which failed without the fix.
 
 **Cost.** In those 0.8 s the connection's writes to healthy shards are refused too, and so are writes that it has only just sent.
+
+**Review.** Loads of 500,000 small writes, of 120 MB, and of 300,000 writes to one object were neither refused nor reordered in a healthy cluster. But [a slow `CONFLICT` set off the shedding](bug-slow-conflict-sheds-pipeline.md),
+and [the load that TCP holds back](bug-bulk-load-waits-in-socket.md) does break the contract.

@@ -8,3 +8,5 @@
 - **Fix.** The 8 s are needed only because shedding takes a backlog away, so they [now apply](../core/follower/src/overload/mod.rs) only to a backlog that is seen during shedding. Any other counts for 0.7 s.
 - **Test.** `a_neighbour_is_not_shed_for_a_backlog_of_its_own_that_ended_before_the_flood`, which failed without the fix. The process test then passed 14 runs of 14 under the same load.
 - **Cost.** None.
+
+**Review.** An independent reviewer read the change, and found no fault.

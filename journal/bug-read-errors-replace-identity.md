@@ -6,3 +6,5 @@
 - **Fix.** If neither file is intact and one cannot be read, the node changes nothing, and exits with an error that names the file.
 - **Test.** `a_folder_whose_identity_cannot_be_read_is_not_taken_for_one_that_has_none`.
 - **Cost.** If both files really have bad sectors, an operator must move them away.
+
+**Review.** The test failed without the fix, and so did the script. A reading of every other use of the identity files found no fault.

@@ -1,6 +1,6 @@
 # On slow disks, writes and elections waited for more syncs than they need
 
-**It is fixed** for syncs of up to 1.4 s, in every format. With slower disks writes still fail, which is a known issue.
+**It is fixed** in every format, for syncs of up to 1.4 s, or 0.7 s if a write needs two shards. With slower disks writes still fail, which is a known issue.
 
 **How it showed.** Once [every voter synced twice](bug-last-second-lost-silently.md), every write ended in `UNKNOWN` when syncs took 1.4 s. With syncs of 0.7 s a failover could take over 5 s.
 `failover_on_slow_disks_is_late.py` shows both.
@@ -43,3 +43,7 @@ With syncs of S seconds, a write takes between 2 S and 3 S and its round trips, 
 | Sync the log and the position at once | After a power cut, a position that is ahead of the log could mean a torn write or a lost one. One must be ignored, and the other refused. |
 | Begin a sync of the log while another is in progress | RocksDB does not allow it, and both would write the log's last page, so a real disk would still take them in turn. |
 | Copy the end of the log into the position's file, and sync both at once | It would save one sync, but every write would be stored twice, and a start would have to mend the log from the copy. |
+
+**Review.** The story `a_term_that_a_power_cut_takes_from_its_voters_unnoticed_is_safe_to_use_again` takes the votes from one voter or both, while a write is on its way. The term is won twice, and nothing is lost or forks. Without the rule
+for learners it ends in a false loss. In an idle server, the older file of the position caught up within two seconds. The arithmetic is right for one commit, but **it had overlooked writes that need two**: a link whose inverse is on another shard, and a block of two shards.
+Those take up to 6 S. They took 3.6 s with syncs of 0.6 s, and ended in `UNKNOWN` from 0.8 s (`inverses_fail_when_syncs_take_a_second.py`). The second commit cannot begin sooner, since a shard may deliver only what it has committed.

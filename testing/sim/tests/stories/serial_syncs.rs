@@ -6,6 +6,7 @@ use liana_sim::clients::CommandId;
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
+use crate::damage_fixtures::*;
 use crate::fixtures::*;
 
 /// From now on every leader syncs its log, but never its synced position.
@@ -55,6 +56,40 @@ fn a_learner_gets_no_entry_of_a_term_that_damage_could_still_take_away_unnoticed
     cluster.run_for(2 * SECOND)?;
     assert!(log_end(&cluster, primary) > before);
     assert_eq!(log_end(&cluster, learner), before);
+    Ok(())
+}
+
+/// Until the position covers a vote, damage to the end of the log leaves a disk that looks as it did before the election.
+#[test]
+fn a_term_that_a_power_cut_takes_from_its_voters_unnoticed_is_safe_to_use_again() -> Checked {
+    for damaged in [&[NEAR.leader][..], &[FAR.leader], &[NEAR.leader, FAR.leader]] {
+        let (mut cluster, id) = start_cluster(Setup::standard(4, Survive::Region))?;
+        save(&mut cluster, HOME.follower, put(id, "before"))?;
+        let usual = cluster.world.setup().latencies;
+        let learner = cluster.world.topology().group(SHARD).learners[0];
+        hang_second_steps(&mut cluster);
+        cluster.world.set_latencies(learner, usual);
+        cluster.run_for(500 * MS)?;
+        let disks = back_up(&cluster, damaged);
+        cluster.world.kill(HOME.leader);
+        assert!(cluster.run_until(3 * SECOND, |cluster| cluster.world.primary_of(SHARD).is_some())?);
+        cluster.run_for(300 * MS)?;
+        send_put(&mut cluster, NEAR.follower, id);
+        cluster.run_for(500 * MS)?;
+
+        for voter in [HOME.leader, NEAR.leader, FAR.leader] {
+            cluster.world.cut_power(voter);
+            cluster.world.set_latencies(voter, usual);
+        }
+        restore_old_disks(&mut cluster, disks)?;
+        cluster.world.heal()?;
+        cluster.run_for(10 * SECOND)?;
+        save(&mut cluster, FAR.follower, put(id, "after"))?;
+        cluster.run_for(5 * SECOND)?;
+        assert!(cluster.model.data_loss.forked.is_empty(), "{damaged:?}");
+        cluster.model.data_loss.may_fork.clear();
+        cluster.audit()?;
+    }
     Ok(())
 }
 

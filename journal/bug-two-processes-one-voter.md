@@ -66,3 +66,6 @@ We rejected a plain count, because a resumed process counts up again while it wr
 **Left.** The peers that the process reaches have had no mark that follows the forgotten promise. In one execution, B acknowledges A's entry, A dies, and B is reverted before its next message gets to C. In the other, B is paused just before A's entry arrives, A dies,
 and B resumes. B and C have the same state and inputs, and promise 6 demands an election in the second. Only waiting for C before each acknowledgment would tell them apart, and then the loss of C would stop writes.
 A peer that has lost later marks in a power cut is recovering, and counts again only once it has all that was committed.
+
+**Review.** The simulator now fails any run in which a machine that was never exchanged is told that it has gone back in time, and no seed has. A trail cannot arrive after later marks, because two nodes have one connection at a time, even while it is being dialled.
+The two executions hold, if C has not had the entry from anyone. If it has, [that needed a fix](bug-resumed-primary-passes-third-voter.md).

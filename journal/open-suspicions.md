@@ -4,7 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data
 
-- A primary that is resumed from a snapshot and then restarted may [keep an entry of its own in place of a committed one](bug-resumed-primary-reuses-log-position.md), if it had entered a later term, if its clock had gone back too, or if its peers have truncated their logs exactly there.
 - After [a block that a recovery cannot decide](bug-undecided-block-misleads-recovery.md), later rows of the outbox may get lower numbers than they first had. A destination that had the block's part could then take one for a duplicate, and leave a link one-sided or a block incomplete.
 
 ## Refusals and delays

@@ -101,6 +101,7 @@ impl Status {
             problems::of_cluster(&shards, names_and_problems([unreachable, answering].concat()))
         };
         problems.extend(problems::missing_connections(&reports));
+        problems.extend(problems::awaited_leaders(&shards, &reports).filter(|_| !awaits_bootstrap));
         problems.splice(..0, upgrade.problem());
         let keys: Vec<_> =
             nodes.iter().filter_map(|node| Some((&*node.member.name, node.keys.as_ref()?))).collect();

@@ -234,6 +234,18 @@ fn an_upgrade_waits_for_every_node_and_a_node_that_was_left_behind_is_a_problem(
 }
 
 #[test]
+fn a_leader_that_restarted_voters_wait_for_is_named_although_it_looks_healthy() {
+    let mut cluster = cluster();
+    report(&mut cluster[2]).replicas.clear();
+    for voter in &mut cluster[..2] {
+        report(voter).replicas[0].condition = Condition::CatchingUp;
+        report(voter).missing_peers = vec!["south-leader".into()];
+    }
+    let problems = Status::new(&cluster).problems;
+    assert!(problems.iter().any(|line| line.starts_with("node south-leader: out of reach")), "{problems:?}");
+}
+
+#[test]
 fn two_leaders_that_answer_and_cannot_connect_to_each_other_are_a_problem() {
     let mut cluster = cluster();
     report(&mut cluster[1]).missing_peers = vec!["south-leader".into()];

@@ -29,7 +29,7 @@ fn remind(cluster: &mut Cluster, reported: SealedPosition) {
 fn forge_reminders(cluster: &mut Cluster, forged: SealedPosition) {
     cluster.send(ITS_FOLLOWER, SECONDARY, Message::LastReported { shard: 0, reported: forged.position });
     remind(cluster, forged);
-    remind(cluster, SealKey::default().seal(0, forged.position));
+    remind(cluster, SealKey::default().seal(0, forged.position, forged.wall_us));
 }
 
 fn append_without_committing(cluster: &mut Cluster) {

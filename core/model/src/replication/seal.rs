@@ -23,24 +23,26 @@ pub struct SealKey(pub [u8; 16]);
 pub struct SealedPosition {
     /// What the replica reported.
     pub position: ShardPosition,
+    /// When the position's entry was proposed. That tells it from another entry of a primary that has gone back in time.
+    pub wall_us: u64,
     /// A forger must ask the leader about each guess, so 64 bits are plenty.
     pub seal: [u8; 8],
 }
 
 impl SealKey {
     /// Seals a position of the shard.
-    pub fn seal(&self, shard: ShardId, position: ShardPosition) -> SealedPosition {
+    pub fn seal(&self, shard: ShardId, position: ShardPosition, wall_us: u64) -> SealedPosition {
         let ShardPosition { history, nonce, entry: LogPosition { term, index }, version } = position;
         let mut hasher = SipHasher24::new_with_key(&self.0);
-        for number in [shard.into(), history.0, nonce.into(), term, index, version] {
+        for number in [shard.into(), history.0, nonce.into(), term, index, version, wall_us] {
             hasher.write(&number.to_le_bytes());
         }
-        SealedPosition { position, seal: hasher.finish().to_le_bytes() }
+        SealedPosition { position, wall_us, seal: hasher.finish().to_le_bytes() }
     }
 
     /// Whether this key made the seal, for that position of that shard.
     pub fn has_sealed(&self, shard: ShardId, sealed: &SealedPosition) -> bool {
-        self.seal(shard, sealed.position) == *sealed
+        self.seal(shard, sealed.position, sealed.wall_us) == *sealed
     }
 }
 

@@ -40,15 +40,31 @@ pub enum GroupMessage {
         /// The sender's steady time.
         stamp: u64,
     },
-    /// A restarted primary asks whether the receiver has other entries in the places of its own. Only [`Format::SAFEGUARDS`] has this.
+    /// A former primary asks whether the receiver has other entries in the places of its own. Only [`Format::SAFEGUARDS`] has this.
     CompareProposals(ProposalHashes),
     /// The answer.
     ProposalsCompared {
         /// The proposals' term.
         term: u64,
-        /// Whether the sender has another entry of that term at one of their indexes.
-        differ: bool,
+        /// What the sender has in their places.
+        comparison: Comparison,
     },
+}
+
+/// How a log compares with a former primary's proposals, at the last index where both have an entry of their term.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Comparison {
+    /// The entries are the same up to this index, which is 0 if there is none.
+    SameThrough(u64),
+    /// The log no longer has the entry, which is the last that the sender has applied.
+    LastApplied {
+        /// The entry's index.
+        index: u64,
+        /// When it was proposed.
+        wall_us: u64,
+    },
+    /// The log has another entry there, or no longer has it and has committed later ones.
+    Superseded,
 }
 
 /// Consecutive entries of one term.

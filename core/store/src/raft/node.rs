@@ -6,7 +6,7 @@ use bytes::Bytes;
 use liana_model::NodeId;
 use liana_model::cluster::LogPosition;
 use liana_protocol::peer::raft::RaftMessage;
-use raft::eraftpb::{Entry, Message, MessageType};
+use raft::eraftpb::{Message, MessageType};
 use raft::{Config, GetEntriesContext, RawNode, Ready, StateRole};
 
 use super::conf_change;
@@ -243,12 +243,6 @@ impl RaftNode {
 
     pub fn last_position(&self) -> LogPosition {
         LogPosition { term: self.raw.raft.raft_log.last_term(), index: self.last_index() }
-    }
-
-    /// The unapplied entries that this member has proposed as the primary of its present term.
-    pub fn own_proposals(&self) -> Vec<&Entry> {
-        let is_own = |entry: &&Entry| self.raw.raft.vote == self.raw.raft.id && entry.term == self.term();
-        self.log().unapplied_after(0).filter(is_own).collect()
     }
 
     pub fn commit_index(&self) -> u64 {

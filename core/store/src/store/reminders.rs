@@ -13,7 +13,7 @@ impl Store {
     /// Takes a reminder that has no proof, which is all that the formats before [`Format::SAFEGUARDS`] have.
     pub fn receive_reminder(&mut self, shard: ShardId, reported: ShardPosition) {
         if self.topology().format() < Format::SAFEGUARDS {
-            self.remind(shard, reported);
+            self.remind(shard, reported, true);
         }
     }
 
@@ -24,20 +24,20 @@ impl Store {
             // A power cut may have undone the adoption of the format, and of the key with it.
             return self.receive_reminder(shard, reported.position);
         }
-        if let Some(replica) = self.replicas.get_mut(&shard) {
-            replica.check_log_against(reported.position);
-        }
-        self.remind(shard, reported.position);
+        let Some(replica) = self.replicas.get_mut(&shard) else { return };
+        replica.check_log_against(reported.position);
+        let may_commit = !replica.has_other_proposal_at(reported.position.entry.index, reported.wall_us);
+        self.remind(shard, reported.position, may_commit);
     }
 
-    fn remind(&mut self, shard: ShardId, reported: ShardPosition) {
+    fn remind(&mut self, shard: ShardId, reported: ShardPosition, may_commit: bool) {
         let is_writable = self.is_writable();
         let Some(replica) = self.replicas.get_mut(&shard) else { return };
         if replica.history() != reported.history {
             return;
         }
         replica.note_reported(reported);
-        if is_writable && !replica.has_later_proposal_at(&reported) {
+        if is_writable && may_commit {
             replica.commit_reported(reported.entry);
             self.needs_flush.insert(shard);
         }

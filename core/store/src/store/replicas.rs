@@ -131,7 +131,7 @@ impl Store {
         }
         tracing::warn!(
             shard,
-            "this primary had gone back in time, so it drops the entries that it had proposed"
+            "this former primary drops its last proposals, which its peers may have other entries for"
         );
         let (inventory, _) = self.close(shard);
         inventory.save(&mut self.batch);

@@ -57,6 +57,8 @@ pub struct Machine {
     pub is_outdated: bool,
     /// Whether the data folder says that another process has taken the leader's place.
     pub is_replaced: bool,
+    /// Whether the machine has taken another's place, which is the only way for a process to go back in time.
+    pub was_exchanged: bool,
     /// The number that the leader's next incarnation must exceed, while it starts again within one process.
     above_incarnation: u64,
     /// When the steady clock read 0.
@@ -89,6 +91,7 @@ impl Machine {
             read_only: false,
             is_outdated: false,
             is_replaced: false,
+            was_exchanged: false,
             above_incarnation: 0,
             started_at: 0,
             has_had_bounds: false,
@@ -295,6 +298,9 @@ impl Machine {
         match fenced {
             Fenced::Replaced => self.is_replaced = true,
             Fenced::Outnumbered(number) => self.above_incarnation = number,
+            Fenced::Reverted if !self.was_exchanged => {
+                violated!(Promise::NoCrash, "node {} is wrongly told that it has gone back in time", self.me)
+            }
             Fenced::Reverted => return self.start(StartMode::Reverted, setup, environment),
         }
         self.start(StartMode::Recovering, setup, environment)

@@ -24,6 +24,7 @@ impl World {
         machine.incarnation = present.incarnation.max(machine.incarnation) + 1;
         environment.queue.after(0, Event::Tick { node, incarnation: machine.incarnation });
         machine.paused = false;
+        machine.was_exchanged = true;
         // Each peer has one connection to the node, and has reset those that either machine remembers.
         present.transport.close_all(environment);
         machine.transport.close_all(environment);

@@ -37,6 +37,7 @@ mod recovery;
 mod recovery_steps;
 mod replay;
 mod restarts;
+mod resumed_primaries;
 mod second_copy;
 mod serial_syncs;
 mod slow_disks;

@@ -310,6 +310,32 @@ fn restarted_voters_do_not_wait_for_a_leader_that_is_leaving_or_has_yet_to_start
     save(&mut cluster, follower, put(id, "saved"))
 }
 
+/// The restored config names the new leader, which had no shard yet.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_former_voter_waits_for_a_leader_that_was_joining_when_its_machine_was_copied() -> Checked {
+    let (mut cluster, _) = start_cluster(one_region(Survive::Nothing))?;
+    let first = cluster.world.topology().clone();
+    let (old, new) = (cluster.world.tier(Role::Leader)[0], first.nodes().len() as NodeId);
+    cluster.clients.allow_failures();
+    reconfigure(&mut cluster, &[add_node(&first, 0, Role::Leader)], 100 * MS)?;
+    let (old_disks, old_file) = (back_up(&cluster, &[old]), cluster.world.topology().clone());
+    assert!(old_file.nodes().len() > first.nodes().len() && !old_file.settled_leaders().contains(&new));
+    reconfigure(&mut cluster, &[], 60 * SECOND)?;
+    let config = cluster.world.topology().clone();
+    let moved =
+        config.shards().find(|&shard| config.group(shard).voters == [new]).expect("a shard has moved");
+
+    cluster.world.isolate(&[old]);
+    cluster.world.kill(old);
+    cluster.world.restore_cluster_file(old, old_file);
+    restore_old_disks(&mut cluster, old_disks)?;
+    let has_forked = |cluster: &Cluster| cluster.health(old, moved) == Some(Health::Current);
+    let outcome = cluster.run_until(10 * SECOND, has_forked);
+    assert!(matches!(outcome, Ok(false)), "the defect: the former voter commits: {outcome:?}");
+    Ok(())
+}
+
 type Disks = Vec<(NodeId, MemoryEngine)>;
 
 fn one_region(survive: Survive) -> Setup {

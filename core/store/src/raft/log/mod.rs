@@ -53,6 +53,7 @@ pub struct Log {
     initial_members: ConfState,
     term: u64,
     vote: u64,
+    led_term: Option<u64>,
     spans: SpanIndex,
     /// The shard's age at the last summary since the log was opened.
     summarized_at: Millis,
@@ -72,7 +73,7 @@ impl Log {
         initial_members: ConfState,
         applied: LogPosition,
     ) -> Result<Log> {
-        let Header { term, vote, summary } = rows::read_header(&*engine, prefix)?;
+        let Header { term, vote, summary, led_term } = rows::read_header(&*engine, prefix)?;
         let last_summarized = summary.last();
         let mut log = Log {
             prefix,
@@ -80,6 +81,7 @@ impl Log {
             initial_members,
             term,
             vote,
+            led_term,
             spans: summary,
             summarized_at: 0,
             applied,
@@ -142,6 +144,18 @@ impl Log {
         if state.term != self.term || state.vote != self.vote {
             self.term = state.term;
             self.vote = state.vote;
+            self.save_header(batch);
+        }
+    }
+
+    /// The last term whose entries this replica has proposed itself. The vote would not show that, since a candidate may lose.
+    pub fn led_term(&self) -> Option<u64> {
+        self.led_term
+    }
+
+    /// Must be called before a primary's entries are appended.
+    pub fn save_led_term(&mut self, term: u64, batch: &mut WriteBatch) {
+        if self.led_term.replace(term) != Some(term) {
             self.save_header(batch);
         }
     }
@@ -258,7 +272,11 @@ impl Log {
     }
 
     fn save_header(&self, batch: &mut WriteBatch) {
-        let header = Header { term: self.term, vote: self.vote, summary: self.spans.summary() };
-        batch.save(Space::Log, self.prefix.log_header(), &header);
+        let &Log { term, vote, led_term, .. } = self;
+        rows::write_header(
+            self.prefix,
+            &Header { term, vote, summary: self.spans.summary(), led_term },
+            batch,
+        );
     }
 }

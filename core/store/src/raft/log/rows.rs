@@ -17,12 +17,16 @@ pub struct Header {
     pub vote: u64,
     /// Says where the log starts, and describes its older entries, so that a restart need not read them.
     pub summary: SpanIndex,
+    /// The last term in which this replica was the primary. Only format 10 sets this, and it is saved after the other fields, if at all.
+    #[serde(skip)]
+    pub led_term: Option<u64>,
 }
 
 /// Writes an empty log that begins after the entry `base`.
 pub fn create(prefix: CopyPrefix, base: LogPosition, batch: &mut WriteBatch) {
-    let header = Header { term: base.term, vote: raft::INVALID_ID, summary: SpanIndex::after(base) };
-    batch.save(Space::Log, prefix.log_header(), &header);
+    let header =
+        Header { term: base.term, vote: raft::INVALID_ID, summary: SpanIndex::after(base), led_term: None };
+    write_header(prefix, &header, batch);
 }
 
 /// The latest term that a copy has seen, read without opening its log.
@@ -54,9 +58,15 @@ pub fn read_recent(engine: &dyn Read, prefix: CopyPrefix) -> Result<Vec<Entry>> 
 }
 
 pub fn read_header(engine: &dyn Read, prefix: CopyPrefix) -> Result<Header> {
-    match engine.get(Space::Log, &prefix.log_header())? {
-        Some(bytes) => decode(&bytes),
-        None => Ok(Header::default()),
+    let Some(bytes) = engine.get(Space::Log, &prefix.log_header())? else { return Ok(Header::default()) };
+    let with_led_term = |(header, term)| Header { led_term: Some(term), ..header };
+    decode(&bytes).map(with_led_term).or_else(|_| decode(&bytes))
+}
+
+pub fn write_header(prefix: CopyPrefix, header: &Header, batch: &mut WriteBatch) {
+    match header.led_term {
+        Some(term) => batch.save(Space::Log, prefix.log_header(), &(header, term)),
+        None => batch.save(Space::Log, prefix.log_header(), header),
     }
 }
 

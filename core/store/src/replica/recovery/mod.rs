@@ -15,7 +15,7 @@
 //! - [`quorum`]: when the votes and acknowledgments of recovering voters count. [`acknowledgments`] applies that on a
 //!   primary, and [`outsiders`] keeps voters that have been replaced from being unanimous.
 //! - [`restart`]: when a restarted replica stops recovering, and when it may answer reads.
-//! - [`own_proposals`]: why a restarted primary compares the end of its log with its peers.
+//! - [`own_proposals`]: why a former primary compares the end of its log with its peers.
 //! - [`loss`], [`evidence`], [`cursors`] and [`quarantined`]: how replicas find out that their shard is lost.
 //! - [`borrowed`]: how a voter takes a learner's entries without hiding such a loss.
 //! - [`forks`]: why a branch that former voters have written is no such loss.

@@ -1,88 +1,123 @@
 //! Keeps a former primary from taking an entry of its own for another one of the same term and index.
 //!
 //! Raft compares entries by term and index, because a primary proposes only one entry at each. One that is resumed from a
-//! snapshot of its memory proposes a second, and after a restart nothing on its disk shows that. So a replica that starts with
-//! unapplied proposals of its own sends their hashes to each peer, and until that has answered, lets it neither commit them
-//! nor elect this replica. If the peer has another entry, that is the one which left the primary, and the proposals are dropped.
+//! snapshot of its memory proposes a second. Nothing on its disk shows that, and a peer that had the first from a third replica
+//! has no mark by which to notice. But the resumed process must connect again, whether or not it restarts.
+//!
+//! So after a start or a new connection, a replica *doubts* its own uncommitted proposals. It takes no message that matches one
+//! of them with a peer's entry until that peer has compared their hashes, and no vote from a peer that has not answered. If the
+//! peer has another entry, that is the one which left the primary, and the proposals are dropped.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use liana_model::NodeId;
-use liana_model::format::Format;
-use liana_model::history::ShardPosition;
+use liana_model::cluster::LogPosition;
 use liana_protocol::peer::Connections;
-use liana_protocol::peer::raft::{GroupMessage, ProposalHashes, RaftMessageKind};
+use liana_protocol::peer::raft::{Comparison, GroupMessage, ProposalHashes, RaftMessage, RaftMessageKind};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::engine::{WriteBatch, decode};
 use crate::replica::Replica;
 use crate::state::EntryPayload;
 
-/// The unapplied entries that the replica had proposed before it was opened.
+/// The doubt about the entries that the replica has proposed in one term.
+#[derive(Default)]
 pub struct OwnProposals {
-    hashes: ProposalHashes,
-    compared_with: BTreeSet<NodeId>,
+    term: u64,
+    /// The log's end at the last start or new connection. The doubt ends when a later entry is committed.
+    doubted_at: u64,
+    /// For each peer that has answered on its present connection, the index up to which it had the same entries.
+    same_through: BTreeMap<NodeId, u64>,
     are_refuted: bool,
 }
 
 impl Replica {
     /// Must be called when the replica has been opened. A sole voter has no peer that could have had other entries committed.
-    pub(crate) fn find_own_proposals(&mut self) {
-        let entries = self.raft.own_proposals();
-        let Some(first) = entries.first().filter(|_| self.members().all_voters().count() > 1) else { return };
-        let hashes = ProposalHashes {
-            history: self.history(),
-            term: first.term,
-            first: first.index,
-            hashes: entries.iter().map(|entry| xxh3_64(&entry.data)).collect(),
-        };
-        self.own_proposals =
-            Some(OwnProposals { hashes, compared_with: BTreeSet::new(), are_refuted: false });
+    pub(crate) fn doubt_own_proposals(&mut self) {
+        let last = self.raft.last_position();
+        if self.raft.log().led_term() == Some(last.term) && self.members().all_voters().count() > 1 {
+            let earlier = self.own_proposals.take().filter(|own| own.term == last.term).unwrap_or_default();
+            self.own_proposals = Some(OwnProposals { term: last.term, doubted_at: last.index, ..earlier });
+        }
+    }
+
+    /// Must be called when a connection to a member has come up.
+    pub(crate) fn compare_proposals_afresh(&mut self, peer: NodeId, connections: &mut Connections) {
+        self.doubt_own_proposals();
+        if let Some(own) = &mut self.own_proposals {
+            own.same_through.remove(&peer);
+        }
+        if !self.is_primary() {
+            self.ask_to_compare_proposals(peer, connections);
+        }
     }
 
     /// The proposals, while the log still ends with them and they are not known to be committed.
     fn doubted_proposals(&self) -> Option<&OwnProposals> {
+        fail::fail_point!("own-proposals-not-compared", |_| None);
         self.own_proposals.as_ref().filter(|own| {
-            self.raft.last_position().term == own.hashes.term
-                && self.raft.commit_index() < self.raft.last_index()
+            let (last, committed) = (self.raft.last_position(), self.raft.commit_index());
+            last.term == own.term && committed < last.index && committed <= own.doubted_at
         })
     }
 
-    /// Sends the hashes to a peer that has yet to compare them. Returns whether it is such a peer.
-    pub(crate) fn ask_to_compare_proposals(&self, peer: NodeId, connections: &mut Connections) -> bool {
-        fail::fail_point!("own-proposals-not-compared", |_| false);
-        let own = self.doubted_proposals().filter(|own| !own.compared_with.contains(&peer));
-        let Some(own) = own.filter(|_| self.node.topology.format() >= Format::SAFEGUARDS) else {
-            return false;
-        };
-        self.send(peer, GroupMessage::CompareProposals(own.hashes.clone()), connections);
-        true
+    pub(crate) fn ask_to_compare_proposals(&self, peer: NodeId, connections: &mut Connections) {
+        let Some(&OwnProposals { term, .. }) = self.doubted_proposals() else { return };
+        let uncommitted = self.raft.log().unapplied_after(self.raft.commit_index());
+        let mut entries = uncommitted.filter(|entry| entry.term == term).peekable();
+        if let Some(first) = entries.peek().map(|entry| entry.index) {
+            let hashes = entries.map(|entry| xxh3_64(&entry.data)).collect();
+            let proposals = ProposalHashes { history: self.history(), term, first, hashes };
+            self.send(peer, GroupMessage::CompareProposals(proposals), connections);
+        }
+    }
+
+    /// Whether Raft would take the peer's entry at that position for a doubted proposal, which the peer has not compared.
+    pub(crate) fn is_uncompared_proposal(&self, peer: NodeId, entry: LogPosition) -> bool {
+        self.doubted_proposals().is_some_and(|own| {
+            let known = self.raft.commit_index().max(own.same_through.get(&peer).copied().unwrap_or(0));
+            entry.term == own.term && (known + 1..=self.raft.last_index()).contains(&entry.index)
+        })
     }
 
     /// Returns whether the message must be dropped. A request for a vote only loses its commit index, so that no election waits.
     pub(crate) fn may_rely_on_own_proposals(
         &self,
         from: NodeId,
-        message: &mut GroupMessage,
+        message: &mut RaftMessage,
         connections: &mut Connections,
     ) -> bool {
         use RaftMessageKind::{Append, PreVoteResponse, VoteResponse};
 
-        match message {
-            GroupMessage::Raft(message) if self.ask_to_compare_proposals(from, connections) => {
-                (message.commit, message.commit_term) = (0, 0);
-                matches!(message.kind, Append | PreVoteResponse | VoteResponse)
+        let Some(own) = self.doubted_proposals() else { return false };
+        let is_unanswered = !own.same_through.contains_key(&from);
+        let is_uncompared = |term, index| self.is_uncompared_proposal(from, LogPosition { term, index });
+        let must_drop = match message.kind {
+            Append => {
+                let terms = [message.log_term].into_iter().chain(message.entries.iter().map(|entry| entry.0));
+                terms.zip(0..).any(|(term, place)| is_uncompared(term, message.index.saturating_add(place)))
             }
-            GroupMessage::Snapshot(_) => self.ask_to_compare_proposals(from, connections),
+            VoteResponse => is_unanswered,
             _ => false,
+        };
+        let hides_commit = message.kind != Append && is_uncompared(message.commit_term, message.commit);
+        if hides_commit {
+            (message.commit, message.commit_term) = (0, 0);
         }
+        // A peer's log may have grown since its last answer. The new one arrives before its vote.
+        let precedes_vote = message.kind == PreVoteResponse && message.reject.is_none();
+        if must_drop || hides_commit || precedes_vote || (is_unanswered && message.term > own.term) {
+            self.ask_to_compare_proposals(from, connections);
+        }
+        must_drop
     }
 
-    /// An entry's version is never below its time, so a later proposal is not the entry that a follower has seen there.
-    pub(crate) fn has_later_proposal_at(&self, reported: &ShardPosition) -> bool {
-        let entry = self.doubted_proposals().and_then(|_| self.raft.log().entry(reported.entry.index));
+    /// Whether the log has another entry at that index than one that was proposed at `wall_us`. The time, in microseconds, is
+    /// all that a state machine keeps of the last entry that it has applied.
+    pub(crate) fn has_other_proposal_at(&self, index: u64, wall_us: u64) -> bool {
+        let entry = self.doubted_proposals().and_then(|_| self.raft.log().entry(index));
         let payload = entry.and_then(|entry| decode::<EntryPayload>(&entry.data).ok());
-        payload.is_some_and(|payload| payload.wall_us > reported.version)
+        payload.is_some_and(|payload| payload.wall_us != wall_us)
     }
 
     /// Compares the last of a peer's proposals that this log has a counterpart of. If two branches differ, they do there.
@@ -97,16 +132,37 @@ impl Replica {
         let common = places
             .map(|(place, &hash)| (theirs.first.saturating_add(place as u64), hash))
             .find(|&(index, _)| theirs.history == self.history() && log.term_at(index) == Some(theirs.term));
-        let differ = common
-            .is_some_and(|(index, hash)| log.entry(index).is_some_and(|own| xxh3_64(&own.data) != hash));
-        self.send(from, GroupMessage::ProposalsCompared { term: theirs.term, differ }, connections);
+        let is_truncated = |index: u64| log.term_at(index.saturating_sub(1)).is_none();
+        let comparison = match common {
+            None => Comparison::SameThrough(0),
+            Some((index, _)) if is_truncated(index) && index == self.applied().index => {
+                Comparison::LastApplied { index, wall_us: self.state.watermark().wall_us }
+            }
+            // A majority has committed an entry that the peer lacks, so none depends on the peer's copies of the earlier ones.
+            Some((index, _)) if is_truncated(index) => Comparison::Superseded,
+            Some((index, hash)) => match log.entry(index) {
+                Some(own) if xxh3_64(&own.data) == hash => Comparison::SameThrough(index),
+                Some(_) => Comparison::Superseded,
+                None => return,
+            },
+        };
+        self.send(from, GroupMessage::ProposalsCompared { term: theirs.term, comparison }, connections);
     }
 
-    pub(crate) fn note_proposals_compared(&mut self, from: NodeId, term: u64, differ: bool) {
-        let is_doubted = self.doubted_proposals().is_some_and(|own| own.hashes.term == term);
+    pub(crate) fn note_proposals_compared(&mut self, from: NodeId, term: u64, comparison: Comparison) {
+        let same_through = match comparison {
+            Comparison::SameThrough(index) => Some(index),
+            Comparison::LastApplied { index, wall_us } => {
+                Some(index).filter(|_| !self.has_other_proposal_at(index, wall_us))
+            }
+            Comparison::Superseded => None,
+        };
+        let is_doubted = self.doubted_proposals().is_some_and(|own| own.term == term);
         if let Some(own) = self.own_proposals.as_mut().filter(|_| is_doubted) {
-            own.compared_with.insert(from);
-            own.are_refuted |= differ;
+            match same_through {
+                Some(index) => _ = own.same_through.insert(from, index),
+                None => own.are_refuted = true,
+            }
         }
     }
 
@@ -116,8 +172,8 @@ impl Replica {
 
     /// Returns whether there were any, in which case the replica must be opened again. Another voter has each that was committed.
     pub(crate) fn drop_own_proposals(&mut self, batch: &mut WriteBatch) -> bool {
-        let Some(own) = self.own_proposals.take() else { return false };
-        self.raft.log_mut().drop_unapplied_of_term(own.hashes.term, batch);
-        true
+        let term = self.doubted_proposals().map(|own| own.term);
+        self.own_proposals = None;
+        term.inspect(|&term| self.raft.log_mut().drop_unapplied_of_term(term, batch)).is_some()
     }
 }

@@ -219,6 +219,11 @@ impl Replica {
             self.mark_diverged();
             return Ok(());
         }
+        // Raft would commit its own entry of that term and index, and not install the snapshot.
+        if self.is_uncompared_proposal(sender, position) {
+            self.ask_to_compare_proposals(sender, context.connections);
+            return Ok(());
+        }
         if primary != self.node.id {
             self.raft.offer_snapshot(primary, term, &snapshot);
         } else if self.may_take_from(sender, position, context.now) && !self.is_fork(&snapshot.position()) {

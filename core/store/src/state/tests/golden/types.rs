@@ -35,7 +35,7 @@ fn the_types_of_all_records_and_messages_are_frozen() {
         peer::Objection, liana_model::pipeline::Rejection,
         peer::Message, peer::StreamEvent, peer::Health, Outcome, Refusal, change::Effect, query::Query,
         feed::FeedQuery, scan::ScanError, Result<scan::Page, scan::ScanError>, subscriptions::Subscription, subscriptions::SlotEntry,
-        raft::GroupMessage, raft::RaftMessageKind, raft::HeartbeatStep, raft::SnapshotProgress,
+        raft::GroupMessage, raft::RaftMessageKind, raft::HeartbeatStep, raft::SnapshotProgress, raft::Comparison,
     ];
     assert_frozen("types.txt", &describe(&registry));
 }

@@ -13,3 +13,5 @@ The write's own reply would not do. A retry with `ONCE` repeats an old result, a
 **Test.** The story `after_a_fallback_an_object_that_a_write_found_absent_is_answered_as_absent` failed without the fix. `after_a_fallback_an_evicted_object_is_answered_as_it_was_written_and_never_older` expected a refusal of an object that its reader had seen deleted, and now expects the absence.
 
 **Cost.** None. The object is still refused if it was not cached when the write was acknowledged, and the partition came within a round trip.
+
+**Review.** Nothing was found. In 260 orders of a delete, puts from two regions, reads by two connections and evictions before a fallback, the simulator's model accepted all 1,036 answers, and 4 reads were refused.

@@ -14,3 +14,5 @@ A review of the same rule found a second case. After a [stall](bug-starved-threa
 
 **Cost.** While a hold lasts, each further window of a deep pipeline fails a heartbeat and a round trip later. While its follower is in a stall, a deep pipeline waits until its deadlines.
 A shard of a large cluster that awaits its turn goes by what other shards and its local replica have heard, which can be a moment out of date.
+
+**Review.** Nothing was found, by reading and in `wide`, seed 720532. The change decides only when and how a read fails, so it cannot make an answer stale.

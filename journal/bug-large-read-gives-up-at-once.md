@@ -14,3 +14,5 @@ To wait for 3.5 s would be too long for the misses that follow a window of refus
 **Test.** The story `many_misses_in_a_region_that_is_cut_off_wait_for_a_leader_that_has_just_come_back` stages both cases, and fails without the fix. All seven seeds pass.
 
 **Cost.** Where a region really has no replica, a deep pipeline fails up to 1.5 s later.
+
+**Review.** Nothing was found, by reading and in `wide`, seed 720532. The change decides only when and how a read fails, so it cannot make an answer stale.

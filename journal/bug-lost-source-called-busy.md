@@ -11,3 +11,5 @@
 **Test.** The story `many_misses_whose_source_has_just_been_cut_off_are_not_told_of_a_load` fails without the fix. The seed passes.
 
 **Cost.** None.
+
+**Review.** Nothing was found, by reading and in `wide`, seed 720532. The change decides only when and how a read fails, so it cannot make an answer stale.

@@ -42,3 +42,6 @@ A partition whose newest mark is 1.5 s old is [in a stall](../core/follower/src/
 `a_follower_that_is_too_starved_to_finish_a_handshake_serves_no_stale_hit` each fail without their part of the fix. The simulator does not run the server's sockets, so only the two scripts cover those. Each held in three runs of three.
 
 **Cost.** One more input for each partition on each tick, which does not withdraw its view. A follower that is both cut off and that short of CPU refuses reads.
+
+**Review of the second fix.** A thread that was never 1.5 s late [still left stale hits](bug-slow-thread-finishes-no-handshake.md).
+A follower that was cut off, flooded with misses by 16 connections and paused for 1.7 s refused none of 766,600 items, so a stall under load ends. `Mesh::read_through` has no test but the scripts.

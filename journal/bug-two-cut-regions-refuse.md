@@ -1,6 +1,6 @@
 # Two regions that were cut off together refused a shard, if one had a newer replica that had restarted
 
-**Status: partly fixed.** The refusal remains beside [a restarted voter](#a-voter-behind-a-learner), and in a region with [no working replica](#no-working-replica).
+**Status: partly fixed.** The refusal remains beside [a restarted voter](#a-voter-behind-a-learner), in a region with [no working replica](#no-working-replica), and in one with [a stalled disk](bug-stalled-disk-in-two-cut-regions.md).
 
 **How it showed.** Seeds 4762, 50001552, 50002175 and 50002209 broke promise 7 with `OVERLOADED this follower is catching up`, and so did `two_cut_regions_refuse_reads.py`.
 
@@ -51,10 +51,14 @@ If the other voters have the entries, but cannot apply them or cannot hear this 
 **What is left.** Only one of three voters may borrow, and only if it has not restarted and the shard is not moving. Otherwise several could borrow, and each would take the others' positions for their own, so a loss would stop the shard without being named.
 A fix would have to put the mark into the replicas' status messages. `restarted_voter_behind_a_learner_refuses_reads.py` shows this case, which **is still open**.
 
+**Review.** Nothing was found. Borrowed entries were committed, so they can only make the voter's log longer and its vote stricter. Two stories cut the voter's power from 0 ms after it has borrowed, by log and by snapshot.
+In `a_voter_that_has_borrowed_reports_no_loss_while_one_other_voter_is_intact`, one other voter returns with an old or empty disk, and the intact one 8 s later: no loss is reported, and the write is kept.
+In `a_power_cut_while_a_voter_borrows_leaves_no_loss_unnamed` both have old disks, and the shard is named as lost. That story fails without the mark. Moves and forks during a borrowing were only read.
+
 ## No working replica
 
 `region_without_replica_beside_a_newer_one_refuses_hits.py` shows that a follower whose own replica is down refuses even its hits. No fix is possible there. These two executions begin alike. Region c is cut off, its follower restarts and caches an object,
-and a and b commit a write to it. The leaders of b and c and all of a are then killed, and the links between a and c are restored. All of a and b's leader are started, and a's leader opens its store. b's follower stays silent in both, being cut off in the first and slow to start in the second.
+and a and b commit a write to it. All of a and b, and c's leader, are then killed, and the links between a and c are restored. All of a and b's leader are started, and a's leader opens its store. b's follower stays silent in both, being cut off in the first and slow to start in the second.
 
 1. **b is cut off, and c's leader stays down.** Promise 7, if it covers regions that are cut off together, demands that c answers the object from its cache.
 2. **No link is cut and c's leader is started too, but those two leaders take 25 s to open their stores**, before which they do not listen. After 5 s, promise 4 forbids the older object, and allows `OVERLOADED` because disks are lacking.
@@ -62,5 +66,7 @@ and a and b commit a write to it. The leaders of b and c and all of a are then k
 For those 25 s, a's nodes and c's follower get the same messages in both, and none from the other two leaders. So c's follower must give one reply, and only the newer object suits both.
 That is only on a's replica, which promise 7 forbids to answer: it has restarted, cannot catch up without b, and no follower that knew it is left.
 
-The refusal is the same if c's replica runs, but is rebuilding or its disk is stalled. The argument does not cover that, since such a replica could in principle pass on from memory what it cannot save.
-That has not been tried: a replica shows only what its disk has synced, and the reminders after a power cut depend on that.
+**Review.** The argument holds, with two remarks. A port that does not listen may refuse a connection where a cut drops it, so the second execution needs a firewall that drops those packets too.
+And it covers the objects that a's replica shows as unchanged as well, since a's disk may be old, and b's may hold a later write to any of them.
+
+It does not cover a replica that runs, but [cannot save the write](bug-stalled-disk-in-two-cut-regions.md).

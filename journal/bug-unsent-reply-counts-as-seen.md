@@ -14,3 +14,7 @@ The checker dated all of a `READ`'s items by the last one. It now dates each by 
 **Test.** The story `a_hit_counts_as_seen_once_its_reply_has_been_sent` stages both cases, and failed without the fix.
 
 **Cost.** Up to 1,024 such versions for each connection, in 48 KiB. Further ones count as seen at once. So does a reply that waits for no other, although the client may send a read while it is on its way.
+
+**Review.** Nothing was found. Every byte leaves through one function, which records the versions before more input is taken, and the story fails without that.
+In `wide`, seed 720532, every promise was kept, 4,205 items were dated before the end of their `READ`, and `--falsify` made each check fail that had a case.
+The new dates can only raise the floors of promise 8, and they excuse a refusal only where that promise then demands it.

@@ -62,10 +62,10 @@ impl Partition {
     /// wait for itself.
     pub fn handle(&mut self, inputs: impl IntoIterator<Item = Input>, now: Now) {
         self.hold_reads_after_a_stall(now);
-        let mut read_through = self.stalls.read_through;
+        let mut stalls = self.stalls.clone();
         let take_mark = |input: &Input| {
             let &Input::ReadThrough(time) = input else { return true };
-            read_through = read_through.max(time);
+            stalls.note_mark(time);
             false
         };
         let mut inputs = inputs.into_iter().filter(take_mark).peekable();
@@ -76,7 +76,7 @@ impl Partition {
                 state.handle(input, view, now);
             }
         }
-        self.stalls.read_through = read_through;
+        self.stalls = stalls;
     }
 
     /// Gives the view back to the sessions, and then answers the reads whose fills have just arrived.

@@ -6,7 +6,7 @@ use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::CommandId;
 use liana_sim::world::{Latencies, Setup};
-use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 use liana_store::engine::MemoryEngine;
 
 use crate::damage_fixtures::*;
@@ -182,6 +182,66 @@ fn entries_that_a_voter_took_from_a_learner_still_expose_the_other_voters_old_di
     Ok(())
 }
 
+/// Starts [`voter_behind_a_learner`], and cuts the voter's power this long after it has begun to take the learner's entries.
+fn power_cut_while_borrowing(log_entries: usize, delay: Micros) -> Checked<(Cluster, Id, Disks)> {
+    let (mut cluster, id, old_disks) = voter_behind_a_learner(log_entries)?;
+    let group = cluster.world.topology().group(SHARD).clone();
+    let voter = group.voters[2];
+    let version = |it: &Cluster, node| Some(it.world.store(node)?.replica(SHARD)?.watermark().version);
+    let behind = version(&cluster, voter);
+    for _ in 0..8000 {
+        if version(&cluster, voter) > behind {
+            break;
+        }
+        cluster.run_for(MS)?;
+    }
+    assert!(version(&cluster, voter) > behind);
+    cluster.run_for(delay)?;
+    cluster.world.cut_power(voter);
+    cluster.world.start(voter)?;
+    Ok((cluster, id, old_disks))
+}
+
+#[test]
+fn a_voter_that_has_borrowed_reports_no_loss_while_one_other_voter_is_intact() -> Checked {
+    for (log_entries, delay) in LOG_LENGTHS.into_iter().flat_map(|it| [(it, 0), (it, SECOND)]) {
+        for (outdated, is_empty) in [(0, false), (1, false), (0, true), (1, true)] {
+            let (mut cluster, id, old_disks) = power_cut_while_borrowing(log_entries, delay)?;
+            let intact = old_disks[1 - outdated].0;
+            let (node, disk) = old_disks.into_iter().nth(outdated).expect("there are two disks");
+            restart_with_disks(
+                &mut cluster,
+                vec![(node, if is_empty { MemoryEngine::default() } else { disk })],
+            )?;
+            cluster.world.cut_power(intact);
+            for second in 0..16 {
+                if second == 8 {
+                    cluster.world.start(intact)?;
+                }
+                cluster.run_for(SECOND)?;
+                assert!(!cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD));
+            }
+            cluster.await_healthy()?;
+            assert_eq!(data_or_error(cluster.read(cluster.world.tier(Role::Follower)[0], get(id))?), "new");
+            cluster.audit()?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_power_cut_while_a_voter_borrows_leaves_no_loss_unnamed() -> Checked {
+    for log_entries in LOG_LENGTHS {
+        for delay in [0, MS, 2 * MS, 5 * MS, 20 * MS, 100 * MS] {
+            let (mut cluster, id, old_disks) = power_cut_while_borrowing(log_entries, delay)?;
+            restore_old_disks(&mut cluster, old_disks)?;
+            cluster.run_for(4 * SECOND)?;
+            assert_refuses(&mut cluster, id)?;
+        }
+    }
+    Ok(())
+}
+
 /// The far follower has cached "old", and has then read nothing from the leaders since "new" was written six seconds ago.
 fn far_follower_starved() -> Checked<(Cluster, Id)> {
     let (mut cluster, id) = start_cluster(three_regions())?;
@@ -231,6 +291,54 @@ fn a_follower_that_is_too_starved_to_finish_a_handshake_serves_no_stale_hit() ->
     }
     for read in reads {
         assert_ne!(data_or_error(cluster.reply(read)?), "old");
+    }
+    Ok(())
+}
+
+/// Stops the far follower's network thread again and again for ten seconds. Returns the answers to a read in each stop, from
+/// the fifth second on.
+fn read_between_turns(cluster: &mut Cluster, id: Id, runs: Micros, stops: Micros) -> Checked<Vec<String>> {
+    let (began, mut reads) = (cluster.world.now(), Vec::new());
+    while cluster.world.now() < began + 10 * SECOND {
+        cluster.world.set_network_thread_is_starved(FAR.follower, true);
+        cluster.run_for(stops)?;
+        if cluster.world.now() >= began + 5 * SECOND {
+            let client = cluster.connect(FAR.follower);
+            let read = cluster.send_read(client, get(id));
+            reads.push(cluster.keep_reply(read));
+        }
+        cluster.world.set_network_thread_is_starved(FAR.follower, false);
+        cluster.run_for(runs)?;
+    }
+    reads.into_iter().map(|read| Ok(data_or_error(cluster.reply(read)?))).collect()
+}
+
+/// The cut stands for handshakes that time out, as above.
+#[test]
+fn a_follower_that_is_never_long_without_the_cpu_but_seldom_has_it_serves_no_stale_hit() -> Checked {
+    for stops in [450 * MS, 900 * MS, 1300 * MS] {
+        let (mut cluster, id) = far_region_behind(three_regions())?;
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get(id))?), "old");
+        cluster.world.isolate(&[FAR.follower]);
+        let answers = read_between_turns(&mut cluster, id, 60 * MS, stops)?;
+        // The last reads are answered once the thread runs steadily, and finds that it is cut off.
+        assert_ne!(answers[0], "old");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_follower_that_often_lacks_the_cpu_still_answers_if_it_is_current_or_has_had_time_to_connect() -> Checked
+{
+    for stops in [450 * MS, 900 * MS, 1300 * MS] {
+        let (mut cluster, id) = far_region_behind(three_regions())?;
+        let answers = read_between_turns(&mut cluster, id, 600 * MS, stops)?;
+        assert!(answers.iter().all(|answer| answer == "old"), "{answers:?}");
+
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+        let answers = read_between_turns(&mut cluster, id, 60 * MS, stops)?;
+        assert!(answers.iter().all(|answer| answer == "new"), "{answers:?}");
     }
     Ok(())
 }

@@ -12,3 +12,10 @@ Its model took an empty placement for one that uses up the key, which failed a s
 **Tests.** `a_region_without_shards_is_refused_as_a_home_but_a_retry_gets_its_first_id`, and `a_drained_region_takes_new_objects_which_are_homed_there_once_it_is_undrained`, which fails with the first fix.
 
 **Cost.** A region that has given away all of its homes, or never had one, takes no plain `OBJ.ADD` or `OBJ.NEWID`. `HOME` with another region, and `NEAR`, still work there. Refusing the move that empties a region would not have covered a cluster with fewer shards than regions.
+
+**Review.** Four regions pipelined 3,060 keyed adds and blocks with new ids, and retried old ones, through two drains, their ends and a new region, with a leader killed in each. Each was made once, and every retry got its first ids.
+A region that stands in for a drained one may put its own new objects on the drained region's shards, which take them along when they return.
+
+**Found later.**
+
+- [A drained region's new objects went to a key shard that it had given away](bug-drained-region-adds-to-shard-given-away.md)

@@ -14,6 +14,8 @@
 
 **Review.** A second reviewer opened a new reader on a client that had outlived its cluster. It [missed the additional shards](bug-new-reader-has-old-shards.md), which is now fixed.
 
+**Review.** A third reviewer restored a backup under three readers of the Rust client: one after the backup, one at it, and one at the start. Each got `Trimmed`, and an old cursor was refused.
+
 **Found later.**
 
 - [A consumer that had seen no change crossed into a restored cluster](bug-new-consumer-crosses-into-restored-cluster.md)

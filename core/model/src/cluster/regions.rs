@@ -34,11 +34,24 @@ impl Topology {
     pub fn shard_at_home(&self, home: RegionId, key_shard: ShardId, choice: u64) -> ShardId {
         fail::fail_point!("add-stays-on-key-shard", |_| key_shard);
         let other = self.shard_in(home, mix64(choice));
-        let has_left = self.home(key_shard) != home && self.home(other) == home;
+        let is_better = |is_home: &dyn Fn(ShardId) -> bool| is_home(other) && !is_home(key_shard);
+        let has_left = is_better(&|shard| self.home(shard) == home)
+            || is_better(&|shard| self.placement(shard).home == home);
         if has_left && self.format() >= Format::SAFEGUARDS { other } else { key_shard }
     }
 
-    pub(super) fn key_shard(&self, home: RegionId, choice: u64) -> ShardId {
+    /// Picks a shard for a region that is home to none now. A key shard that was given away would never return to it.
+    pub(super) fn shard_while_away(&self, home: RegionId, choice: u64) -> ShardId {
+        let will_return = |shard: &ShardId| self.placement(*shard).home == home;
+        let key_shard = self.key_shard(home, choice);
+        if will_return(&key_shard) {
+            return key_shard;
+        }
+        let returning = Vec::from_iter((0..self.catalog_shard()).filter(will_return));
+        choice.checked_rem(returning.len() as u64).map_or(key_shard, |at| returning[at as usize])
+    }
+
+    fn key_shard(&self, home: RegionId, choice: u64) -> ShardId {
         let planned = self.planned_regions() as u64;
         let home = u64::from(home);
         if let Some(index) = home.checked_sub(planned) {

@@ -266,11 +266,11 @@ impl Topology {
     }
 
     /// Uses the number `choice` to pick one of the shards whose home is the region. If the region has none, it picks
-    /// one of the region's key shards.
+    /// one that will return to the region, or else one of its key shards.
     pub fn shard_in(&self, home: RegionId, choice: u64) -> ShardId {
         let homed = &self.homed[usize::from(home)];
         if homed.is_empty() {
-            return self.key_shard(home, choice);
+            return self.shard_while_away(home, choice);
         }
         homed[(choice % homed.len() as u64) as usize]
     }

@@ -100,6 +100,16 @@ fn a_drained_region_has_no_voters_and_gets_its_shards_back() {
 }
 
 #[test]
+fn a_drained_regions_new_objects_avoid_a_key_shard_that_will_not_return() {
+    let (drained, _) = carry_out(&regions(4, 1), &[Edit::Home(1, 0), Edit::Drain(1)]);
+    let (restored, _) = carry_out(&drained, &[Edit::Undrain(1)]);
+    for choice in 0..99 {
+        let keyed = drained.shard_at_home(1, drained.shard_for_key(1, choice), choice);
+        assert_eq!([keyed, drained.shard_in(1, choice)].map(|shard| restored.home(shard)), [1, 1]);
+    }
+}
+
+#[test]
 fn a_drained_region_may_lose_its_leaders_only_if_three_others_are_left() {
     let edits =
         |topology: &Topology| [Edit::Drain(1), Edit::Remove(topology.find_node("r1-leader-1").unwrap())];

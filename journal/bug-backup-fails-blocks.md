@@ -13,11 +13,14 @@ still saw refusals at 450 ms. Its rules also needed three corrections, the last 
 the cut the other way is recorded by its destination, and [the tool redoes it](../tools/data/src/backup/late_writes.rs) on the view's rows. We had rejected this design because the sender cannot know the id that a part's `OBJ.ADD`
 will get. The destination does know it. The watch, and the kind of outbox row that it needed, are gone.
 
-The pause remains for the older formats. It lasts 3 s and is renewed each second, and a block that has waited gets `OVERLOADED` and not `UNKNOWN`. In format 10 it is the last resort, after three cuts in a row have been
-given up. A shard gives one up if over 5 MiB of blocks' parts were on their way to it, or if another backup has begun in the same few round trips.
+The pause remains for the older formats. It lasts 3 s and is renewed each second, and a block that has waited gets `OVERLOADED` and not `UNKNOWN`.
 
 **Tests.** `a_backup_makes_no_block_or_purge_wait_at_any_of_its_steps` holds the tool still at each step while it makes those writes, so it fails for a pause of any length. `backup_cut.rs` and `core/store/src/state/tests/cut.rs`
 stage the races. `backup_random.rs` takes backups under random purges, retypes, blocks and adds, in both ways, and compares each restored graph with all that the promise allows. Each of these was switched off in turn, and a
 test then failed: the marker on deliveries, the redo, the late inverses, and the cut as a whole.
 
-**Cost.** In format 10: two numbers in each delivery, two admin commands, an outcome and a row. A replica holds a cut's late writes for a minute, in memory and in that row. The backup's own format is unchanged.
+**Cost.** In format 10: two numbers in each delivery, two admin commands, an outcome and a row. A replica holds a cut's late writes for a minute, all but the last megabyte on its disk. The backup's own format is unchanged.
+
+**Review.** Twelve clients sent blocks with `OBJ.ADD`s and large retypes, and relayed writes behind them, while up to three backups ran at once. Each of 120 backups had whole blocks and every earlier write: in a cluster of the last release,
+in format 9, while format 10 was finalised, while leaders were killed or frozen, and while a leader was replaced. A follower's key cannot open a cut or send a marker, by reading. Two bugs were found:
+[the pause was still the last resort](bug-backup-falls-back-to-pause.md), and [a recovery could go unnoticed](bug-backup-overlooks-second-recovery.md).

@@ -17,3 +17,5 @@ lacks one of the others, the backup starts again. It fails after three attempts.
 **Test.** `a_backup_holds_a_link_that_is_retyped_over_a_purged_one` fails without either part of the fix.
 
 **Cost.** With the pause, a shard that has an unfinished purge is read once more, and those pairs are held in memory. A steady flow of retypes or deletes in such pairs can make the backup fail until the purge ends.
+
+**Review.** The test had failed once on busy cores. Beside 30 busy processes on one core it failed while it added its 20,000 links: a pipeline of 5,000 ended in `UNKNOWN`, which the test did not send again. It now adds them in blocks with `ONCE` keys.

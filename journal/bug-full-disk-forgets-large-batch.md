@@ -11,3 +11,5 @@
 **Tests.** `a_start_on_a_full_disk_leaves_a_large_batch_for_the_next_start_to_finish` failed without the fix. `no_damage_to_the_files_of_a_large_batch_keeps_a_salvaged_store_closed` is its control.
 
 **Cost.** Such a leader stays read-only until its disk has room for the batch once more.
+
+**Review.** The fix was read, and nothing was found. No new fault was staged.

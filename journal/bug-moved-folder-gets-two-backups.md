@@ -12,3 +12,5 @@ An export gave its final name to the other export's unfinished file, and exited 
 **Test.** `a_command_whose_folder_is_moved_away_leaves_its_successors_files_alone` fails without the fix.
 
 **Cost.** None.
+
+**Review.** The fix was read, and nothing was found. No new fault was staged.

@@ -11,3 +11,5 @@
 **Test.** `a_repair_does_not_save_a_link_from_a_purge_that_has_yet_to_delete_it` fails without the fix on either shard.
 
 **Cost.** A kind of outbox row in format 10.
+
+**Review.** The fix was read, and nothing was found. No new fault was staged.

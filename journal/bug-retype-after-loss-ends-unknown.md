@@ -11,3 +11,6 @@ That replaces two kinds of outbox row, and [the check of a retry](bug-retried-re
 The simulator's model no longer has a case for half a move.
 
 **Cost.** One outcome in format 10. The source writes and reads the moved data once more, as it does in the older formats. After such a stop, that pair of shards sends all moved data until its outbox is empty.
+
+**Review.** By reading, a lost or repeated stop only leads to another attempt, the replies before a stop come with it, and a row that stops is not recorded as one of a cut's late writes. Backups under large retypes and failovers were whole,
+and `retypes_block_the_outbox.py` held. The whole rows [cost memory](bug-retypes-across-shards-exceed-margin.md). An outbox under steady traffic may never be empty, and then goes on sending whole rows.

@@ -47,7 +47,12 @@ impl Scene {
         let mut db = Client::connect(&env.address());
         db.call::<()>("LINK.DEFINE follows INVERSE fans");
         db.call::<()>("LINK.DEFINE likes INVERSE liked_by");
-        db.write_all((0..fans).map(|fan| format!("LINK.ADD {fan} follows {PERSON}")));
+        // On a busy machine a deep pipeline can end in `UNKNOWN`, so these writes are sent in a way that can be repeated.
+        for some in Vec::from_iter(0..fans).chunks(500) {
+            let adds =
+                some.iter().map(|fan| format!("LINK.ADD {fan} follows {PERSON} ONCE fans-{}", some[0]));
+            eventually("the links are added", || db.block::<redis::Value>(adds.clone()).is_ok());
+        }
         let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {PERSON}")).0;
         Scene { db, shard, _server, env }
     }
@@ -174,6 +179,82 @@ fn a_backup_holds_a_link_that_is_retyped_over_a_purged_one() {
         let (_server, mut restored) = restored_copy(&scene.env, "copy");
         assert_eq!(count(&mut restored, PERSON, "fans") + count(&mut restored, PERSON, "liked_by"), 200);
     }
+}
+
+impl Scene {
+    /// Backs the server up, and returns the restored copy. `act` gets the number of each cut before any shard does.
+    fn back_up_without_pause(
+        &self,
+        mut act: impl FnMut(&mut Client, u64) + Send + 'static,
+    ) -> (Process, Client) {
+        let (mut db, mut latest) = (Client::connect(&self.env.address()), 0);
+        let pauses = Arc::new(AtomicUsize::new(0));
+        let counter = pauses.clone();
+        let edit = move |commands: String| {
+            counter.fetch_add(commands.matches("SHARD.PAUSE").count(), Relaxed);
+            let number = commands.lines().skip_while(|&line| line != "SHARD.OPENCUT").nth(4);
+            if let Some(number) = number.and_then(|it| it.parse().ok()).filter(|&it| it > latest) {
+                latest = number;
+                act(&mut db, number);
+            }
+            commands
+        };
+        let proxy = editing_proxy(self.env.address(), edit, |replies| replies);
+        self.env.run(&format!("backup --connect {proxy} copy"));
+        assert_eq!(pauses.load(Relaxed), 0);
+        restored_copy(&self.env, "copy")
+    }
+}
+
+#[test]
+fn a_backup_holds_many_megabytes_of_late_blocks_and_pauses_nothing() {
+    let mut scene = Scene::new(0);
+    let shard = scene.shard;
+    let mut is_late =
+        |id: &u64| scene.db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {id}")).0 == shard;
+    let coordinator = (0..).find(|id| !is_late(id)).unwrap();
+    let ids = Vec::from_iter((0..).filter(is_late).take(7));
+    let data = "x".repeat(1_000_000);
+    let blocks = Vec::from_iter(
+        ids.iter()
+            .map(|id| [format!("OBJ.PUT {coordinator} user {id}"), format!("OBJ.PUT {id} user {data}")]),
+    );
+    let (_server, mut restored) = scene.back_up_without_pause(move |db, number| {
+        db.write(&format!("SHARD.OPENCUT {shard} {number}"));
+        for block in &blocks {
+            eventually("the block is made", || db.block::<redis::Value>(block).is_ok());
+        }
+    });
+    assert_eq!(restored.data(coordinator), ids.last().map(u64::to_string));
+    assert!(ids.iter().all(|id| restored.data(id).as_ref() == Some(&data)));
+}
+
+#[test]
+fn a_backup_whose_cuts_are_replaced_by_other_backups_pauses_nothing() {
+    let mut scene = Scene::new(0);
+    scene.db.write(&format!("OBJ.PUT {PERSON} user name"));
+    let mut rivals = 0..4;
+    let (_server, mut restored) = scene.back_up_without_pause(move |db, number| {
+        if rivals.next().is_some() {
+            db.write(&format!("SHARD.OPENCUT 0 {}", number + 1));
+        }
+    });
+    assert_eq!(restored.data(PERSON).unwrap(), "name");
+}
+
+/// The ids of such a cluster already follow the clock, so they do not show a further recovery.
+#[test]
+fn a_backup_of_a_restored_cluster_fails_if_a_shard_has_another_history_by_the_time_of_its_cut() {
+    let Scene { mut db, env, _server, .. } = Scene::new(0);
+    db.write(&format!("SHARD.RESERVE 0 {}", 1u64 << 51));
+    // Once the cut has begun, the question is turned into one that has another answer.
+    let mut has_cut = false;
+    let change_history = move |commands: String| {
+        has_cut |= commands.contains("SHARD.OPENCUT");
+        if has_cut { commands.replace("$13\r\nSHARD.HISTORY", "$14\r\nSHARD.READVIEW") } else { commands }
+    };
+    let proxy = editing_proxy(env.address(), change_history, |replies| replies);
+    assert!(env.run_failing(&format!("backup --connect {proxy} copy")).contains("recovered meanwhile"));
 }
 
 /// The tool stands still while each of these writes is made, so they would fail in a pause of any length.

@@ -195,8 +195,15 @@ pub enum AdminCommand {
     /// latest number. If it has the cut, the result is the read view's id, and is sent once the outbox has been delivered.
     /// Otherwise the result is 0.
     OpenCut(u64),
-    /// Changes nothing, and is answered with the [`Outcome::LateWrites`] of the cut with this read view.
-    ReadCut(u64),
+    /// Changes nothing, and is answered with [`Outcome::LateWrites`].
+    ReadCut {
+        /// The cut's read view.
+        view: u64,
+        /// The pages are numbered from 0, and the first empty one is the last.
+        page: u64,
+    },
+    /// Changes nothing. The result is the id of the shard's [history](crate::history), which a recovery changes.
+    History,
 }
 
 /// What a write does to an object.

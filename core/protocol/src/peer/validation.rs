@@ -49,7 +49,9 @@ pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
                 write.operation,
                 Operation::Place(_)
                     | Operation::AdminCommand {
-                        admin_command: AdminCommand::OpenCut(_) | AdminCommand::ReadCut(_),
+                        admin_command: AdminCommand::OpenCut(_)
+                            | AdminCommand::ReadCut { .. }
+                            | AdminCommand::History,
                         ..
                     }
                     | Operation::DefineLost { .. }

@@ -44,9 +44,16 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
             require_safeguards("SHARD.OPENCUT", arguments)?;
             AdminCommand::OpenCut(arguments.number("the cut's number")?)
         }
+        b"SHARD.HISTORY" => {
+            require_safeguards("SHARD.HISTORY", arguments)?;
+            AdminCommand::History
+        }
         b"SHARD.READCUT" => {
             require_safeguards("SHARD.READCUT", arguments)?;
-            AdminCommand::ReadCut(arguments.number("the read view")?)
+            AdminCommand::ReadCut {
+                view: arguments.number("the read view")?,
+                page: arguments.number("the page")?,
+            }
         }
         _ => AdminCommand::ReserveIds(arguments.number("the id")?),
     };

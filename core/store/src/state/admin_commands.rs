@@ -36,7 +36,8 @@ impl Applier<'_> {
                 self.receipt(self.applied.index, self.applied.feed.info.last.version).into()
             }
             AdminCommand::OpenCut(number) => self.report_cut(number),
-            AdminCommand::ReadCut(view) => self.read_cut(view).into(),
+            AdminCommand::ReadCut { view, page } => self.read_cut(view, page)?.into(),
+            AdminCommand::History => self.receipt(self.applied.history.0, version).into(),
             AdminCommand::Pause(duration) => self.pause(duration),
             AdminCommand::RaiseFence(fence) => self.raise_fence(fence)?,
             AdminCommand::WatchLink(list, id2) => self.watch_link(list, id2).into(),

@@ -1,11 +1,10 @@
 //! A shard's share of a consistent cut. [`liana_model::cut`] has the design.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::block::{self, BlockPart, BlockWrite};
-use liana_model::command::{
-    AdminCommand, Command, InverseWrite, LinkEdit, ObjectEdit, Operation, Outcome, Write,
-};
+use liana_model::block::{BlockPart, BlockWrite};
+use liana_model::command::{AdminCommand, Command, InverseWrite, LinkEdit, ObjectEdit, Operation, Outcome};
 use liana_model::cut::{CutMarker, LateWrite};
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
@@ -18,8 +17,8 @@ use super::applier::Applier;
 use super::entry::{CommandResult, EntryPayload, PendingBlock, PendingInverse};
 use crate::engine::Result;
 
-/// A cut is given up if its late writes outgrow this, which is more than the largest block.
-const MAX_LATE_BYTES: usize = block::MAX_BYTES + (1 << 20);
+/// Late writes leave memory for a row of their own once they have this many bytes. The tool needs a round trip for each.
+const PAGE_BYTES: usize = 1 << 20;
 /// The tool reads the late writes within a few round trips, and may have died if it has not done so by then.
 const LIFETIME: Millis = 60_000;
 
@@ -27,7 +26,7 @@ const LIFETIME: Millis = 60_000;
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(super) struct Cut {
     number: u64,
-    /// `None` once the cut has expired, or has been given up.
+    /// `None` once the cut has expired.
     recording: Option<Recording>,
 }
 
@@ -42,6 +41,9 @@ struct Recording {
     issued: BTreeMap<ShardId, u64>,
     /// The ids that have unfinished purges in the view.
     purged: BTreeSet<Id>,
+    /// How many pages of late writes have their own rows.
+    full_pages: u64,
+    /// The page after those.
     late: Vec<LateWrite>,
     late_bytes: usize,
 }
@@ -52,11 +54,12 @@ impl StateMachine {
         let number_in = |command: &Command| match command {
             Command::Delivery { lineage, .. } => Some(lineage.cut.number),
             // The clock bounds the number, so that no command can leave later cuts without a higher one.
-            Command::Write(Write {
-                operation: Operation::AdminCommand { admin_command: AdminCommand::OpenCut(number), .. },
-                ..
-            }) => Some(*number).filter(|&number| number <= payload.wall_us),
-            _ => None,
+            command => match command.as_write()?.operation {
+                Operation::AdminCommand { admin_command: AdminCommand::OpenCut(number), .. } => {
+                    (number <= payload.wall_us).then_some(number)
+                }
+                _ => None,
+            },
         };
         let is_in_force = self.applied.format.max(payload.format) >= Format::SAFEGUARDS;
         payload.commands.iter().filter_map(number_in).max().filter(|&it| is_in_force && it > self.cut.number)
@@ -72,6 +75,10 @@ impl Applier<'_> {
     /// Must precede the commands of every entry. `begun` is the result of [`StateMachine::cut_begun_by`].
     pub fn begin_or_expire_cut(&mut self, begun: Option<u64>) {
         let age = self.applied.watermark.age;
+        let ended = self.cut.recording.take_if(|recording| begun.is_some() || recording.until < age);
+        for page in 0..ended.as_ref().map_or(0, |recording| recording.full_pages) {
+            self.rows.delete(self.prefix.late_writes(page));
+        }
         if let Some(number) = begun {
             let recording = Recording {
                 view: self.applied.index - 1,
@@ -79,11 +86,12 @@ impl Applier<'_> {
                 until: age.saturating_add(LIFETIME),
                 issued: self.backlogs.iter().map(|(&to, backlog)| (to, backlog.issued)).collect(),
                 purged: self.purges.unfinished.values().map(|purge| purge.target.id).collect(),
+                full_pages: 0,
                 late: Vec::new(),
                 late_bytes: 0,
             };
             *self.cut = Cut { number, recording: Some(recording) };
-        } else if self.cut.recording.take_if(|recording| recording.until < age).is_none() {
+        } else if ended.is_none() {
             return;
         }
         self.rows.save(self.prefix.cut(), self.cut);
@@ -98,11 +106,17 @@ impl Applier<'_> {
     }
 
     /// Executes [`AdminCommand::ReadCut`].
-    pub fn read_cut(&self, view: ReadViewId) -> Outcome {
-        match self.recording().filter(|recording| recording.view == view) {
-            Some(recording) => Outcome::LateWrites(recording.late.clone()),
-            None => Outcome::Invalid("the shard no longer has that cut".into()),
-        }
+    pub fn read_cut(&self, view: ReadViewId, page: u64) -> Result<Outcome> {
+        let writes = match self.recording().filter(|recording| recording.view == view) {
+            Some(recording) => match page.cmp(&recording.full_pages) {
+                Ordering::Less => self.rows.load(self.prefix.late_writes(page))?,
+                Ordering::Equal => Some(recording.late.clone()),
+                Ordering::Greater => Some(Vec::new()),
+            },
+            None => None,
+        };
+        Ok(writes
+            .map_or_else(|| Outcome::Invalid("the shard no longer has that cut".into()), Outcome::LateWrites))
     }
 
     fn recording(&self) -> Option<&Recording> {
@@ -157,7 +171,12 @@ impl Applier<'_> {
         let Some(recording) = self.cut.recording.as_mut().filter(|_| !late.is_empty()) else { return };
         recording.late_bytes += late.iter().map(LateWrite::size).sum::<usize>();
         recording.late.extend(late);
-        self.cut.recording.take_if(|recording| recording.late_bytes > MAX_LATE_BYTES);
+        if recording.late_bytes >= PAGE_BYTES {
+            self.rows
+                .save(self.prefix.late_writes(recording.full_pages), &std::mem::take(&mut recording.late));
+            recording.full_pages += 1;
+            recording.late_bytes = 0;
+        }
         self.rows.save(self.prefix.cut(), self.cut);
     }
 }

@@ -5,7 +5,7 @@
 //! outboxes to drain. All other writes go on, and followers send the refused ones again.
 //!
 //! A pause ends by itself, in case the tool dies. The tool does not rely on its length. It compares each shard's count of
-//! such writes before and after it has opened the views. From format 10 on, it first tries a [`cut`](super::cut), which
+//! such writes before and after it has opened the views. From format 10 on, it takes a [`cut`](super::cut), which
 //! needs no pause.
 
 use liana_model::Millis;

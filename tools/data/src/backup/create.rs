@@ -24,6 +24,7 @@ use crate::row::Row;
 
 /// A reading starts again if no replica of some shard has kept its read view, or if it meets an [`UnclearRetype`].
 const ATTEMPTS: usize = 3;
+const RECOVERED_MEANWHILE: &str = "a shard has been recovered meanwhile";
 const REPAIR_ADVICE: &str =
     "the links have not been shown to agree with their inverses; first run: liana check --repair";
 
@@ -70,13 +71,21 @@ async fn back_up(
     began: u64,
     progress: &Progress,
 ) -> Result<Manifest> {
+    let histories = async || cluster.on_every_shard(async |shard| cluster.history(shard).await).await;
+    let first_histories = histories().await?;
     let was_recovered = follows_lost_history(last_id(cluster).await?);
     check_links(cluster, was_recovered, progress).await?;
-    let copy = async || read_shards(cluster, Cut::open(cluster).await?, Some(folder), progress).await;
+    let copy = async || {
+        let cut = Cut::open(cluster).await?;
+        // The views of a shard that has been recovered may lack writes from before the backup began.
+        let mut pairs = first_histories.iter().zip(histories().await?);
+        ensure!(pairs.all(|(first, now)| first.is_none() || *first == now), RECOVERED_MEANWHILE);
+        read_shards(cluster, cut, Some(folder), progress).await
+    };
     let counts = retrying(copy).await?;
     // The ids and the link types are read after the rows, so that they cover everything that a row names.
     let last_id = last_id(cluster).await?;
-    ensure!(was_recovered || !follows_lost_history(last_id), "a shard has been recovered meanwhile");
+    ensure!(was_recovered || !follows_lost_history(last_id), RECOVERED_MEANWHILE);
     let link_types = cluster.link_types().await?.into_iter().map(|kind| (kind.name, kind.inverse)).collect();
     let manifest = Manifest {
         format: FORMAT,

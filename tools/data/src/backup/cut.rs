@@ -1,11 +1,11 @@
 //! Opens a read view of every shard, such that the backup has all of each block and each purge, or none of it.
 //!
-//! From format 10 on, the shards take a [consistent cut](liana_model::cut), and no write waits. In an older format, or if
-//! they give that up, the tool [pauses](super::pause) blocks and purges instead.
+//! From format 10 on, the shards take a [consistent cut](liana_model::cut), and no write waits. In an older format, the
+//! tool [pauses](super::pause) blocks and purges instead.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use liana_client::{Error, LinkType};
@@ -14,8 +14,9 @@ use super::late_writes::Redo;
 use super::pause;
 use crate::cluster::{Cluster, LateWrite, ReadView, Shard};
 
-/// An attempt fails if another backup begins at the same moment, or if a shard has more late writes than it keeps.
-const ATTEMPTS: usize = 3;
+/// An attempt fails if another backup begins at the same moment, or if it takes longer than the shards keep a cut.
+const ATTEMPTS: u32 = 8;
+const MAX_BACKOFF: Duration = Duration::from_secs(30);
 const KEEP_OPEN_EVERY: Duration = Duration::from_millis(liana_model::scan::KEEP_OPEN_INTERVAL);
 const CONCURRENT_KEEP_OPENS: usize = 32;
 /// The cursor of an empty last page.
@@ -35,18 +36,25 @@ pub struct Cut {
 
 impl Cut {
     pub async fn open(cluster: &Cluster) -> Result<Cut> {
+        let mut backoff = Duration::ZERO;
         for _ in 0..ATTEMPTS {
+            // Two backups would otherwise replace each other's cuts again and again.
+            tokio::time::sleep(backoff.mul_f64(rand::random())).await;
+            let began = Instant::now();
             let latest = match cluster.on_every_shard(async |shard| cluster.latest_cut(shard).await).await {
                 // An older release does not know the command, and an older format refuses it.
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => break,
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => {
+                    return pause::open_cut(cluster).await;
+                }
                 latest => latest?.into_iter().max().unwrap_or(0),
             };
             // No shard had this number when the backup began, so every view has the writes acknowledged by then.
             if let Some(cut) = Cut::open_numbered(cluster, latest + 1).await? {
                 return Ok(cut);
             }
+            backoff = MAX_BACKOFF.min(2 * backoff.max(began.elapsed()));
         }
-        pause::open_cut(cluster).await
+        bail!("each cut was replaced by another backup's, or the shards answered too slowly")
     }
 
     /// Returns `None` if some shard has given the cut up.

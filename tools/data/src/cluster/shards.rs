@@ -214,6 +214,14 @@ impl Cluster {
         Ok((writes, purges))
     }
 
+    /// The id of the shard's history, which a recovery changes. Returns `None` before format 10.
+    pub async fn history(&self, shard: Shard) -> Result<Option<u64>> {
+        match self.client.call::<(u64, Value, Value)>(cmd("SHARD.HISTORY").arg(shard)).await {
+            Err(liana_client::Error::Invalid(_)) => Ok(None),
+            reply => Ok(Some(reply?.0)),
+        }
+    }
+
     /// The number of the shard's latest cut. It needs format 10.
     pub async fn latest_cut(&self, shard: Shard) -> Result<u64> {
         Ok(self.client.call::<(Value, u64, Value)>(cmd("SHARD.OPENCUT").arg(shard).arg(0)).await?.1)
@@ -228,13 +236,24 @@ impl Cluster {
 
     /// Returns the late writes of a cut's view, or `None` if the shard has given the cut up.
     pub async fn read_cut(&self, view: ReadView) -> Result<Option<Vec<LateWrite>>> {
-        match self.client.call(cmd("SHARD.READCUT").arg(view.shard).arg(view.index)).await {
-            Err(liana_client::Error::Invalid(_)) => Ok(None),
-            reply => rows(reply?, |(operation, id, kind, id2, time, data)| {
-                Ok(LateWrite { operation, id, kind, link: Link { id2, time, data } })
-            })
-            .map(Some),
+        let mut writes = Vec::new();
+        for page in 0u64.. {
+            let more = match self
+                .client
+                .call(cmd("SHARD.READCUT").arg(view.shard).arg(view.index).arg(page))
+                .await
+            {
+                Err(liana_client::Error::Invalid(_)) => return Ok(None),
+                reply => rows(reply?, |(operation, id, kind, id2, time, data)| {
+                    Ok(LateWrite { operation, id, kind, link: Link { id2, time, data } })
+                })?,
+            };
+            if more.is_empty() {
+                break;
+            }
+            writes.extend(more);
         }
+        Ok(Some(writes))
     }
 
     /// Reads the page at `cursor`. The options are those of `SHARD.SCAN`.

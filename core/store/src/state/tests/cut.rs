@@ -49,12 +49,16 @@ impl Shard {
     }
 
     fn read_cut(&mut self, view: u64) -> Option<Vec<LateWrite>> {
-        match self
-            .run(Operation::AdminCommand { shard: self.number(), admin_command: AdminCommand::ReadCut(view) })
-        {
-            CommandResult::Final(Outcome::LateWrites(writes)) => Some(writes),
-            _ => None,
+        let mut writes = Vec::new();
+        for page in 0.. {
+            let admin_command = AdminCommand::ReadCut { view, page };
+            match self.run(Operation::AdminCommand { shard: self.number(), admin_command }) {
+                CommandResult::Final(Outcome::LateWrites(more)) if more.is_empty() => break,
+                CommandResult::Final(Outcome::LateWrites(more)) => writes.extend(more),
+                _ => return None,
+            }
         }
+        Some(writes)
     }
 
     /// Decides a block whose other writes are another shard's.
@@ -129,8 +133,8 @@ fn a_late_inverse_is_kept_only_if_the_view_has_a_purge_of_its_id() {
 }
 
 #[test]
-fn a_cut_is_given_up_when_it_is_replaced_or_too_old_or_too_large() {
-    let (mut a, mut b) = upgraded_shards();
+fn a_cut_is_given_up_when_it_is_replaced_or_too_old() {
+    let (_, mut b) = upgraded_shards();
     let view = b.open_cut(1).result;
     let next_view = b.open_cut(2).result;
     assert_eq!((b.open_cut(1).result, b.read_cut(view), b.read_cut(next_view)), (0, None, Some(Vec::new())));
@@ -138,11 +142,28 @@ fn a_cut_is_given_up_when_it_is_replaced_or_too_old_or_too_large() {
     b.apply_entry(EntryPayload { elapsed: 60_001, ..EntryPayload::default() });
     b.restart();
     assert_eq!((b.open_cut(2).result, b.read_cut(next_view)), (0, None));
+}
 
-    let view = b.open_cut(3).result;
-    (0..6).for_each(|_| a.send_part([put(b.some_id(), &vec![0; 1 << 20])]));
-    b.apply_entry(a.delivery_to(&b));
-    assert_eq!(b.read_cut(view), None);
+#[test]
+fn a_cut_keeps_any_amount_of_late_writes_out_of_memory_and_deletes_them_when_it_ends() {
+    let endings: [fn(&mut Shard); 2] = [
+        |shard| _ = shard.open_cut(2),
+        |shard| _ = shard.apply_entry(EntryPayload { elapsed: 60_001, ..EntryPayload::default() }),
+    ];
+    for end in endings {
+        let (mut a, mut b) = upgraded_shards();
+        let view = b.open_cut(1).result;
+        let writes = Vec::from_iter((0..11).map(|byte| put(b.some_id(), &vec![byte; 600 << 10])));
+        for write in &writes {
+            a.send_part([write.clone()]);
+            b.apply_entry(a.delivery_to(&b));
+            b.restart();
+        }
+        assert!(b.read_cut(view) == Some(writes.into_iter().map(LateWrite::OfBlock).collect()));
+        assert!(b.batch.get(b.state.prefix.cut()).unwrap().unwrap().len() < 1 << 20);
+        end(&mut b);
+        assert!((0..11).all(|page| b.batch.get(b.state.prefix.late_writes(page)).unwrap().is_none()));
+    }
 }
 
 #[test]

@@ -1,0 +1,38 @@
+"""A freshly restored cluster of 256 shards hands out about 2,000 new ids a second on each. Clients send blocks that ask one shard for more.
+Their parts are committed by then, so they wait in the outboxes, and other clients' links behind them end in UNKNOWN. OVERLOADED would be right.
+The same load before the ids continue from the clock is the control."""
+
+from common import *
+
+SHARDS, SENDERS, HOT = 256, 16, 7
+cluster("a", 0, SHARDS, "--survive", "nothing")
+c = C()
+ok(c, "LINK.DEFINE", "f", "INVERSE", "fb")
+
+
+def replies_to_links():
+    replies, finished = [], threading.Event()
+
+    def send_blocks(id):
+        c = C()
+        while not finished.wait(0.5):
+            block(c, [("OBJ.PUT", id, "t", "x"), *[("OBJ.NEWID", "NEAR", HOT)] * 999])
+
+    def send_links(id):
+        c = C()
+        while not finished.wait(0.2):
+            replies.append(c("LINK.ADD", id, "f", HOT))
+
+    threads = [threading.Thread(target=send, args=(100 + n,)) for n in range(SENDERS) for send in (send_blocks, send_links)]
+    [thread.start() for thread in threads]
+    time.sleep(8)
+    finished.set()
+    [thread.join() for thread in threads]
+    return codes(replies)
+
+
+assert "UNKNOWN" not in (control := replies_to_links()), f"the control failed: {control}"
+# As `liana restore` does.
+ok(c, "SHARD.RESERVE", c("LOCATE", HOT)[0], int(time.time() * 1e6))
+got = replies_to_links()
+verdict("UNKNOWN" in got, f"the other clients' links got {got}, and in the control {control}")

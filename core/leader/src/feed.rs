@@ -14,6 +14,7 @@ use liana_store::engine::Result;
 use liana_store::{FeedView, Reader, Store};
 
 use crate::damage::unless_damaged;
+use crate::timeouts::FEED_REQUEST_EXPIRY;
 
 /// Further requests are refused, and their followers ask again.
 const MAX_QUEUED: usize = 4096;
@@ -45,7 +46,8 @@ pub struct FeedReads {
 
 #[derive(Default)]
 struct Queue {
-    queued: VecDeque<PageRequest>,
+    /// Each request, and when its follower last sent it.
+    queued: VecDeque<(PageRequest, Millis)>,
     running_batches: usize,
     /// The size of the pages that have been sent, less the allowance of the ticks since then.
     sent_bytes: usize,
@@ -80,7 +82,7 @@ impl FeedReads {
         } else if page.is_some() || queue.queued.len() >= MAX_QUEUED || request.max_bytes() > MAX_PAGE_BYTES {
             request.answer(page, connections);
         } else {
-            queue.queued.push_back(request);
+            queue.push(request, now);
         }
     }
 
@@ -121,6 +123,15 @@ impl FeedReads {
 }
 
 impl Queue {
+    /// A repeated request keeps its place, and is read once.
+    fn push(&mut self, request: PageRequest, now: Now) {
+        let id = |request: &PageRequest| (request.request, request.follower);
+        match self.queued.iter_mut().find(|(queued, _)| id(queued) == id(&request)) {
+            Some(earlier) => *earlier = (request, now.steady),
+            None => self.queued.push_back((request, now.steady)),
+        }
+    }
+
     fn start_batch(
         &mut self,
         store: &Store,
@@ -134,8 +145,12 @@ impl Queue {
         let mut bytes = 0;
         while requests.len() < BATCH_PAGES
             && bytes < BATCH_BYTES
-            && let Some(request) = self.queued.pop_front()
+            && let Some((request, asked_at)) = self.queued.pop_front()
         {
+            // A slow disk would otherwise spend all its time on pages that nobody awaits.
+            if now.since(asked_at) > FEED_REQUEST_EXPIRY {
+                continue;
+            }
             match readable_feed(store, request.shard, now) {
                 Some(feed) if !connections.is_congested(request.follower) => {
                     bytes += request.max_bytes();

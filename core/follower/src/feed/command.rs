@@ -86,8 +86,11 @@ impl PendingCommand {
                 Progress::Sent { request, .. } => _ = requests.remove(&request),
                 Progress::Answered { .. } => self.unanswered += 1,
             }
-            stream.progress = Progress::Due;
-            let request = context.next_request();
+            // The source may only be slow, so a repeated request keeps its number, and the first page to come is taken.
+            let request = match std::mem::replace(&mut stream.progress, Progress::Due) {
+                Progress::Sent { request, to: asked, .. } if asked == to => request,
+                _ => context.next_request(),
+            };
             let query = stream.next_query(&self.job.request, self.page_bytes);
             if context.connections.send(to, &Message::ReadFeed { request, shard: stream.shard, query }) {
                 stream.progress = Progress::Sent { request, to, at: context.now.steady };

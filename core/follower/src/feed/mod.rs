@@ -88,7 +88,7 @@ impl FeedReads {
         }
     }
 
-    /// Takes a leader's reply. It is ignored if its request has been sent again, or its command has been answered.
+    /// Takes a leader's reply. It is ignored if its request has been answered or sent elsewhere, or its command has ended.
     pub fn page_arrived(
         &mut self,
         request: u64,

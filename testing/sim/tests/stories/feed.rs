@@ -7,6 +7,7 @@ use liana_model::feed::FeedId;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{Expectations, FeedRead, Options, PIN, Read, Reply, TAG};
+use liana_sim::world::Latencies;
 use liana_sim::{Checked, Cluster, EPOCH, MS, SECOND};
 
 use crate::damage_fixtures::*;
@@ -330,5 +331,32 @@ fn reads_of_a_dozen_streams_between_writes_hold_up_no_later_write() -> Checked {
     for command in commands {
         assert_eq!(cluster.reply(command)?.code(), None);
     }
+    Ok(())
+}
+
+/// The follower asks again after two seconds, and the first page comes after that.
+#[test]
+fn a_page_that_takes_a_slow_disk_three_seconds_reaches_its_consumer() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    put_many(&mut cluster, id, 0..3)?;
+    let latencies = Latencies { read: 3 * SECOND, ..cluster.world.setup().latencies };
+    cluster.world.set_latencies(HOME.leader, latencies);
+    assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "3");
+    Ok(())
+}
+
+#[test]
+fn a_slow_disk_does_not_read_the_pages_of_commands_that_have_given_up() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    put_many(&mut cluster, id, 0..3)?;
+    let latencies = Latencies { read: 2 * SECOND, ..cluster.world.setup().latencies };
+    cluster.world.set_latencies(HOME.leader, latencies);
+    cluster.clients.allow_failures();
+    for _ in 0..200 {
+        let client = cluster.connect(HOME.follower);
+        cluster.send_feed_read(client, FeedRead::after(SHARD, FeedId::START));
+    }
+    cluster.run_for(9 * SECOND)?;
+    assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "3");
     Ok(())
 }

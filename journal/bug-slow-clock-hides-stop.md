@@ -11,3 +11,5 @@ It is fixed. It was found in a review of [an earlier fix](bug-maxage-after-suspe
 **Test.** `a_slow_clock_that_was_outvoted_still_shows_how_long_the_machine_was_stopped`, which failed without the fix.
 
 **Cost.** A follower whose clock jumps ahead and back, or is put only partly right, is ahead until a leader has answered, so its `MAXAGE` reads need a barrier meanwhile.
+
+**Review.** An independent reviewer found that [a second stop was missed](bug-slow-clock-hides-second-stop.md), which is fixed.

@@ -2,10 +2,6 @@
 
 The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../README.md#known-issues) or a fix.
 
-## Lost data
-
-- After [a block that a recovery cannot decide](bug-undecided-block-misleads-recovery.md), later rows of the outbox may get lower numbers than they first had. A destination that had the block's part could then take one for a duplicate, and leave a link one-sided or a block incomplete.
-
 ## Refusals and delays
 
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.

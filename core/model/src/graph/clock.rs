@@ -78,7 +78,10 @@ impl ClockBounds {
     pub fn after_jump(self, own: Now) -> Option<ClockBounds> {
         let jump_us = own.started_at_us().checked_sub(self.valid_up_to_us).filter(|&excess| excess > 0)?
             + Self::TOLERANCE * 1000;
-        let stop_us = if self.is_wrong(own) { jump_us } else { 0 };
+        // An earlier jump has left no upper bound, and any late time would pass for right.
+        let latest_us =
+            if self.latest_us == Self::NONE.latest_us { self.earliest_us } else { self.latest_us };
+        let stop_us = if (ClockBounds { latest_us, ..self }).is_wrong(own) { jump_us } else { 0 };
         Some(ClockBounds { earliest_us: self.earliest_us.saturating_add(stop_us), ..Self::NONE })
     }
 

@@ -265,6 +265,19 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_clock_shows_a_second_stop_before_any_peer_has_answered() {
+        let topology = Topology::new(ClusterSpec::uniform(1, 3, 2, Survive::Node)).unwrap();
+        let mut exchange = ClockExchange::new(FOLLOWERS[0]);
+        exchange.receive(LEADERS[0], &Message::ClockReading { stamp: 0, wall_us: TRUE_TIME });
+        for stopped in [0, 1000, 21_000] {
+            let now = Now { steady: 0, wall_us: TRUE_TIME + stopped * 1000 - 10_000_000 };
+            exchange.run(now, &topology, &mut Connections::new(5));
+            let error = exchange.bounds().correct(now).wall_us.abs_diff(TRUE_TIME + stopped * 1000);
+            assert!(error <= 2000, "{error} µs after {stopped} ms");
+        }
+    }
+
+    #[test]
     fn a_reply_from_before_a_stop_does_not_set_the_time_back() {
         let [_, moved] = time_moved_by(2 * HOUR, true);
         assert!(moved >= HOUR, "{moved}");

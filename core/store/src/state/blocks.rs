@@ -32,7 +32,8 @@ impl Applier<'_> {
         if !self.is_well_formed(&block) {
             return Ok(Outcome::Invalid("the block is malformed".into()).into());
         }
-        if block.shards(self.topology) != [self.prefix.shard] && !self.admit_multi_shard_write() {
+        let is_local = block.shards(self.topology) == [self.prefix.shard];
+        if !is_local && !self.admit_multi_shard_write() {
             return Ok(Outcome::Refused(Refusal::Overloaded).into());
         }
         let is_retry = match key {
@@ -47,8 +48,15 @@ impl Applier<'_> {
             pending = self.apply_block_part(BlockPart { writes: own_writes, once, is_retry })?;
         } else {
             let avoid = self.ids_with_conditions(&own_writes);
-            let effects = self.lost_rows.effects_of(&own_writes);
-            let checked = match self.check_conditions(own_writes)? {
+            let effects = self.lost_rows.effects_of(&own_writes, self.applied.last_id);
+            let lacks_id = self.lost_rows.is_next_id_unknown()
+                && own_writes.iter().any(|(_, write)| matches!(write, BlockWrite::Add { .. }));
+            let verdict = match self.check_conditions(own_writes)? {
+                // Any other block may have reached another shard already, so as much of it as possible is kept.
+                Verdict::Accepted(_) if lacks_id && is_local => Verdict::Undecided,
+                verdict => verdict,
+            };
+            let checked = match verdict {
                 Verdict::Accepted(writes) => writes,
                 Verdict::Refused(outcome) => return Ok(outcome.into()),
                 Verdict::Undecided => {

@@ -26,36 +26,44 @@ pub(super) struct LostRows {
 /// What blocks may have changed.
 #[derive(Default)]
 pub(super) struct Effects {
-    /// The objects and the lists of these ids.
-    ids: BTreeSet<Id>,
-    takes_new_ids: bool,
+    objects: BTreeSet<Id>,
+    /// The ids whose lists may have changed.
+    lists: BTreeSet<Id>,
+    /// If they take new ids, the last id before those.
+    new_ids_above: Option<Id>,
 }
 
 impl LostRows {
     /// What the writes would change. It is not worked out unless rows are lost.
-    pub fn effects_of(&self, writes: &[(WriteIndex, BlockWrite)]) -> Effects {
+    pub fn effects_of(&self, writes: &[(WriteIndex, BlockWrite)], last_id: Id) -> Effects {
         let mut effects = Effects::default();
         if self.ranges.is_empty() {
             return effects;
         }
         for (_, write) in writes {
             match *write {
-                BlockWrite::Add { .. } | BlockWrite::NewId { .. } => effects.takes_new_ids = true,
-                BlockWrite::Object { id, .. } => effects.ids.extend([id]),
-                BlockWrite::Link { id1, id2, .. } => effects.ids.extend([id1, id2]),
+                BlockWrite::Add { .. } | BlockWrite::NewId { .. } => effects.new_ids_above = Some(last_id),
+                BlockWrite::Object { id, .. } => effects.objects.extend([id]),
+                BlockWrite::Link { id1, id2, .. } => effects.lists.extend([id1, id2]),
             }
         }
         effects
     }
 
     pub fn note_undecided(&mut self, block: Effects) {
-        self.undecided.ids.extend(block.ids);
-        self.undecided.takes_new_ids |= block.takes_new_ids;
+        self.undecided.objects.extend(block.objects);
+        self.undecided.lists.extend(block.lists);
+        self.undecided.new_ids_above = self.undecided.new_ids_above.or(block.new_ids_above);
+    }
+
+    /// The object has been put or deleted, so it no longer matters what it was.
+    pub fn note_replaced(&mut self, object: Id) {
+        self.undecided.objects.remove(&object);
     }
 
     /// Whether a new object could get the id that a client was given for another.
     pub fn is_next_id_unknown(&self) -> bool {
-        self.undecided.takes_new_ids
+        self.undecided.new_ids_above.is_some()
     }
 }
 
@@ -76,9 +84,10 @@ impl Applier<'_> {
     /// Whether a condition may have found the item otherwise than it is now. That is never so outside a recovery.
     /// `is_present` says that the item is a single row, which is there.
     pub fn is_unknown(&self, item: Key, is_present: bool) -> bool {
-        let may_have_been_added = item.is_object() && self.lost_rows.is_next_id_unknown();
-        self.lost_rows.undecided.ids.contains(&item.id)
-            || (!is_present && (may_have_been_added || self.has_lost_rows_of(item)))
+        let Effects { objects, lists, new_ids_above } = &self.lost_rows.undecided;
+        let may_have_been_added = item.is_object() && new_ids_above.is_some_and(|last| item.id > last);
+        let undecided = if item.is_object() { objects } else { lists };
+        undecided.contains(&item.id) || (!is_present && (may_have_been_added || self.has_lost_rows_of(item)))
     }
 
     pub fn has_lost_rows_of(&self, item: Key) -> bool {

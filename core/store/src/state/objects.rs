@@ -77,6 +77,9 @@ impl Applier<'_> {
 
     /// The old object's data is not used.
     fn replace_object(&mut self, key: Key, old: Option<Object>, edit: ObjectEdit) -> Receipt {
+        if matches!(edit, ObjectEdit::Put { .. } | ObjectEdit::Delete) {
+            self.lost_rows.note_replaced(key.id);
+        }
         let (result, version) = match (edit, old) {
             (ObjectEdit::Put { kind, data, .. }, _) => {
                 (old.is_none(), self.set_object(key, kind.as_bytes(), &data))

@@ -727,3 +727,36 @@ fn a_fork_that_has_reached_another_shards_cursor_does_not_stop_the_present_voter
     assert!(!lost.contains(&story.source), "the defect: the present voters refuse");
     Ok(())
 }
+
+/// Every primary of five voters probes, also while the voters change, and an older format holds its links for that.
+#[test]
+fn five_voters_that_fail_over_and_move_finish_their_probes_and_show_no_loss() -> Checked {
+    for format in [Format::COMPACT_FEED, Format::SAFEGUARDS] {
+        let spec =
+            ClusterSpec { format, shards: 3, copies: 2, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
+        let cluster = Cluster::ready(Setup { spec, ..three_regions() })?;
+        let follower = cluster.world.tier(Role::Follower)[0];
+        let mut groups = Groups { cluster, follower, source: 0, destination: 1 };
+        groups.cluster.clients.allow_failures();
+        for (round, home) in [1, 2, 0, 2, 1, 0].into_iter().enumerate() {
+            let primary = groups.primary();
+            groups.send_link(2 * round, 30 * MS * round as u64)?;
+            groups.cluster.world.cut_power(primary);
+            reconfigure(
+                &mut groups.cluster,
+                &[Edit::Home(groups.source, home)],
+                round as u64 * SECOND + 10 * SECOND,
+            )?;
+            groups.cluster.world.start(primary)?;
+            groups.cluster.await_healthy()?;
+            groups.cluster.run_for(10 * SECOND)?;
+            let link = groups.link(2 * round + 1);
+            save(&mut groups.cluster, follower, link)?;
+            let replica =
+                groups.cluster.world.store(groups.primary()).and_then(|it| it.replica(groups.source));
+            assert!(!replica.unwrap().must_probe_cursors());
+        }
+        groups.cluster.audit()?;
+    }
+    Ok(())
+}

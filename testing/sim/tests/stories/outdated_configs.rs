@@ -715,3 +715,23 @@ fn voters_that_change_twice_while_a_learner_is_away_show_no_loss() -> Checked {
     }
     Ok(())
 }
+
+#[test]
+fn a_fork_that_a_departed_voter_keeps_showing_is_no_loss_when_the_clocks_go_back() -> Checked {
+    let (mut cluster, disk, id) = grown_from(Survive::Nothing)?;
+    for _ in 0..3 {
+        let add = add_node(cluster.world.topology(), 0, Role::Leader);
+        reconfigure(&mut cluster, &[add], 30 * SECOND)?;
+    }
+    fork_first_region(&mut cluster, disk, id, 0)?;
+    cluster.world.heal()?;
+    cluster.run_for(20 * SECOND)?;
+    assert!(cluster.lost_shards(&FAR.nodes()).is_empty());
+    cluster.world.kill(HOME.follower);
+    cluster.world.start(HOME.follower)?;
+    set_all_clocks(&mut cluster, -(10 * SECOND as i64))?;
+    cluster.run_for(20 * SECOND)?;
+    let lost = cluster.lost_shards(&FAR.nodes());
+    assert!(lost.is_empty(), "{lost:?}");
+    Ok(())
+}

@@ -25,6 +25,8 @@ use crate::state::Members;
 const MAX_VERSION_LEAD_US: u64 = 2_000_000;
 /// The config may reach a fork's learner this long after it has stopped the fork's voters.
 const MAX_FORK_SILENCE: Millis = 10_000;
+/// A node that no longer holds the shard shows its forked copies until it has reached every holder for this long.
+const SHOW_FORKS_FOR: Millis = 10_000;
 
 /// Since when this process has had the versions of its copies.
 #[derive(Clone, Copy, Default)]
@@ -34,6 +36,8 @@ pub struct VersionAges {
     forked: Option<(Version, Millis)>,
     /// On the last tick, the live copy's branch had committed within [`MAX_FORK_SILENCE`].
     is_branch_alive: bool,
+    /// Since when every holder has been shown the forked copies.
+    shown_since: Option<Millis>,
 }
 
 impl Replica {
@@ -90,10 +94,16 @@ impl Replica {
         self.doubt_fork(position, self.age_of_forked_copy(position, traces, now), now);
     }
 
-    /// A node that no longer holds the shard rebuilds no replica that could judge its copies, so the holders must.
-    pub(crate) fn show_forked_copies(&self, connections: &mut Connections, now: Now) {
+    /// A node that no longer holds the shard rebuilds no replica that could judge its copies, so the holders must. It
+    /// does not go on for ever, since any later step back of the clocks would make a fork look like a loss.
+    pub(crate) fn show_forked_copies(&mut self, connections: &mut Connections, now: Now) {
         let (shard, placement) = (self.shard, self.node.topology.placement(self.shard));
         if placement.holders().any(|node| node == self.node.id) {
+            return;
+        }
+        if !placement.holders().all(|holder| connections.is_up(holder)) {
+            self.version_ages.shown_since = None;
+        } else if now.since(*self.version_ages.shown_since.get_or_insert(now.steady)) > SHOW_FORKS_FOR {
             return;
         }
         for copy in self.inventory.quarantined().iter().filter(|copy| self.is_fork(&copy.position)) {

@@ -138,3 +138,100 @@ fn a_new_object_does_not_get_the_id_of_one_whose_block_cannot_be_decided() {
     shard.is_accepted(Operation::Block(Block(vec![add("third")])));
     assert_eq!(shard.state.feed_info().entries_added, changes);
 }
+
+fn ids_of_first_shard() -> impl Iterator<Item = Id> {
+    let topology = Shard::new(0).topology;
+    (1000..).filter(move |&id| topology.shard_of(id) == 0)
+}
+
+fn add() -> BlockWrite {
+    BlockWrite::Add { shard: 0, kind: "post".into(), data: Bytes::new() }
+}
+
+#[test]
+fn an_undecided_link_does_not_put_its_objects_in_doubt() {
+    let id = ids_of_first_shard().next().unwrap();
+    let edit = LinkEdit::Add { time: Some(1), data: Bytes::new() };
+    let mut shard = after_block_on_lost_object(BlockWrite::Link { id1: id, kind: LIKES, id2: 7, edit });
+    assert!(shard.is_accepted(put(id, Some(0), "user", false).to_operation()));
+}
+
+#[test]
+fn conditions_hold_again_once_the_log_has_replaced_an_object_of_an_undecided_block() {
+    let id = ids_of_first_shard().next().unwrap();
+    let mut shard = after_block_on_lost_object(put(id, None, "first", false));
+    shard.is_accepted(put(id, None, "second", false).to_operation());
+    assert!(shard.is_accepted(put(id, None, "second", true).to_operation()));
+}
+
+#[test]
+fn an_id_that_was_handed_out_before_an_undecided_block_is_not_in_doubt() {
+    let mut shard = Shard::new(0);
+    let lost = ids_of_first_shard().next().unwrap();
+    shard.is_accepted(put(lost, None, "user", false).to_operation());
+    shard.is_accepted(Operation::NewId);
+    let earlier = shard.state.last_id();
+    shard.salvage_after_damage_to(Some(Key::object(lost)));
+    shard.is_accepted(Operation::Block(Block(vec![put(lost, None, "user", true), add()])));
+    shard.is_accepted(Operation::NewId);
+    assert!(shard.is_accepted(put(earlier, Some(0), "user", false).to_operation()));
+    assert!(!shard.is_accepted(put(shard.state.last_id(), Some(0), "user", false).to_operation()));
+}
+
+#[test]
+fn a_block_on_one_shard_is_not_made_without_its_new_object() {
+    let id = ids_of_first_shard().next().unwrap();
+    let mut shard = after_block_on_lost_object(add());
+    shard.is_accepted(Operation::Block(Block(vec![add(), put(id, None, "user", false)])));
+    assert!(shard.head(Key::object(id)).is_empty());
+    assert!(!shard.is_accepted(put(id, Some(0), "user", false).to_operation()));
+}
+
+#[test]
+fn an_update_of_a_lost_object_does_not_let_its_blocks_condition_pass() {
+    let mut shard = Shard::new(0);
+    let id = shard.some_id();
+    let update = BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Update(Bytes::new()) };
+    let refused = Operation::Block(Block(vec![update, put(id, None, "post", true)]));
+    shard.is_accepted(put(id, None, "user", false).to_operation());
+    assert!(!shard.is_accepted(refused.clone()));
+    shard.salvage_after_damage_to(Some(Key::object(id)));
+    assert!(!shard.is_accepted(refused));
+}
+
+/// The log ends with a conditional block, another block and a link, which alone has not been delivered. The copy that is
+/// recovered is the same whether or not the block was made. Returns how many changes the destination then makes.
+fn changes_delivered_after_undecided_block(was_made: bool) -> u64 {
+    let ((mut source, mut destination), (mut copy, _)) = (source_and_destination(), source_and_destination());
+    let (alice, bob) = (source.some_id(), destination.some_id());
+    let new_object = BlockWrite::Add { shard: destination.number(), kind: "post".into(), data: Bytes::new() };
+    let block = Operation::Block(Block(vec![put(alice, None, "user", true), new_object.clone()]));
+    let first_write = put(alice, None, if was_made { "user" } else { "page" }, false);
+    for shard in [&mut source, &mut copy] {
+        shard.upgrade();
+        shard.is_accepted(first_write.to_operation());
+    }
+    copy.salvage_after_damage_to(Some(Key::object(alice)));
+    for shard in [&mut source, &mut copy] {
+        shard.is_accepted(block.clone());
+        shard.is_accepted(Operation::Block(Block(vec![put(alice, None, "user", false), new_object.clone()])));
+    }
+    source.deliver_all(&mut destination);
+    copy.add_link(alice, FOLLOWS, bob, 1);
+
+    let before = destination.state.feed_info().entries_added;
+    copy.begin_history();
+    copy.deliver_all(&mut destination);
+    destination.state.feed_info().entries_added - before
+}
+
+#[test]
+fn no_row_that_follows_an_undecided_block_is_applied_twice() {
+    assert_eq!(changes_delivered_after_undecided_block(false), 1);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn no_row_that_follows_an_undecided_block_passes_for_a_duplicate() {
+    assert_eq!(changes_delivered_after_undecided_block(true), 1, "the defect: the link has one side");
+}

@@ -5,3 +5,5 @@
 - **Fix.** It is repeated on the tick after a refusal, and otherwise every six ticks.
 - **Test.** `a_probe_for_which_a_write_waits_is_not_sent_again_on_every_tick`.
 - **Cost.** If a probe is lost without an outcome, its writes wait up to half a second longer. The first probe is still not paced, since it costs no more than the delivery that follows it.
+
+**Review.** An independent reviewer disabled the fix, and saw its test fail.

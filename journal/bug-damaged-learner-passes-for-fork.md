@@ -5,3 +5,5 @@
 - **Fix.** A damaged copy of a supposed fork shows a loss, unless its node was a voter of that branch.
 - **Test.** `a_loss_before_a_move_is_not_taken_for_a_fork_if_its_witness_is_damaged`, which failed without the fix.
 - **Cost.** A real fork stops the present voters if a learner's copy of it is found damaged at a start, before an operator has discarded it.
+
+**Review.** An independent reviewer damaged a learner's copy before, during and after ordinary moves, with right and with fast clocks. No loss was reported.

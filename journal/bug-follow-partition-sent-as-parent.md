@@ -12,3 +12,5 @@ A row that was inserted meanwhile never arrived, and `--wait` succeeded.
 **Test.** `rows_that_were_written_while_a_partitions_parent_was_published_are_copied`, which failed without the fix.
 
 **Cost.** A migration that already follows a partition through such a publication needs `--copy-again` once.
+
+**Review.** An independent reviewer wrote through the parent under `FOR ALL TABLES`, and the rows were copied. When the option was set only for a while, `liana follow` refused to go on without a new copy.

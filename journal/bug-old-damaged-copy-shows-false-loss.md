@@ -5,3 +5,5 @@
 - **Fix.** They are asked whether one of those primaries has had a term since.
 - **Test.** `a_later_primary_vouches_for_a_change_after_the_failover_log_has_forgotten_both`. It tests the state machine alone.
 - **Cost.** Before such a copy stops its shard, the rows of the later terms are read.
+
+**Review.** An independent reviewer disabled the fix, and saw its test fail.

@@ -5,3 +5,5 @@
 - **Fix.** Its request number now carries a hash of the replica's start, its term and its count of restarts. An answer with another is ignored.
 - **Test.** `an_answer_to_a_probe_from_before_the_voters_restarted_again_does_not_count`.
 - **Cost.** Up to five bytes for each probe and answer. Other nodes only echo the number, so no format changes.
+
+**Review.** An independent reviewer disabled the fix, and saw its test fail.

@@ -5,3 +5,5 @@
 - **Fix.** A learner forgets that it has probed when a config changes the voters.
 - **Test.** `a_learner_that_becomes_the_voter_takes_over_the_unfinished_probes`.
 - **Cost.** Such a primary probes every shard once, as one on a new leader does. Before format 10, its first link to each shard waits for that.
+
+**Review.** An independent reviewer disabled the fix, and saw its test fail. Moves during failovers left no probe unfinished.

@@ -9,3 +9,5 @@
 - **Test.** `the_replays_of_many_followers_fit_in_one_bound_and_still_name_every_item_that_has_changed`, which failed without the fix.
 - **Cost.** After so large a failover, the next read of an item that has changed is a miss. No format changes.
 - **Not chosen.** Making a replay wait for the common budget. A few slow followers could then keep the others stale.
+
+**Review.** An independent reviewer made every replay name only its items, and ran 200 seeds. None failed.

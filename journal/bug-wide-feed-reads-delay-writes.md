@@ -14,3 +14,5 @@
 
 **What remains.** Reads of hundreds of streams still take turns, since nothing else counts their memory while they wait. So does a read from `$`, which must follow the earlier writes and skip none of the later ones
 (`testing/defects/writes/dollar_reads_between_writes_are_refused.py`). It would have to take its position from the earlier writes' answers, which has not been tried.
+
+**Review.** An independent reviewer pipelined writes between reads of 100 streams, and of 511 to 513, which is around the bound. All were answered without an error.

@@ -14,7 +14,7 @@ Its model took an empty placement for one that uses up the key, which failed a s
 **Cost.** A region that has given away all of its homes, or never had one, takes no plain `OBJ.ADD` or `OBJ.NEWID`. `HOME` with another region, and `NEAR`, still work there. Refusing the move that empties a region would not have covered a cluster with fewer shards than regions.
 
 **Review.** Four regions pipelined 3,060 keyed adds and blocks with new ids, and retried old ones, through two drains, their ends and a new region, with a leader killed in each. Each was made once, and every retry got its first ids.
-A region that stands in for a drained one may put its own new objects on the drained region's shards, which take them along when they return.
+A region that stands in for a drained one [put its own new objects on the drained region's shards](bug-stand-in-adds-to-shards-that-leave.md), which is now fixed.
 
 **Found later.**
 

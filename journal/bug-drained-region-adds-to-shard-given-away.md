@@ -8,4 +8,13 @@
 
 **Test.** `a_drained_regions_new_objects_avoid_a_key_shard_that_will_not_return`.
 
-**Cost.** Such an add looks through the list of shards, and with `ONCE` takes one more round trip. A drained region to which no shard will return still takes adds, which stay elsewhere.
+**Cost.** Such an add looks through the list of shards, and with `ONCE` takes one more round trip.
+
+**Review.** The fix holds, but its neighbours did not.
+
+**Found later.**
+
+- [A region refused adds as its drain ended](bug-undrain-refuses-adds.md)
+- [A drained region to which no shard would return took adds](bug-drained-region-without-shards-takes-adds.md)
+- [A region that stood in for a drained one lost its own new objects to that region](bug-stand-in-adds-to-shards-that-leave.md)
+- [A refused add that is retried follows its shard to another region](bug-refused-add-keeps-its-placement.md)

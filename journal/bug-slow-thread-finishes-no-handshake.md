@@ -13,3 +13,6 @@ The rule looks at the gaps and not at a mark's age, so that a busy follower with
 `a_follower_that_often_lacks_the_cpu_still_answers_if_it_is_current_or_has_had_time_to_connect` and a unit test check that the rule goes no further. The script held with pauses from 0.5 s to 1.2 s.
 
 **Cost.** A follower that is cut off refuses reads for as long as its network thread is that short of CPU.
+
+**Review.** Nothing was found. Pauses just too short to count left no stale answer: 0.2 s and 0.35 s, and with TLS, whose handshake is longer, 0.3 s and 0.39 s.
+Connected followers on two shared cores, with pauses of 0.45 s, 0.7 s and 1.2 s, refused none of 16,776 reads, and none was stale. With pauses of 1.2 s, the slowest took 6 s.

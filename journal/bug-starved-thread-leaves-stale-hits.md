@@ -39,9 +39,9 @@ A partition whose newest mark is 1.5 s old is [in a stall](../core/follower/src/
 | Counting a connection as read only when its socket is empty | A flood of misses may never let it empty, and a region that is cut off would then hold its reads. A heartbeat shows how far it has been read. |
 
 **Tests.** In `stale_followers.rs`, the stories `a_follower_that_reads_nothing_from_the_leaders_does_not_take_that_for_a_network_partition`, `the_first_heartbeat_after_a_stall_does_not_lift_the_hold_on_reads` and
-`a_follower_that_is_too_starved_to_finish_a_handshake_serves_no_stale_hit` each fail without their part of the fix. The simulator does not run the server's sockets, so only the two scripts cover those. Each held in three runs of three.
+`a_follower_that_is_too_starved_to_finish_a_handshake_serves_no_stale_hit` each fail without their part of the fix. The simulator does not run the server's sockets, so the two scripts cover those. Each held in three runs of three.
 
 **Cost.** One more input for each partition on each tick, which does not withdraw its view. A follower that is both cut off and that short of CPU refuses reads.
 
 **Review of the second fix.** A thread that was never 1.5 s late [still left stale hits](bug-slow-thread-finishes-no-handshake.md).
-A follower that was cut off, flooded with misses by 16 connections and paused for 1.7 s refused none of 766,600 items, so a stall under load ends. `Mesh::read_through` has no test but the scripts.
+A follower that was cut off, flooded with misses by 16 connections and paused for 1.7 s refused none of 766,600 items, so a stall under load ends. `Mesh::read_through` now has [tests on a real socket](../server/node/src/net/mesh/tests.rs).

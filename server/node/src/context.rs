@@ -95,3 +95,41 @@ impl NodeContext {
         self.stop.load(Ordering::Relaxed)
     }
 }
+
+#[cfg(test)]
+impl NodeContext {
+    /// A context without keys, whose options no test may rely on.
+    pub fn for_test(topology: Arc<Topology>, me: NodeId) -> NodeContext {
+        let options = Options {
+            keys: None,
+            data: PathBuf::new(),
+            memory: 0,
+            threads: 1,
+            workers: 1,
+            scrub_rate: 0,
+            compaction_interval: Duration::MAX,
+            log_age: Duration::MAX,
+            log_bytes: None,
+            snapshot_rate: 0,
+            feed: FeedRetention::default(),
+            bind: None,
+            trust_disk: false,
+            insecure: false,
+            http_hosts: Vec::new(),
+            limits: ClientLimits { clients: 0, request: 0, replies: 0, memory: 0, idle: Duration::MAX },
+            slow_log: SlowLogThresholds::default(),
+        };
+        NodeContext {
+            me,
+            is_standalone: false,
+            options,
+            keys: None,
+            connection_limits: ConnectionLimits { clients: 0, http: 0, peers: 8 },
+            metrics: Arc::new(Metrics::new(&[topology.node(me).role])),
+            stop: Arc::default(),
+            lifecycle: Arc::new(Lifecycle::new(topology.clone())),
+            admin: Arc::new(AdminChannel::new()),
+            topology,
+        }
+    }
+}

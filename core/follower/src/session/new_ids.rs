@@ -42,9 +42,12 @@ impl NewIds {
         };
         // In an older format, the retry of a write that was made cannot be told from a first attempt.
         let may_refuse = once.is_none() || topology.format() >= Format::SAFEGUARDS;
-        // A drained region must go on serving. Its own new ids go to its key shards, which return with the others.
-        let is_drained = placement.is_none() && !topology.changes().is_active(home);
-        self.lacks_home |= may_refuse && !is_drained && !topology.is_home_to_a_shard(home);
+        let has_home = if placement.is_some() {
+            topology.is_home_to_a_shard(home)
+        } else {
+            topology.takes_new_ids(home)
+        };
+        self.lacks_home |= may_refuse && !has_home;
         thread.placement_counter = thread.placement_counter.wrapping_add(1);
         let Some(digest) = once else { return topology.shard_in(home, thread.placement_counter) };
         let choice = u128::from_le_bytes(digest) as u64;

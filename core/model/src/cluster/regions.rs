@@ -40,6 +40,14 @@ impl Topology {
         if has_left && self.format() >= Format::SAFEGUARDS { other } else { key_shard }
     }
 
+    /// Whether the region's followers may make new ids without a `HOME`. They may if a shard is at home there or will be,
+    /// since a drained region must go on serving. So must a retired one, until its clients have left.
+    pub fn takes_new_ids(&self, region: RegionId) -> bool {
+        self.is_home_to_a_shard(region)
+            || self.changes().retired.contains(&region)
+            || (0..self.catalog_shard()).any(|shard| self.placement(shard).home == region)
+    }
+
     /// Picks a shard for a region that is home to none now. A key shard that was given away would never return to it.
     pub(super) fn shard_while_away(&self, home: RegionId, choice: u64) -> ShardId {
         let will_return = |shard: &ShardId| self.placement(*shard).home == home;

@@ -26,7 +26,7 @@ pub struct Topology {
     /// The spec's changes, or those of epoch 0 if it has none.
     changes: ConfigChanges,
     first_homes: Vec<RegionId>,
-    /// For each region, the graph's shards whose home it is.
+    /// For each region, the graph's shards whose home it is. Those that will leave are left out, unless all will.
     homed: Vec<Vec<ShardId>>,
     settled_leaders: Vec<NodeId>,
 }
@@ -53,6 +53,12 @@ impl Topology {
         for shard in 0..topology.catalog_shard() {
             let home = topology.home(shard);
             topology.homed[usize::from(home)].push(shard);
+        }
+        for (region, shards) in (0..).zip(&mut topology.homed) {
+            let will_stay = |shard: &ShardId| topology.changes.shards[usize::from(*shard)].home == region;
+            if shards.iter().any(will_stay) {
+                shards.retain(will_stay);
+            }
         }
         Ok(topology)
     }

@@ -138,11 +138,12 @@ pub fn shards_needed(operation: &Operation, topology: &Topology) -> (Vec<ShardId
     (shards, may_need_any)
 }
 
-/// Whether the write makes a new id, although the follower's cluster config gives its region no shard, and has not drained it.
+/// Whether the write makes a new id, although the follower's cluster config gives its region no shard, now or later.
 pub fn lacks_home(operation: &Operation, follower: NodeId, world: &World) -> bool {
     let has_no_shard = |config: &Topology| {
         let region = config.region_of(follower);
-        config.changes().is_active(region) && !config.is_home_to_a_shard(region)
+        let is_its = |shard| config.home(shard) == region || config.placement(shard).home == region;
+        !config.changes().retired.contains(&region) && !(0..config.catalog_shard()).any(is_its)
     };
     world.config_at(follower).is_some_and(|config| has_no_shard(config) && shards_needed(operation, config).1)
 }

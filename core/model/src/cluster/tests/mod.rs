@@ -110,6 +110,27 @@ fn a_drained_regions_new_objects_avoid_a_key_shard_that_will_not_return() {
 }
 
 #[test]
+fn no_regions_new_objects_go_to_the_shards_that_it_holds_for_a_drained_one() {
+    let (drained, _) = carry_out(&regions(4, 1), &[Edit::Drain(1)]);
+    let (restored, _) = carry_out(&drained, &[Edit::Undrain(1)]);
+    for (region, choice) in (0..4).flat_map(|region| (0..99).map(move |choice| (region, choice))) {
+        let keyed = drained.shard_at_home(region, drained.shard_for_key(region, choice), choice);
+        assert_eq!([keyed, drained.shard_in(region, choice)].map(|shard| restored.home(shard)), [region; 2]);
+    }
+}
+
+#[test]
+fn a_region_takes_new_ids_while_a_shard_will_return_to_it_whether_or_not_it_is_drained() {
+    let (drained, _) = carry_out(&regions(4, 1), &[Edit::Drain(1)]);
+    let undraining = drained.edited(&[Edit::Undrain(1)]).unwrap().unwrap();
+    assert!(!undraining.is_home_to_a_shard(1));
+    assert!(drained.takes_new_ids(1) && undraining.takes_new_ids(1));
+
+    let give_away = Vec::from_iter(drained.key_shards(1).into_iter().map(|shard| Edit::Home(shard, 0)));
+    assert!(!carry_out(&drained, &give_away).0.takes_new_ids(1));
+}
+
+#[test]
 fn a_drained_region_may_lose_its_leaders_only_if_three_others_are_left() {
     let edits =
         |topology: &Topology| [Edit::Drain(1), Edit::Remove(topology.find_node("r1-leader-1").unwrap())];

@@ -1,0 +1,87 @@
+//! Tests of how far a follower's mesh says that it has read, on a real socket.
+
+use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+
+use liana_model::cluster::{ClusterSpec, Role, Survive};
+use liana_protocol::peer;
+use mio::net::TcpStream;
+use mio::{Events, Poll};
+
+use super::*;
+use crate::net::socket::Socket;
+
+/// A follower's mesh with one established connection, and the leader's end of that.
+struct Link {
+    mesh: Mesh,
+    poll: Poll,
+    outgoing: Connections,
+    leader: UnixStream,
+}
+
+impl Link {
+    fn new() -> Link {
+        let topology = Arc::new(Topology::new(ClusterSpec::uniform(1, 1, 1, Survive::Nothing)).unwrap());
+        let node = |role| topology.present_in(0, role).next().unwrap();
+        let (me, leader_id) = (node(Role::Follower), node(Role::Leader));
+        let poll = Poll::new().unwrap();
+        let mut mesh = Mesh::new(&NodeContext::for_test(topology, me), poll.registry(), None).unwrap();
+        // A socket pair delivers what is written at once.
+        let (near, leader) = UnixStream::pair().unwrap();
+        near.set_nonblocking(true).unwrap();
+        let stream = TcpStream::from(OwnedFd::from(near));
+        let socket = Socket::register(stream, None, poll.registry(), Token(LISTENER_TOKEN + 1)).unwrap();
+        let connection = Connection::new(socket, Some(leader_id), String::new(), Now::default());
+        mesh.connections.insert(Connection { is_established: true, ..connection });
+        // A few hundred bytes are then a backlog of several iterations.
+        mesh.read_buffer.truncate(16);
+        Link { mesh, poll, outgoing: Connections::new(2), leader }
+    }
+
+    fn send(&mut self, message: &Message, count: usize) {
+        let mut bytes = Vec::new();
+        (0..count).for_each(|_| peer::encode(message, &mut bytes));
+        self.leader.write_all(&bytes).unwrap();
+    }
+
+    /// Runs an iteration of the event loop at this time, and returns [`Mesh::read_through`].
+    fn iterate(&mut self, steady: Millis) -> Millis {
+        let (now, mut events) = (Now { steady, ..Now::default() }, Events::with_capacity(8));
+        self.poll.poll(&mut events, Some(Duration::ZERO)).unwrap();
+        events.iter().for_each(|event| _ = self.mesh.handle_event(event));
+        self.mesh.receive(now);
+        let read_through = self.mesh.read_through();
+        self.mesh.send(&mut self.outgoing, now);
+        read_through
+    }
+}
+
+#[test]
+fn a_connection_with_a_backlog_counts_as_read_only_through_the_time_before_that_arrived() {
+    let mut link = Link::new();
+    assert_eq!(link.iterate(100), 100);
+    for start in [100, 5000] {
+        link.iterate(start);
+        link.mesh.events.clear();
+        link.send(&Message::Ping, 201);
+        let marks = Vec::from_iter((1..=20).map(|n| (link.iterate(start + n), link.mesh.events.len())));
+        assert!(marks[1].1 < 201);
+        assert!(marks.iter().all(|&(mark, read)| read == 201 || mark == start), "{marks:?}");
+        assert_eq!(marks[19], (start + 20, 201));
+    }
+}
+
+#[test]
+fn a_heartbeat_shows_how_far_a_connection_that_is_never_empty_has_been_read() {
+    let mut link = Link::new();
+    link.iterate(100);
+    link.send(&Message::Ping, 100);
+    link.send(&Message::Heartbeat { stamp: 150, replicas: Vec::new() }, 1);
+    link.send(&Message::Ping, 1000);
+    for now in 200..220 {
+        let mark = link.iterate(now);
+        assert_eq!(mark, if link.mesh.events.len() > 100 { 150 } else { 100 });
+    }
+    assert!(link.mesh.events.len() > 100);
+}

@@ -1,7 +1,7 @@
 # What the fixes to a2adec98 cost in speed
 
-By medians, [the later measurement](#a-later-measurement), of 080d0f8e, gives 9% fewer renders for each core at the feed benchmark's highest rate, and a standalone server's single write takes 40% longer.
-The first, of d9dbce82 on a noisier machine, gave 10% and 29%. Each has only three runs of each commit, so the sizes are rough. We kept the fixes, and have not profiled them.
+By medians, [the latest measurement](#the-third-measurement), of af25e512, gives 4% fewer renders for each core at the feed benchmark's highest rate, which is within the noise. A standalone server's single write takes 45% longer, and its pipelined writes are 20% fewer a second.
+For the first two of those, d9dbce82 gave 10% and 29%, and 080d0f8e gave 9% and 40%. Each measurement has only three runs of each commit, so the sizes are rough. We kept the fixes, and have not profiled them.
 
 ## Conditions
 
@@ -51,7 +51,7 @@ At the highest rate and at the fixed rate, every run was 100.000% on time and ga
   This disk syncs quickly. On a disk whose syncs dominate a write, expect about twice the latency.
 - The graph four times the memory, and the runs with stalls, were not repeated.
 
-## A later measurement
+## The second measurement
 
 We repeated the measurement with 080d0f8e as *after*, and a2adec98 again as *before*. The commands, the order and the kind of machine were the same, and no run was discarded.
 
@@ -73,3 +73,25 @@ At the highest rate and at the fixed rate, every run was 100.000% on time and ga
 - The ranges of renders for each core only just miss each other, and the change in the highest rate is within the noise.
 - The CPU for a render at the fixed rate was 6% lower here and 7% higher in the first measurement, so we claim no change in it.
 - The two measurements differ in both commit and noise, so they do not show whether the changes after d9dbce82 cost anything.
+
+## The third measurement
+
+We repeated it once more, with af25e512 as *after*. The commands, the order, *before* and the kind of machine were the same, and no run was discarded.
+
+| | Before | After | Ratio of medians | Ranges overlap |
+|---|---|---|---|---|
+| Five regions: renders/s/core at the highest rate | 32,437, 35,790, **34,255** | **32,757**, 31,862, 33,679 | 0.96 | yes |
+| The highest rate, renders/s | **429,760**, 480,550, 385,957 | **428,242**, 426,146, 429,305 | 1.00 | yes |
+| Servers' CPU for a render at 200,000 renders/s, µs | **42.5**, 46.7, 42.0 | 46.3, **46.0**, 44.4 | 1.08 | yes |
+| Loading, links/s | **70,993**, 72,307, 68,555 | 66,020, **64,851**, 64,193 | 0.91 | no |
+| Standalone: one client's write, p50, ms | 0.567, 0.511, **0.535** | **0.775**, 0.791, 0.743 | 1.45 | no |
+| The same, p99, ms | 0.959, 0.879, **0.895** | 1.239, **1.223**, 1.167 | 1.37 | no |
+| The same, writes/s | 1,664, 1,850, **1,795** | **1,231**, 1,222, 1,288 | 0.69 | no |
+| One client with pipelines of 100, writes/s | 39,801, 38,692, **39,494** | **31,626**, 28,293, 32,336 | 0.80 | no |
+| Noise: seconds that the cores waited for the host's, summed over a run of about 115 s | 4.0, **5.8**, 13.7 | **4.5**, 23.4, 1.2 | | |
+
+At the highest rate and at the fixed rate, every run was 100.000% on time and gave no wrong answer. A write in five regions took 404 to 426 ms at the median with either commit.
+
+- All three ranges for renders overlap. The same a2adec98 gave 13% fewer renders for each core than in the second measurement, so the change from 9% to 4% is no evidence of a gain.
+- Loading and a standalone server's writes were slower in every pair, including the last, in which the run with the fixes was the quieter.
+- Pipelined writes lost 20%, against 11% and 12% before. The changes after 080d0f8e may have cost that, but the two commits were not compared with each other.

@@ -320,7 +320,7 @@ pub enum Outcome {
     /// The outcome of [`AdminCommand::ReadCut`], in the order in which the shard has made the writes.
     LateWrites(Vec<LateWrite>),
     /// As [`Outcome::OutboxApplied`], but the delivery has stopped at a [move](OutboxPayload::Move). A recovery has left the
-    /// destination with other data or with none, so the source must send the whole row.
+    /// destination with other data or with none, so the source must send the row with the data.
     OutboxNeedsData {
         /// The sequence number before the move's.
         through: u64,

@@ -5,14 +5,11 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::block::BlockPart;
-use crate::command::{Digest, Receipt, WRITE_HEADER_BYTES, Write, link_digest};
+use crate::command::{Digest, Receipt, WRITE_HEADER_BYTES, Write};
 use crate::cut::CutMarker;
 use crate::history::ShardPosition;
 use crate::purge::PurgeDelete;
 use crate::{Id, Key, TypeId, Version};
-
-/// A retype's data up to this size is sent, since it is not much larger than the rest of its row.
-const MAX_SENT_BYTES: usize = 256;
 
 /// One row of an outbox. The destination applies a source's rows in order, and each exactly once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,8 +45,7 @@ pub enum OutboxPayload {
     PurgeDelete(PurgeDelete),
     /// A client's write that the source has only [relayed](crate::pipeline). It is the one kind that may be rejected.
     Relayed(Box<Write>),
-    /// The other side of a `LINK.RETYPE` of a large link, without the data, which the destination has already. An outbox
-    /// holds the whole `Inverse`, and only [a delivery](OutboxWrite::without_moved_data) has this.
+    /// The other side of a `LINK.RETYPE` of a large link, without the data, which the destination has already.
     Move {
         /// It removes the link from one list, and sets it in another with empty data.
         inverse: InverseWrite,
@@ -123,20 +119,6 @@ impl OutboxWrite {
     /// A row that has not been renumbered.
     pub fn new(payload: OutboxPayload) -> OutboxWrite {
         OutboxWrite { payload, first_number: None }
-    }
-
-    /// Turns the inverse of a large retype into a move. A retype is a few bytes, but moves up to 64 KiB. With that data,
-    /// one block would send 64 MB ahead of every other client's inverse writes.
-    pub fn without_moved_data(mut self) -> OutboxWrite {
-        if let OutboxPayload::Inverse(inverse) = &mut self.payload
-            && let [LinkAssignment { value: None, .. }, LinkAssignment { value: Some((time, data)), .. }] =
-                &mut inverse.assignments[..]
-            && data.len() > MAX_SENT_BYTES
-        {
-            let digest = link_digest(Some((*time, &std::mem::take(data))));
-            self.payload = OutboxPayload::Move { inverse: std::mem::take(inverse), digest };
-        }
-        self
     }
 
     /// See [`Command::retypes`](crate::command::Command::retypes).

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use liana_model::command::LinkAssignment;
 use liana_model::list::{Capacity, Link, LinkPosition, Links, List};
 use liana_model::query::Query;
 use liana_model::{Id, Key};
@@ -77,6 +78,18 @@ impl Reader {
                 head: cached_state(key, head),
             })
             .collect())
+    }
+
+    /// The time and data of the link whose inverse the assignment sets, if the link exists.
+    pub(crate) fn other_side(
+        &self,
+        prefix: CopyPrefix,
+        side: &LinkAssignment,
+    ) -> Result<Option<(u64, Bytes)>> {
+        let Some(kind @ 1..) = side.inverse else { return Ok(None) };
+        let item = self.items(std::iter::once((prefix, Key::list(side.id2, kind))))?.remove(0);
+        let state = item.answer(&[Query::ByIds([side.list.id].into_iter().collect())], usize::MAX)?.remove(0);
+        Ok(List::decode(&state).links.next().map(|link| (link.position.time, state.slice_ref(link.data))))
     }
 
     fn read_heads(&self, keys: &[RawKey], max_bytes: usize) -> Result<Vec<Option<Bytes>>> {

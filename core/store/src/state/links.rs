@@ -29,6 +29,7 @@ impl Applier<'_> {
         let named_list = Key::list(id1, kind.id);
         let is_add = matches!(edit, LinkEdit::Add { .. } | LinkEdit::AddIf { .. });
         let is_repair = edit.is_repair();
+        let is_retype = matches!(edit, LinkEdit::Retype(_));
         let may_be_one_sided = self.deletes_either_side(&edit);
         let (local, mut remote): (Assignments, Assignments) = self
             .assignments_for(link, edit)?
@@ -69,8 +70,12 @@ impl Applier<'_> {
         };
         if is_repair {
             let sequence = self.push_to_outbox(inverse_shard, OutboxPayload::Repair(inverse.clone()));
-            let pending = PendingInverse { receipt, to: inverse_shard, sequence, write: inverse, is_repair };
+            let pending =
+                PendingInverse { receipt, to: inverse_shard, sequence, write: inverse, is_whole_row: false };
             return Ok(CommandResult::AwaitsInverse(pending));
+        }
+        if is_retype {
+            return Ok(self.add_retype_to_outbox(inverse_shard, inverse, receipt));
         }
         Ok(self.add_to_outbox(inverse_shard, inverse, receipt))
     }

@@ -101,7 +101,7 @@ impl Applier<'_> {
     /// that shard has applied the inverse write.
     pub fn add_to_outbox(&mut self, to: ShardId, write: InverseWrite, receipt: Receipt) -> CommandResult {
         let sequence = self.push_to_outbox(to, OutboxPayload::Inverse(write.clone()));
-        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_repair: false })
+        CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_whole_row: true })
     }
 
     /// Saves a row for the shard `to`, and returns its sequence number.

@@ -37,9 +37,10 @@ mod unsaved_evidence;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
-use liana_model::command::{Command, Operation, OutboxWrite, Refusal};
+use liana_model::command::{Command, LinkAssignment, Operation, OutboxWrite, Refusal};
 use liana_model::format::Format;
 use liana_model::{Key, NodeId, Now, ShardId};
 use liana_protocol::peer::Connections;
@@ -197,6 +198,11 @@ impl Store {
         write.ok_or_else(|| {
             DiskError::Invalid(format!("shard {} has lost a row of its outbox", replica.shard()))
         })
+    }
+
+    /// The replica's own side of a link that its outbox carries, as of the last flush.
+    pub fn own_side(&self, replica: &Replica, side: &LinkAssignment) -> Result<Option<(u64, Bytes)>> {
+        self.reader().other_side(replica.prefix(), side)
     }
 
     /// Whether the operation would define a new link type whose number may be that of a lost one. To define a type again

@@ -153,6 +153,7 @@ impl Model {
                 {
                     self.track_once_keys(to, part, writes);
                 }
+                self.follow_superseded_move(&mut pending, &logged.payload);
                 self.apply_pending((from, to), pending)?;
             } else {
                 self.apply_logged_row((from, to), logged.payload)?;

@@ -3,7 +3,7 @@
 use liana_model::command::{OutboxPayload, link_digest};
 
 use super::model::Model;
-use super::outbox::ListEdit;
+use super::outbox::{ListEdit, Pending};
 
 impl Model {
     /// Gives a move its data. Returns false if the destination lacks that, which only a loss can cause.
@@ -15,5 +15,16 @@ impl Model {
         let is_same = link_digest(value.as_ref().map(|(time, data)| (*time, &data[..]))) == *digest;
         inverse.assignments[1].value = value;
         is_same
+    }
+
+    /// If the destination has lost a move's data, and the source has since replaced it, only the old link is removed.
+    pub(super) fn follow_superseded_move(&self, pending: &mut Pending, logged: &OutboxPayload) {
+        if let (Pending::Inverse(_, _, edits, _), OutboxPayload::Inverse(inverse)) = (pending, logged)
+            && let ([old, new], [_, sent]) = (&mut edits[..], &inverse.assignments[..])
+            && sent.value.is_none()
+            && self.find_link(old).map(|it| (it.time, it.data)) != new.link.map(|it| (it.time, it.data))
+        {
+            new.link = None;
+        }
     }
 }

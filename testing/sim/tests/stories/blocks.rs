@@ -266,6 +266,15 @@ fn a_block_s_retry_does_not_write_again_on_a_shard_that_was_recovered_without_it
 /// The recovered shard has lost the link's data, so it must ask for that before the retype can be acknowledged.
 #[test]
 fn a_retype_whose_data_had_to_be_fetched_is_acknowledged() -> Checked {
+    retype_after_loss(false)
+}
+
+#[test]
+fn a_retype_whose_data_is_gone_from_both_shards_holds_up_no_later_write() -> Checked {
+    retype_after_loss(true)
+}
+
+fn retype_after_loss(is_retyped_again: bool) -> Checked {
     let (mut cluster, home) = start_cluster(voter_and_learner())?;
     let topology = cluster.world.topology().clone();
     let link = |id2, edit| Operation::Link { id1: home, kind: FRIEND, id2, edit };
@@ -282,6 +291,15 @@ fn a_retype_whose_data_had_to_be_fetched_is_acknowledged() -> Checked {
     assert_refuses(&mut cluster, near)?;
     recover_all(&mut cluster, NEAR.leader, CopyState::Rebuilding)?;
 
-    save(&mut cluster, NEAR.follower, link(near, LinkEdit::Retype(LIKES)))?;
+    let retype = link(near, LinkEdit::Retype(LIKES));
+    if is_retyped_again {
+        cluster.clients.allow_failures();
+        let again = Operation::Link { id1: home, kind: LIKES, id2: near, edit: LinkEdit::Retype(FRIEND) };
+        let [first, second] = [retype, again].map(|operation| send_once(&mut cluster, operation).1);
+        assert_eq!(cluster.reply(first)?.code(), Some("UNKNOWN"));
+        assert_eq!(cluster.reply(second)?.code(), None);
+    } else {
+        save(&mut cluster, NEAR.follower, retype)?;
+    }
     cluster.audit()
 }

@@ -24,11 +24,10 @@ fn retyped(is_delivered: bool) -> (Shard, Shard) {
     (source, destination)
 }
 
-/// Delivers the retype as a move.
 fn deliver_move(source: &Shard, destination: &mut Shard) -> Outcome {
     let first = source.state.last_sequence();
     let row = source.state.prefix.outbox_write(destination.number(), first);
-    let write = source.batch.load::<OutboxWrite>(row).unwrap().unwrap().without_moved_data();
+    let write = source.batch.load::<OutboxWrite>(row).unwrap().unwrap();
     assert!(write.size() < 100);
     let delivery =
         Command::OutboxWrites { from: source.number(), confirmed: first - 1, first, writes: vec![write] };
@@ -57,7 +56,4 @@ fn a_destination_that_has_lost_the_link_does_not_confirm_the_move_and_asks_for_t
     let outcome = deliver_move(&source, &mut destination);
     let before = source.state.last_sequence() - 1;
     assert!(matches!(outcome, Outcome::OutboxNeedsData { through, .. } if through == before));
-
-    source.deliver_all(&mut destination);
-    assert_is_moved(&source, &destination);
 }

@@ -4,13 +4,16 @@
 
 **Cause.** The inverse of a large retype is [sent without its data](bug-retypes-block-the-outbox.md). A destination that lacked the data applied half of it, and asked for the rest through its own outbox. Nothing tied that answer to the waiting reply.
 
-**Fix.** The outbox keeps the whole inverse write, and only a delivery leaves the data out. A destination that lacks it stops before that row and says so, and the source sends the row again whole. So a move is never half made.
+**Fix.** A destination that lacks the data stops before that row and says so. The source reads the data from its own list, and sends the row again with it.
+If a later write has replaced the data there too, the row only removes the old link, and its client gets `UNKNOWN`. The later row then sets that side right.
 That replaces two kinds of outbox row, and [the check of a retry](bug-retried-retype-acknowledged-early.md), which is now an ordinary one.
 
+**Failed attempt.** The outbox first kept the whole row, and only a delivery left the data out. That was simpler, but [took too much memory](bug-retypes-across-shards-exceed-margin.md).
+
 **Tests.** The story `a_retype_whose_data_had_to_be_fetched_is_acknowledged`, which got `UNKNOWN` without the fix, and `a_destination_that_has_lost_the_link_does_not_confirm_the_move_and_asks_for_the_data`.
-The simulator's model no longer has a case for half a move.
+`a_retype_whose_data_is_gone_from_both_shards_holds_up_no_later_write` covers the replaced data. The simulator's model follows that case, but does not itself forbid its acknowledgment.
 
-**Cost.** One outcome in format 10. The source writes and reads the moved data once more, as it does in the older formats. After such a stop, that pair of shards sends all moved data until its outbox is empty.
+**Cost.** One outcome in format 10. After such a stop, the moves that were then in the outbox are sent with their data.
 
-**Review.** By reading, a lost or repeated stop only leads to another attempt, the replies before a stop come with it, and a row that stops is not recorded as one of a cut's late writes. Backups under large retypes and failovers were whole,
-and `retypes_block_the_outbox.py` held. The whole rows [cost memory](bug-retypes-across-shards-exceed-margin.md). An outbox under steady traffic may never be empty, and then goes on sending whole rows.
+**Review** of the first attempt. By reading, a lost or repeated stop only leads to another attempt, the replies before a stop come with it, and a row that stops is not recorded as one of a cut's late writes. Backups under large retypes and failovers were whole,
+and `retypes_block_the_outbox.py` held.

@@ -8,3 +8,5 @@
 
 **Review.** The test passed without the queue, because its probe was over before the flood had begun. Its flood now goes on, and its probe takes three steps, so it fails without the queue.
 The same flood from 1,800 connections that had not logged in, and so do not queue, delayed no probe by more than 150 ms: all but 64 of them are evicted.
+
+**Review of the new test.** It is stricter than the old one, and has the same limit of 500. Without the queue, 11,706 requests began and it failed. With the queue it passed 100 runs of 100 on two cores.

@@ -6,3 +6,5 @@
 - **Cause.** The post was a few bytes, so it shared a block of its table with the rows that a start reads. One get in sixteen puts its block into the block cache. A start could also apply the post again from the log, since it was the last write before the kill.
   We did not count how often each of the two happened.
 - **Fix.** The post has 8 KiB, and lies between two others on its shard, so it fills a block alone and is not the last write. The assertions and their limits are unchanged. The new staging read from the disk in 60 runs of 60.
+
+**Review.** The test is as strict as before. Only its staging changed, and it still fails if the post does not come from the slow disk. It passed 6 runs of 6 on two cores.

@@ -3,6 +3,7 @@
 **Status: open until format 10 is finalised.**
 
 **How it showed.** At 640513e4, seed 100003786 broke promise 7 with `OVERLOADED this follower is catching up`. Its cluster had format 9, and its followers took turns among the remote leaders, as those of a large cluster do.
+Seed 130001794 at a9dea504 is the same case, with only one leader left waiting for its turn.
 
 **Cause.** [A shard that waits for a scout's turn holds its reads](bug-stale-until-a-scout-comes.md) while another region answers and no replica is current, since a leader that has not been asked may have newer writes.
 From format 10, the local replica's report of the others' positions ends that doubt. The older formats have no such report, so the hold lasts until every remote leader has had a turn of 2 s or more, eight at a time.

@@ -6,6 +6,7 @@ use liana_model::Id;
 use liana_model::cluster::{ClusterSpec, Survive};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
+use liana_store::engine::MemoryEngine;
 
 use crate::fixtures::*;
 
@@ -159,5 +160,35 @@ fn one_follower_that_knew_the_replica_is_enough_for_the_whole_region() -> Checke
         cluster.world.start(node)?;
     }
     assert_eq!(data_or_error(cluster.read(restarted, get(id))?), "before");
+    Ok(())
+}
+
+/// A restarted voter may not campaign until it has heard every leader, and has no need to dial them while it has a primary.
+#[test]
+fn a_restarted_voter_seeks_the_other_leaders_when_the_primary_that_it_followed_is_gone() -> Checked {
+    for rank_behind in 0..3 {
+        let spec = ClusterSpec { shards: 2, ..ClusterSpec::uniform(2, 3, 1, Survive::Node) };
+        let (mut cluster, id) = start_cluster(Setup { spec, ..three_regions() })?;
+        let mut voters = cluster.world.topology().group(SHARD).voters.clone();
+        let follower = *cluster.world.region(0).last().expect("the region has a follower");
+        cluster.clients.allow_failures();
+        cluster.world.kill(voters.remove(rank_behind));
+        cluster.run_for(5 * SECOND)?;
+        save(&mut cluster, follower, put(id, "kept"))?;
+
+        // This voter hears the primary, but stays recovering, since nothing can be committed. Only its log can then win.
+        let (primary, ahead) = (voters[0], voters[1]);
+        assert_eq!(cluster.world.primary_of(SHARD), Some(primary));
+        cluster.world.kill(ahead);
+        cluster.world.start(ahead)?;
+        cluster.run_for(400 * MS)?;
+        cluster.world.swap_disk(primary, MemoryEngine::default());
+        cluster.world.heal()?;
+
+        let is_elected = |cluster: &Cluster| cluster.world.primary_of(SHARD).is_some();
+        assert!(cluster.run_until(10 * SECOND, is_elected)?, "the shard has no primary");
+        cluster.await_healthy()?;
+        assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), "kept");
+    }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 **Status: open.**
 
-**How it showed.** In [the check of the promises](../testing/promises/PROMISES.md), three runs of the episode `drain` had adds that got `UNAVAILABLE`. Each named the drained region with `HOME`. `add_to_drained_region_is_refused.py` shows it.
+**How it showed.** In [the check of the promises](../testing/promises/PROMISES.md), every run of the episode `drain` had adds that got `UNAVAILABLE`. Each named the drained region with `HOME`. `add_to_drained_region_is_refused.py` shows it.
 
 **Cause.** It is the cost of [an earlier fix](bug-home-without-shards.md). No shard has its home in a drained region, so no id can be homed there, and yet a healthy cluster must refuse no write.
 

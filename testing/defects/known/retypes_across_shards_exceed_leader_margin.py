@@ -1,5 +1,5 @@
-"""Four workers each get a legal block that retypes 1,000 links of 64 KiB, whose inverses all lie on another shard. The outbox holds the moved
-data a second time, in the same batch, and a few rounds take the leader past its --memory plus the margin of 300 MiB.
+"""Four workers each get a legal block that retypes 1,000 links of 64 KiB, whose inverses all lie on another shard. An outbox that held the moved
+data a second time, in the same batch, took the leader past its --memory plus the margin of 300 MiB.
 """
 
 from nodes import *

@@ -213,6 +213,15 @@ fn a_recovery_keeps_the_rows_of_intact_tables_that_a_lost_table_spans() {
 
 #[test]
 fn a_recovery_rebuilds_the_rows_of_a_lost_table_from_a_log_that_is_complete() {
+    recover_lost_table_from_log(false);
+}
+
+#[test]
+fn a_complete_log_rebuilds_a_lost_table_although_a_crash_has_left_an_unfinished_one() {
+    recover_lost_table_from_log(true);
+}
+
+fn recover_lost_table_from_log(has_unfinished_table: bool) {
     let env = TestEnv::new();
     let mut writes = RecordedWrites::default();
     let mut server = env.serve("");
@@ -223,6 +232,9 @@ fn a_recovery_rebuilds_the_rows_of_a_lost_table_from_a_log_that_is_complete() {
     writes.write_objects(&mut Client::connect(&env.address()), 20);
     server.stop(Signal::KILL);
     graph_tables(&env).for_each(|table| fs::remove_file(table).unwrap());
+    if has_unfinished_table {
+        fs::write(env.path("data/store/009999.sst"), [7; 100]).unwrap();
+    }
 
     recover_every_write(&env, &writes);
 }

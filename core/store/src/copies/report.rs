@@ -38,7 +38,7 @@ fn describe(
     topology: &Topology,
 ) -> Result<CopyReport> {
     let state = StateMachine::open(rows, prefix, topology)?;
-    let (position, tail) = if can_replay_whole_log(rows, prefix, is_unverified)? {
+    let (position, tail) = if can_replay_whole_log(rows, (prefix, is_unverified), topology)? {
         let position = read_position(rows, prefix, topology)?;
         (position, log::read_tail(rows, prefix, position.entry.index)?)
     } else {
@@ -60,7 +60,7 @@ fn describe(
         highest_type: state.highest_type(rows)?,
         failovers: state.failover_log().clone(),
         changes: Some(count_changes(rows, &state, &tail)?),
-        unreadable: unreadable_parts(rows, prefix, is_unverified)?,
+        unreadable: unreadable_parts(rows, (prefix, is_unverified), topology)?,
     })
 }
 
@@ -104,11 +104,11 @@ fn has_lost_applied_index(rows: &ReadableRows, state: &StateMachine) -> Result<b
 /// restores them.
 pub fn unreadable_parts(
     rows: &ReadableRows,
-    prefix: CopyPrefix,
-    is_unverified: bool,
+    (prefix, is_unverified): (CopyPrefix, bool),
+    topology: &Topology,
 ) -> Result<Vec<Unreadable>> {
     let mut parts = Vec::new();
-    if can_replay_whole_log(rows, prefix, is_unverified)? {
+    if can_replay_whole_log(rows, (prefix, is_unverified), topology)? {
         return Ok(parts);
     }
     for range in rows.skipped_in(Space::Graph, &prefix.all()) {

@@ -69,7 +69,7 @@ impl PendingRecovery {
     }
 
     fn has_more_damage(&self, rows: &ReadableRows) -> Result<bool> {
-        let parts = copies::unreadable_parts(rows, self.prefix, self.is_unverified)?;
+        let parts = copies::unreadable_parts(rows, (self.prefix, self.is_unverified), &self.topology)?;
         Ok(!parts.iter().all(|part| self.accepted.contains(part)))
     }
 }
@@ -142,8 +142,12 @@ impl Store {
         let (prefix, is_unverified) = (inventory.prefix_of(order.copy), inventory.is_unverified(order.copy));
         let (mut damage, ranges, is_replayable) = ReadableRows::with(&*engine, |rows| {
             let ranges = prefix.kept_by_recovery().map(|kept| rows.skipped_in(Space::Graph, &kept));
-            let is_replayable = copies::can_replay_whole_log(rows, prefix, is_unverified)?;
-            Ok((copies::unreadable_parts(rows, prefix, is_unverified)?, ranges.concat(), is_replayable))
+            let is_replayable = copies::can_replay_whole_log(rows, (prefix, is_unverified), self.topology())?;
+            Ok((
+                copies::unreadable_parts(rows, (prefix, is_unverified), self.topology())?,
+                ranges.concat(),
+                is_replayable,
+            ))
         })?;
         if Unreadable::digest(&damage) != order.accepted_damage {
             return Ok(None);

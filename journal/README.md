@@ -130,6 +130,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 - [The feed benchmark's graph and traffic](benchmark-workload.md): what a render is, and how every answer is checked.
 - [Making the code readable by a stranger](readable-code.md): the layout, four readings by newcomers, import cycles, and a target that we missed.
 - [What the fixes to a2adec98 cost in speed](cost-of-the-fixes.md): the feed benchmark and a standalone server's writes, before and after.
+- [Three delays that break no promise](slow-but-within-the-promises.md): each was suspected of being a bug.
 - [Earlier benchmark figures](earlier-figures.md): the results that later runs replaced, and those that have not been repeated.
 - [Making the comparison with Redis and PostgreSQL fair](benchmark-baselines.md): how the baseline is configured, and what the load generator costs.
 
@@ -155,67 +156,115 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../README.md#known-issues) list what is still open, [another page](open-suspicions.md) what is only suspected, and
 [the list of promises](../testing/promises/PROMISES.md) says which promises are still broken.
 
-### Open, or fixed in part (15)
+### Open, or fixed in part (27)
 
-- [A backup made blocks fail](bug-backup-fails-blocks.md)
-- [A backup kept a link that had been purged](bug-backup-keeps-purged-link.md)
-- [A region that was cut off refused unchanged lists, and refused HTTP all that its follower had written](bug-cut-region-refuses-written-items.md)
+- [A backup of a restored cluster overlooked a recovery](bug-backup-overlooks-second-recovery.md)
+- [A bulk load waits in its socket for longer than five seconds](bug-bulk-load-waits-in-socket.md)
+- [A region that is cut off refuses HTTP a list of which it missed a change](bug-cut-region-refuses-http-after-missed-change.md)
+- [`HOME` with a drained region is refused, with no fault](bug-drained-home-is-refused.md)
+- [Three kinds of fork stopped the present voters](bug-forks-stop-present-voters.md)
 - [Disks from before a change of voters elected a second primary](bug-former-voters-elect.md)
 - [A follower that woke from a long freeze or a suspend made a `ONCE` write again](bug-frozen-follower-repeats-once-write.md)
-- [`HOME` for a region without shards was homed in another](bug-home-without-shards.md)
+- [Former voters do not wait for a leader that was joining when they were copied](bug-joining-leader-not-awaited.md)
 - [Limits that broke a promise and had no script](bug-limits-without-a-script.md)
 - [With slow disks, reads were shed for longer than promise 4 allows](bug-long-shedding-on-slow-disks.md)
+- [A loss passed for a fork if its witness had been down](bug-loss-passes-for-fork.md)
 - [A lost position in the feed passed if a new change got its version](bug-lost-position-reused.md)
+- [A move between distant regions refuses some blocks](bug-move-refuses-distant-blocks.md)
+- [Before format 10, two regions of a large cluster that are cut off together refuse reads](bug-old-format-holds-reads-for-scouts.md)
 - [After 256 terms, the only witness of a loss was ignored and overwritten](bug-old-witness-overwritten.md)
 - [A shard used its outbox numbers again, and links were acknowledged with one side missing](bug-outbox-numbers-used-again.md)
-- [A follower's thread that got no CPU left its cache serving stale hits](bug-starved-thread-leaves-stale-hits.md)
+- [Blocks that wait for new ids make other clients' links end in `UNKNOWN`](bug-paced-ids-stall-other-links.md)
+- [After an undecided block, a recovered shard's row passes for a duplicate](bug-recovery-shifts-outbox-numbers.md)
+- [A refused add that is retried follows its shard to another region](bug-refused-add-keeps-its-placement.md)
+- [On slow disks, writes and elections waited for more syncs than they need](bug-serial-syncs.md)
+- [On slow disks, changes reach a waiting consumer many seconds late](bug-slow-streams-are-left-out.md)
+- [A stalled disk makes one of two regions that are cut off together refuse a shard](bug-stalled-disk-in-two-cut-regions.md)
 - [Two regions that were cut off together refused a shard, if one had a newer replica that had restarted](bug-two-cut-regions-refuse.md)
 - [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bug-two-processes-one-voter.md)
+- [After a crash during a compaction, a recovery ignored a complete log](bug-unverified-copy-ignores-complete-log.md)
+- [Writes that are pipelined between reads from `$`, or of many streams, are refused](bug-wide-feed-reads-delay-writes.md)
 - [Writes and blocks that followed a block failed in a healthy cluster](bug-writes-behind-blocks-refused.md)
 
-### Fixed (143)
+### Fixed (252)
 
 Many of these fixes are in force only once format 10 is finalised.
 
+- [After a fallback, an object that a write had found absent was refused](bug-absent-object-refused-after-fallback.md)
 - [`liana reconfigure add-region` never returned for some round trips, and committed configs without end](bug-add-region-never-returns.md)
+- [An add through a region without shards was homed in another](bug-add-through-region-without-shards.md)
+- [A probe for which a write waited was sent ten times a second](bug-awaited-probes-not-paced.md)
 - [Backlogs of the feed delayed a consumer that had caught up](bug-backlogs-delay-waiting-consumer.md)
 - [A backup left out the links whose inverse a recovery had lost](bug-backup-drops-one-sided-links.md)
+- [A backup dropped one-sided links that no recovery had caused](bug-backup-drops-other-one-sided-links.md)
+- [A backup made blocks fail](bug-backup-fails-blocks.md)
+- [In format 10, a backup still paused blocks as its last resort](bug-backup-falls-back-to-pause.md)
+- [A backup kept a link that had been purged](bug-backup-keeps-purged-link.md)
+- [A backup lacked a one-sided link that was repaired while it ran](bug-backup-lacks-repaired-link.md)
+- [A backup lacked a link that was retyped over a purged one](bug-backup-lacks-retyped-link.md)
 - [A replica that was damaged before its first entry obeyed a second request to bootstrap](bug-bootstrap-after-damage.md)
 - [`liana bootstrap` accepted the file of a reconfigured cluster, and wedged the cluster](bug-bootstrap-from-saved-file.md)
 - [Bulk writers got another client's writes refused](bug-bulk-writers-refuse-others.md)
+- [Writes that take turns were shed although they could have finished](bug-chain-shed-early.md)
 - [`liana changes` exited if Liana restarted during its snapshot](bug-changes-exits-in-snapshot.md)
+- [`liana changes` stayed in a region that was cut off, if that region's own shards were busy](bug-changes-stalls-beside-busy-shards.md)
 - [`liana changes` stalled silently in a region that was cut off](bug-changes-stalls-in-cut-off-region.md)
 - [A client returned an older value after a `FRESH` read](bug-client-goes-back-after-fresh-read.md)
 - [A client could send a write again in another region, where it took effect twice](bug-client-writes-twice-in-another-region.md)
 - [Clients accepted a revoked certificate](bug-clients-accept-revoked-certificates.md)
+- [A reading of a leader's clock from before a stop set a follower's time back](bug-clock-reply-from-before-stop.md)
 - [The loss of a region, or a cold start, collapsed a large cluster](bug-collapse-at-scale.md)
+- [A restarted primary compared its proposals only once with each peer](bug-compared-proposals-go-stale.md)
 - [A block's condition did not see the block's own `OBJ.ADD`](bug-condition-misses-added-object.md)
 - [A conditional block of 49 KB needed over 1 GiB on every replica, and again at each restart](bug-conditional-block-exhausts-leaders.md)
 - [The cookbook's search index skipped changes after an error](bug-cookbook-search-index-skips-changes.md)
+- [A damaged copy was deleted with a write that followed a leap of the versions](bug-copy-deleted-after-a-leap.md)
 - [The last copy of a write was deleted, if its position was unreadable and the clocks were behind](bug-copy-deleted-while-clocks-are-behind.md)
 - [A damaged copy whose position was unreadable was deleted, although it could be the last](bug-copy-without-position-deleted.md)
+- [A fork served on until its first delivery](bug-cursor-consulted-only-by-delivery.md)
 - [A node that missed its removal, or the replacement of its leaders, served old data for ever](bug-cut-off-node-never-told.md)
+- [A region that was cut off refused items to a connection that had read 700,000 others](bug-cut-region-refuses-after-many-reads.md)
+- [A region that was cut off refused written objects that it had evicted](bug-cut-region-refuses-evicted-objects.md)
+- [A region that was cut off refused inverse lists and deep pages](bug-cut-region-refuses-inverse-lists.md)
+- [A region that was cut off refused the items of its clients' blocks](bug-cut-region-refuses-items-of-blocks.md)
 - [A connection was refused a list that it had never been shown](bug-cut-region-refuses-list-never-shown.md)
 - [A connection that had looked up many absent objects was refused whole shards](bug-cut-region-refuses-whole-shards.md)
+- [A region that was cut off refused unchanged lists, and refused HTTP all that its follower had written](bug-cut-region-refuses-written-items.md)
+- [A damaged copy showed no loss, and was deleted with a write that it had not applied](bug-damaged-copy-shows-no-loss.md)
+- [A learner's lost writes passed for a fork if its copy was damaged](bug-damaged-learner-passes-for-fork.md)
 - [Reads at deep offsets delayed the change feed by over ten seconds](bug-deep-offsets-starve-the-feed.md)
 - [A deep pipeline of `FRESH` reads in a cut-off region was answered after more than 5 s](bug-deep-pipeline-fails-in-rounds.md)
+- [A deep pipeline gave up on a hold that was about to end](bug-deep-pipeline-gives-up-in-partition.md)
+- [A deep pipeline of writes waited in its socket, where no deadline runs](bug-deep-pipeline-of-writes-answered-late.md)
+- [A deep pipeline of plain reads failed in rounds if no replica could answer](bug-deep-pipeline-without-a-stream.md)
+- [The delete of a one-sided link answered 0, although it changed a list](bug-delete-of-one-sided-link-answers-0.md)
 - [`LINK.DEL` left a link that a recovery had left on one side](bug-delete-spares-one-sided-link.md)
+- [A former voter that no longer held the shard hid a loss](bug-departed-voter-hides-loss.md)
+- [A departed voter's fork stopped the shard when the clocks went back later](bug-departed-voter-shows-fork-for-ever.md)
 - [A distant replica never caught up with a busy leader](bug-distant-replica-never-catches-up.md)
 - [The container recipe lets a web page read the graph](bug-dns-rebinding-in-containers.md)
 - [`XREAD ... $` skipped changes that were made after the command](bug-dollar-skips-changes.md)
+- [A drained region's new objects went to a key shard that it had given away](bug-drained-region-adds-to-shard-given-away.md)
+- [A drained region to which no shard would return took adds](bug-drained-region-without-shards-takes-adds.md)
 - [Two bad bytes in one table made a leader repair its store for ever](bug-endless-repair.md)
 - [The metric that proves that deleted bytes are gone moved with no compaction](bug-erased-through-moves.md)
 - [One failed sync of the MANIFEST deleted acknowledged data](bug-failed-manifest-sync.md)
+- [A faulty leader could crash a primary, or mislead a follower](bug-faulty-leader-crashes-primary.md)
 - [Consumers of the feed crossed into a restored cluster, with a gap and no `TRIMMED`](bug-feed-crosses-into-restored-cluster.md)
 - [Reads of the feed between writes made a small pipeline take 13 s](bug-feed-reads-delay-writes.md)
+- [Of five voters, the primary's successor did not take over its probes](bug-fifth-voter-does-not-probe.md)
 - [One `READ` of 30 KB made a leader build an answer of 240 MB](bug-filtered-reads-have-no-budget.md)
 - [`liana follow` kept another column's values after two columns had exchanged their names for a while](bug-follow-columns-swapped-back.md)
+- [The fence of `liana follow` fell behind after a clock had been fast](bug-follow-fence-lags-fast-clock.md)
 - [A year of five digits stopped `liana follow`](bug-follow-five-digit-year.md)
 - [`liana follow` lost the changes that were made while a table was out of the publication](bug-follow-gap-in-publication.md)
 - [`liana follow` ignored the rows of child tables](bug-follow-inherited-rows.md)
 - [A delayed write of `liana follow` overtook a new copy](bug-follow-late-write.md)
 - [`liana follow` exited if Liana restarted during its scan](bug-follow-lost-read-view.md)
+- [`liana follow` missed that PostgreSQL had gone back to before its last copy](bug-follow-misses-restore-before-copy.md)
+- [`liana follow` missed a partition's rows while its parent was published](bug-follow-partition-sent-as-parent.md)
 - [`liana follow` skipped new transactions after PostgreSQL went back to a snapshot](bug-follow-postgresql-restored.md)
+- [`liana follow` failed for a user who may read only the mapped columns](bug-follow-refuses-column-privileges.md)
 - [`liana follow` kept the values of a column that another had replaced](bug-follow-replaced-column.md)
 - [`liana follow` copied a table as empty if it was rewritten during the copy](bug-follow-rewritten-table.md)
 - [`liana follow` missed values that `ALTER COLUMN ... TYPE` or a renamed label had changed](bug-follow-rewritten-values.md)
@@ -227,54 +276,90 @@ Many of these fixes are in force only once format 10 is finalised.
 - [Leaders do not check the values in a follower's writes](bug-follower-writes-unchecked.md)
 - [A follower's key could install a cluster config](bug-followers-config.md)
 - [A cursor from a forgotten term blocked every link between two shards for good](bug-forgotten-term-blocks-outbox.md)
+- [A disk with lost writes hid them by forking](bug-fork-hides-earlier-loss.md)
+- [A follower that woke from a freeze closed its readers' connections too](bug-freeze-closes-readers.md)
 - [A disk that was full for a moment could stop a leader for good](bug-full-disk-deadlocks-stalled-write.md)
+- [A start on a full disk forgot a very large batch that it could not finish](bug-full-disk-forgets-large-batch.md)
 - [The tests of full disks passed without running](bug-full-disk-tests-skipped.md)
+- [A node took more than five seconds to exit after SIGTERM](bug-grace-period-leaves-no-time-to-exit.md)
+- [A grown server went on with a second graph if the certificates named no role](bug-grown-server-ignores-older-certificates.md)
 - [A server that had grown started a second graph on an empty disk](bug-grown-server-second-graph.md)
 - [Two handovers in a row failed a write during a move of voters](bug-handovers-back-to-back.md)
 - [Writes that waited behind a block were not counted, and took a follower to gigabytes](bug-held-writes-exhaust-follower.md)
+- [`HOME` for a region without shards was homed in another](bug-home-without-shards.md)
 - [An HTTP error quotes the whole request, outside any budget](bug-http-error-echo.md)
 - [The HTTP API refused some large whole numbers that had a decimal point](bug-http-large-whole-number.md)
+- [A position in the feed that was too long got the wrong HTTP status](bug-http-long-position-gets-400.md)
 - [A parsed HTTP body takes fifteen times what the budget counted](bug-http-parsed-bodies.md)
 - [HTTP requests failed at a follower's start, and at the end of a connection's lifetime](bug-http-request-at-start-or-end.md)
 - [A slow HTTP client keeps the memory for large requests for minutes](bug-http-slow-bodies.md)
 - [HTTP responses under 256 KiB are charged to no budget](bug-http-small-responses.md)
+- [An HTTP request passed the limit on strings with the value `data`](bug-http-value-taken-for-field.md)
 - [A leader whose disk hung kept its primaries, so their shards took no writes](bug-hung-disk-keeps-primaries.md)
+- [An idle node did not know that its reads hung, and slow disks moved idle primaries back and forth](bug-hung-reads-fail-idle-node.md)
+- [The first write to each idle shard failed if its primary's reads hung](bug-hung-reads-fail-idle-shard.md)
+- [A restored cluster's ids outran the clock, and the next restore handed them out again](bug-ids-outrun-the-clock.md)
 - [`liana import` dropped quotes from text, and swallowed rows of a file with tabs](bug-import-drops-quotes.md)
+- [`liana import` refused a row whose first column began with a byte order mark](bug-import-refuses-byte-order-mark.md)
 - [A moving shard stayed without a primary, if its new voter was rebuilding and had the longer log](bug-incoming-voter-never-campaigns.md)
 - [`OBJ.ADD ... HOME a ONCE` was homed in another region after a home had moved](bug-keyed-add-homed-elsewhere.md)
+- [A large read failed at once, although its region's leader had just come back](bug-large-read-gives-up-at-once.md)
 - [A leader copied the 64 MiB of a block of retypes once for each follower](bug-large-update-for-each-follower.md)
 - [A power cut could lose the last second of writes without anyone noticing](bug-last-second-lost-silently.md)
 - [A late recovery order superseded a history that was already taking writes](bug-late-recovery-order.md)
+- [A later write, a fast clock or 256 restarts let the token of a lost write pass](bug-later-write-hides-lost-token.md)
 - [The only process of a leader stopped for good, because a predecessor had had a fast clock](bug-leader-falsely-replaced.md)
 - [Two leaders that stopped together handed nothing over](bug-leaders-stop-together.md)
+- [The status counted a replica that was leaving in place of a missing one](bug-leaving-replica-hides-missing-one.md)
 - [A start loaded up to a gigabyte of MANIFEST into memory](bug-long-manifest-memory.md)
 - [A read error that passed after more than 30 seconds cost the rows](bug-long-read-error.md)
+- [A lost cursor of Liana's own clients passed if a new change got its id](bug-lost-cursor-passes.md)
+- [Misses whose source had just been cut off were told that it was too busy](bug-lost-source-called-busy.md)
 - [`MAXAGE` returned stale data after a busy follower was paused](bug-maxage-after-pause.md)
 - [`MAXAGE` returned stale data after a follower's machine was suspended](bug-maxage-after-suspend.md)
 - [Merges in blocks stalled every leader for up to half a minute](bug-merges-in-blocks-stall-leaders.md)
+- [A backup or an export whose folder was moved away wrote over its successor's files](bug-moved-folder-gets-two-backups.md)
 - [A returning leader deleted the last copy of a lost shard, because the shard had moved away](bug-moved-replica-was-last-copy.md)
 - [A moving shard with an intact voter was called lost](bug-moving-shard-called-lost.md)
+- [A connection was shed for a backlog that had ended before the overload began](bug-neighbour-shed-for-old-backlog.md)
+- [A consumer that had seen no change crossed into a restored cluster](bug-new-consumer-crosses-into-restored-cluster.md)
 - [After a recovery of the catalog, a new link type listed a lost type's links](bug-new-link-type-inherits-lost-links.md)
 - [An intact store was taken for damaged after RocksDB had begun a new MANIFEST](bug-new-manifest-looks-damaged.md)
+- [After a restore, a client's new reader of the feed silently missed the additional shards](bug-new-reader-has-old-shards.md)
+- [A new server was stopped by a cluster that had retired its address, and called its shards lost](bug-new-server-stopped-by-retired-address.md)
 - [A node would refuse a cluster file that named a format which the cluster had left](bug-old-cluster-file-format.md)
+- [A damaged copy could show a false loss after 1,024 terms](bug-old-damaged-copy-shows-false-loss.md)
 - [With many shards, a disk that was rolled back by up to 100 seconds passed for intact](bug-old-disk-passes-with-many-shards.md)
+- [Before format 10, one block of merges still stalled its worker](bug-old-format-merges-stall-worker.md)
+- [An old answer to a probe counted for a later round](bug-old-probe-answer-counts.md)
 - [Two different commands could share a `ONCE` digest, and the second was dropped](bug-once-digests-collide.md)
 - [A purge that waited for an unreachable shard stopped all other purges of its own shard](bug-one-stuck-purge-stops-the-others.md)
 - [One single write made all of a connection's later blocks wait for each other](bug-one-write-serializes-blocks.md)
 - [Other users of the machine can read the data, and run programs through `liana dev`](bug-open-file-modes.md)
 - [Links that another shard ordered filled a nearly full disk](bug-other-shards-fill-disk.md)
 - [A leader with an outdated config refused the leaders that were added since](bug-outdated-leader-refuses-peers.md)
+- [A partition could hold a keyed write for longer than its key lasts](bug-partition-delays-once-write.md)
 - [A read error that passed was taken for permanent damage](bug-passing-read-errors.md)
+- [After a heal, a patched answer could lack its reader's own write](bug-patched-answer-lacks-own-write.md)
 - [Pipelined merges into a large object failed with no fault](bug-pipelined-merges-refused.md)
 - [A throttled connection's acknowledged writes took effect out of order](bug-pipelined-writes-reordered.md)
 - [The placement of a keyed add could expire before the key of the write that followed it](bug-placement-expires-before-its-key.md)
+- [The probes brought back the collapse of a cold start](bug-probes-collapse-cold-start.md)
+- [`liana recover` counted probes as changes when it ranked two branches](bug-probes-count-as-changes.md)
+- [A move ended a shard's probes](bug-promoted-learner-does-not-probe.md)
+- [A proxy held a write of Liana's own client past its key, and it was made twice](bug-proxy-delays-clients-write.md)
 - [Pipelined purges behind links took cubic time](bug-purges-take-cubic-time.md)
 - [A Python batch raised `InvalidCommand` after 1,000 of its writes had taken effect](bug-python-batch-raises-after-writing.md)
+- [After a fork, a Python child hung on a session that its parent had been using](bug-python-child-inherits-session-lock.md)
+- [The Python client crashed on a very long number, and garbled a strided `memoryview`](bug-python-client-garbles-odd-values.md)
 - [After a fork, the Python client gave one process another's reply](bug-python-fork-shares-socket.md)
+- [A fork while the asyncio client was connecting put the parent's replies out of step](bug-python-fork-while-connecting.md)
 - [A quiet server needed two more gigabytes after a week](bug-quiet-server-memory.md)
+- [Read errors gave a standalone server the id of a new cluster](bug-read-errors-replace-identity.md)
 - [A read-only leader forgot the evidence of a loss when it restarted](bug-read-only-leader-forgets-evidence.md)
 - [A reader's connections make a healthy node fail its liveness probe](bug-readers-fail-liveness-probe.md)
 - [A reader could get `/metrics` refused](bug-readers-get-metrics-refused.md)
+- [A reader's flood of requests delayed the liveness probe by five seconds](bug-readers-requests-delay-probes.md)
 - [After a rollback, `liana recover` could recommend the branch that had no writes](bug-recover-recommends-empty-branch.md)
 - [A recovery made a write that had been refused](bug-recovered-log-makes-refused-write.md)
 - [A recovery gave a new link type the number of a lost one](bug-recovered-log-reuses-type-number.md)
@@ -283,31 +368,58 @@ Many of these fixes are in force only once format 10 is finalised.
 - [Keeping the rows of intact tables made a recovery ignore a complete log](bug-recovery-ignores-complete-log.md)
 - [A recovery of a salvaged copy needed twenty times the shard's size in memory](bug-recovery-memory.md)
 - [A recovery stopped all of a leader's workers for as long as it read its shard](bug-recovery-pauses-workers.md)
+- [A recovery made a block on one shard without its new object](bug-recovery-splits-local-block.md)
+- [A recovery misreported what its log could restore, and trusted a log that was damaged meanwhile](bug-recovery-trusts-damaged-log.md)
 - [With a `rediss://` URL, the tools also send the password in the clear](bug-rediss-password-in-clear.md)
 - [A follower's key made a restarted replica apply an uncommitted entry](bug-reminder-commits-entry.md)
 - [A follower that knew of its removal answered with old data while it stopped](bug-removed-follower-answers-while-stopping.md)
 - [A removed leader's key could install a cluster config](bug-removed-leader-posts-config.md)
 - [A removed user can still write over HTTP](bug-removed-password-writes-over-http.md)
+- [`liana check --repair` could bring back a link that a client had deleted](bug-repair-brings-back-deleted-link.md)
+- [`liana check --repair` saved a link from a purge](bug-repair-saves-purged-link.md)
+- [A replaced history with a higher id stopped a recovered shard](bug-replaced-history-stops-shard.md)
+- [When many followers came back at once, their replays made the leader close connections](bug-replays-overflow-connections.md)
+- [A restarted voter that remembered a dead primary never dialled the other leaders](bug-restarted-voter-seeks-no-outsider.md)
 - [A restored cluster handed out the old cluster's ids](bug-restore-reissues-ids.md)
 - [A backup with 10,000 link types could not be restored](bug-restore-with-many-link-types.md)
+- [A resumed primary kept its own entry beside a voter that had the committed one](bug-resumed-primary-passes-third-voter.md)
+- [A primary that was resumed from a snapshot gave two entries one term and index](bug-resumed-primary-reuses-log-position.md)
+- [The retry of a large retype was acknowledged before its other side was saved](bug-retried-retype-acknowledged-early.md)
 - [After a recovery, a finished purge could delete a later link](bug-returned-purge-deletes-link.md)
+- [After a recovery, a retype of a large link ended in `UNKNOWN`](bug-retype-after-loss-ends-unknown.md)
+- [A block of retypes took a leader past its margin of memory](bug-retype-blocks-exceed-margin.md)
 - [Four blocks of retypes took a leader to 1.5 GiB, and again at each start](bug-retype-blocks-exhaust-leader.md)
+- [Blocks of retypes whose inverses lie on other shards can pass a leader's margin of memory](bug-retypes-across-shards-exceed-margin.md)
 - [Blocks of large retypes held up other clients' links](bug-retypes-block-the-outbox.md)
 - [A crash and a salvage left half of a very large block](bug-salvage-splits-large-batch.md)
 - [A second backup into the folder of a running one ruined it, and the first exited with 0](bug-second-backup-corrupts-first.md)
+- [A link type's number was used again after a second recovery, or before format 10](bug-second-loss-reuses-type-number.md)
 - [A second reconfiguration deleted a region's only replica before the new one had any data](bug-second-reconfigure-deletes-replica.md)
 - [A cut-off follower went back to its slow clock, and answered `MAXAGE` with stale data](bug-slow-clock-defeats-maxage.md)
+- [A follower with a slow clock missed the second stop of its machine](bug-slow-clock-hides-second-stop.md)
+- [A follower whose slow clock was outvoted missed that its machine had been stopped](bug-slow-clock-hides-stop.md)
+- [One slow `CONFLICT` shed the rest of a deep pipeline](bug-slow-conflict-sheds-pipeline.md)
+- [A leader with a slow disk shed reads that its disk could have served](bug-slow-disk-sheds-reads-in-partition.md)
+- [The test of a miss on a slow disk sometimes read from a cache](bug-slow-disk-test-read-from-cache.md)
+- [On a slow disk, no page of the feed reached its consumer](bug-slow-feed-pages-never-arrive.md)
 - [One slow host name blocks every lookup of a node](bug-slow-name-blocks-lookups.md)
 - [A leader with many shards took minutes to start on a slow disk](bug-slow-opening.md)
 - [`liana check` failed on a slow disk](bug-slow-page-fails-scan.md)
+- [A thread that ran once a second finished no handshake, and its follower served stale hits](bug-slow-thread-finishes-no-handshake.md)
+- [A follower of a large cluster served old values after a short partition](bug-stale-after-short-partition.md)
 - [A follower served stale data although a recovering replica had shown it a newer position](bug-stale-beside-a-recovering-replica.md)
 - [A recovery preferred a list's stale rows to its intact head, and a finished purge then deleted later links](bug-stale-rows-outweigh-head.md)
 - [In a large cluster, shards stayed stale until a scout came, if none had a primary](bug-stale-until-a-scout-comes.md)
 - [A follower stayed stale while a voter was opening its store](bug-stale-while-a-voter-opens.md)
+- [Sixteen stalled followers took a leader to a gigabyte](bug-stalled-followers-exhaust-leader.md)
+- [A region that stood in for a drained one lost its own new objects to that region](bug-stand-in-adds-to-shards-that-leave.md)
+- [A follower's thread that got no CPU left its cache serving stale hits](bug-starved-thread-leaves-stale-hits.md)
+- [The status did not say which leader restarted voters were waiting for](bug-status-hides-awaited-leader.md)
 - [`liana status` passes although two leaders cannot connect to each other](bug-status-misses-unconnected-leaders.md)
 - [A stranger's chain of certificates freezes a node, or takes it to gigabytes](bug-stranger-certificate-chains.md)
 - [Unfinished handshakes hold memory that no budget counts](bug-stranger-partial-handshakes.md)
 - [Strangers get logged-in clients disconnected](bug-strangers-disconnect-clients.md)
+- [A write ended in `UNKNOWN` after a handover, with no fault](bug-successor-takes-results.md)
 - [The systemd unit gave up on a node after five seconds](bug-systemd-gives-up.md)
 - [A miss that had waited through a fault was told that its leader was too busy](bug-timed-out-miss-says-overloaded.md)
 - [The token of a write that was rolled back got the older value](bug-token-of-lost-write.md)
@@ -315,8 +427,18 @@ Many of these fixes are in force only once format 10 is finalised.
 - [`liana backup` and `liana reconfigure` believed a follower that was cut off](bug-tools-trust-cut-off-follower.md)
 - [A large batch ended the TypeScript application's process](bug-typescript-large-batch-ends-process.md)
 - [A stopping follower answered HTTP reads with UNKNOWN](bug-unanswered-http-read-is-unknown.md)
+- [A recovery refused conditions that an undecided block could not have affected](bug-undecided-block-drops-too-much.md)
+- [A block that a recovery could not decide changed the outcomes of later writes](bug-undecided-block-misleads-recovery.md)
 - [One link of an undefined type stops a shard's feed and all backups](bug-undefined-link-type-stops-feed.md)
+- [A region refused adds as its drain ended](bug-undrain-refuses-adds.md)
 - [The first pages of large answers took a follower to 750 MiB](bug-unfinished-pages-exceed-follower-memory.md)
+- [A command that its caller had stopped polling held up the Rust client's other commands](bug-unpolled-command-holds-up-others.md)
+- [A file of evidence that could not be read counted as empty](bug-unreadable-evidence-counts-as-none.md)
+- [A block was refused with no fault, because of a write to another item](bug-unrelated-write-overtakes-block.md)
+- [A version counted as seen while its reply was still waiting](bug-unsent-reply-counts-as-seen.md)
+- [A leader whose disk took no write at all forgot the evidence of a loss](bug-unwritable-disk-forgets-evidence.md)
+- [A block's update let its condition on a lost object pass](bug-update-hides-lost-object.md)
+- [A valid token was refused after a lagging replica had sent its terms](bug-valid-token-refused-after-lagging-terms.md)
 - [A removed follower's key fills a leader's memory](bug-visitors-exhaust-leader.md)
 - [A waiting `LINK.GET` was counted without its ids, and took a follower to gigabytes](bug-waiting-link-gets-exhaust-follower.md)
 - [A node whose clock is past the certificates' expiry can make no new connection](bug-wrong-clock-stops-new-connections.md)

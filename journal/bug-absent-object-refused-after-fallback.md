@@ -4,7 +4,7 @@
 
 **How it showed.** In `copies`, seed 812129, a region that was cut off refused an object over HTTP. Another client's merge through the same follower had found it absent, and the region's replica still had it.
 
-**Cause.** The writer and every HTTP connection must see what that merge found, so the replica's copy is no answer. The follower [keeps the state](bug-cut-region-refuses-written-items.md#evicted-objects) of each object that it writes through another region, but not an absence, which has no version.
+**Cause.** The writer and every HTTP connection must see what that merge found, so the replica's copy is no answer. The follower [keeps the state](bug-cut-region-refuses-evicted-objects.md) of each object that it writes through another region, but not an absence, which has no version.
 
 **Fix.** It [keeps an absence too](../core/follower/src/writes/kept_items.rs), with the last watermark at which its stream showed it. That answers any reader who needs no later version.
 

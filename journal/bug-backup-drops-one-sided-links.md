@@ -12,29 +12,7 @@
 
 **Review.** An independent reviewer made 12 backups of a restored cluster while links were added, deleted and cleared. None was refused.
 
-## One-sided links of other causes
+**Found later.**
 
-**How it showed.** With a link's ordering side missing, as a wrong `--trust-disk` can leave it, no shard counted as recovered, and the backup exited with 0. A second recovery during a
-backup would have passed too.
-
-**Fix.** The copy now looks at the links themselves. It adds each saved side to an invertible Bloom lookup table and subtracts each other side, so that only the one-sided links remain
-and can be listed. Those that lack the saved side are read again, as `liana check` reads its suspects. If there are over about 300,000, it runs the whole check.
-
-**Tests.** `a_backup_fails_while_a_link_lacks_the_side_that_would_be_saved` and `exactly_the_links_that_lack_their_saved_side_are_listed_unless_they_are_too_many`.
-
-**Cost.** 12 MiB, one hash for each side of a link, and one `FRESH` read for each link that was being written while the views opened.
-
-## A link that is repaired during the copy
-
-**How it showed.** In the views, a one-sided link looks like one that was being added. If it was repaired or added again before the suspects were read, the backup exited with 0 and lacked it.
-
-**Fix.** Every backup first looks for such links in views that need no pause, with the same table. A link that passes has been repaired before the cut opens. Saving the suspects instead
-would have added writes that are later than their shard's view, such as half of a retype.
-
-**Test.** `a_backup_holds_a_one_sided_link_that_is_repaired_while_it_runs`.
-
-**Cost.** Every backup reads the cluster twice. The first reading writes nothing.
-
-**Review.** The table's unit test fails once a table that is too full is not noticed.
-
-**Review.** After the loss of a disk, another reviewer took backups before, during and after the repair. The first two were refused, and the third had all 800 links that the cluster had served.
+- [A backup lacked a one-sided link that was repaired while it ran](bug-backup-lacks-repaired-link.md)
+- [A backup dropped one-sided links that no recovery had caused](bug-backup-drops-other-one-sided-links.md)

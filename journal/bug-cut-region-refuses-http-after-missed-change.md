@@ -5,7 +5,7 @@
 **How it showed.** In [the check of the promises](../testing/promises/PROMISES.md), `slow`, seed 997155, and `changing`, seed 903859, had 5 and 18 such refusals, all in the episode `cut_in_steps`.
 `cut_region_refuses_http_after_missed_change.py` has 20 of 20.
 
-**Cause.** Over HTTP, a read must see every write that its follower has acknowledged. For that the follower [keeps the changes](bug-cut-region-refuses-written-items.md#inverse-lists-and-deep-pages) of each list that it writes through another region, but only from that write on.
+**Cause.** Over HTTP, a read must see every write that its follower has acknowledged. For that the follower [keeps the changes](bug-cut-region-refuses-inverse-lists.md) of each list that it writes through another region, but only from that write on.
 If another region changed the list after the local replica had stopped, and before that write, the kept changes do not follow the replica's version. Only the cached first page can then be answered.
 
 **Still to try.** The follower could ask its remote source for the list's changes since the local replica's position, which the feed has. To answer from the older replica would keep promises 2 and 8, but not what [the HTTP API](../docs/http.md) adds to them.

@@ -19,9 +19,6 @@
 
 **Review.** An independent reviewer read the change, and did not rerun its two long scripts.
 
-**A bug of the first fix.** It closed every connection, also those that only read. `a_paused_follower_costs_its_leader_bounded_memory_and_catches_up_when_it_resumes` then failed whenever a busy machine
-stretched its pause beyond 30 s. A late read is harmless, so only a write now closes the connection.
-
 **Review.** A reviewer froze a real follower for 32 s with writes waiting in blocks (one begun before the freeze), behind tickets, behind a miss or a blocking `XREAD`, in a paused pipeline, in a half-received command,
 and on HTTP connections that were kept alive. None was made. Each RESP connection got the replies to its earlier commands, and was then closed. The HTTP connections were reset with no response.
 
@@ -57,7 +54,9 @@ A command that carried the time of its sending would differ, and so does one und
 That is [now fixed](bug-proxy-delays-clients-write.md).
 The bound of 16 MiB was only read. It assumes Linux's usual socket buffers, and larger ones stretch the 45 s in proportion.
 
-**A bug of this fix.** The kernel sends no probe while a reply is unacknowledged, which is the usual state of a busy connection. So a partition could still hold a write for a quarter of an hour. This was thought to be beyond the follower,
-but its kernel knows how long a reply has waited, and `TCP_USER_TIMEOUT` now ends the connection. The Python client's reset was tried by hand in a partition, and its write was not made.
-
 **Second review.** With 20 MB of replies due, a client that read 1 kB a second lost its connection, and one that read 10 kB a second kept it. So did one that waited 65 s in `XREAD`.
+
+**Found later.**
+
+- [A follower that woke from a freeze closed its readers' connections too](bug-freeze-closes-readers.md)
+- [A partition could hold a keyed write for longer than its key lasts](bug-partition-delays-once-write.md)

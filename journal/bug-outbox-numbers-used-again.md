@@ -14,16 +14,6 @@
 **Review.** Links were added while leaders of two releases were killed and wiped, format 10 was finalised, all leaders were killed at once, and a region was drained. No shard was reported lost, and all 9,231 acknowledged links had both sides.
 A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-outbox.md), which is now fixed.
 
-## A cursor was consulted only by a delivery
-
-- **Symptom.** A fork that sent nothing to the only shard that had seen its lost writes served on, and `liana status` passed (`fork_serves_until_its_first_delivery.py`).
-- **Fix.** A replica that was opened, or has met a restarted voter in an election, or has no majority without restarted voters, [probes every other shard](../core/leader/src/outbox/probes.rs) once it is the primary. A probe is a delivery of no writes with an impossible number, so it needs no
-  format, changes nothing, and is answered from the destination's log. It is repeated until it is answered. A cursor is now also compared with the numbers for its own destination, and not with the highest for any.
-- **Tests.** `a_cursor_shows_the_loss_although_nothing_is_delivered_to_it`, and the planted defect *cursors-not-probed*.
-- **Cost.** After a cold start, one small command for each pair of shards, at up to 640 a second for each worker. After a restart of one leader, the same for its own primaries. A single server sends none.
-- **Not chosen.** The shard could refuse until every shard has answered. One shard that is away would then keep all others from starting.
-- **Left.** A probe asks a shard's present voters. If they have gone back in time too, and that shard is later recovered from a learner, its cursor is judged at the next delivery or the next restart.
-
 ## Before format 10
 
 - **Symptom.** A fork's first delivery passed the cursor, and 20 of its links had one side (`old_format_reuses_outbox_numbers.py`).
@@ -37,16 +27,6 @@ A cursor from a forgotten term [blocked its outbox](bug-forgotten-term-blocks-ou
 - **Still open.** The fork also restarts before it reaches the cursor (`old_format_restarted_fork_passes_cursor.py`). No write is dropped, but the loss goes unnoticed. These formats store only the cursor's number,
   and the source's highest number for any destination. In one execution, the source delivers 1 to 3 to D, and 4 to 10 to E. In the other it delivers 1 to 3 to D, goes back to an old disk, and delivers 1 to 10 to E. After a further restart, it has the number 10 and D has 3 in
   both.
-
-## A replaced history with a higher id
-
-- **Symptom.** A shard was recovered with a clock that was ahead, and again after the correction, without the leader of a cursor. Once the clock had passed the first history's id, the next link made the shard lost (`replaced_history_makes_recovered_shard_lost.py`).
-- **Fix.** The probes reach the cursor as soon as it returns, and move it to the present history while its id still lies in the future. The replica from which the history began needs no clock for that, until it meets a restarted voter or the voters change:
-  a history now delivers nothing before most of its voters have joined it, so a later one cannot exist without their knowledge.
-- **Test.** `a_replaced_history_does_not_stop_the_shard_once_the_clock_has_passed_its_id`.
-- **Cost.** A recovered shard delivers the rows that it has inherited only once its voters are back.
-- **What remains is a refusal.** Suppose that the cursor returns only after the clock has passed its id, and that replica has restarted or is not the primary. In one execution, history A begins at 12:00 with a clock that says 12:30, delivers, and is replaced from an empty disk by B at 12:10.
-  In the other, B begins at 12:10, is replaced from an empty disk by A at 12:30, which delivers, and then B's disk is put back. In both, the voter has B, and the cursor has A with the id 12:30. The second has lost writes, so the shard stops, and one more recovery ends that.
 
 ## Review of the probes
 
@@ -63,16 +43,8 @@ On real processes, a leader of the last release answered the probes, and its cur
 **Second review.** The paused primary still missed the loss if an absent shard had kept its earlier probes unfinished. Its term had not changed, so the answers from before the pause still counted. The probes now begin again
 (`a_paused_primary_begins_its_probes_again_if_an_absent_shard_had_kept_them_unfinished`, which failed without that).
 
-## The probes brought back the collapse of a cold start
+**Found later.**
 
-- **Symptom.** With 200 nodes and a limit on packets, 161 of 256 shards had a primary after 14 s (`scale/cold_start_collapses.py`). A leader had about 130 connections in place of 84, and about four times the traffic to other leaders.
-- **Cause.** The pace counted probes, but the cost is a log entry for each destination. A leader with three primaries reached 200 destinations a second, and each further pass went through other replicas, over new connections.
-- **Fix.** The leaders share 320 destinations a second, and a worker has at least 2.5. A probe for which a write waits is still sent at once. It changes its replica every six ticks, since a pass may now be long.
-- **Test.** `after_a_cold_start_each_of_many_leaders_probes_few_shards_at_a_time_and_all_in_the_end`. In the script, all replicas are current after 2 to 3 s.
-- **Cost.** A large cluster finds a loss later if only a cursor shows it, and nothing is delivered there. With 255 shards a pass takes at least 8 s with 10 leaders and 64 s with 80, and a probe that finds no connection waits for the next pass.
-
-**Review.** An independent reviewer read this pace, and the probes that begin again. Every destination is reached in each pass, also with a share of less than one. Stories showed that [an old answer counted for the new probes](bug-old-probe-answer-counts.md),
-that [a move ended them](bug-promoted-learner-does-not-probe.md), and that [awaited probes were repeated on every tick](bug-awaited-probes-not-paced.md). Each worker takes a whole leader's share, so the 320 destinations are multiplied by the number of workers.
-
-**Review.** Another reviewer read the highest possible cursor against snapshots, recoveries, a former primary's deliveries and the finalising of format 10, and found no false loss. [A fifth voter did not probe](bug-fifth-voter-does-not-probe.md).
-The two executions of a fork that restarts have the same numbers, but not the same links: in the second, D has inverses that the source lacks. A comparison of the links could tell, so that case is open, and not impossible.
+- [The probes brought back the collapse of a cold start](bug-probes-collapse-cold-start.md)
+- [A replaced history with a higher id stopped a recovered shard](bug-replaced-history-stops-shard.md)
+- [A fork served on until its first delivery](bug-cursor-consulted-only-by-delivery.md)

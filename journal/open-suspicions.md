@@ -2,7 +2,14 @@
 
 The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../README.md#known-issues) or a fix.
 
+## Lost data
+
+- A salvaged copy that lacks a table is [not rebuilt from its log](bug-unverified-copy-ignores-complete-log.md) if that is over 4 MiB, although it is complete. The replay would have to be written in pieces.
+
 ## Refusals and delays
 
+- A departed voter that [shows its fork](bug-departed-voter-shows-fork-for-ever.md) to a holder which reconnects after all clocks have stepped back would stop a healthy shard.
+- Five consumers of the feed saturate a disk of 50 ms, and [a third of their reads](bug-slow-feed-pages-never-arrive.md) then get `UNAVAILABLE`, where `OVERLOADED` would be true.
+- A leader that was stuck in a hung read, or waited for an unreadable file at its start, did not stop on SIGTERM.
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. The script now prints the logs if it does.

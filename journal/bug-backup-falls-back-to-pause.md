@@ -11,3 +11,6 @@
 **Tests.** `a_backup_holds_many_megabytes_of_late_blocks_and_pauses_nothing` and `a_backup_whose_cuts_are_replaced_by_other_backups_pauses_nothing` both failed without the fix.
 
 **Cost.** In format 10, a page number and a kind of row. The blocks that cross a cut are on the disk twice for a minute. The tool needs a round trip for each page, and must have read them all within that minute.
+
+**Review.** The paging was read, and nothing was found: only the last page can be empty, no late write arrives once the outboxes have drained, and a missing page or an expired cut fails the attempt.
+The store's test of the old bound became one of pages across restarts, which is as strict, since that bound is gone. The new set-up of the retype's test adds the same links, and changes none of its assertions.

@@ -6,7 +6,7 @@
 
 **Cause.** The tool knew of a recovery only because the ids then begin to follow the clock. In a cluster that has ever been restored or recovered, they do so already.
 
-**Fix.** The tool asks for each shard's history when it begins, and again once it has its cut, and fails if any differs. A later recovery cannot change the views.
+**Fix.** The tool asks for each shard's history when it begins, and again when it has read everything, and fails if any differs.
 
 **Rejected.** The older formats cannot commit that question. A jump of the ids cannot replace it: ids that have kept up with the clock end where a recovery would put them, and such a cluster could never be backed up.
 The nodes' HTTP addresses name the histories in every format, but the tool cannot always reach them. That remains to be tried.
@@ -14,3 +14,5 @@ The nodes' HTTP addresses name the histories in every format, but the tool canno
 **Test.** `a_backup_of_a_restored_cluster_fails_if_a_shard_has_another_history_by_the_time_of_its_cut` fails without the fix.
 
 **Cost.** An admin command in format 10, and two more log entries on each shard for a backup.
+
+**Review.** The second question came as soon as the tool had its cut, and left out the catalog. So [a backup could lack a link type](bug-backup-lacks-type-after-recovery.md).

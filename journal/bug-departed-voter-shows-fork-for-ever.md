@@ -5,3 +5,5 @@
 - **Fix.** It stops when it has reached every holder for 10 s, and begins again if it loses one.
 - **Test.** `a_fork_that_a_departed_voter_keeps_showing_is_no_loss_when_the_clocks_go_back`, which failed without the fix.
 - **Cost.** None. A holder that reconnects after such a step of the clocks still takes the fork for a loss, as [with any fork that it cannot date](bug-forks-stop-present-voters.md).
+
+**Review.** The fix was only read. The 10 s run whether or not there is a fork to show, and do not begin again when the holders change. No execution that hides a loss in that way has been staged.

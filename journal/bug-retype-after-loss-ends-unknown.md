@@ -17,3 +17,7 @@ That replaces two kinds of outbox row, and [the check of a retry](bug-retried-re
 
 **Review** of the first attempt. By reading, a lost or repeated stop only leads to another attempt, the replies before a stop come with it, and a row that stops is not recorded as one of a cut's late writes. Backups under large retypes and failovers were whole,
 and `retypes_block_the_outbox.py` held.
+
+**Review** of the fix. A block that retyped 150 lost links was acknowledged, and no story left a link with one side. Two bugs were found where a later write has replaced the data:
+[a retry was acknowledged too early](bug-retry-of-superseded-retype-acknowledged.md), and [many such moves hold up the outbox](bug-superseded-moves-stall-the-outbox.md).
+The model accepts a move without its link only if the destination lacks the data. It does not check that the source has replaced it, which is left to the final comparison of the two sides.

@@ -5,3 +5,5 @@
 - **Fix.** Objects and lists are [kept apart](../core/store/src/state/lost_rows.rs). A put or a delete ends an object's doubt, and only ids above the shard's last one may have been added.
 - **Tests.** `an_undecided_link_does_not_put_its_objects_in_doubt`, `conditions_hold_again_once_the_log_has_replaced_an_object_of_an_undecided_block` and `an_id_that_was_handed_out_before_an_undecided_block_is_not_in_doubt`. Each failed without the fix.
 - **Cost.** None.
+
+**Review.** The fix was read, and nothing was found. No new fault was staged.

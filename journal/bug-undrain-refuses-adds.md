@@ -11,3 +11,6 @@
 **Test.** `a_region_takes_new_ids_while_a_shard_will_return_to_it_whether_or_not_it_is_drained` fails with the old rule. The simulator no longer allows this refusal.
 
 **Cost.** Each add through a region that is home to no shard looks through the list of shards.
+
+**Review.** The fix was read and its script was run, and nothing was found. No new fault was staged. The simulator's `lacks_home` now forbids the refusal as a drain ends.
+It newly allows one only in a drained region to which no shard will return, where the add used to be homed elsewhere for good.

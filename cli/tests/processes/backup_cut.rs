@@ -257,6 +257,29 @@ fn a_backup_of_a_restored_cluster_fails_if_a_shard_has_another_history_by_the_ti
     assert!(env.run_failing(&format!("backup --connect {proxy} copy")).contains("recovered meanwhile"));
 }
 
+#[test]
+fn a_backup_fails_if_the_catalog_has_another_history_by_the_time_that_the_link_types_are_read() {
+    let Scene { env, _server, .. } = Scene::new(0);
+    // The tool's last question about the link types follows a `SHARD.RESERVE` of the catalog, the highest shard.
+    let (mut catalog, mut has_cut, mut has_rows) = (0, false, false);
+    let change_history = move |commands: String| {
+        let words = Vec::from_iter(commands.lines());
+        let reserved =
+            words.windows(3).filter(|it| it[0] == "SHARD.RESERVE").map(|it| it[2].parse().unwrap());
+        for shard in reserved {
+            has_rows |= has_cut && shard == 0u16;
+            catalog = catalog.max(shard);
+        }
+        has_cut |= commands.contains("SHARD.OPENCUT");
+        let argument = format!("\r\n${}\r\n{catalog}\r\n", catalog.to_string().len());
+        let [asked, other] =
+            ["$13\r\nSHARD.HISTORY", "$14\r\nSHARD.READVIEW"].map(|it| format!("{it}{argument}"));
+        if has_rows { commands.replace(&asked, &other) } else { commands }
+    };
+    let proxy = editing_proxy(env.address(), change_history, |replies| replies);
+    assert!(env.run_failing(&format!("backup --connect {proxy} copy")).contains("recovered meanwhile"));
+}
+
 /// The tool stands still while each of these writes is made, so they would fail in a pause of any length.
 #[test]
 fn a_backup_makes_no_block_or_purge_wait_at_any_of_its_steps() {

@@ -29,15 +29,21 @@ def lose_and_recover():
     must(liana("recover", "--all", "--accept-loss", "--connect", f"127.0.0.1:{PORT}"))
 
 
-def judge(format):
+def start(format):
+    "Starts a cluster that looks restored, and in which region c falls behind."
     with open(f"{TMP}/rtt.json", "w") as file:
         file.write(str([[20 * (x != y) for y in range(3)] for x in range(3)]))
     dev("--regions", "a,b,c", "--rtt", f"{TMP}/rtt.json", "--shards", SHARDS, "--format", format)
-    c, recovered = C(), threading.Event()
+    c = C()
     for shard in range(SHARDS):
         saved(c, "SHARD.RESERVE", shard, int(time.time() * 1e6))  # As `liana restore` does.
     must(fault("isolate", "c-leader-1"))
     time.sleep(3)
+    return c
+
+
+def judge(format):
+    c, recovered = start(format), threading.Event()
     for id in range(OBJECTS):
         saved(c, "OBJ.PUT", id, "user", "name")
 

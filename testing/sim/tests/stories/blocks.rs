@@ -1,10 +1,11 @@
 //! Blocks of writes across shards. Every reply is also checked against the model.
 
 use liana_model::block::{Block, BlockWrite};
+use liana_model::catalog::LinkType;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::recovery::CopyState;
 use liana_model::{Id, Key, NodeId};
-use liana_sim::clients::{CommandId, FRIEND, LIKES, Options, Read, Reply};
+use liana_sim::clients::{CommandId, FRIEND, LIKED_BY, LIKES, Options, Read, Reply};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 
@@ -301,5 +302,75 @@ fn retype_after_loss(is_retyped_again: bool) -> Checked {
     } else {
         save(&mut cluster, NEAR.follower, retype)?;
     }
+    cluster.audit()
+}
+
+/// Returns large links from one id, whose other sides a recovery has lost, as a function of a link's number.
+fn lost_links(count: usize) -> Checked<(Cluster, impl Fn(usize, LinkType, LinkEdit) -> Operation)> {
+    let (mut cluster, home) = start_cluster(voter_and_learner())?;
+    let topology = cluster.world.topology().clone();
+    let is_ordered_at_home = |&id: &Id| topology.shards_for_link(home, FRIEND, id) == (SHARD, Some(1));
+    let ids = Vec::from_iter(cluster.ids_on(1).filter(is_ordered_at_home).take(count));
+    let near = ids[0];
+    let link = move |at: usize, kind, edit| Operation::Link { id1: home, kind, id2: ids[at], edit };
+    for at in 0..count {
+        let data = format!("{at:1000}").into();
+        save(&mut cluster, NEAR.follower, link(at, FRIEND, LinkEdit::Add { time: None, data }))?;
+    }
+    cluster.run_for(5 * SECOND)?;
+    wipe(&mut cluster, &[NEAR.leader])?;
+    assert_refuses(&mut cluster, near)?;
+    recover_all(&mut cluster, NEAR.leader, CopyState::Rebuilding)?;
+    Ok((cluster, link))
+}
+
+#[test]
+fn a_block_that_retypes_many_lost_links_is_acknowledged() -> Checked {
+    let (mut cluster, link) = lost_links(150)?;
+    save(&mut cluster, NEAR.follower, block((0..150).map(|at| link(at, FRIEND, LinkEdit::Retype(LIKES)))))?;
+    cluster.audit()
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn many_retypes_whose_data_is_gone_from_both_shards_hold_up_no_later_write() -> Checked {
+    let (mut cluster, link) = lost_links(150)?;
+    cluster.clients.allow_failures();
+    for (old, new) in [(FRIEND, LIKES), (LIKES, FRIEND)] {
+        send_once(&mut cluster, block((0..150).map(|at| link(at, old, LinkEdit::Retype(new)))));
+        cluster.run_for(10 * MS)?;
+    }
+    let (_, later) =
+        send_once(&mut cluster, link(0, LIKES, LinkEdit::Add { time: None, data: "later".into() }));
+    let code = cluster.reply(later)?.code().map(str::to_owned);
+    cluster.run_for(60 * SECOND)?;
+    cluster.audit()?;
+    assert_eq!(code, None, "the defect: a later write waits too long");
+    Ok(())
+}
+
+/// The second link stops the delivery between the retry and the row that gives the first link its other side.
+#[test]
+fn the_retry_of_a_retype_is_not_acknowledged_while_its_link_lacks_a_side() -> Checked {
+    let (mut cluster, link) = lost_links(2)?;
+    cluster.clients.allow_failures();
+    let (write, _) = send_once(&mut cluster, link(0, FRIEND, LinkEdit::Retype(LIKES)));
+    cluster.run_for(5 * MS)?;
+    let client = cluster.connect(NEAR.follower);
+    let retry = cluster.send_write(client, write, None);
+    let retry = cluster.keep_reply(retry);
+    let add = |at| link(at, LIKES, LinkEdit::Add { time: None, data: format!("later {at}").into() });
+    for operation in [link(1, FRIEND, LinkEdit::Retype(LIKES)), add(1), add(0)] {
+        cluster.run_for(5 * MS)?;
+        send_once(&mut cluster, operation);
+    }
+    if cluster.reply(retry)?.code().is_none() {
+        let Operation::Link { id2, .. } = add(0) else { unreachable!() };
+        let inverse = Read { options: get_fresh(id2).options, ..Read::whole(Key::list(id2, LIKED_BY.id)) };
+        let at_once = cluster.read(NEAR.follower, inverse.clone())?;
+        cluster.run_for(5 * SECOND)?;
+        assert_eq!(at_once, cluster.read(NEAR.follower, inverse)?);
+    }
+    cluster.run_for(5 * SECOND)?;
     cluster.audit()
 }

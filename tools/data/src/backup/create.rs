@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
 use indicatif::{HumanBytes, HumanCount};
 use liana_admin::ConnectArgs;
 use liana_client::{Error, Id};
@@ -71,22 +72,20 @@ async fn back_up(
     began: u64,
     progress: &Progress,
 ) -> Result<Manifest> {
-    let histories = async || cluster.on_every_shard(async |shard| cluster.history(shard).await).await;
+    // The last of these shards is the catalog's.
+    let histories = || try_join_all((0..=cluster.shards.end).map(|shard| cluster.history(shard)));
     let first_histories = histories().await?;
     let was_recovered = follows_lost_history(last_id(cluster).await?);
     check_links(cluster, was_recovered, progress).await?;
-    let copy = async || {
-        let cut = Cut::open(cluster).await?;
-        // The views of a shard that has been recovered may lack writes from before the backup began.
-        let mut pairs = first_histories.iter().zip(histories().await?);
-        ensure!(pairs.all(|(first, now)| first.is_none() || *first == now), RECOVERED_MEANWHILE);
-        read_shards(cluster, cut, Some(folder), progress).await
-    };
+    let copy = async || read_shards(cluster, Cut::open(cluster).await?, Some(folder), progress).await;
     let counts = retrying(copy).await?;
     // The ids and the link types are read after the rows, so that they cover everything that a row names.
     let last_id = last_id(cluster).await?;
     ensure!(was_recovered || !follows_lost_history(last_id), RECOVERED_MEANWHILE);
     let link_types = cluster.link_types().await?.into_iter().map(|kind| (kind.name, kind.inverse)).collect();
+    // Whatever was read from a shard that has been recovered may lack writes from before the backup began.
+    let mut pairs = first_histories.iter().zip(histories().await?);
+    ensure!(pairs.all(|(first, now)| first.is_none() || *first == now), RECOVERED_MEANWHILE);
     let manifest = Manifest {
         format: FORMAT,
         cluster: cluster.id.clone(),

@@ -13,3 +13,6 @@ So the voter had the only log that could win. It refused the others their pre-vo
 **Test.** The story `a_restarted_voter_seeks_the_other_leaders_when_the_primary_that_it_followed_is_gone`.
 
 **Cost.** Such a voter connects to every leader, as one that has had no primary since its start already did. No format changes.
+
+**Review.** The other callers of `primary()` were only read. Those that judge whether a primary lives also check the election timer, and a vote in a later term makes Raft forget the primary.
+The rest at worst send a request to a node that no longer leads. The changed condition decides only whom a voter dials.

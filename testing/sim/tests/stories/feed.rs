@@ -360,3 +360,32 @@ fn a_slow_disk_does_not_read_the_pages_of_commands_that_have_given_up() -> Check
     assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "3");
     Ok(())
 }
+
+/// A repeated request is answered twice, perhaps by a leader that has restarted, while its consumer has moved on.
+#[test]
+fn late_copies_of_a_slow_page_are_not_taken_for_later_pages() -> Checked {
+    for (read_ms, restarts) in [1900, 2100, 2400, 3000].into_iter().flat_map(|ms| [(ms, false), (ms, true)]) {
+        let (mut cluster, id) = start_cluster(three_regions())?;
+        put_many(&mut cluster, id, 0..6)?;
+        let usual = cluster.world.setup().latencies;
+        cluster.world.set_latencies(HOME.leader, Latencies { read: read_ms * MS, ..usual });
+        cluster.clients.allow_failures();
+        for round in 0..24 {
+            let client = cluster.connect(HOME.follower);
+            for index in [round % 5, (round + 2) % 5] {
+                let read = FeedRead::after(SHARD, id_of_entry(&cluster, index));
+                cluster.send_feed_read(client, FeedRead { count: Some(2), ..read });
+            }
+            cluster.run_for(450 * MS)?;
+            if restarts && round % 7 == 6 {
+                let node = if round == 13 { HOME.leader } else { HOME.follower };
+                cluster.world.kill(node);
+                cluster.world.start(node)?;
+            }
+        }
+        cluster.world.set_latencies(HOME.leader, usual);
+        cluster.run_for(10 * SECOND)?;
+        assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "6");
+    }
+    Ok(())
+}

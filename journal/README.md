@@ -156,7 +156,7 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../README.md#known-issues) list what is still open, [another page](open-suspicions.md) what is only suspected, and
 [the list of promises](../testing/promises/PROMISES.md) says which promises are still broken.
 
-### Open, or fixed in part (27)
+### Open, or fixed in part (28)
 
 - [A backup of a restored cluster overlooked a recovery](bug-backup-overlooks-second-recovery.md)
 - [A bulk load waits in its socket for longer than five seconds](bug-bulk-load-waits-in-socket.md)
@@ -180,13 +180,14 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [On slow disks, writes and elections waited for more syncs than they need](bug-serial-syncs.md)
 - [On slow disks, changes reach a waiting consumer many seconds late](bug-slow-streams-are-left-out.md)
 - [A stalled disk makes one of two regions that are cut off together refuse a shard](bug-stalled-disk-in-two-cut-regions.md)
+- [Many retypes whose data is gone from both shards hold up an outbox](bug-superseded-moves-stall-the-outbox.md)
 - [Two regions that were cut off together refused a shard, if one had a newer replica that had restarted](bug-two-cut-regions-refuse.md)
 - [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bug-two-processes-one-voter.md)
 - [After a crash during a compaction, a recovery ignored a complete log](bug-unverified-copy-ignores-complete-log.md)
 - [Writes that are pipelined between reads from `$`, or of many streams, are refused](bug-wide-feed-reads-delay-writes.md)
 - [Writes and blocks that followed a block failed in a healthy cluster](bug-writes-behind-blocks-refused.md)
 
-### Fixed (252)
+### Fixed (254)
 
 Many of these fixes are in force only once format 10 is finalised.
 
@@ -202,6 +203,7 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A backup kept a link that had been purged](bug-backup-keeps-purged-link.md)
 - [A backup lacked a one-sided link that was repaired while it ran](bug-backup-lacks-repaired-link.md)
 - [A backup lacked a link that was retyped over a purged one](bug-backup-lacks-retyped-link.md)
+- [A backup of a restored cluster lacked a link type after a recovery](bug-backup-lacks-type-after-recovery.md)
 - [A replica that was damaged before its first entry obeyed a second request to bootstrap](bug-bootstrap-after-damage.md)
 - [`liana bootstrap` accepted the file of a reconfigured cluster, and wedged the cluster](bug-bootstrap-from-saved-file.md)
 - [Bulk writers got another client's writes refused](bug-bulk-writers-refuse-others.md)
@@ -385,6 +387,7 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A resumed primary kept its own entry beside a voter that had the committed one](bug-resumed-primary-passes-third-voter.md)
 - [A primary that was resumed from a snapshot gave two entries one term and index](bug-resumed-primary-reuses-log-position.md)
 - [The retry of a large retype was acknowledged before its other side was saved](bug-retried-retype-acknowledged-early.md)
+- [The retry of a retype was acknowledged while its link lacked a side](bug-retry-of-superseded-retype-acknowledged.md)
 - [After a recovery, a finished purge could delete a later link](bug-returned-purge-deletes-link.md)
 - [After a recovery, a retype of a large link ended in `UNKNOWN`](bug-retype-after-loss-ends-unknown.md)
 - [A block of retypes took a leader past its margin of memory](bug-retype-blocks-exceed-margin.md)

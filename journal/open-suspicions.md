@@ -5,6 +5,12 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Lost data
 
 - A salvaged copy that lacks a table is [not rebuilt from its log](bug-unverified-copy-ignores-complete-log.md) if that is over 4 MiB, although it is complete. The replay would have to be written in pieces.
+- The 10 s for which a departed voter [shows its fork](bug-departed-voter-shows-fork-for-ever.md) also run while there is none to show, and do not start again when the holders change. That could hide a loss.
+
+## Wrong answers
+
+- After a handover, a former primary might acknowledge [a retype whose data was lost and replaced](bug-retry-of-superseded-retype-acknowledged.md).
+- A follower might take [a corrected clock for a second stop](bug-slow-clock-hides-second-stop.md), if its lower bound is over 500 ms too early.
 
 ## Refusals and delays
 

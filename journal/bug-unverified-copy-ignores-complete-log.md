@@ -10,3 +10,5 @@
 
 **Cost.** Listing such a copy reads its log and its items once more. Only a log of up to 4 MiB is replayed, because a replay is one batch, and [a recovery's memory](bug-recovery-memory.md) must stay bounded.
 A salvaged copy with a longer log still keeps only the rows that can be read, and is listed as unverified.
+
+**Review.** Stories brought back rows of an earlier history, and made the position stale. Both [broke the replay](bug-replay-discards-salvaged-rows.md).

@@ -131,7 +131,7 @@ fn nonces(recent_log: &[LogEntry]) -> Result<Vec<u32>> {
 }
 
 /// The engine cannot scan backwards, and the feed may be long, so this is a binary search.
-fn last_version_in_feed(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Option<Version>> {
+pub(super) fn last_version_in_feed(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Option<Version>> {
     let (mut low, mut high) = (0, Version::MAX >> 1);
     while low < high {
         let middle = low.midpoint(high);

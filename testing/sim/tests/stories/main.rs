@@ -36,6 +36,7 @@ mod reconfiguration;
 mod recovery;
 mod recovery_steps;
 mod replay;
+mod replays;
 mod restarts;
 mod resumed_primaries;
 mod second_copy;

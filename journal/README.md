@@ -187,7 +187,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [Writes that are pipelined between reads from `$`, or of many streams, are refused](bug-wide-feed-reads-delay-writes.md)
 - [Writes and blocks that followed a block failed in a healthy cluster](bug-writes-behind-blocks-refused.md)
 
-### Fixed (254)
+### Fixed (255)
 
 Many of these fixes are in force only once format 10 is finalised.
 
@@ -380,6 +380,7 @@ Many of these fixes are in force only once format 10 is finalised.
 - [`liana check --repair` could bring back a link that a client had deleted](bug-repair-brings-back-deleted-link.md)
 - [`liana check --repair` saved a link from a purge](bug-repair-saves-purged-link.md)
 - [A replaced history with a higher id stopped a recovered shard](bug-replaced-history-stops-shard.md)
+- [The replay of a salvaged copy's log discarded readable rows, and undid a deletion](bug-replay-discards-salvaged-rows.md)
 - [When many followers came back at once, their replays made the leader close connections](bug-replays-overflow-connections.md)
 - [A restarted voter that remembered a dead primary never dialled the other leaders](bug-restarted-voter-seeks-no-outsider.md)
 - [A restored cluster handed out the old cluster's ids](bug-restore-reissues-ids.md)

@@ -8,3 +8,5 @@
 - **Cost.** One more field in a node's report. A node of the last release does not send it, and its replicas are counted as before.
 
 **Review.** An independent reviewer read the count with a primary that is leaving, a recovered voter that the config does not name, and the last release's reports, and found no fault. A leader that has yet to adopt the config is counted as before until it does.
+
+**Review.** That test sets the flag by hand, and the leader's unit tests passed with a leader that never sets it. The story `the_status_counts_no_replica_that_is_leaving_in_place_of_one_that_is_down` fails then.

@@ -11,7 +11,7 @@ That replaces two kinds of outbox row, and [the check of a retry](bug-retried-re
 **Failed attempt.** The outbox first kept the whole row, and only a delivery left the data out. That was simpler, but [took too much memory](bug-retypes-across-shards-exceed-margin.md).
 
 **Tests.** The story `a_retype_whose_data_had_to_be_fetched_is_acknowledged`, which got `UNKNOWN` without the fix, and `a_destination_that_has_lost_the_link_does_not_confirm_the_move_and_asks_for_the_data`.
-`a_retype_whose_data_is_gone_from_both_shards_holds_up_no_later_write` covers the replaced data. The simulator's model follows that case, but does not itself forbid its acknowledgment.
+`a_retype_whose_data_is_gone_from_both_shards_holds_up_no_later_write` covers the replaced data, and fails if the move is never sent or is acknowledged. The simulator's model follows that case, but does not itself forbid its acknowledgment.
 
 **Cost.** One outcome in format 10. After such a stop, the moves that were then in the outbox are sent with their data.
 

@@ -9,6 +9,6 @@ With only digests in the outbox, three runs peaked at 442, 479 and 514. All were
 
 **Fix.** The outbox holds only the digest again. If the destination asks for the data, the source reads it from its list. The script then peaked at 483 MiB.
 
-**Test.** `a_retype_is_delivered_without_the_links_data` demands a stored row of under 100 bytes.
+**Test.** `a_retype_is_delivered_without_the_links_data` demands a stored row of under 100 bytes. It fails if the row has the data, or if the destination does not fill that in.
 
 **Cost.** None beyond that fix's.

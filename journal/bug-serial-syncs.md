@@ -47,3 +47,5 @@ With syncs of S seconds, a write takes between 2 S and 3 S and its round trips, 
 **Review.** The story `a_term_that_a_power_cut_takes_from_its_voters_unnoticed_is_safe_to_use_again` takes the votes from one voter or both, while a write is on its way. The term is won twice, and nothing is lost or forks. Without the rule
 for learners it ends in a false loss. In an idle server, the older file of the position caught up within two seconds. The arithmetic is right for one commit, but **it had overlooked writes that need two**: a link whose inverse is on another shard, and a block of two shards.
 Those take up to 6 S. They took 3.6 s with syncs of 0.6 s, and ended in `UNKNOWN` from 0.8 s (`inverses_fail_when_syncs_take_a_second.py`). The second commit cannot begin sooner, since a shard may deliver only what it has committed.
+
+**Further review.** The story of a new primary's writes fails without the longer route. No story here covered the route's need for a live source. `a_write_is_not_sent_to_a_new_primary_that_has_fallen_silent` now does, and fails without it.

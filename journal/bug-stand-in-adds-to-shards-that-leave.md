@@ -11,3 +11,5 @@
 **Test.** `no_regions_new_objects_go_to_the_shards_that_it_holds_for_a_drained_one` fails without the fix.
 
 **Cost.** None. A region that has only another's shards still puts its new objects on those, where they are homed as asked until the shards leave.
+
+**Review.** `new_objects_stay_in_their_region_through_any_drains_and_moves` checks 12,000 configs on the way through random drains, their ends and moves of homes, which overlap. It found nothing.

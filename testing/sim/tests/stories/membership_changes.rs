@@ -204,3 +204,17 @@ fn a_recovered_node_that_the_cluster_config_does_not_name_keeps_its_replica_unti
     assert!(replica(&cluster, chosen).is_some(), "the node deleted a replica whose vote was needed");
     finish_move_and_expect(&mut cluster, id, "saved")
 }
+
+#[test]
+fn the_status_counts_no_replica_that_is_leaving_in_place_of_one_that_is_down() -> Checked {
+    let (mut cluster, _) = start_cluster(Setup::standard(2, Survive::Node))?;
+    begin_move(&mut cluster)?;
+    cluster.run_for(10 * SECOND)?;
+    assert!(OLD.iter().all(|&node| replica(&cluster, node).is_some()));
+    cluster.world.kill(NEW[2]);
+    cluster.run_for(5 * SECOND)?;
+    let status = cluster.world.status(&cluster.world.nodes());
+    let shard = &status.shards[usize::from(SHARD)];
+    assert_eq!(shard.current, shard.replicas - 1);
+    Ok(())
+}

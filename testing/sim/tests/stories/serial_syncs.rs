@@ -105,6 +105,19 @@ fn a_new_primary_takes_and_sends_writes_while_its_first_entry_waits_for_the_disk
 }
 
 #[test]
+fn a_write_is_not_sent_to_a_new_primary_that_has_fallen_silent() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    assert_eq!(elect_with_first_steps_alone(&mut cluster)?, NEAR.leader);
+    cluster.run_for(200 * MS)?;
+    cluster.world.pause(NEAR.leader);
+    cluster.world.pause(FAR.leader);
+    cluster.run_for(1600 * MS)?;
+    let write = send_put(&mut cluster, NEAR.follower, id);
+    assert_eq!(cluster.reply(write)?.code(), Some("UNAVAILABLE"));
+    Ok(())
+}
+
+#[test]
 fn a_campaign_does_not_wait_for_the_last_entries_of_the_lost_primary() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     hang_second_steps(&mut cluster);

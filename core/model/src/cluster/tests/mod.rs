@@ -189,3 +189,45 @@ fn a_removed_leaders_shards_go_to_the_rest_in_runs() {
     let runs = Vec::from_iter((0..120).map(holder)).chunk_by(|one, next| one == next).count();
     assert!(moves == 30 && runs <= 7, "{moves} moves left {runs} runs");
 }
+
+/// Every config on the way is checked, since the next edit may come before the last has been carried out.
+#[test]
+fn new_objects_stay_in_their_region_through_any_drains_and_moves() {
+    for seed in 0..200 {
+        let mut topology = regions(5, 1);
+        for step in 0..60 {
+            let random = crate::graph::hash::mix64(seed << 8 | step);
+            let region = (random >> 8) as u8 % 5;
+            let edits = match random % 8 {
+                0 => vec![Edit::Drain(region)],
+                1 => vec![Edit::Undrain(region)],
+                2 => vec![Edit::Home((random >> 16) as u16 % 30, region)],
+                3 => topology
+                    .key_shards((random >> 16) as u8 % 5)
+                    .into_iter()
+                    .map(|it| Edit::Home(it, region))
+                    .collect(),
+                _ => Vec::new(),
+            };
+            let arrivals = topology.moving().map(|shard| (shard, Default::default())).collect();
+            let next = if edits.is_empty() {
+                topology.next_step(&arrivals, 4)
+            } else {
+                topology.edited(&edits).ok().flatten()
+            };
+            topology = next.unwrap_or(topology);
+
+            for (region, choice) in (0..5).flat_map(|region| (0..12).map(move |choice| (region, choice))) {
+                let is_home = |shard| topology.home(shard) == region;
+                let will_be_home = |shard| topology.placement(shard).home == region;
+                assert_eq!(topology.takes_new_ids(region), (0..30).any(|it| is_home(it) || will_be_home(it)));
+                let keyed = topology.shard_at_home(region, topology.shard_for_key(region, choice), choice);
+                for shard in [keyed, topology.shard_in(region, choice)] {
+                    assert_eq!(is_home(shard), (0..30).any(is_home), "seed {seed}");
+                    let can_stay = (0..30).any(|it| will_be_home(it) && is_home(it) == is_home(shard));
+                    assert!(will_be_home(shard) || !can_stay, "seed {seed}");
+                }
+            }
+        }
+    }
+}

@@ -171,3 +171,27 @@ fn no_command_can_use_up_the_numbers_of_cuts() {
     let (mut a, _) = upgraded_shards();
     assert_eq!(a.open_cut(u64::MAX).version, 0);
 }
+
+/// The tool stops at the first empty page, so none may lie before a write, wherever a page fills up.
+#[test]
+fn the_pages_of_a_cut_hold_each_late_write_once_however_the_deliveries_fall() {
+    for seed in 0..24_usize {
+        let (mut a, mut b) = upgraded_shards();
+        let view = b.open_cut(1).result;
+        let mut expected = Vec::new();
+        for step in 0..10 {
+            let header = LateWrite::OfBlock(put(b.some_id(), b"")).size();
+            let size = [0, (512 << 10) - header, (512 << 10) - header - 1][(seed * step + seed / 3) % 3];
+            let write = put(b.some_id(), &vec![step as u8; size]);
+            a.send_part([write.clone()]);
+            expected.push(LateWrite::OfBlock(write));
+            if step % (seed % 4 + 1) == 0 {
+                b.apply_entry(a.delivery_to(&b));
+                assert!(b.read_cut(view).as_ref() == Some(&expected), "seed {seed}, step {step}");
+                b.restart();
+            }
+        }
+        let next_view = b.open_cut(2).result;
+        assert_eq!((b.read_cut(view), b.read_cut(next_view)), (None, Some(Vec::new())));
+    }
+}

@@ -48,6 +48,7 @@ fn a_retype_is_delivered_without_the_links_data() {
     let (source, mut destination) = retyped(true);
     assert!(matches!(deliver_move(&source, &mut destination), Outcome::OutboxApplied { .. }));
     assert_is_moved(&source, &destination);
+    assert!(destination.state.outbox_backlogs().is_empty());
 }
 
 #[test]
@@ -56,4 +57,5 @@ fn a_destination_that_has_lost_the_link_does_not_confirm_the_move_and_asks_for_t
     let outcome = deliver_move(&source, &mut destination);
     let before = source.state.last_sequence() - 1;
     assert!(matches!(outcome, Outcome::OutboxNeedsData { through, .. } if through == before));
+    assert!(destination.head(Key::list(destination.some_id(), MUTED_BY)).is_empty());
 }

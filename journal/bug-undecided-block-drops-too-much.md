@@ -6,4 +6,4 @@
 - **Tests.** `an_undecided_link_does_not_put_its_objects_in_doubt`, `conditions_hold_again_once_the_log_has_replaced_an_object_of_an_undecided_block` and `an_id_that_was_handed_out_before_an_undecided_block_is_not_in_doubt`. Each failed without the fix.
 - **Cost.** None.
 
-**Review.** The fix was read, and nothing was found. No new fault was staged.
+**Review.** The same entries were applied to an intact shard and to a salvaged copy. That showed that [versions shift](bug-recovery-shifts-versions.md), and that [a refused merge was made](bug-recovery-makes-refused-merge.md). Both are fixed.

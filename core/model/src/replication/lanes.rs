@@ -13,7 +13,8 @@ use std::ops::RangeInclusive;
 use crate::history::HistoryId;
 use crate::{ClockBounds, Id, Version, new_ids};
 
-const PERIOD: Version = 16;
+/// A lane repeats after this many versions, so none of its steps is longer.
+pub const PERIOD: Version = 16;
 /// About a minute.
 const LONGEST_LEAP: Version = 1 << 26;
 

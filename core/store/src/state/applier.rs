@@ -148,7 +148,10 @@ impl Applier<'_> {
             );
         }
         let result = match operation {
-            Operation::Add { .. } if self.lost_rows.is_next_id_unknown() => Outcome::Unknown.into(),
+            Operation::Add { .. } if self.lost_rows.is_next_id_unknown() => {
+                self.skip_version();
+                Outcome::Unknown.into()
+            }
             Operation::Add { kind, data } => self.add_object(&kind, &data, &[])?.into(),
             Operation::NewId => self.new_id()?.into(),
             Operation::Block(_) | Operation::Place(_) | Operation::Fenced { .. } => {

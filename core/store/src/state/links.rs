@@ -81,10 +81,11 @@ impl Applier<'_> {
     }
 
     /// Returns the conflict, if the edit has a condition that a side of the link on this shard does not meet.
-    pub fn link_conflict(&self, link: LinkId, edit: &LinkEdit) -> Result<Option<Outcome>> {
+    pub fn link_conflict(&mut self, link: LinkId, edit: &LinkEdit) -> Result<Option<Outcome>> {
         let LinkEdit::AddIf { expected, .. } = *edit else { return Ok(None) };
         for (side, expected) in both_directions(link, None).iter().zip(expected) {
             if self.is_local(side.list.id) && !self.is_as_expected(side.list, side.id2, expected)? {
+                self.skip_version_if_unknown(side.list);
                 return Ok(Some(Outcome::Conflict(self.list_version(side.list)?)));
             }
         }

@@ -4,13 +4,16 @@
 //! refused could now pass, and a link type could get the number of another. Such commands are refused.
 //!
 //! A block that is refused so may have been made. Its other items are then unknown too, and so is the next new id.
+//!
+//! A write that is left out still uses up its version. Later writes of its entry would otherwise get lower versions than they
+//! first had, which clients may know for other data.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use liana_model::block::{BlockWrite, WriteIndex};
 use liana_model::catalog::Catalog;
-use liana_model::{Id, Key};
+use liana_model::{Id, Key, Version, lanes};
 
 use super::StateMachine;
 use super::applier::Applier;
@@ -21,6 +24,8 @@ use crate::engine::{RawKey, Read, ReadableRows, Result, Space, keys};
 pub(super) struct LostRows {
     ranges: Vec<Range<RawKey>>,
     undecided: Effects,
+    /// How many writes have been left out. Any that had been refused make later versions too high.
+    skipped_versions: u64,
 }
 
 /// What blocks may have changed.
@@ -56,6 +61,17 @@ impl LostRows {
         self.undecided.new_ids_above = self.undecided.new_ids_above.or(block.new_ids_above);
     }
 
+    /// A conditional write to the object has been left out, but may have been made.
+    pub fn note_undecided_write(&mut self, object: Id) {
+        self.undecided.objects.insert(object);
+    }
+
+    /// Whether an object that has the `present` version may first have had the `expected` one.
+    pub fn may_be_shifted(&self, expected: Option<Version>, present: Version) -> bool {
+        let lowest = present.saturating_sub(self.skipped_versions * lanes::PERIOD).max(1);
+        expected.is_some_and(|expected| (lowest..present).contains(&expected))
+    }
+
     /// The object has been put or deleted, so it no longer matters what it was.
     pub fn note_replaced(&mut self, object: Id) {
         self.undecided.objects.remove(&object);
@@ -88,6 +104,19 @@ impl Applier<'_> {
         let may_have_been_added = item.is_object() && new_ids_above.is_some_and(|last| item.id > last);
         let undecided = if item.is_object() { objects } else { lists };
         undecided.contains(&item.id) || (!is_present && (may_have_been_added || self.has_lost_rows_of(item)))
+    }
+
+    /// Uses up the version of a write that is left out, but may have been made.
+    pub fn skip_version(&mut self) {
+        self.next_version();
+        self.lost_rows.skipped_versions += 1;
+    }
+
+    /// Follows a write that has found nothing to change in the item.
+    pub fn skip_version_if_unknown(&mut self, item: Key) {
+        if self.is_unknown(item, false) {
+            self.skip_version();
+        }
     }
 
     pub fn has_lost_rows_of(&self, item: Key) -> bool {

@@ -45,8 +45,14 @@ impl Applier<'_> {
         let old = Object::decode(&state);
         let current_version = old.map_or(0, |object| object.version);
         let is_unknown = self.is_unknown(key, old.is_some());
-        let has_condition = if_version.is_some() || matches!(edit, ObjectEdit::Put { keep_type: true, .. });
-        if if_version.is_some_and(|expected| expected != current_version) || (is_unknown && has_condition) {
+        let has_condition = if_version.is_some()
+            || matches!(edit, ObjectEdit::Put { keep_type: true, .. } | ObjectEdit::Merge(_));
+        if (is_unknown && has_condition) || self.lost_rows.may_be_shifted(if_version, current_version) {
+            self.lost_rows.note_undecided_write(id);
+            self.skip_version();
+            return Ok(Outcome::Conflict(current_version));
+        }
+        if if_version.is_some_and(|expected| expected != current_version) {
             return Ok(Outcome::Conflict(current_version));
         }
         let edit = match (edit, old) {
@@ -77,6 +83,9 @@ impl Applier<'_> {
 
     /// The old object's data is not used.
     fn replace_object(&mut self, key: Key, old: Option<Object>, edit: ObjectEdit) -> Receipt {
+        if old.is_none() && !matches!(edit, ObjectEdit::Put { .. }) {
+            self.skip_version_if_unknown(key);
+        }
         if matches!(edit, ObjectEdit::Put { .. } | ObjectEdit::Delete) {
             self.lost_rows.note_replaced(key.id);
         }

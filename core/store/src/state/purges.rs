@@ -39,6 +39,8 @@ impl Applier<'_> {
         let length = self.list_length(list)?;
         if length > 0 {
             self.add_purge(target, length);
+        } else {
+            self.skip_version_if_unknown(list);
         }
         Ok(Outcome::Done(self.receipt(length, self.list_version(list)?)))
     }
@@ -103,7 +105,12 @@ impl Applier<'_> {
     /// Deletes the link if it is older than the purge. Returns true if it has had to ask another shard to do so.
     fn purge_link(&mut self, link @ (id1, kind, id2): LinkId, purge: Version) -> Result<bool> {
         *self.cost += COST_PER_LINK;
-        let Some(version) = self.link_version(Key::list(id1, kind.id), id2)? else { return Ok(false) };
+        let Some(version) = self.link_version(Key::list(id1, kind.id), id2)? else {
+            if self.topology.shards_for_link(id1, kind, id2).0 == self.prefix.shard {
+                self.skip_version_if_unknown(Key::list(id1, kind.id));
+            }
+            return Ok(false);
+        };
         if is_newer_than_purge(version, purge) {
             return Ok(false);
         }

@@ -3,6 +3,8 @@
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::Catalog;
 use liana_model::command::ObjectEdit;
+use liana_model::object::Object;
+use liana_model::purge::PurgeTarget;
 
 use super::*;
 use crate::engine::{ReadableRows, Space};
@@ -234,4 +236,95 @@ fn no_row_that_follows_an_undecided_block_is_applied_twice() {
 #[ignore = "a known issue, which testing/defects/stories shows"]
 fn no_row_that_follows_an_undecided_block_passes_for_a_duplicate() {
     assert_eq!(changes_delivered_after_undecided_block(true), 1, "the defect: the link has one side");
+}
+
+impl Shard {
+    /// Applies one entry, and returns whether each of its writes was made, and the version of `watched` after it.
+    fn apply_writes(&mut self, operations: &[Operation], watched: Id) -> (Vec<bool>, u64) {
+        let command = |operation: &Operation| {
+            Command::Write(Write { operation: operation.clone(), once: None, expires: Millis::MAX })
+        };
+        let wall_us = (self.state.applied().index + 1) << 20;
+        let commands = operations.iter().map(command).collect();
+        let results = self.apply_entry(EntryPayload { commands, wall_us, ..EntryPayload::default() });
+        let is_made = |result| !matches!(result, &CommandResult::Final(Outcome::Conflict(_)));
+        let state = self.head(Key::object(watched));
+        (results.iter().map(is_made).collect(), Object::decode(&state).map_or(0, |object| object.version))
+    }
+}
+
+/// An intact shard and a copy of it that has lost an object and a list.
+fn intact_and_salvaged(lost: Id) -> [Shard; 2] {
+    let mut shards = [Shard::new(0), Shard::new(0)];
+    for shard in &mut shards {
+        shard.upgrade();
+        shard.is_accepted(put(lost, None, "user", false).to_operation());
+        shard.add_link(lost, LIKES, 7, 1);
+    }
+    let heads = shards[1].state.prefix.heads_of(&(Key::object(lost)..=Key::list(lost, LIKES.id)));
+    shards[1].engine.damage(Space::Graph, heads);
+    shards[1].salvage_after_damage_to(Some(Key::object(lost)));
+    shards
+}
+
+/// Otherwise a later write of that entry gets a version that a client was given for an earlier one.
+#[test]
+fn a_write_that_a_recovery_leaves_out_does_not_change_the_versions_of_later_ones() {
+    let mut ids = ids_of_first_shard();
+    let (lost, intact) = (ids.next().unwrap(), ids.next().unwrap());
+    let edit = |edit| BlockWrite::Object { id: lost, if_version: None, edit };
+    let (update, keep_type) = (edit(ObjectEdit::Update(Bytes::new())), put(lost, None, "user", true));
+    let block = |writes: &[&BlockWrite]| Operation::Block(Block(writes.iter().copied().cloned().collect()));
+    let add_if = LinkEdit::AddIf { time: Some(2), data: Bytes::new(), expected: [0, 0] };
+    let left_out = [
+        vec![update.to_operation()],
+        vec![edit(ObjectEdit::Delete).to_operation()],
+        vec![keep_type.to_operation()],
+        vec![block(&[&update, &update])],
+        vec![block(&[&keep_type, &update, &add()]), add().to_operation()],
+        vec![Operation::Purge(PurgeTarget { id: lost, kind: None })],
+        vec![Operation::Purge(PurgeTarget { id: lost, kind: Some(LIKES.id) })],
+        vec![Operation::Link { id1: lost, kind: LIKES, id2: 8, edit: add_if }],
+    ];
+    for mut entry in left_out {
+        entry.extend(["first", "second"].map(|kind| put(intact, None, kind, false).to_operation()));
+        let [mut original, mut recovered] = intact_and_salvaged(lost);
+        let (_, version) = original.apply_writes(&entry, intact);
+        assert_eq!(recovered.apply_writes(&entry, intact).1, version, "{entry:?}");
+        let conditional = put(intact, Some(version), "third", false).to_operation();
+        assert_eq!(recovered.apply_writes(&[conditional], intact).0, [true]);
+    }
+}
+
+/// The write that is left out had been refused, so the versions after it are too high. The block had been made.
+#[test]
+fn a_condition_that_fails_only_for_a_skipped_version_is_undecided() {
+    let mut ids = ids_of_first_shard();
+    let [lost, intact, taken] = [(); 3].map(|()| ids.next().unwrap());
+    let entry =
+        [put(lost, Some(0), "user", false), put(intact, None, "user", false)].map(|it| it.to_operation());
+    let [mut original, mut recovered] = intact_and_salvaged(lost);
+    let (_, version) = original.apply_writes(&entry, intact);
+    recovered.apply_writes(&entry, intact);
+
+    let block = Block(vec![put(intact, Some(version), "user", false), put(taken, None, "first", false)]);
+    let entry = [Operation::Block(block), put(taken, Some(0), "second", false).to_operation()];
+    assert_eq!(original.apply_writes(&entry, taken).0, [true, false]);
+    assert_eq!(recovered.apply_writes(&entry, taken).0, [false, false]);
+}
+
+#[test]
+fn a_merge_that_was_refused_because_of_a_block_is_not_made_once_that_block_cannot_be_decided() {
+    let mut ids = ids_of_first_shard();
+    let (lost, id) = (ids.next().unwrap(), ids.next().unwrap());
+    let edit = |edit| BlockWrite::Object { id, if_version: None, edit };
+    for mut shard in intact_and_salvaged(lost) {
+        let json = ObjectEdit::Put { kind: "user".into(), data: "{}".into(), keep_type: false };
+        shard.is_accepted(edit(json).to_operation());
+        let no_json = edit(ObjectEdit::Update("text".into()));
+        shard.is_accepted(Operation::Block(Block(vec![put(lost, None, "user", true), no_json])));
+        let before = shard.head(Key::object(id));
+        shard.is_accepted(edit(ObjectEdit::Merge(r#"{"a":1}"#.into())).to_operation());
+        assert_eq!(shard.head(Key::object(id)), before);
+    }
 }

@@ -18,6 +18,7 @@ mod feed;
 mod fencing;
 mod fixtures;
 mod growth;
+mod handovers;
 mod hedging;
 mod idle;
 mod large_clusters;

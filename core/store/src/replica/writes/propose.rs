@@ -23,8 +23,8 @@ impl Replica {
         if term.is_some_and(|term| term != primary.term) {
             return Err(Refusal::NoPrimary);
         }
-        // A handover turns away only new writes. The other commands finish work that has already begun.
-        if command.as_write().is_some() && primary.handover.is_some() {
+        // A handover that waits for outboxes turns away only new writes, since the other commands empty them.
+        if (command.as_write().is_some() && primary.handover.is_some()) || self.is_log_closed_for_handover() {
             return Err(Refusal::NoPrimary);
         }
         if self.members().awaits_voters && command != Command::Barrier {

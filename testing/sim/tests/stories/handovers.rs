@@ -1,0 +1,49 @@
+//! A move pauses a shard's writes so briefly that even blocks with links keep their time.
+
+use liana_model::Id;
+use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
+use liana_model::command::{LinkEdit, Operation};
+use liana_sim::clients::FRIEND;
+use liana_sim::world::Setup;
+use liana_sim::{Checked, Cluster, MS, Operator, SECOND};
+
+use crate::blocks::block;
+use crate::fixtures::*;
+
+/// A block that makes three ids each other's friends.
+fn triangle(first: Id) -> Operation {
+    block([(0, 1), (1, 2), (2, 0)].map(|(one, other)| {
+        let edit = LinkEdit::Add { time: None, data: format!("{first}-{one}").into() };
+        Operation::Link { id1: first + one, kind: FRIEND, id2: first + other, edit }
+    }))
+}
+
+/// Such a block needs six round trips, so it cannot also wait a second for a primary whose log never comes to rest.
+#[test]
+fn no_block_fails_while_busy_shards_move_between_distant_regions() -> Checked {
+    let mut spec = ClusterSpec { shards: 8, ..ClusterSpec::uniform(3, 1, 1, Survive::Region) };
+    spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 350.0);
+    let mut cluster = Cluster::ready(Setup { spec, ..three_regions() })?;
+    let mut senders = cluster.world.tier(Role::Follower).into_iter().cycle().zip((1..).step_by(3));
+    let mut sent = Vec::new();
+    for region in 0..3 {
+        let began = cluster.world.now();
+        let mut operator = Operator::new(began, &cluster);
+        operator.edits = (0..8).map(|shard| Edit::Home(shard, region)).collect();
+        while !operator.is_done(cluster.world.topology()) || cluster.health_problem().is_some() {
+            assert!(cluster.world.now() < began + 60 * SECOND, "the move never ends");
+            operator.act(&mut cluster)?;
+            let (follower, first) = senders.next().expect("ids do not run out");
+            let write = cluster.model.registry.register(triangle(first), false).expect("the ids are new");
+            let client = cluster.connect(follower);
+            let command_id = cluster.send_write(client, write, None);
+            sent.push(cluster.keep_reply(command_id));
+            cluster.run_for(20 * MS)?;
+        }
+    }
+    for command_id in sent {
+        let reply = cluster.reply(command_id)?;
+        assert_eq!(reply.code(), None, "{reply:?}");
+    }
+    Ok(())
+}

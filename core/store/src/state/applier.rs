@@ -8,6 +8,7 @@ use liana_model::command::{Command, Digest, Operation, Outcome, Receipt, Refusal
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::lanes::Lane;
+use liana_model::pipeline::Handling;
 use liana_model::{Id, Millis, ShardId, TypeId, Version, Watermark};
 
 use super::AppliedState;
@@ -61,8 +62,14 @@ impl Applier<'_> {
 
     pub fn execute(&mut self, command: Command) -> Result<CommandResult> {
         match command {
-            Command::Write(write) => self.write(write),
-            Command::Pipelined(write, pipelining) => self.write_in_turn(write, pipelining),
+            Command::Write(write) => {
+                let destinations = self.destinations_of(&write.operation, Handling::Own);
+                self.with_padding(destinations, |applier| applier.write(write))
+            }
+            Command::Pipelined(write, pipelining) => {
+                let destinations = self.destinations_of(&write.operation, pipelining.handling);
+                self.with_padding(destinations, |applier| applier.write_in_turn(write, pipelining))
+            }
             Command::OutboxWrites { from, confirmed, first, writes } => {
                 self.receive_outbox_writes(from, confirmed, first, writes, None)
             }

@@ -48,12 +48,13 @@ impl Applier<'_> {
             pending = self.apply_block_part(BlockPart { writes: own_writes, once, is_retry })?;
         } else {
             let avoid = self.ids_with_conditions(&own_writes);
-            let effects = self.lost_rows.effects_of(&own_writes, self.applied.last_id);
+            let effects = self.lost_rows.effects_of(&own_writes, key, self.applied.last_id);
             let lacks_id = self.lost_rows.is_next_id_unknown()
                 && own_writes.iter().any(|(_, write)| matches!(write, BlockWrite::Add { .. }));
             let versions =
                 own_writes.iter().filter(|(_, it)| !matches!(it, BlockWrite::NewId { .. })).count();
             let verdict = match self.check_conditions(own_writes)? {
+                _ if self.lost_rows.may_be_retry(key) => Verdict::Undecided,
                 // Any other block may have reached another shard already, so as much of it as possible is kept.
                 Verdict::Accepted(_) if lacks_id && is_local => Verdict::Undecided,
                 verdict => verdict,
@@ -125,7 +126,7 @@ impl Applier<'_> {
             && block.has_conditions_on_one_shard(self.topology)
     }
 
-    fn holds_ids(&self, shard: ShardId) -> bool {
+    pub fn holds_ids(&self, shard: ShardId) -> bool {
         self.topology.shards().contains(&shard) && shard != self.topology.catalog_shard()
     }
 

@@ -3,7 +3,8 @@
 //! The log holds commands and not their outcomes. A lost row looks like one that never existed, so a condition that was
 //! refused could now pass, and a link type could get the number of another. Such commands are refused.
 //!
-//! A block that is refused so may have been made. Its other items are then unknown too, and so is the next new id.
+//! A block that is refused so may have been made. Its other items are then unknown too, and so are the next new id and
+//! the outcome of its retries.
 //!
 //! A write that is left out still uses up its version. Later writes of its entry would otherwise get lower versions than they
 //! first had, which clients may know for other data.
@@ -13,6 +14,7 @@ use std::ops::Range;
 
 use liana_model::block::{BlockWrite, WriteIndex};
 use liana_model::catalog::Catalog;
+use liana_model::command::Digest;
 use liana_model::{Id, Key, Version, lanes};
 
 use super::StateMachine;
@@ -34,17 +36,25 @@ pub(super) struct Effects {
     objects: BTreeSet<Id>,
     /// The ids whose lists may have changed.
     lists: BTreeSet<Id>,
+    /// Their `ONCE` keys.
+    keys: BTreeSet<Digest>,
     /// If they take new ids, the last id before those.
     new_ids_above: Option<Id>,
 }
 
 impl LostRows {
     /// What the writes would change. It is not worked out unless rows are lost.
-    pub fn effects_of(&self, writes: &[(WriteIndex, BlockWrite)], last_id: Id) -> Effects {
+    pub fn effects_of(
+        &self,
+        writes: &[(WriteIndex, BlockWrite)],
+        key: Option<Digest>,
+        last_id: Id,
+    ) -> Effects {
         let mut effects = Effects::default();
         if self.ranges.is_empty() {
             return effects;
         }
+        effects.keys.extend(key);
         for (_, write) in writes {
             match *write {
                 BlockWrite::Add { .. } | BlockWrite::NewId { .. } => effects.new_ids_above = Some(last_id),
@@ -58,6 +68,7 @@ impl LostRows {
     pub fn note_undecided(&mut self, block: Effects) {
         self.undecided.objects.extend(block.objects);
         self.undecided.lists.extend(block.lists);
+        self.undecided.keys.extend(block.keys);
         self.undecided.new_ids_above = self.undecided.new_ids_above.or(block.new_ids_above);
     }
 
@@ -70,6 +81,16 @@ impl LostRows {
     pub fn may_be_shifted(&self, expected: Option<Version>, present: Version) -> bool {
         let lowest = present.saturating_sub(self.skipped_versions * lanes::PERIOD).max(1);
         expected.is_some_and(|expected| (lowest..present).contains(&expected))
+    }
+
+    /// A link of this id has been moved without its data.
+    pub fn note_lost_move(&mut self, id: Id) {
+        self.undecided.lists.insert(id);
+    }
+
+    /// Whether an undecided block had this key. If it was made, a second attempt would make it twice on other shards.
+    pub fn may_be_retry(&self, key: Option<Digest>) -> bool {
+        key.is_some_and(|key| self.undecided.keys.contains(&key))
     }
 
     /// The object has been put or deleted, so it no longer matters what it was.
@@ -100,7 +121,7 @@ impl Applier<'_> {
     /// Whether a condition may have found the item otherwise than it is now. That is never so outside a recovery.
     /// `is_present` says that the item is a single row, which is there.
     pub fn is_unknown(&self, item: Key, is_present: bool) -> bool {
-        let Effects { objects, lists, new_ids_above } = &self.lost_rows.undecided;
+        let Effects { objects, lists, new_ids_above, .. } = &self.lost_rows.undecided;
         let may_have_been_added = item.is_object() && new_ids_above.is_some_and(|last| item.id > last);
         let undecided = if item.is_object() { objects } else { lists };
         undecided.contains(&item.id) || (!is_present && (may_have_been_added || self.has_lost_rows_of(item)))

@@ -42,7 +42,14 @@ impl Applier<'_> {
         let [old, new] = &mut inverse.assignments[..] else { return Ok(false) };
         let found = self.find_link(old.list, old.id2)?;
         if link_digest(found.as_ref().map(|(time, data)| (*time, &data[..]))) != *digest {
-            return Ok(false);
+            if !self.is_unknown(old.list, false) {
+                return Ok(false);
+            }
+            // A recovery cannot ask for the data, and the source may have trimmed the rows behind this one. So the link is
+            // lost with its list.
+            self.lost_rows.note_lost_move(old.list.id);
+            new.value = None;
+            return Ok(true);
         }
         *self.cost += found.as_ref().map_or(0, |(_, data)| data.len());
         new.value = found;

@@ -45,7 +45,8 @@ impl Applier<'_> {
         // The parts behind the write cannot be turned away with it, so what the entry has cost must not stop it.
         let cost_before = std::mem::take(self.cost);
         let result = if write.operation.can_be_relayed() {
-            self.write_passed_on(write)?
+            let destinations = self.destinations_of(&write.operation, Handling::Own);
+            self.with_padding(destinations, |applier| applier.write_passed_on(write))?
         } else {
             // Only a faulty peer sends such a write.
             Outcome::Unknown.into()

@@ -69,10 +69,13 @@ impl Applier<'_> {
     }
 
     fn apply_purge_step(&mut self, step: PurgeStep) -> Result<()> {
-        let Some(mut purge) = self.purges.unfinished.get(&step.purge).copied() else { return Ok(()) };
-        if purge.cursor != step.from || purge.target.id != step.id {
+        let is_next = |purge: &Purge| purge.cursor == step.from && purge.target.id == step.id;
+        let Some(mut purge) = self.purges.unfinished.get(&step.purge).copied().filter(is_next) else {
+            for (kind, ids) in step.links {
+                ids.into_iter().for_each(|id2| self.spare_link((step.id, kind, id2)));
+            }
             return Ok(());
-        }
+        };
         for (kind, ids) in step.links {
             // Only a faulty peer names another list, or type 0, which is the object.
             let is_target = purge.target.kind.is_none_or(|target| target == kind.id);
@@ -105,13 +108,12 @@ impl Applier<'_> {
     /// Deletes the link if it is older than the purge. Returns true if it has had to ask another shard to do so.
     fn purge_link(&mut self, link @ (id1, kind, id2): LinkId, purge: Version) -> Result<bool> {
         *self.cost += COST_PER_LINK;
-        let Some(version) = self.link_version(Key::list(id1, kind.id), id2)? else {
-            if self.topology.shards_for_link(id1, kind, id2).0 == self.prefix.shard {
-                self.skip_version_if_unknown(Key::list(id1, kind.id));
-            }
-            return Ok(false);
-        };
-        if is_newer_than_purge(version, purge) {
+        let version = self.link_version(Key::list(id1, kind.id), id2)?;
+        if version.is_none() && self.topology.shards_for_link(id1, kind, id2).0 == self.prefix.shard {
+            self.skip_version_if_unknown(Key::list(id1, kind.id));
+        }
+        if version.is_none_or(|version| is_newer_than_purge(version, purge)) {
+            self.spare_link(link);
             return Ok(false);
         }
         let (ordering_shard, inverse_shard) = self.topology.shards_for_link(id1, kind, id2);
@@ -123,6 +125,13 @@ impl Applier<'_> {
         let delete = PurgeDelete { id1, kind, id2, newest_version: cursor.source_version };
         self.push_to_outbox(ordering_shard, OutboxPayload::PurgeDelete(delete));
         Ok(true)
+    }
+
+    /// A link that stays [takes the number](super::outbox_padding) that its delete would have had.
+    fn spare_link(&mut self, (_, kind, id2): LinkId) {
+        if kind.inverse.is_some() && !self.is_local(id2) {
+            self.pad_outbox(self.topology.shard_of(id2));
+        }
     }
 
     /// Executes a delete that another shard's purge has sent here, because this shard orders the link.

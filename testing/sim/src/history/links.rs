@@ -174,7 +174,7 @@ impl Model {
             }
             OutboxPayload::Repair(_) => unreachable!("only the tools repair links"),
             OutboxPayload::BlockPart(part) => self.apply_logged_part(to, part),
-            OutboxPayload::Relayed(write) => self.write_passed_on(to, *write, true)?,
+            OutboxPayload::Relayed(write) => self.apply_relayed(to, *write, true)?,
         }
         Ok(())
     }
@@ -200,7 +200,7 @@ impl Model {
             }
             Pending::Retry => _ = self.next_version(shard),
             Pending::BlockPart { writes, is_retry } => self.apply_part(shard, &writes, is_retry),
-            Pending::Relayed(write) => self.write_passed_on(shard, write, false)?,
+            Pending::Relayed(write) => self.apply_relayed(shard, write, false)?,
         }
         Ok(())
     }

@@ -18,6 +18,7 @@ mod links;
 mod model;
 mod moves;
 mod outbox;
+mod padding;
 mod pipeline;
 mod placement;
 mod purge_state;

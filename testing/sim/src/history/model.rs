@@ -8,6 +8,7 @@ use liana_model::command::{Command, Digest, ObjectEdit, Operation, Write};
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::lanes::{self, Lane};
+use liana_model::pipeline::Handling;
 use liana_model::{Id, Key, Millis, ShardId, Version};
 use liana_store::EntryPayload;
 
@@ -120,6 +121,11 @@ impl Model {
         let age = state.age;
         let mut cost = 0;
         for command in entry.commands {
+            let owed = match &command {
+                Command::Write(write) => self.rows_owed(shard, &write.operation, Handling::Own),
+                Command::Pipelined(write, it) => self.rows_owed(shard, &write.operation, it.handling),
+                _ => Vec::new(),
+            };
             match command {
                 Command::Write(write) if write.lacks_key_hash(entry.format) => {}
                 Command::Write(Write {
@@ -152,6 +158,7 @@ impl Model {
                 }
                 _ => {}
             }
+            self.pad_unless_issued(shard, owed);
         }
         self.extend_feed(shard, entry.feed_retention);
         Ok(())

@@ -46,7 +46,14 @@ impl Model {
     }
 
     /// `is_from_copy` says that the write comes from a recovered copy's outbox, or from a fork's.
-    pub(super) fn write_passed_on(&mut self, shard: ShardId, write: Write, is_from_copy: bool) -> Checked {
+    pub(super) fn apply_relayed(&mut self, shard: ShardId, write: Write, is_from_copy: bool) -> Checked {
+        let owed = self.rows_owed(shard, &write.operation, Handling::Own);
+        self.write_passed_on(shard, write, is_from_copy)?;
+        self.pad_unless_issued(shard, owed);
+        Ok(())
+    }
+
+    fn write_passed_on(&mut self, shard: ShardId, write: Write, is_from_copy: bool) -> Checked {
         if !self.is_in_time(shard, &write) {
             return Ok(());
         }

@@ -13,7 +13,7 @@ fn define(name: &str) -> Operation {
     Operation::Define { name: name.into(), inverse: None }
 }
 
-fn put(id: Id, if_version: Option<u64>, kind: &str, keep_type: bool) -> BlockWrite {
+pub(super) fn put(id: Id, if_version: Option<u64>, kind: &str, keep_type: bool) -> BlockWrite {
     let edit = ObjectEdit::Put { kind: kind.into(), data: Bytes::new(), keep_type };
     BlockWrite::Object { id, if_version, edit }
 }
@@ -25,7 +25,7 @@ impl Shard {
         shard
     }
 
-    fn is_accepted(&mut self, operation: Operation) -> bool {
+    pub(super) fn is_accepted(&mut self, operation: Operation) -> bool {
         let result = self.apply(Command::Write(Write { operation, once: None, expires: Millis::MAX }));
         !matches!(
             result,
@@ -33,7 +33,7 @@ impl Shard {
         )
     }
 
-    fn salvage_after_damage_to(&mut self, item: Option<Key>) {
+    pub(super) fn salvage_after_damage_to(&mut self, item: Option<Key>) {
         if let Some(item) = item {
             self.engine.damage(Space::Graph, self.state.prefix.heads_of(&(item..=item)));
             self.engine.scrub();
@@ -199,43 +199,6 @@ fn an_update_of_a_lost_object_does_not_let_its_blocks_condition_pass() {
     assert!(!shard.is_accepted(refused.clone()));
     shard.salvage_after_damage_to(Some(Key::object(id)));
     assert!(!shard.is_accepted(refused));
-}
-
-/// The log ends with a conditional block, another block and a link, which alone has not been delivered. The copy that is
-/// recovered is the same whether or not the block was made. Returns how many changes the destination then makes.
-fn changes_delivered_after_undecided_block(was_made: bool) -> u64 {
-    let ((mut source, mut destination), (mut copy, _)) = (source_and_destination(), source_and_destination());
-    let (alice, bob) = (source.some_id(), destination.some_id());
-    let new_object = BlockWrite::Add { shard: destination.number(), kind: "post".into(), data: Bytes::new() };
-    let block = Operation::Block(Block(vec![put(alice, None, "user", true), new_object.clone()]));
-    let first_write = put(alice, None, if was_made { "user" } else { "page" }, false);
-    for shard in [&mut source, &mut copy] {
-        shard.upgrade();
-        shard.is_accepted(first_write.to_operation());
-    }
-    copy.salvage_after_damage_to(Some(Key::object(alice)));
-    for shard in [&mut source, &mut copy] {
-        shard.is_accepted(block.clone());
-        shard.is_accepted(Operation::Block(Block(vec![put(alice, None, "user", false), new_object.clone()])));
-    }
-    source.deliver_all(&mut destination);
-    copy.add_link(alice, FOLLOWS, bob, 1);
-
-    let before = destination.state.feed_info().entries_added;
-    copy.begin_history();
-    copy.deliver_all(&mut destination);
-    destination.state.feed_info().entries_added - before
-}
-
-#[test]
-fn no_row_that_follows_an_undecided_block_is_applied_twice() {
-    assert_eq!(changes_delivered_after_undecided_block(false), 1);
-}
-
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn no_row_that_follows_an_undecided_block_passes_for_a_duplicate() {
-    assert_eq!(changes_delivered_after_undecided_block(true), 1, "the defect: the link has one side");
 }
 
 impl Shard {

@@ -9,6 +9,7 @@ mod lost_rows;
 mod moves;
 mod once;
 mod outbox;
+mod outbox_padding;
 mod purges;
 mod recovery;
 mod writes;

@@ -1,0 +1,199 @@
+//! The end of a log gives the outbox's rows the same numbers in a copy that has lost rows as it did at first.
+
+use liana_model::block::{Block, BlockWrite};
+use liana_model::command::OutboxWrite;
+use liana_model::purge::{PurgeCursor, PurgeStep, PurgeTarget};
+
+use super::lost_rows::put;
+use super::*;
+
+/// The log ends with a conditional block, another block and a link, which alone has not been delivered. The copy that is
+/// recovered is the same whether or not the block was made. Returns how many changes the destination then makes.
+fn changes_delivered_after_undecided_block(format: Format, was_made: bool) -> u64 {
+    let ((mut source, mut destination), (mut copy, _)) = (source_and_destination(), source_and_destination());
+    let (alice, bob) = (source.some_id(), destination.some_id());
+    let new_object = BlockWrite::Add { shard: destination.number(), kind: "post".into(), data: Bytes::new() };
+    let block = Operation::Block(Block(vec![put(alice, None, "user", true), new_object.clone()]));
+    let first_write = put(alice, None, if was_made { "user" } else { "page" }, false);
+    for shard in [&mut source, &mut copy] {
+        shard.apply_entry(EntryPayload { format, ..EntryPayload::default() });
+        shard.is_accepted(first_write.to_operation());
+    }
+    copy.salvage_after_damage_to(Some(Key::object(alice)));
+    for shard in [&mut source, &mut copy] {
+        shard.is_accepted(block.clone());
+        shard.is_accepted(Operation::Block(Block(vec![put(alice, None, "user", false), new_object.clone()])));
+    }
+    source.deliver_all(&mut destination);
+    copy.add_link(alice, FOLLOWS, bob, 1);
+
+    let before = destination.state.feed_info().entries_added;
+    copy.begin_history();
+    copy.deliver_all(&mut destination);
+    destination.state.feed_info().entries_added - before
+}
+
+#[test]
+fn no_row_that_follows_an_undecided_block_is_applied_twice() {
+    for format in [Format::COMPACT_FEED, Format::SAFEGUARDS] {
+        assert_eq!(changes_delivered_after_undecided_block(format, false), 1);
+    }
+}
+
+#[test]
+fn no_row_that_follows_an_undecided_block_passes_for_a_duplicate() {
+    assert_eq!(changes_delivered_after_undecided_block(Format::SAFEGUARDS, true), 1);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn no_row_of_an_older_format_that_follows_an_undecided_block_passes_for_a_duplicate() {
+    let changes = changes_delivered_after_undecided_block(Format::COMPACT_FEED, true);
+    assert_eq!(changes, 1, "the defect: the link has one side");
+}
+
+/// A source, a copy of it that is to be recovered, and their destination. The source orders the links of the two ids.
+struct Recovery {
+    source: Shard,
+    copy: Shard,
+    destination: Shard,
+    alice: Id,
+    bob: Id,
+}
+
+impl Recovery {
+    fn new() -> Recovery {
+        let ((source, destination), (copy, _)) = (source_and_destination(), source_and_destination());
+        let (alice, bob) = (source.some_id(), destination.some_id());
+        let mut recovery = Recovery { source, copy, destination, alice, bob };
+        recovery.in_both(Shard::upgrade);
+        recovery
+    }
+
+    fn in_both(&mut self, apply: impl Fn(&mut Shard)) {
+        apply(&mut self.source);
+        apply(&mut self.copy);
+    }
+
+    fn write(&mut self, operation: Operation) {
+        self.in_both(|shard| _ = shard.is_accepted(operation.clone()));
+    }
+
+    fn link(&mut self, edit: LinkEdit) {
+        self.write(Operation::Link { id1: self.alice, kind: FOLLOWS, id2: self.bob, edit });
+    }
+
+    fn new_object(&self) -> BlockWrite {
+        BlockWrite::Add { shard: self.destination.number(), kind: "post".into(), data: Bytes::new() }
+    }
+
+    /// Returns how many changes the destination makes for the recovered copy.
+    fn finish(mut self) -> u64 {
+        let before = self.destination.state.feed_info().entries_added;
+        self.copy.begin_history();
+        self.copy.deliver_all(&mut self.destination);
+        self.destination.state.feed_info().entries_added - before
+    }
+
+    /// The log goes on with a block that is delivered and trimmed, and one that is not delivered.
+    fn assert_only_the_undelivered_row_is_applied(mut self) {
+        let block = Operation::Block(Block(vec![put(self.alice, None, "user", false), self.new_object()]));
+        self.write(block.clone());
+        self.source.deliver_all(&mut self.destination);
+        let to = self.destination.number();
+        let through = self.source.state.outbox_backlog(to).issued;
+        self.write(block);
+        self.in_both(|shard| _ = shard.apply(Command::TrimOutbox { to, through }));
+        assert_eq!(self.finish(), 1);
+    }
+}
+
+const ADD: LinkEdit = LinkEdit::Add { time: Some(1), data: Bytes::new() };
+
+#[test]
+fn a_block_with_links_takes_the_same_numbers_whether_or_not_it_was_made() {
+    for kind in ["user", "page"] {
+        let mut recovery = Recovery::new();
+        let (alice, bob) = (recovery.alice, recovery.bob);
+        recovery.write(put(alice, None, kind, false).to_operation());
+        recovery.copy.salvage_after_damage_to(Some(Key::object(alice)));
+        let link = BlockWrite::Link { id1: alice, kind: FOLLOWS, id2: bob, edit: ADD };
+        let new = recovery.new_object();
+        let writes = vec![put(alice, None, "user", true), link.clone(), new.clone(), link, new];
+        recovery.write(Operation::Block(Block(writes)));
+        recovery.assert_only_the_undelivered_row_is_applied();
+    }
+}
+
+#[test]
+fn a_conditional_link_takes_its_number_whether_or_not_it_was_added() {
+    for is_refused in [false, true] {
+        let mut recovery = Recovery::new();
+        recovery.link(ADD);
+        if !is_refused {
+            recovery.link(LinkEdit::Delete);
+        }
+        recovery.copy.salvage_after_damage_to(Some(Key::list(recovery.alice, FOLLOWS.id)));
+        recovery.link(LinkEdit::AddIf { time: Some(2), data: Bytes::new(), expected: [0, 0] });
+        recovery.assert_only_the_undelivered_row_is_applied();
+    }
+}
+
+#[test]
+fn a_purge_of_a_lost_list_takes_the_numbers_of_its_deletes() {
+    // A `LINK.CLEAR` of a list that seems empty does not even start.
+    for kind in [None, Some(FOLLOWS.id)] {
+        let mut recovery = Recovery::new();
+        let id = recovery.alice;
+        recovery.link(ADD);
+        recovery.copy.salvage_after_damage_to(Some(Key::list(id, FOLLOWS.id)));
+        recovery.write(Operation::Purge(PurgeTarget { id, kind }));
+        let (purge, from) = (recovery.source.state.watermark().version, PurgeCursor::default());
+        let links = vec![(FOLLOWS, vec![recovery.bob])];
+        let step = PurgeStep { purge, id, from, next: None, links, links_left: 0 };
+        recovery.in_both(|shard| _ = shard.apply(Command::PurgeSteps(vec![step.clone()])));
+        recovery.assert_only_the_undelivered_row_is_applied();
+    }
+}
+
+#[test]
+fn the_retry_of_an_undecided_block_is_not_made_as_a_first_attempt() {
+    let mut recovery = Recovery::new();
+    let replace = put(recovery.alice, None, "user", false).to_operation();
+    recovery.write(replace.clone());
+    recovery.copy.salvage_after_damage_to(Some(Key::object(recovery.alice)));
+    let block = Block(vec![put(recovery.alice, None, "user", true), recovery.new_object()]);
+    let write =
+        Write { operation: Operation::Block(block), once: Some(once_of([1; 16])), expires: Millis::MAX };
+    recovery.in_both(|shard| _ = shard.apply(Command::Write(write.clone())));
+    recovery.source.deliver_all(&mut recovery.destination);
+    recovery.write(replace);
+    recovery.in_both(|shard| _ = shard.apply(Command::Write(write.clone())));
+    assert_eq!(recovery.finish(), 0);
+}
+
+#[test]
+fn moves_out_of_a_lost_list_do_not_cost_the_rows_that_were_delivered_behind_them() {
+    let mut recovery = Recovery::new();
+    recovery.link(LinkEdit::Add { time: Some(1), data: vec![7; 1000].into() });
+    let new_object = recovery.new_object();
+    let Recovery { mut source, mut destination, alice, bob, .. } = recovery;
+    source.deliver_all(&mut destination);
+    destination.salvage_after_damage_to(Some(Key::list(bob, FOLLOWED_BY)));
+
+    let confirmed = source.state.last_sequence();
+    let [mutes, blocks] = [3, 5].map(|id| LinkType { id, inverse: Some(id + 1) });
+    source.edit_link(alice, FOLLOWS, bob, LinkEdit::Retype(mutes));
+    source.edit_link(alice, mutes, bob, LinkEdit::Retype(blocks));
+    source.is_accepted(Operation::Block(Block(vec![put(alice, None, "user", false), new_object])));
+    let row = |number| source.state.prefix.outbox_write(destination.number(), confirmed + number);
+    let writes =
+        (1..=3).map(|number| source.batch.load::<OutboxWrite>(row(number)).unwrap().unwrap()).collect();
+    destination.apply(Command::OutboxWrites {
+        from: source.number(),
+        confirmed,
+        first: confirmed + 1,
+        writes,
+    });
+    assert!(!destination.head(Key::object(destination.state.last_id())).is_empty());
+}

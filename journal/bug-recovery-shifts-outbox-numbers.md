@@ -1,10 +1,15 @@
-# After an undecided block, a recovered shard's row passes for a duplicate
+# After an undecided block, a recovered shard's row passed for a duplicate
 
-Open. The script is `stories/recovered_outbox_row_passes_for_a_duplicate.py`.
+Fixed from format 10 on. Until then it is open, and the script is `stories/old_format_recovered_row_passes_for_a_duplicate.py`.
 
-- **Symptom.** A log ended with a conditional block, another block and a link. The destination had had the two blocks' parts. The recovery [could not decide the first block](bug-undecided-block-misleads-recovery.md), and the link never got its other side.
-- **Cause.** The end of the log numbers the outbox's rows again, and a refused block takes no number. So the link's row got one that the destination's cursor had passed. A trim later in the log would delete such a row too. By the code, a refused `IFLINK` has the same effect.
-- **Failed attempt.** We gave an undecided block an empty row for each part. That delivers the link. But if the block had been refused, the later numbers are then too high, and the second block added its object twice.
-  That is worse, since it can overwrite newer data on a healthy shard. `no_row_that_follows_an_undecided_block_is_applied_twice` guards against it. The copy is the same in both cases, so only the destination can tell them apart.
-- **Fixes to try.** Each row could name the entry and the command that made it, and a cursor the last such pair, so that no duplicate is judged by its number. The trims would have to name them too.
-  Or a refused write could take its numbers, with empty rows. That costs a delivery for each conflict. Both need a format.
+- **Symptom.** A log ended with a conditional block, another block and a link. The destination had had the two blocks' parts. The recovery [could not decide the first block](bug-undecided-block-misleads-recovery.md), and the link never got its other side (`stories/recovered_outbox_row_passes_for_a_duplicate.py`).
+- **Cause.** The end of the log numbers the outbox's rows again, and a refused block took no number. So the link's row got one that the destination's cursor had passed. A trim later in the log deleted such a row too.
+  An `IFLINK` on a lost list had the same effect, and so had each step of a purge whose list was lost.
+- **Fix.** The numbers now [depend on the log's commands alone](../core/store/src/state/outbox_padding.rs). A link or a block that is turned away in the log, for any reason, puts an empty row in the place of each row that it would have made.
+  So does each link that a purge's step names and does not delete. Rows, cursors, trims and messages are as they were, and so is what a cursor proves.
+- **Tests.** `no_row_that_follows_an_undecided_block_passes_for_a_duplicate`, `a_block_with_links_takes_the_same_numbers_whether_or_not_it_was_made`, `a_conditional_link_takes_its_number_whether_or_not_it_was_added` and `a_purge_of_a_lost_list_takes_the_numbers_of_its_deletes`.
+  All failed without the fix. The simulator's model pads its outboxes too, so every seed compares the numbers.
+- **Cost.** A refused write to several shards costs as many rows as one that is made, but small ones. Its reply does not wait for them, and they go with the next delivery or heartbeat. It needs format 10, since every replica must number alike.
+- **Failed attempt.** We first gave an undecided block its empty rows only in the recovery. If the block had been refused, the later numbers were then too high, and the second block added its object twice.
+  That is worse, since it can overwrite newer data on a healthy shard. `no_row_that_follows_an_undecided_block_is_applied_twice` guards against it. In the older formats, the copy is the same in both cases, and the cursor is only a number.
+- **Not chosen.** Each row, cursor and trim could name the entry and the command that made the row. That changes every delivery, but would also cover [a copy that has lost rows of the outbox itself](bug-lost-outbox-rows-shift-numbers.md).

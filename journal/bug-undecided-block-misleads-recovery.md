@@ -7,4 +7,4 @@
 - **Tests.** `a_write_that_was_refused_because_of_a_block_is_not_made_once_that_block_cannot_be_decided` and `a_new_object_does_not_get_the_id_of_one_whose_block_cannot_be_decided`. Both failed without the fix.
 - **Cost.** Those later writes are lost with the block, even if they had succeeded.
 
-**Review.** An independent reviewer found that the fix [dropped more than it had to](bug-undecided-block-drops-too-much.md) and [split a later block](bug-recovery-splits-local-block.md), and that [an update hid a lost object](bug-update-hides-lost-object.md). Those are fixed. [The outbox's numbers still shift](bug-recovery-shifts-outbox-numbers.md).
+**Review.** An independent reviewer found that the fix [dropped more than it had to](bug-undecided-block-drops-too-much.md) and [split a later block](bug-recovery-splits-local-block.md), and that [an update hid a lost object](bug-update-hides-lost-object.md). Those are fixed. So, from format 10 on, is [the shift of the outbox's numbers](bug-recovery-shifts-outbox-numbers.md).

@@ -4,7 +4,7 @@ get lower numbers than they first had, and the destination skips one that it has
 from ignored_story import *
 
 judge(
-    "state::tests::lost_rows::no_row_that_follows_an_undecided_block_passes_for_a_duplicate",
+    "state::tests::outbox_padding::no_row_that_follows_an_undecided_block_passes_for_a_duplicate",
     "a recovery leaves a link with one side, although its list was intact",
     binary="liana_store",
 )

@@ -169,6 +169,7 @@ impl Applier<'_> {
                     needs_data = true;
                     break;
                 }
+                cursor.note_applied(write.first_number);
                 let is_late = self.is_late(marker, cursor.received);
                 if is_late
                     && let OutboxPayload::Inverse(inverse) | OutboxPayload::Move { inverse, .. } =

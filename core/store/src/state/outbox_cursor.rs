@@ -22,20 +22,27 @@ pub struct OutboxCursor {
     /// The source's position in the last delivery, if that had a lineage. In the row, it follows the other fields.
     #[serde(skip)]
     pub source: Option<ShardPosition>,
+    /// Only renumbered writes have come since the jump, and `received_before_jump` has followed their first numbers. The
+    /// rest of them may be renumbered again, so the next jump keeps it. If this is set, it follows `source` in the row.
+    #[serde(skip)]
+    pub follows_first_numbers: bool,
 }
 
 impl OutboxCursor {
     /// An absent row gives the cursor of a source that has delivered nothing.
     pub(crate) fn decode(row: Option<Bytes>) -> Result<OutboxCursor> {
         let Some(row) = row else { return Ok(OutboxCursor::default()) };
-        match postcard::from_bytes(&row) {
-            Ok((cursor, position)) => Ok(OutboxCursor { source: Some(position), ..cursor }),
+        match postcard::take_from_bytes(&row) {
+            Ok(((cursor, position), rest)) => {
+                Ok(OutboxCursor { source: Some(position), follows_first_numbers: rest == [1], ..cursor })
+            }
             Err(_) => decode(&row),
         }
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
         let row = match self.source {
+            Some(position) if self.follows_first_numbers => postcard::to_stdvec(&(self, position, true)),
             Some(position) => postcard::to_stdvec(&(self, position)),
             None => postcard::to_stdvec(self),
         };
@@ -61,9 +68,21 @@ impl OutboxCursor {
             }
         }
         if must_jump {
-            self.received_before_jump = std::mem::replace(&mut self.received, confirmed);
+            let received = std::mem::replace(&mut self.received, confirmed);
+            // After a jump backwards, the numbers from before it say nothing of the history that has followed.
+            let kept = if self.follows_first_numbers { self.received_before_jump } else { received };
+            self.received_before_jump = kept.min(received);
+            self.follows_first_numbers = true;
         }
         self.source = lineage.map(|lineage| lineage.furthest(self.source));
         Ok(())
+    }
+
+    /// Must be called for each write that is applied. A cursor of the older formats has no `source`, and does not change.
+    pub(super) fn note_applied(&mut self, first_number: Option<u64>) {
+        self.follows_first_numbers = first_number.is_some();
+        if let (Some(number), Some(_)) = (first_number, self.source) {
+            self.received_before_jump = number;
+        }
     }
 }

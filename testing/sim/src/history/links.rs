@@ -128,12 +128,16 @@ impl Model {
             return Ok(());
         }
         if done != outbox.done {
-            outbox.done_before_jump = outbox.done;
+            let is_kept = outbox.follows_first_numbers;
+            outbox.done_before_jump =
+                if is_kept { outbox.done_before_jump.min(outbox.done) } else { outbox.done };
+            outbox.follows_first_numbers = true;
         }
         if goes_back {
             self.purges.forget_deliveries(from, to);
         }
         outbox.source = lineage.map(|lineage| lineage.furthest(outbox.source));
+        outbox.follows_first_numbers &= outbox.source.is_some();
         outbox.source_may_be_fork = self.data_loss.may_show_fork(from);
         outbox.done = done.max(first - 1 + sent.len() as u64);
         let before_jump = outbox.done_before_jump;
@@ -146,6 +150,10 @@ impl Model {
                 self.outboxes.entry((from, to)).or_default().done = number - 1;
                 break;
             }
+            let outbox = self.outboxes.entry((from, to)).or_default();
+            let first_number = logged.first_number.filter(|_| outbox.source.is_some());
+            outbox.follows_first_numbers = first_number.is_some();
+            outbox.done_before_jump = first_number.unwrap_or(outbox.done_before_jump);
             if number > base {
                 let mut pending = self.outboxes[&(from, to)].issued[&number].clone();
                 if let (Pending::BlockPart { writes, .. }, OutboxPayload::BlockPart(part)) =

@@ -60,6 +60,9 @@ pub struct Outbox {
     /// What `done` was before it last jumped over a gap. A recovery renumbers inverse writes, and the
     /// destination must not apply again those whose old numbers it had already reached.
     pub done_before_jump: u64,
+    /// From format 10 on, `done_before_jump` follows the old numbers until a write comes that has none, and meanwhile
+    /// outlasts a further jump.
+    pub follows_first_numbers: bool,
     /// The inverse writes up to this number may have been lost with their shard, so the destination may skip
     /// them.
     pub excused: u64,

@@ -226,6 +226,7 @@ impl Model {
             incoming.source = cursor.source;
             incoming.source_may_be_fork |= had_forked;
             incoming.done_before_jump = cursor.received_before_jump;
+            incoming.follows_first_numbers = cursor.follows_first_numbers;
         }
         let keys = replica.once_keys(reader).expect("a recovered shard is readable");
         self.keys_since_recovery.insert(shard, keys.into_iter().collect());

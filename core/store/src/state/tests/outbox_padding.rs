@@ -6,6 +6,7 @@ use liana_model::purge::{PurgeCursor, PurgeStep, PurgeTarget};
 
 use super::lost_rows::put;
 use super::*;
+use crate::engine::Space;
 
 /// The log ends with a conditional block, another block and a link, which alone has not been delivered. The copy that is
 /// recovered is the same whether or not the block was made. Returns how many changes the destination then makes.
@@ -154,6 +155,21 @@ fn a_purge_of_a_lost_list_takes_the_numbers_of_its_deletes() {
         recovery.in_both(|shard| _ = shard.apply(Command::PurgeSteps(vec![step.clone()])));
         recovery.assert_only_the_undelivered_row_is_applied();
     }
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn no_row_that_follows_a_lost_row_passes_for_a_duplicate() {
+    let mut recovery = Recovery::new();
+    recovery.link(ADD);
+    recovery.link(LinkEdit::Delete);
+    recovery.source.deliver_all(&mut recovery.destination);
+    let (copy, to) = (&mut recovery.copy, recovery.destination.number());
+    copy.batch.delete(Space::Graph, copy.state.prefix.outbox_write(to, copy.state.last_sequence()));
+    copy.batch.write().unwrap();
+    copy.salvage_after_damage_to(None);
+    recovery.link(ADD);
+    assert_eq!(recovery.finish(), 1, "the defect: the link has one side");
 }
 
 #[test]

@@ -88,6 +88,30 @@ fn a_second_recovery_does_not_renumber_waiting_inverse_writes_onto_each_other() 
 }
 
 #[test]
+fn a_second_recovery_delivers_the_rest_of_a_renumbered_backlog_exactly_once() {
+    // How many of the four rows have arrived after the first history, and after the second.
+    for (first, second) in [(0, 0), (1, 0), (0, 2), (1, 1), (1, 3), (3, 1), (1, 4)] {
+        let (mut source, mut destination) = source_and_destination();
+        let (alice, bob, to) = (source.some_id(), destination.some_id(), destination.number());
+        source.upgrade();
+        destination.upgrade();
+        (1..=4).for_each(|time| _ = source.add_link(alice, FOLLOWS, bob, time));
+        for (history, count) in [(1, first), (2, second), (3, 4)] {
+            let confirmed = source.state.outbox_backlog(to).settled;
+            let row =
+                |number| source.batch.load(source.state.prefix.outbox_write(to, number)).unwrap().unwrap();
+            let writes = (confirmed + 1..=confirmed + count).map(row).collect();
+            let lineage = source.state.lineage(to, None).into();
+            let from = source.number();
+            destination.apply(Command::Delivery { from, confirmed, first: confirmed + 1, writes, lineage });
+            source.begin_history();
+            source.state.set_history(HistoryId(history));
+        }
+        assert_eq!(destination.state.feed_info().entries_added, 4, "{first} and {second}");
+    }
+}
+
+#[test]
 fn a_shard_remembers_the_highest_link_type_that_a_recovered_catalog_has_given_out() {
     let mut shard = Shard::new(0);
     shard.apply_entry(EntryPayload { format: Format::SAFEGUARDS, ..EntryPayload::default() });

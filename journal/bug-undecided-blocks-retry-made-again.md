@@ -1,6 +1,6 @@
 # A recovery took the retry of an undecided block for a first attempt
 
-Fixed. It was found by reading, as a sibling of [the shifted numbers](bug-recovery-shifts-outbox-numbers.md).
+Fixed. It was found by reading. [The shifted numbers](bug-recovery-shifts-outbox-numbers.md) had hidden it, so it came with their fix, in format 10 alone.
 
 - **Symptom.** A log ended with a block with `ONCE` whose condition asked about a lost object, a write that replaced the object, and the block's retry. Another shard had had the first attempt's part, and added its object a second time.
 - **Cause.** A block that [cannot be decided](bug-undecided-block-misleads-recovery.md) saves no key, and the retry's condition could be decided again.

@@ -54,7 +54,10 @@ impl Applier<'_> {
             let versions =
                 own_writes.iter().filter(|(_, it)| !matches!(it, BlockWrite::NewId { .. })).count();
             let verdict = match self.check_conditions(own_writes)? {
-                _ if self.lost_rows.may_be_retry(key) => Verdict::Undecided,
+                // Without padding, the retry's rows take the first attempt's numbers, and so are not applied twice.
+                _ if self.lost_rows.may_be_retry(key) && self.applied.format >= Format::SAFEGUARDS => {
+                    Verdict::Undecided
+                }
                 // Any other block may have reached another shard already, so as much of it as possible is kept.
                 Verdict::Accepted(_) if lacks_id && is_local => Verdict::Undecided,
                 verdict => verdict,

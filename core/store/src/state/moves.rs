@@ -35,21 +35,20 @@ impl Applier<'_> {
         CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_whole_row: false })
     }
 
-    /// Gives a move its data from this shard's old list. Returns false if the list has other data or none. Any other kind
-    /// of row is complete as it is.
+    /// Gives a move its data from this shard's old list. Returns false if the list has other data or none, and the source
+    /// may still have it. Any other kind of row is complete as it is.
     pub fn complete_move(&mut self, payload: &mut OutboxPayload) -> Result<bool> {
         let OutboxPayload::Move { inverse, digest } = payload else { return Ok(true) };
         let [old, new] = &mut inverse.assignments[..] else { return Ok(false) };
         let found = self.find_link(old.list, old.id2)?;
         if link_digest(found.as_ref().map(|(time, data)| (*time, &data[..]))) != *digest {
-            if !self.is_unknown(old.list, false) {
-                return Ok(false);
-            }
             // A recovery cannot ask for the data, and the source may have trimmed the rows behind this one. So the link is
             // lost with its list.
-            self.lost_rows.note_lost_move(old.list.id);
-            new.value = None;
-            return Ok(true);
+            if self.is_unknown(old.list, false) {
+                self.lost_rows.note_lost_move(old.list.id);
+                new.value = None;
+            }
+            return Ok(new.value.is_none());
         }
         *self.cost += found.as_ref().map_or(0, |(_, data)| data.len());
         new.value = found;

@@ -332,7 +332,6 @@ fn a_block_that_retypes_many_lost_links_is_acknowledged() -> Checked {
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn many_retypes_whose_data_is_gone_from_both_shards_hold_up_no_later_write() -> Checked {
     let (mut cluster, link) = lost_links(150)?;
     cluster.clients.allow_failures();

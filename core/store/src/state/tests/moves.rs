@@ -1,6 +1,6 @@
 //! A retype of a large link whose inverse lies on another shard.
 
-use liana_model::command::OutboxWrite;
+use liana_model::command::{OutboxPayload, OutboxWrite};
 use liana_model::list::List;
 
 use super::*;
@@ -25,10 +25,15 @@ fn retyped(is_delivered: bool) -> (Shard, Shard) {
 }
 
 fn deliver_move(source: &Shard, destination: &mut Shard) -> Outcome {
+    deliver_edited_move(source, destination, |_| ())
+}
+
+fn deliver_edited_move(source: &Shard, destination: &mut Shard, edit: fn(&mut OutboxPayload)) -> Outcome {
     let first = source.state.last_sequence();
     let row = source.state.prefix.outbox_write(destination.number(), first);
-    let write = source.batch.load::<OutboxWrite>(row).unwrap().unwrap();
+    let mut write = source.batch.load::<OutboxWrite>(row).unwrap().unwrap();
     assert!(write.size() < 100);
+    edit(&mut write.payload);
     let delivery =
         Command::OutboxWrites { from: source.number(), confirmed: first - 1, first, writes: vec![write] };
     let CommandResult::Final(outcome) = destination.apply(delivery) else { panic!() };
@@ -58,4 +63,22 @@ fn a_destination_that_has_lost_the_link_does_not_confirm_the_move_and_asks_for_t
     let before = source.state.last_sequence() - 1;
     assert!(matches!(outcome, Outcome::OutboxNeedsData { through, .. } if through == before));
     assert!(destination.head(Key::list(destination.some_id(), MUTED_BY)).is_empty());
+}
+
+#[test]
+fn a_superseded_move_is_made_if_the_destination_has_the_data_and_is_confirmed_in_any_case() {
+    for has_data in [true, false] {
+        let (source, mut destination) = retyped(has_data);
+        let outcome = deliver_edited_move(&source, &mut destination, |row| {
+            let OutboxPayload::Move { inverse, .. } = row else { panic!() };
+            inverse.assignments[1].value = None;
+        });
+        let last = source.state.last_sequence();
+        assert!(matches!(outcome, Outcome::OutboxApplied { through, .. } if through == last));
+        let new_list = destination.head(Key::list(destination.some_id(), MUTED_BY));
+        assert_eq!(List::decode(&new_list).count, u64::from(has_data));
+        if has_data {
+            assert_is_moved(&source, &destination);
+        }
+    }
 }

@@ -4,7 +4,7 @@
 
 **Cause.** A read of the feed paused its whole session until the earlier writes were answered, and the later writes were then sent past their deadlines.
 
-**Fix.** Such a read waits in a queue, as other reads do, and a write that is past its deadline is refused. A read from `$`, or of hundreds of streams, [still pauses the session](bug-wide-feed-reads-delay-writes.md).
+**Fix.** Such a read waits in a queue, as other reads do, and a write that is past its deadline is refused. A read that blocks at `$`, or one of hundreds of streams, [still pauses the session](bug-wide-feed-reads-delay-writes.md).
 
 **Test.** The story `reads_of_the_feed_between_writes_hold_up_no_later_write`.
 

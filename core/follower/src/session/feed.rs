@@ -4,7 +4,7 @@
 //! connection may have only a few of these commands unanswered, and the more it has, the smaller their pages are. A deep
 //! pipeline then has about as many bytes in flight as one consumer has.
 
-use liana_protocol::resp::{Code, FeedRequest, FeedStart};
+use liana_protocol::resp::{Code, FeedCommand, FeedRequest, FeedStart};
 
 use super::reads::too_busy;
 use super::state::Session;
@@ -56,10 +56,12 @@ impl Session {
         }
     }
 
-    /// Whether the connection's later commands may go ahead while this one waits. A read from `$` would skip their writes.
+    /// Whether the connection's later commands may go ahead while this one waits. A read that blocks at `$` would skip
+    /// their writes. One that does not block finds nothing after `$`, whenever it runs.
     fn may_be_overtaken(&self, request: &FeedRequest) -> bool {
         let blocked: usize = self.blocked_feed_reads.iter().map(|job| job.request.streams.len()).sum();
-        blocked + request.streams.len() <= MAX_BLOCKED_STREAMS
-            && request.streams.iter().all(|&(_, start)| start != FeedStart::Now)
+        let blocks_at_end = matches!(request.command, FeedCommand::Read { block: 1.. })
+            && request.streams.iter().any(|&(_, start)| start == FeedStart::Now);
+        blocked + request.streams.len() <= MAX_BLOCKED_STREAMS && !blocks_at_end
     }
 }

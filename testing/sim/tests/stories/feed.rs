@@ -334,6 +334,25 @@ fn reads_of_a_dozen_streams_between_writes_hold_up_no_later_write() -> Checked {
     Ok(())
 }
 
+#[test]
+fn reads_from_dollar_that_do_not_block_hold_up_no_later_write() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    let client = cluster.connect(FAR.follower);
+    let words = ["XREAD", "STREAMS", "changes:0", "$"].map(str::as_bytes);
+    let mut pairs = Vec::new();
+    for round in 0..100 {
+        let write = cluster.model.registry.register(put(id, round), false).expect("the write is new");
+        let write = cluster.send_write(client, write, None);
+        let read = cluster.clients.admin_command(client, &words, &mut cluster.world);
+        pairs.push([write, read].map(|command| cluster.keep_reply(command)));
+    }
+    for [write, read] in pairs {
+        assert_eq!(cluster.reply(write)?.code(), None);
+        assert_eq!(cluster.reply(read)?, Reply::Nil);
+    }
+    Ok(())
+}
+
 /// The follower asks again after two seconds, and the first page comes after that.
 #[test]
 fn a_page_that_takes_a_slow_disk_three_seconds_reaches_its_consumer() -> Checked {

@@ -8,4 +8,7 @@
 
 **Rejected.** To admit all deliveries would let the ids outrun the clock again. A larger allowance only puts the failure off, and must stay below the time that a restore takes.
 
-**Still to try.** A coordinator could refuse further blocks with new ids for a destination that has turned a part away. To cover the first blocks too, it would have to reserve their ids before it commits.
+**Failed attempt.** For a second after a destination had turned a delivery away, a coordinator refused blocks with new ids for it. Four of 438 links still ended in `UNKNOWN`.
+Sixteen coordinators each commit a first block before any has been turned away, and those alone take the destination eight seconds.
+
+**Still to try.** A coordinator could reserve a block's ids at their shard before it commits. No coordinator knows which shards are paced, so that would add a round trip to such blocks in every cluster.

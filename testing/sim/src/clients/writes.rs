@@ -177,7 +177,22 @@ impl SentWrite {
         if has_met_fork && reply.code().is_none() {
             self.check_inverse_from_fork(topology, model)?;
         }
-        Ok(has_met_fork)
+        Ok(has_met_fork || reply.code().is_none() && self.was_coordinated_by_fork(model))
+    }
+
+    /// Whether a block followed an earlier one to a coordinator that has forked. The model does not follow that log, so it
+    /// has not seen the block decided, but it must have seen each of the block's writes arrive at its own shard.
+    fn was_coordinated_by_fork(&self, model: &Model) -> bool {
+        let writes = &model.registry.writes;
+        let has_arrived = |&member: &WriteId| {
+            let operation = &writes[member].operation;
+            writes[member..].iter().any(|write| write.operation == *operation && write.effect.is_some())
+        };
+        self.is_block
+            && writes[self.id].effect.is_none()
+            && !writes[self.id].conflicted
+            && self.may_pass.iter().any(|shard| model.data_loss.forked.contains_key(shard))
+            && writes[self.id].members.iter().all(has_arrived)
     }
 
     /// Demands that a link which a fork has acknowledged has reached its other shard, if the model still follows that one.

@@ -312,3 +312,23 @@ fn a_pipeline_of_writes_that_is_deeper_than_its_connections_bounds_is_answered_i
     cluster.run_for(SECOND)?;
     cluster.audit()
 }
+
+/// The retry first learns of its delegate, and is then relayed to it. The next block must wait for all of that.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_block_behind_the_retry_of_a_delegated_block_is_not_refused() -> Checked {
+    let (mut cluster, _) = start_cluster(far_apart())?;
+    let [home, near, far] = ids_in_each_region(&cluster);
+    let blocks = [
+        block([put(near, 0), put(home, 0)]),
+        block([put(home, 1), put(far, 1)]),
+        block([put(home, 2), link(near, far, 2)]),
+    ];
+    let writes = register(&mut cluster, blocks, true);
+    let first_attempts = send(&mut cluster, FAR.follower, &writes[..2]);
+    assert_eq!(codes(&mut cluster, first_attempts)?, ["ok"; 2]);
+
+    let behind_a_retry = send(&mut cluster, FAR.follower, &writes[1..]);
+    assert_eq!(codes(&mut cluster, behind_a_retry)?, ["ok"; 2], "the defect: the last block is refused");
+    Ok(())
+}

@@ -8,11 +8,11 @@ Seed 130001794 at a9dea504 is the same case, with only one leader left waiting f
 **Cause.** [A shard that waits for a scout's turn holds its reads](bug-stale-until-a-scout-comes.md) while another region answers and no replica is current, since a leader that has not been asked may have newer writes.
 From format 10, the local replica's report of the others' positions ends that doubt. The older formats have no such report, so the hold lasts until every remote leader has had a turn of 2 s or more, eight at a time.
 
-**Why it is open.** These ways were considered, and none was built.
+**Why it is open.** The first of these ways was [tried and dropped](bug-old-format-two-cut-regions-refuse.md), and the others were only considered.
 
 | Option | Why not |
 |---|---|
-| Sending the report in the older formats | A follower of the last release does not know what it means. |
+| Sending the report in the older formats | It changes what the frozen formats send, and a follower of the last release does not know what it means. |
 | Taking a region for cut off once its first scouts have been silent | Two leaders that are slow to start would make the follower serve what a third has overwritten. |
 | Asking every leader once reads are held | That is the traffic which [kept large clusters from electing](bug-collapse-at-scale.md). More scouts would only move the limit. |
 

@@ -24,7 +24,7 @@ The first serves followers that never knew the replica, as in a large cluster. T
 **The tests.** In `stale_followers.rs`, the stories `of_two_regions_that_are_cut_off_together_one_catches_up_from_the_others_restarted_replica`, `a_follower_streams_from_a_newer_restarted_replica_that_it_knew_until_it_is_cut_off` and
 `a_learner_catches_up_from_a_learner_but_a_restarted_voter_does_not` each failed without the fix. A unit test of the rule covers the proof. The story that demands the refusal now stalls the local disk and restarts the follower, so that both ways are closed.
 
-**The cost.** While a shard has no primary, a replica that is behind may fetch its log or a snapshot from another region. The refusal remains until format 10 is finalised.
+**The cost.** While a shard has no primary, a replica that is behind may fetch its log or a snapshot from another region. The refusal [remains until format 10 is finalised](bug-old-format-two-cut-regions-refuse.md).
 The model in `testing/model-check` does not have this step.
 
 **Review.** Two faults were found and fixed.

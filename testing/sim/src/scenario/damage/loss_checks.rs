@@ -12,6 +12,7 @@ use liana_model::history::{Relation, ShardPosition};
 use liana_model::recovery::{CopyReport, Unreadable};
 use liana_model::{Key, NodeId, ShardId};
 use liana_protocol::resp::Value as Reply;
+use liana_store::engine::{Space, keys_of_replica};
 
 use super::repair::serving;
 use crate::clients::{LIKED_BY, LIKES, Options, Read};
@@ -220,13 +221,33 @@ fn await_handovers(lost: &[ShardId], scenario: &mut Scenario) -> Checked {
     Ok(())
 }
 
-/// Lists the copies on the leaders' disks, and the followers, whose positions are on a true history.
-pub fn find_survivors(cluster: &Cluster) -> Vec<Survivor> {
+/// The shards of which a leader has no row, with its incarnation. A replica that has moved away may have been deleted by a
+/// batch that is not yet synced, and so comes back only if the leader restarts.
+pub fn find_absent_replicas(cluster: &Cluster) -> Vec<(NodeId, u32, ShardId)> {
+    let world = &cluster.world;
+    let mut absent = Vec::new();
+    for node in world.tier(Role::Leader).into_iter().filter(|&node| world.store(node).is_some()) {
+        let keys = Space::ALL.map(|space| world.disk(node).keys(space)).concat();
+        for shard in world.topology().shards() {
+            let range = keys_of_replica(shard);
+            if !keys.iter().any(|key| range.contains(key)) {
+                absent.push((node, world.incarnation(node), shard));
+            }
+        }
+    }
+    absent
+}
+
+/// Lists the copies on the leaders' disks, and the followers, whose positions are on a true history. Replicas that were
+/// `absent` before the damage are left out.
+pub fn find_survivors(cluster: &Cluster, absent: &[(NodeId, u32, ShardId)]) -> Vec<Survivor> {
     let world = &cluster.world;
     let mut survivors = Vec::new();
     for node in world.tier(Role::Leader) {
         for CopyReport { shard, position, .. } in cluster.copies_on_disk(node) {
-            survivors.push(Survivor { shard, node, position, follower_incarnation: None });
+            if !absent.contains(&(node, world.incarnation(node), shard)) {
+                survivors.push(Survivor { shard, node, position, follower_incarnation: None });
+            }
         }
     }
     for node in world.tier(Role::Follower) {

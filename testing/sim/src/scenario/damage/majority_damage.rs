@@ -9,7 +9,8 @@ use liana_store::engine::MemoryEngine;
 
 use super::disk_damage::{DiskDamage, draw_block_in};
 use super::loss_checks::{
-    await_lost_shards, check_best_copies, check_forks, check_refusals, check_writes_to_forks, find_survivors,
+    await_lost_shards, check_best_copies, check_forks, check_refusals, check_writes_to_forks,
+    find_absent_replicas, find_survivors,
 };
 use super::repair::scrub_all;
 use crate::scenario::operator::Operator;
@@ -49,11 +50,12 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
     if !away.is_empty() && scenario.operator.is_none() && scenario.random.one_in(2) {
         scenario.cluster.world.waive_outsiders();
     }
+    let absent = find_absent_replicas(&scenario.cluster);
     apply_damage(shard, &damages, &backups, scenario)?;
     if scenario.random.one_in(3) {
         restart_followers(&away, scenario)?;
     }
-    let survivors = find_survivors(&scenario.cluster);
+    let survivors = find_survivors(&scenario.cluster, &absent);
     if away.is_empty() && scenario.random.one_in(3) {
         random_faults::run_with(random_faults::NON_DESTRUCTIVE_FAULTS, scenario)?;
     }

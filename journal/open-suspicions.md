@@ -4,7 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data
 
-- A salvaged copy that lacks a table is [not rebuilt from its log](bug-unverified-copy-ignores-complete-log.md) if that is over 4 MiB, although it is complete. The replay would have to be written in pieces.
 - The 10 s for which a departed voter [shows its fork](bug-departed-voter-shows-fork-for-ever.md) also run while there is none to show, and do not start again when the holders change. That could hide a loss.
 
 ## Wrong answers

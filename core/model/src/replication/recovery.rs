@@ -49,7 +49,8 @@ pub struct CopyReport {
     pub wall_us: u64,
     /// How many more entries its log holds. A recovery applies them too.
     pub unapplied: u64,
-    /// The last of those entries, or else the last entry applied.
+    /// The last of those entries, or else the last entry applied. It is before `position` if no row can be read, and
+    /// the log cannot restore them all.
     pub last_entry: LogPosition,
     /// The highest term that it has heard of.
     pub term: u64,

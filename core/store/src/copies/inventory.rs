@@ -126,15 +126,24 @@ impl Inventory {
     /// deletion of the same prefix would hide their rows.
     pub fn renew_spare(&mut self, batch: &mut WriteBatch) {
         self.clear_spare(batch);
-        let is_free = |&number: &CopyNumber| {
-            number != self.live && self.quarantined.iter().all(|copy| copy.number != number)
-        };
-        let last =
-            self.quarantined.iter().map(|copy| copy.number).fold(self.live.max(self.spare), CopyNumber::max);
-        let mut later = (1..=CopyNumber::MAX).map(|step| last.wrapping_add(step));
-        self.spare = later.find(is_free).unwrap_or(self.spare);
+        self.spare = self.fresh_number().unwrap_or(self.spare);
         batch.clear(Space::Log, self.spare().all());
         self.save(batch);
+    }
+
+    /// Takes a fresh number for a [scratch copy](super::replay). It counts as quarantined, so that nothing else uses the
+    /// number, and a crash leaves no rows that the inventory does not list.
+    pub fn add_scratch_copy(&mut self, history: HistoryId) -> Result<CopyPrefix> {
+        let number = self.fresh_number().filter(|&it| it != self.spare).ok_or_else(|| self.full_error())?;
+        let position = ShardPosition { history, ..ShardPosition::default() };
+        self.quarantined.push(QuarantinedCopy { number, position, unverified: true });
+        Ok(self.prefix_of(number))
+    }
+
+    /// The history of the live copy, or of a quarantined one.
+    pub fn history_of(&self, number: CopyNumber) -> HistoryId {
+        let copy = self.quarantined.iter().find(|copy| copy.number == number);
+        copy.map_or(self.history, |copy| copy.position.history)
     }
 
     /// Makes the spare copy, which holds a whole snapshot, the live one.
@@ -195,12 +204,25 @@ impl Inventory {
         positions.filter(|position| position.history == self.history).max_by_key(|position| position.version)
     }
 
+    /// The first free number after all that are in use.
+    fn fresh_number(&self) -> Option<CopyNumber> {
+        let is_free = |&number: &CopyNumber| {
+            number != self.live && self.quarantined.iter().all(|copy| copy.number != number)
+        };
+        let last =
+            self.quarantined.iter().map(|copy| copy.number).fold(self.live.max(self.spare), CopyNumber::max);
+        (1..=CopyNumber::MAX).map(|step| last.wrapping_add(step)).find(is_free)
+    }
+
     fn unused_number(&self, except: Option<CopyNumber>) -> Result<CopyNumber> {
         let is_unused = |&number: &CopyNumber| {
             Some(number) != except && self.quarantined.iter().all(|copy| copy.number != number)
         };
-        let full = || DiskError::Failed(format!("shard {} has too many quarantined copies", self.shard));
-        (0..=CopyNumber::MAX).find(is_unused).ok_or_else(full)
+        (0..=CopyNumber::MAX).find(is_unused).ok_or_else(|| self.full_error())
+    }
+
+    fn full_error(&self) -> DiskError {
+        DiskError::Failed(format!("shard {} has too many quarantined copies", self.shard))
     }
 }
 

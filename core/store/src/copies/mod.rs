@@ -33,10 +33,12 @@
 
 mod inventory;
 mod promote;
+mod replay;
 mod report;
 mod traces;
 
 pub(crate) use inventory::{Inventory, QuarantinedCopy};
-pub(crate) use promote::{RepairedCopy, can_replay_whole_log};
+pub(crate) use promote::RepairedCopy;
+pub(crate) use replay::{can_replay_whole_log, needs_scratch_copy};
 pub(crate) use report::{report, unreadable_parts};
 pub(crate) use traces::{CommittedChange, LoggedWrite, Traces, read_position, save_second_position};

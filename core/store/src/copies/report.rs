@@ -38,11 +38,16 @@ fn describe(
     topology: &Topology,
 ) -> Result<CopyReport> {
     let state = StateMachine::open(rows, prefix, topology)?;
-    let (position, tail) = if can_replay_whole_log(rows, (prefix, is_unverified), topology)? {
-        let position = read_position(rows, prefix, topology)?;
-        (position, log::read_tail(rows, prefix, position.entry.index)?)
+    let position = read_position(rows, prefix, topology)?;
+    let (start, tail) = if position == state.position() {
+        (position.entry, unapplied_entries(rows, &state)?)
+    } else if can_replay_whole_log(rows, (prefix, is_unverified), topology)? {
+        (position.entry, log::read_tail(rows, prefix, position.entry.index)?)
+    } else if rows.has_rows(Space::Graph, &prefix.all())? {
+        (position.entry, unapplied_entries(rows, &state)?)
     } else {
-        (state.position(), unapplied_entries(rows, &state)?)
+        // The position shows what the shard has had, but a recovery would get only as far as the log takes it.
+        (state.applied(), unapplied_entries(rows, &state)?)
     };
     // The second copy of the position has no time, but a version is close to one.
     let wall_us = if position == state.position() { state.watermark().wall_us } else { position.version };
@@ -54,7 +59,7 @@ fn describe(
         position: ShardPosition { history, ..position },
         wall_us,
         unapplied: tail.len() as u64,
-        last_entry: last_entry.unwrap_or(position.entry),
+        last_entry: last_entry.unwrap_or(start),
         term: log::read_term(rows, prefix)?,
         highest_cursor: state.highest_cursor(),
         highest_type: state.highest_type(rows)?,
@@ -108,9 +113,6 @@ pub fn unreadable_parts(
     topology: &Topology,
 ) -> Result<Vec<Unreadable>> {
     let mut parts = Vec::new();
-    if can_replay_whole_log(rows, (prefix, is_unverified), topology)? {
-        return Ok(parts);
-    }
     for range in rows.skipped_in(Space::Graph, &prefix.all()) {
         if let Some(items) = prefix.items_in(&range) {
             parts.push(Unreadable::Items { first: items.start().id, last: items.end().id });
@@ -128,6 +130,10 @@ pub fn unreadable_parts(
     let lacks_applied_state = rows.is_skipped(Space::Graph, &prefix.applied_state());
     if lacks_applied_state || !rows.skipped_in(Space::Log, &prefix.all()).is_empty() {
         parts.push(Unreadable::Log);
+    }
+    // This comes last because it may read a long log.
+    if !parts.is_empty() && can_replay_whole_log(rows, (prefix, is_unverified), topology)? {
+        parts.clear();
     }
     Ok(parts)
 }

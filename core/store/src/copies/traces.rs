@@ -65,10 +65,14 @@ pub fn save_second_position(state: &StateMachine, batch: &mut WriteBatch) {
 /// How far a damaged copy has applied its log. The version is 0 if that cannot be read.
 pub fn read_position(rows: &ReadableRows, prefix: CopyPrefix, topology: &Topology) -> Result<ShardPosition> {
     let position = StateMachine::open(rows, prefix, topology)?.position();
-    match rows.get(Space::Log, &prefix.second_position())? {
-        Some(row) if position.version == 0 => decode(&row),
-        _ => Ok(position),
+    if position.version > 0 {
+        return Ok(position);
     }
+    Ok(read_second_position(rows, prefix)?.unwrap_or(position))
+}
+
+pub(super) fn read_second_position(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Option<ShardPosition>> {
+    rows.get(Space::Log, &prefix.second_position())?.map(|row| decode(&row)).transpose()
 }
 
 impl Traces {

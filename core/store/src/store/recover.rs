@@ -4,6 +4,9 @@
 //! 2. [`PendingRecovery::repair_copy`] reads and repairs the copy, on any thread.
 //! 3. [`Store::finish_recovery`] checks the order again, and [promotes](crate::copies) the copy.
 
+#[cfg(test)]
+mod tests;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -27,6 +30,8 @@ pub struct PendingRecovery {
     prefix: CopyPrefix,
     is_quarantined: bool,
     is_unverified: bool,
+    /// Where a long log is replayed.
+    scratch: Option<CopyPrefix>,
     /// The damage that the operator has accepted, and that the copy still has.
     accepted: Vec<Unreadable>,
     /// The repaired copy, and the ranges of its graph that were unreadable at the time.
@@ -56,8 +61,8 @@ impl PendingRecovery {
     fn repair(&self, rows: &ReadableRows, now: Now) -> Result<RepairedCopy> {
         RepairedCopy::new(
             (&self.engine, rows),
-            self.prefix,
-            self.is_unverified,
+            (self.prefix, self.is_unverified),
+            self.scratch,
             &self.order,
             &self.topology,
             now,
@@ -90,6 +95,7 @@ impl Store {
         let Some(accepted) = self.accept_damage(&order)? else {
             return Ok(Err(Declined::MoreDamage));
         };
+        let scratch = self.add_scratch_copy(&order)?;
         let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
         inventory.pinned = Some(order.copy);
         Ok(Ok(PendingRecovery {
@@ -99,6 +105,7 @@ impl Store {
             prefix: inventory.prefix_of(order.copy),
             is_quarantined: inventory.live().copy != order.copy,
             is_unverified: inventory.is_unverified(order.copy),
+            scratch,
             accepted,
             repaired: None,
         }))
@@ -106,16 +113,18 @@ impl Store {
 
     /// Starts the new history, unless the shard has begun to work meanwhile, or more damage has been found.
     pub fn finish_recovery(&mut self, recovery: PendingRecovery, now: Now) -> OperatorResult {
-        let order = recovery.order;
+        let (order, scratch) = (recovery.order, recovery.scratch);
         if let Some(replica) = self.replicas.get_mut(&order.shard) {
             replica.inventory_mut().pinned = None;
             self.needs_flush.insert(order.shard);
         }
         if let Err(declined) = self.check_recovery(&order, now) {
+            self.delete_scratch_copy(scratch);
             return Ok(Err(declined));
         }
         self.batch.write()?;
         let Some(promotion) = self.prepare_promotion(recovery, now)? else {
+            self.delete_scratch_copy(scratch);
             return Ok(Err(Declined::MoreDamage));
         };
         self.close(order.shard);
@@ -133,6 +142,31 @@ impl Store {
         Ok(Ok(()))
     }
 
+    /// Reserves a prefix for the replay of a long log, before any row is written there.
+    fn add_scratch_copy(&mut self, order: &Recovery) -> Result<Option<CopyPrefix>> {
+        let inventory = self.replicas[&order.shard].inventory();
+        let copy = (inventory.prefix_of(order.copy), inventory.is_unverified(order.copy));
+        if !ReadableRows::with(&**self.batch.engine(), |rows| copies::needs_scratch_copy(rows, copy))? {
+            return Ok(None);
+        }
+        let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
+        let scratch = inventory.add_scratch_copy(inventory.history_of(order.copy))?;
+        inventory.save(&mut self.batch);
+        self.write_and_sync()?;
+        Ok(Some(scratch))
+    }
+
+    /// If the disk cannot be written, the copy stays until an operator discards it.
+    fn delete_scratch_copy(&mut self, scratch: Option<CopyPrefix>) {
+        if let Some(scratch) = scratch.filter(|_| self.is_writable())
+            && let Some(replica) = self.replicas.get_mut(&scratch.shard)
+            && has_quarantined(replica, scratch.copy)
+        {
+            replica.inventory_mut().delete_copy(scratch.copy, &mut self.batch);
+            replica.inventory().save(&mut self.batch);
+        }
+    }
+
     /// Makes the copy's objects, links and unfinished work readable again. The range of a lost table or block can span many rows that lie
     /// in intact tables, and those must be kept. Returns the damage that remains, or `None` if the scrub has found more
     /// than the operator has accepted.
@@ -141,11 +175,12 @@ impl Store {
         let inventory = self.replicas[&order.shard].inventory();
         let (prefix, is_unverified) = (inventory.prefix_of(order.copy), inventory.is_unverified(order.copy));
         let (mut damage, ranges, is_replayable) = ReadableRows::with(&*engine, |rows| {
-            let ranges = prefix.kept_by_recovery().map(|kept| rows.skipped_in(Space::Graph, &kept));
-            let is_replayable = copies::can_replay_whole_log(rows, (prefix, is_unverified), self.topology())?;
+            let ranges = prefix.kept_by_recovery().map(|kept| rows.skipped_in(Space::Graph, &kept)).concat();
+            let is_replayable = !ranges.is_empty()
+                && copies::can_replay_whole_log(rows, (prefix, is_unverified), self.topology())?;
             Ok((
                 copies::unreadable_parts(rows, (prefix, is_unverified), self.topology())?,
-                ranges.concat(),
+                ranges,
                 is_replayable,
             ))
         })?;

@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
+use liana_model::Id;
 use liana_model::command::{ObjectEdit, Operation};
-use liana_model::recovery::CopyState;
+use liana_model::recovery::{CopyState, Unreadable};
 use liana_sim::world::BadBlock;
 use liana_sim::{Checked, Cluster, SECOND};
-use liana_store::engine::{Batch, Engine, RawKey, Read, Space};
+use liana_store::engine::{Batch, CopyPrefix, Engine, RawKey, Read, Space};
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -96,5 +97,93 @@ fn a_replay_does_not_undo_a_deletion_that_a_salvaged_log_lacks() -> Checked {
         BadBlock::between(Space::Log, &prefix.log_entry(applied + 1), &prefix.log_entry(applied + 1000));
     salvage_and_recover(&mut cluster, &[row(Space::Graph, &prefix.applied_state()), tail])?;
     assert_ne!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "deleted");
+    Ok(())
+}
+
+fn replica_prefix(cluster: &Cluster) -> CopyPrefix {
+    let replica = cluster.world.store(HOME.leader).and_then(|store| store.replica(SHARD));
+    replica.expect("the leader has the shard").prefix()
+}
+
+fn stored(cluster: &Cluster, space: Space, key: &RawKey) -> Vec<u8> {
+    let row = cluster.world.disk(HOME.leader).get(space, key).expect("the row can be read");
+    row.expect("the row has been written").to_vec()
+}
+
+fn object_row(cluster: &Cluster, id: Id) -> RawKey {
+    let key = [&id.to_be_bytes()[..], &[0, 0]].concat();
+    let rows = rows(cluster, HOME.leader, SHARD, Space::Graph);
+    rows.into_iter().find(|row| row[4..] == key).expect("the object was written")
+}
+
+#[test]
+fn a_copy_that_cannot_be_replayed_is_listed_with_its_second_position() -> Checked {
+    let (mut cluster, id) = start_cluster(without_log_tail(single_server()))?;
+    save(&mut cluster, HOME.follower, put(id, "kept"))?;
+    cluster.run_for(SECOND)?;
+    let before = cluster.world.copies(HOME.leader, SHARD)?.remove(0).position;
+    let progress = replica_prefix(&cluster).applied_state();
+    flip_bit(&mut cluster, HOME.leader, Space::Graph, &progress);
+    assert_refuses(&mut cluster, id)?;
+
+    let copy = cluster.world.copies(HOME.leader, SHARD)?.remove(1);
+    assert_eq!(copy.unreadable, [Unreadable::Bookkeeping, Unreadable::Log]);
+    assert!(copy.position.version >= before.version && copy.last_entry >= before.entry, "{copy:?}");
+    recover_all(&mut cluster, HOME.leader, CopyState::Damaged)?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "kept");
+    Ok(())
+}
+
+#[test]
+fn a_copy_without_a_readable_row_ends_where_its_log_can_take_it() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    save(&mut cluster, HOME.follower, put(id, "lost"))?;
+    cluster.run_for(SECOND)?;
+    let before = cluster.world.copies(HOME.leader, SHARD)?.remove(0).position;
+    let prefix = replica_prefix(&cluster);
+    cluster.world.damage(HOME.leader, BadBlock { space: Space::Graph, range: prefix.all() });
+    flip_bit(&mut cluster, HOME.leader, Space::Log, &prefix.log_entry(2));
+    assert_refuses(&mut cluster, id)?;
+
+    let copy = cluster.world.copies(HOME.leader, SHARD)?.remove(1);
+    assert!(copy.position.version >= before.version, "{copy:?}");
+    assert_eq!(copy.last_entry.index, 1);
+    Ok(())
+}
+
+#[test]
+fn a_complete_log_is_replayed_although_the_salvaged_position_is_stale() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    let other = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
+    save(&mut cluster, HOME.follower, put(id, "in a lost table"))?;
+    cluster.run_for(SECOND)?;
+    let progress = replica_prefix(&cluster).applied_state();
+    let stale = stored(&cluster, Space::Graph, &progress);
+    save(&mut cluster, HOME.follower, put(other, "later"))?;
+    cluster.run_for(SECOND)?;
+    let lost = row(Space::Graph, &object_row(&cluster, id));
+    cluster.world.kill(HOME.leader);
+    bring_back(&mut cluster, Space::Graph, progress, stale);
+    salvage_and_recover(&mut cluster, &[lost])?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "in a lost table");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(other))?), "later");
+    Ok(())
+}
+
+#[test]
+fn the_log_of_a_recovered_shard_is_not_replayed_although_its_header_is_lost() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    save(&mut cluster, HOME.follower, put(id, "kept"))?;
+    cluster.run_for(SECOND)?;
+    let prefix = replica_prefix(&cluster);
+    let first = stored(&cluster, Space::Log, &prefix.log_entry(1));
+    let lost = [row(Space::Graph, &prefix.applied_state()), row(Space::Log, &prefix.log_entry(2))];
+    salvage_and_recover(&mut cluster, &lost)?;
+    cluster.run_for(SECOND)?;
+    let header = rows(&cluster, HOME.leader, SHARD, Space::Log).remove(0);
+    cluster.world.kill(HOME.leader);
+    bring_back(&mut cluster, Space::Log, prefix.log_entry(1), first);
+    salvage_and_recover(&mut cluster, &[row(Space::Log, &header)])?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "kept");
     Ok(())
 }

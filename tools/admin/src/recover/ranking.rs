@@ -41,6 +41,10 @@ fn shows_divergence(copies: &[ShardCopy], witnesses: &[Witness]) -> bool {
 fn missing_writes(copy: &CopyReport, witness: &Witness) -> Option<TimeSpan> {
     let own = &copy.position;
     let seen = &witness.position;
+    // A copy that has lost all of its rows still knows its position, but has only what its log restores.
+    if copy.last_entry < own.entry && seen.history == own.history && copy.last_entry < seen.entry {
+        return Some(TimeSpan { from_us: None, to_us: witness.wall_us });
+    }
     let has_applied = matches!(
         copy.failovers.relation(own, seen),
         Relation::Reached | Relation::Obsolete | Relation::Forgotten

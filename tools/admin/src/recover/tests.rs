@@ -186,3 +186,13 @@ fn a_follower_that_claims_an_impossible_position_cannot_prevent_a_recovery() {
     let Action::Recover(recovery) = steps[0].action else { panic!("the step is not a recovery") };
     assert_eq!((recovery.above_history, recovery.above_version), (HistoryId(5), 40 * SECOND));
 }
+
+#[test]
+fn a_copy_whose_log_cannot_take_it_back_to_its_position_lacks_the_writes_up_to_there() {
+    let unreadable = vec![Unreadable::Items { first: 0, last: u64::MAX }, Unreadable::Log];
+    let ruin = CopyReport { last_entry: at(1, 8, 8).entry, unreadable, ..copy(at(1, 500, 500)) };
+    let assessment = assess(Loss::Majority, vec![voter("ruin", ruin), learner("far", copy(at(1, 90, 90)))]);
+    let [far, ruin] = &assessment.lost[0].copies[..] else { panic!("there are two copies") };
+    assert_eq!(far.missing_writes, Some(TimeSpan { from_us: Some(90 * SECOND), to_us: 500 * SECOND }));
+    assert_eq!(ruin.missing_writes, Some(TimeSpan { from_us: None, to_us: 500 * SECOND }));
+}

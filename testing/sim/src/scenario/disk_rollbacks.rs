@@ -70,7 +70,7 @@ impl DiskRollbacks {
         let has_not_caught_up = |node, shard| match cluster.health(node, shard) {
             Some(health) => health <= Health::Recovering,
             // A node with an empty disk that is also full runs without any replica.
-            None if topology.group(shard).has(node) => true,
+            None if topology.placement(shard).holders().any(|holder| holder == node) => true,
             None => world.config_at(node).is_none_or(|config| config.epoch() < topology.epoch()),
         };
         self.rolled_back.retain(|&node| {

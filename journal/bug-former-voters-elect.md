@@ -120,7 +120,7 @@ The remedies are to start that leader, even empty, or `--trust-disk`. Such voter
 
 **Left.** The former voters fork only if every settled leader of their config is as outdated, and the newer leaders are out of reach. In one execution, all those leaders lose power and restart. No fault remains, so promise 4 demands that they serve.
 In the other they are copied, the cluster gains leaders and moves the shard there, and the copies restart with their cluster files while the new nodes are out of reach. Their disks, files and inputs are the same.
-A leader that was leaving counts as a newer one: in the first execution it is dead and being replaced. One that had been added and had no shard yet [could be waited for](bug-joining-leader-not-awaited.md).
+A leader that was leaving counts as a newer one: in the first execution it is dead and being replaced. One that had been added and had no shard yet [is now waited for too](bug-joining-leader-not-awaited.md).
 
 **Review.** On real processes, a region's voters restarted while a remote leader was dead, while one was out of their reach, and while they were cut off. Reads went on, and writes resumed within a second of the heal, of starting that leader empty, and of `--trust-disk`.
 The log named the leader, but [the status did not](bug-status-hides-awaited-leader.md). The two executions hold, except for a leader that was joining. An empty leader with an old cluster file is as outdated as a restored one, so the runbook now warns of that remedy.

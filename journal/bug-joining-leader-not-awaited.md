@@ -1,10 +1,23 @@
-# Former voters do not wait for a leader that was joining when they were copied
+# Former voters did not wait for a leader that was joining when they were copied
 
-Open. The script is `stories/joining_leader_is_not_waited_for.py`.
+Fixed. The script is `stories/joining_leader_is_not_waited_for.py`.
 
-**How it shows.** All of a cluster's older leaders are copied as whole machines after a leader has been added, and before any shard has arrived there. A shard moves to it. The copies come back while they are cut off from it, and serve a fork.
+**How it showed.** All of a cluster's older leaders were copied as whole machines after a leader had been added, and before any shard had arrived there. A shard moved to it. The copies came back while they were cut off from it, and served a fork.
 
-**Cause.** Restarted voters [wait for every settled leader](bug-former-voters-elect.md#every-leader-must-be-heard), and one that has no shard yet is not settled. That was called undetectable, but the config names the leader, and no promise demands writes while it is down and most voters have restarted.
+**Cause.** Restarted voters [waited for every settled leader](bug-former-voters-elect.md#every-leader-must-be-heard), and one that had no shard yet was not settled. That was called undetectable, but the config names the leader, and no promise demands writes while it is down and most voters have restarted.
 
-**A fix to try.** Wait for every leader that is not leaving. But [a standalone server that grows](../docs/runbook.md#grow-from-one-process-to-five-regions) must restart at just that stage, and would then take no writes until the new leaders run, nor the command that removes a mistyped one.
-So the steps of growing would have to start the new leaders first. Copies from a moment earlier, before the leader was added, fork in any case.
+**Fix.** They [wait for every leader that is not leaving](../core/store/src/replica/recovery/outsiders.rs).
+
+We rejected waiting only for a leader that has been given a shard, or has been heard from. Both leave a window. In one execution, a leader is added with `--no-wait`, and the sole voter restarts before that leader has ever run.
+In the other the voter is copied at that moment, the leader starts and takes a shard, and the copy restarts while it is cut off. The disks, files and inputs are the same, so voters that serve in the first fork in the second.
+With `--no-wait`, that window lasts as long as it takes to deploy a machine. Only the operator knows which execution it is, and says so with `--trust-disk`.
+
+**Tests.** The story `a_former_voter_waits_for_a_leader_that_was_joining_when_its_machine_was_copied`, which failed without the fix. Two more stories and the process test
+`a_standalone_server_that_restarts_before_new_leaders_run_can_remove_them_or_grow` show that a cluster still grows, and that a leader which never starts can be removed.
+The story `restarted_voters_do_not_wait_for_a_leader_that_is_leaving` used to demand writes while a joining leader was down too, which is the bug, and no longer does.
+
+**Cost.** No format changes. If most of a shard's voters restart after a leader has been added and before it runs, the shard takes no writes and no `FRESH` reads until it does.
+To remove that leader then needs a restart with `--trust-disk`. Without a restart nothing changes. So [a standalone server that grows](../docs/runbook.md#grow-from-one-process-to-five-regions) now restarts before it adds a leader,
+and `liana reconfigure` says to start new leaders first. The old order still works, with a pause of the writes from the restart until the new leaders run.
+
+**Left.** Copies from before the leader was added [cannot know of it](bug-former-voters-elect.md#every-leader-must-be-heard).

@@ -32,6 +32,32 @@ fn home_of(db: &mut Client, id: u64) -> String {
 }
 
 #[test]
+fn a_standalone_server_that_restarts_before_new_leaders_run_can_remove_them_or_grow() {
+    let env = TestEnv::new();
+    let mut server = env.serve(SMALL);
+    let add = |name: &str, port: u16| {
+        let addresses = format!("--address 127.0.0.1:{port} --http 127.0.0.1:{}", port + 1);
+        reconfigure(&env, &format!("add {name} --role leader --region local {addresses} --no-wait"));
+    };
+    add("mistyped", port_of(&env, 1));
+    std::fs::write(env.path("cluster.toml"), reconfigure(&env, "file")).unwrap();
+    let as_node = format!("serve --cluster cluster.toml --node local-leader-1 --data data {SMALL}");
+    assert!(server.stop(Signal::TERM).success());
+    let mut server = env.spawn(&format!("{as_node} --trust-disk"));
+    eventually("the server listens", || TcpStream::connect(env.address()).is_ok());
+    reconfigure(&env, "remove mistyped");
+
+    add("late", port_of(&env, 2));
+    assert!(server.stop(Signal::TERM).success());
+    let server = env.spawn(&as_node);
+    eventually("the log names the awaited leader", || server.output().contains("unheard=\"late\""));
+    let _late = env.spawn(&format!("serve --cluster late.toml --node late --data late {SMALL}"));
+    await_health(&env);
+    reconfigure(&env, "resume");
+    Client::connect(&env.address()).write("OBJ.PUT 1 note grown");
+}
+
+#[test]
 fn a_standalone_server_grows_to_four_regions_and_is_then_retired() {
     let env = TestEnv::new();
     let mut server = env.serve(SMALL);

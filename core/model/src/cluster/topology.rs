@@ -1,6 +1,5 @@
 //! A validated cluster config, with the lookups that the rest of Liana needs.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use xxhash_rust::xxh3::xxh3_64;
@@ -28,7 +27,7 @@ pub struct Topology {
     first_homes: Vec<RegionId>,
     /// For each region, the graph's shards whose home it is. Those that will leave are left out, unless all will.
     homed: Vec<Vec<ShardId>>,
-    settled_leaders: Vec<NodeId>,
+    staying_leaders: Vec<NodeId>,
 }
 
 impl Topology {
@@ -46,10 +45,10 @@ impl Topology {
             (0..=spec.shards).map(|shard| placement::initial_home(shard, homes, planned)).collect();
         let salt = xxh3_64(spec.id.as_bytes());
         let homed = vec![Vec::new(); spec.regions.len()];
-        let settled_leaders = Vec::new();
+        let staying_leaders = Vec::new();
         let mut topology =
-            Topology { salt, spec, regions_of_nodes, changes, first_homes, homed, settled_leaders };
-        topology.settled_leaders = topology.find_settled_leaders();
+            Topology { salt, spec, regions_of_nodes, changes, first_homes, homed, staying_leaders };
+        topology.staying_leaders = topology.find_staying_leaders();
         for shard in 0..topology.catalog_shard() {
             let home = topology.home(shard);
             topology.homed[usize::from(home)].push(shard);
@@ -208,19 +207,14 @@ impl Topology {
         placement.holders().filter(is_settled).filter(|&node| self.changes.is_staying(node))
     }
 
-    /// The leaders that can be expected to run: those that the cluster was created with or that have since been given a
-    /// shard, unless they are leaving.
-    pub fn settled_leaders(&self) -> &[NodeId] {
-        &self.settled_leaders
+    /// The leaders that are neither leaving nor removed. A later config may give any of them a shard.
+    pub fn staying_leaders(&self) -> &[NodeId] {
+        &self.staying_leaders
     }
 
-    fn find_settled_leaders(&self) -> Vec<NodeId> {
-        let is_staying_leader =
-            |&node: &NodeId| self.node(node).role == Role::Leader && self.changes.is_staying(node);
-        let first = (0..self.changes.first_nodes as NodeId).filter(is_staying_leader);
-        let leaders: BTreeSet<_> =
-            self.shards().flat_map(|shard| self.settled_holders(shard)).chain(first).collect();
-        leaders.into_iter().collect()
+    fn find_staying_leaders(&self) -> Vec<NodeId> {
+        let leaders = (0..self.nodes().len() as NodeId).filter(|&node| self.node(node).role == Role::Leader);
+        leaders.filter(|&node| self.changes.is_staying(node)).collect()
     }
 
     /// The nodes that hold the shard, nearest to `node` first. Each node breaks ties differently, to spread the load.

@@ -55,7 +55,7 @@ impl DiskRollbacks {
     /// Gives the nodes that have been rolled back their old cluster files too. If no other leader of that time is left,
     /// nothing could keep them from forking, so they keep their files.
     pub fn restore_cluster_files(&self, cluster: &mut Cluster) {
-        if self.config.settled_leaders().iter().any(|leader| !self.restored.contains(leader)) {
+        if self.config.staying_leaders().iter().any(|leader| !self.restored.contains(leader)) {
             self.restored
                 .iter()
                 .for_each(|&node| cluster.world.restore_cluster_file(node, self.config.clone()));

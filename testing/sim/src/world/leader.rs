@@ -160,7 +160,7 @@ impl LeaderProcess {
 
     fn presume_absent_leaders_heard(&mut self) {
         let mux = &mut self.dispatcher.mux;
-        for &leader in mux.topology().clone().settled_leaders() {
+        for &leader in mux.topology().clone().staying_leaders() {
             if !mux.connections().is_up(leader) {
                 (0..mux.workers()).for_each(|worker| mux.inputs(worker).push(Input::NotAhead(leader)));
             }

@@ -292,7 +292,7 @@ fn a_former_sole_voter_that_knows_of_only_one_other_leader_waits_for_it() -> Che
 }
 
 #[test]
-fn restarted_voters_do_not_wait_for_a_leader_that_is_leaving_or_has_yet_to_start() -> Checked {
+fn restarted_voters_do_not_wait_for_a_leader_that_is_leaving() -> Checked {
     let (mut cluster, id) = start_cluster(Setup::standard(3, Survive::Node))?;
     let config = cluster.world.topology().clone();
     let (dead, follower) = (cluster.world.region(2)[0], cluster.world.tier(Role::Follower)[0]);
@@ -301,7 +301,6 @@ fn restarted_voters_do_not_wait_for_a_leader_that_is_leaving_or_has_yet_to_start
     let replace = [add_node(&config, 2, Role::Leader), Edit::Remove(dead)];
     reconfigure(&mut cluster, &replace, 300 * MS)?;
     assert!(cluster.world.topology().changes().leaving.contains(&dead));
-    cluster.world.kill(config.nodes().len() as NodeId);
 
     let voters = &config.group(SHARD).voters;
     voters.iter().for_each(|&voter| cluster.world.kill(voter));
@@ -310,9 +309,47 @@ fn restarted_voters_do_not_wait_for_a_leader_that_is_leaving_or_has_yet_to_start
     save(&mut cluster, follower, put(id, "saved"))
 }
 
+/// A sole voter that has added a leader, which does not run.
+fn add_absent_leader() -> Checked<(Cluster, Id, NodeId)> {
+    let (mut cluster, id) = start_cluster(one_region(Survive::Nothing))?;
+    let first = cluster.world.topology().clone();
+    let absent = first.nodes().len() as NodeId;
+    cluster.clients.allow_failures();
+    reconfigure(&mut cluster, &[add_node(&first, 0, Role::Leader)], 100 * MS)?;
+    cluster.world.swap_disk(absent, Default::default());
+    Ok((cluster, id, absent))
+}
+
+#[test]
+fn a_voter_that_restarts_before_a_new_leader_runs_answers_reads_and_takes_writes_once_it_does() -> Checked {
+    let (mut cluster, id, absent) = add_absent_leader()?;
+    save(&mut cluster, HOME.follower, put(id, "kept"))?;
+    HOME.nodes().into_iter().for_each(|node| cluster.world.kill(node));
+    HOME.nodes().into_iter().try_for_each(|node| cluster.world.start(node))?;
+    cluster.run_for(5 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get(id))?), "kept");
+
+    cluster.world.start(absent)?;
+    cluster.run_for(3 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))
+}
+
+#[test]
+fn a_leader_that_does_not_start_can_be_removed_although_shards_are_moving_to_it() -> Checked {
+    let (mut cluster, id, absent) = add_absent_leader()?;
+    reconfigure(&mut cluster, &[], 5 * SECOND)?;
+    assert!(cluster.world.topology().moving().count() > 0);
+    reconfigure(&mut cluster, &[Edit::Remove(absent)], 10 * SECOND)?;
+    assert!(cluster.world.topology().is_removed(absent));
+
+    cluster.world.kill(HOME.leader);
+    cluster.world.start(HOME.leader)?;
+    cluster.run_for(4 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))
+}
+
 /// The restored config names the new leader, which had no shard yet.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_former_voter_waits_for_a_leader_that_was_joining_when_its_machine_was_copied() -> Checked {
     let (mut cluster, _) = start_cluster(one_region(Survive::Nothing))?;
     let first = cluster.world.topology().clone();
@@ -320,7 +357,7 @@ fn a_former_voter_waits_for_a_leader_that_was_joining_when_its_machine_was_copie
     cluster.clients.allow_failures();
     reconfigure(&mut cluster, &[add_node(&first, 0, Role::Leader)], 100 * MS)?;
     let (old_disks, old_file) = (back_up(&cluster, &[old]), cluster.world.topology().clone());
-    assert!(old_file.nodes().len() > first.nodes().len() && !old_file.settled_leaders().contains(&new));
+    assert!(old_file.nodes().len() > first.nodes().len() && !old_file.has_moved_shards());
     reconfigure(&mut cluster, &[], 60 * SECOND)?;
     let config = cluster.world.topology().clone();
     let moved =

@@ -82,6 +82,11 @@ async fn reconfigure(args: &Args, client: &Client) -> Result<()> {
     }
     let recorded = reconciler.record(&edits).await?;
     args.request.write_cluster_file(&recorded)?;
+    if recorded.staying_leaders().iter().any(|leader| !current.staying_leaders().contains(leader)) {
+        println!(
+            "Start each new leader before you restart another, because restarted voters wait for every leader."
+        );
+    }
     if args.no_wait {
         println!("Recorded. To move the shards, run: liana reconfigure resume");
         return Ok(());

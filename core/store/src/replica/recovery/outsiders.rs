@@ -3,8 +3,9 @@
 //! [Unanimity](super::quorum) relies on the voters knowing who the voters are. They may all come back as whole machines
 //! from before their shard moved, with nothing on them that tells of the move, and so may any number of other leaders.
 //! The shard may have moved to any leader, and that may be the only one that knows. So unanimity counts only while every
-//! [settled leader](liana_model::cluster::Topology::settled_leaders) is connected, with no later cluster config than
-//! this node's. Those that do not vote are the shard's *outsiders*.
+//! [staying leader](liana_model::cluster::Topology::staying_leaders) is connected, with no later cluster config than
+//! this node's. That includes one that has no shard yet, or has never run, since the disks may be from just before it
+//! started. Those that do not vote are the shard's *outsiders*.
 //!
 //! No promise of availability is given up for this. A group needs unanimity only if most of its voters are down or have
 //! restarted, which is more than it is promised to survive.
@@ -20,7 +21,7 @@ use crate::state::Members;
 impl LocalNode {
     /// The leaders that may know of a move which this node does not.
     pub(crate) fn unheard_leaders(&self) -> impl Iterator<Item = NodeId> {
-        let others = self.topology.settled_leaders().iter().copied().filter(|&leader| leader != self.id);
+        let others = self.topology.staying_leaders().iter().copied().filter(|&leader| leader != self.id);
         others.filter(|leader| !self.leaders_not_ahead.contains(leader))
     }
 }

@@ -6,4 +6,4 @@
 - **Test.** `a_fork_that_a_departed_voter_keeps_showing_is_no_loss_when_the_clocks_go_back`, which failed without the fix.
 - **Cost.** None. A holder that reconnects after such a step of the clocks still takes the fork for a loss, as [with any fork that it cannot date](bug-forks-stop-present-voters.md).
 
-**Review.** The fix was only read. The 10 s run whether or not there is a fork to show, and do not begin again when the holders change. No execution that hides a loss in that way has been staged.
+**Review.** The fix was only read. The 10 s run whether or not there is a fork to show, and do not begin again when the holders change. That [could hide a loss](bug-departed-voter-stops-showing-too-soon.md), and [the reconnecting holder](bug-judged-fork-is-shown-again.md) was a bug too. Their fix has replaced this one.

@@ -2,10 +2,6 @@
 
 The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../README.md#known-issues) or a fix.
 
-## Lost data
-
-- The 10 s for which a departed voter [shows its fork](bug-departed-voter-shows-fork-for-ever.md) also run while there is none to show, and do not start again when the holders change. That could hide a loss.
-
 ## Wrong answers
 
 - After a handover, a former primary might acknowledge [a retype whose data was lost and replaced](bug-retry-of-superseded-retype-acknowledged.md).
@@ -13,7 +9,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Refusals and delays
 
-- A departed voter that [shows its fork](bug-departed-voter-shows-fork-for-ever.md) to a holder which reconnects after all clocks have stepped back would stop a healthy shard.
 - Five consumers of the feed saturate a disk of 50 ms, and [a third of their reads](bug-slow-feed-pages-never-arrive.md) then get `UNAVAILABLE`, where `OVERLOADED` would be true.
 - A leader that was stuck in a hung read, or waited for an unreadable file at its start, did not stop on SIGTERM.
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.

@@ -5,10 +5,21 @@
 
 use liana_model::cluster::{TERMS_PER_ERA, Topology};
 use liana_model::history::ShardPosition;
-use liana_model::{NodeId, Now};
-use liana_protocol::peer::{Connections, Message};
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::{Connections, Health, Message};
 
 use super::Source;
+
+/// A current replica has the config that reveals a fork within this time.
+const SHOW_FORK_FOR: Millis = 10_000;
+
+#[derive(Clone, Copy)]
+pub(super) struct SupposedFork {
+    position: ShardPosition,
+    seen_at: Millis,
+    /// When a current replica was first shown it.
+    shown_at: Option<Millis>,
+}
 
 impl Source {
     /// Closes the stream, and starts afresh, if any replica has shown a position that the config reveals to be on a fork.
@@ -28,7 +39,8 @@ impl Source {
             return false;
         }
         if is_fork(&self.furthest) {
-            self.supposed_fork = Some((self.furthest, self.furthest_at));
+            self.supposed_fork =
+                Some(SupposedFork { position: self.furthest, seen_at: self.furthest_at, shown_at: None });
         }
         self.close(connections);
         let fresh = Source::new(topology, shard, me, self.keeps_remote_connections, now);
@@ -45,12 +57,25 @@ impl Source {
         connections: &mut Connections,
         now: Now,
     ) {
-        for (position, seen_at) in self.supposed_fork.into_iter().chain([(self.furthest, self.furthest_at)]) {
-            let is_earlier = position.entry.term / TERMS_PER_ERA < theirs.entry.term / TERMS_PER_ERA;
-            if is_earlier && position.history == theirs.history && position.is_possible() {
+        let left = self.supposed_fork.map(|fork| (fork.position, fork.seen_at));
+        for (position, seen_at) in left.into_iter().chain([(self.furthest, self.furthest_at)]) {
+            if is_of_earlier_era(&position, theirs) && position.is_possible() {
                 let age = now.since(seen_at);
                 connections.send(replica, &Message::SeenInEarlierEra { shard: self.shard, position, age });
             }
         }
     }
+
+    /// Forgets the fork once it has been judged, since any later step back of the clocks would make it look like a loss.
+    pub(super) fn note_fork_shown(&mut self, theirs: &ShardPosition, health: Health, now: Now) {
+        self.supposed_fork.take_if(|fork| {
+            let can_judge = health == Health::Current && is_of_earlier_era(&fork.position, theirs);
+            can_judge && now.since(*fork.shown_at.get_or_insert(now.steady)) > SHOW_FORK_FOR
+        });
+    }
+}
+
+fn is_of_earlier_era(position: &ShardPosition, other: &ShardPosition) -> bool {
+    position.history == other.history
+        && position.entry.term / TERMS_PER_ERA < other.entry.term / TERMS_PER_ERA
 }

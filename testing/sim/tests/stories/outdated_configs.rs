@@ -3,7 +3,7 @@
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, Topology};
 use liana_model::feed::FeedId;
 use liana_model::recovery::CopyState;
-use liana_model::{Id, NodeId, RegionId};
+use liana_model::{Id, NodeId, RegionId, ShardId};
 use liana_protocol::peer::Health;
 use liana_sim::clients::FeedRead;
 use liana_sim::world::Setup;
@@ -618,9 +618,9 @@ fn writes_that_a_fast_clock_dated_and_that_were_lost_before_a_move_are_not_taken
     Ok(())
 }
 
-/// A sole voter writes in a new term, with the clocks ahead by `skew`, and goes back to a disk from before that. The cluster
-/// grows. Returns the later disk.
-fn lose_term_and_grow(skew: i64) -> Checked<(Cluster, Disks, Id)> {
+/// A sole voter writes in a new term, with the clocks ahead by `skew`, and goes back to a disk from before that.
+/// Returns the later disk.
+fn lose_term(skew: i64) -> Checked<(Cluster, Disks, Id)> {
     let (mut cluster, id) = start_cluster(one_region(Survive::Nothing))?;
     let old_disk = back_up(&cluster, &[HOME.leader]);
     cluster.clients.allow_failures();
@@ -637,6 +637,11 @@ fn lose_term_and_grow(skew: i64) -> Checked<(Cluster, Disks, Id)> {
     restore_old_disks(&mut cluster, old_disk)?;
     cluster.world.start(HOME.follower)?;
     cluster.run_for(5 * SECOND)?;
+    Ok((cluster, later_disk, id))
+}
+
+fn lose_term_and_grow(skew: i64) -> Checked<(Cluster, Disks, Id)> {
+    let (mut cluster, later_disk, id) = lose_term(skew)?;
     for stage in [Stage::AddRegion(1, 10), Stage::AddRegion(2, 10), Stage::Survive(Survive::Region)] {
         let edits = stage.edits(cluster.world.topology());
         reconfigure(&mut cluster, &edits, 30 * SECOND)?;
@@ -770,5 +775,85 @@ fn a_fork_that_a_departed_voter_keeps_showing_is_no_loss_when_the_clocks_go_back
     cluster.run_for(20 * SECOND)?;
     let lost = cluster.lost_shards(&FAR.nodes());
     assert!(lost.is_empty(), "{lost:?}");
+    Ok(())
+}
+
+/// Adds leaders, and returns a shard that the first leader then no longer holds.
+fn leave_first_leader(cluster: &mut Cluster) -> Checked<ShardId> {
+    for _ in 0..3 {
+        let add = add_node(cluster.world.topology(), 0, Role::Leader);
+        reconfigure(cluster, &[add], 30 * SECOND)?;
+    }
+    let has_left = |&shard: &ShardId| !cluster.world.topology().group(shard).has(HOME.leader);
+    Ok((0..3).find(has_left).expect("the new leaders take shards"))
+}
+
+#[test]
+fn a_departed_voters_fork_is_no_loss_when_a_holder_reconnects_after_the_clocks_went_back() -> Checked {
+    for step in [10 * SECOND, 600 * SECOND] {
+        let (mut cluster, disk, id) = grown_from(Survive::Nothing)?;
+        let shard = leave_first_leader(&mut cluster)?;
+        fork_first_region(&mut cluster, disk, id, 0)?;
+        cluster.world.heal()?;
+        cluster.run_for(20 * SECOND)?;
+        cluster.world.kill(HOME.follower);
+        cluster.world.start(HOME.follower)?;
+        set_all_clocks(&mut cluster, -(step as i64))?;
+
+        let holder = cluster.world.topology().group(shard).voters[0];
+        cluster.world.kill(holder);
+        cluster.run_for(2 * SECOND)?;
+        cluster.world.start(holder)?;
+        cluster.run_for(20 * SECOND)?;
+        assert!(!cluster.lost_shards(&FAR.nodes()).contains(&shard), "the defect: a false loss after {step}");
+    }
+    Ok(())
+}
+
+/// The first holder that it reaches has lost its disk, and so cannot judge the copy.
+#[test]
+fn a_departed_voter_shows_a_loss_before_its_fork_again_when_the_shard_has_other_holders() -> Checked {
+    let (mut cluster, later_disk, id) = lose_term(0)?;
+    let shard = leave_first_leader(&mut cluster)?;
+    let file = cluster.world.topology().clone();
+    let (former, present) = (file.group(shard).voters[0], file.nodes().len() as NodeId);
+    reconfigure(&mut cluster, &[add_node(&file, 0, Role::Leader), Edit::Remove(former)], 30 * SECOND)?;
+    assert_eq!(cluster.world.topology().group(shard).voters, [present]);
+
+    cluster.world.swap_disk(former, Default::default());
+    cluster.world.restore_cluster_file(former, file.clone());
+    cluster.world.isolate(&[former]);
+    fork_first_region(&mut cluster, later_disk, id, 0)?;
+    cluster.world.kill(HOME.follower);
+    cluster.world.kill(HOME.leader);
+    cluster.world.restore_cluster_file(HOME.leader, file);
+    cluster.world.reconnect(&[HOME.leader, former], &[HOME.leader, former]);
+    [HOME.leader, former].into_iter().try_for_each(|node| cluster.world.start(node))?;
+    cluster.run_for(20 * SECOND)?;
+    assert!(find_copy(&cluster, HOME.leader, shard, CopyState::Damaged).is_some());
+
+    // The present holder restarts and dials every leader, so its connection is up when the later config comes.
+    cluster.world.kill(present);
+    cluster.world.reconnect(&[HOME.leader, present], &[HOME.leader, present]);
+    cluster.world.start(present)?;
+    cluster.run_for(20 * SECOND)?;
+    assert!(cluster.lost_shards(&[present]).contains(&shard), "the defect: the loss is silent");
+    Ok(())
+}
+
+#[test]
+fn a_fork_that_a_follower_has_left_is_no_loss_when_a_replica_restarts_after_the_clocks_went_back() -> Checked
+{
+    let (mut cluster, disk, id) = grown_from(Survive::Nothing)?;
+    fork_first_region(&mut cluster, disk, id, 0)?;
+    cluster.world.heal()?;
+    cluster.run_for(20 * SECOND)?;
+    set_all_clocks(&mut cluster, -(10 * SECOND as i64))?;
+
+    cluster.world.kill(HOME.leader);
+    cluster.run_for(2 * SECOND)?;
+    cluster.world.start(HOME.leader)?;
+    cluster.run_for(20 * SECOND)?;
+    assert!(!cluster.lost_shards(&FAR.nodes()).contains(&SHARD), "the defect: a false loss");
     Ok(())
 }

@@ -25,7 +25,7 @@ use crate::state::Members;
 const MAX_VERSION_LEAD_US: u64 = 2_000_000;
 /// The config may reach a fork's learner this long after it has stopped the fork's voters.
 const MAX_FORK_SILENCE: Millis = 10_000;
-/// A node that no longer holds the shard shows its forked copies until it has reached every holder for this long.
+/// A node that no longer holds the shard shows a forked copy until current holders have answered it for this long.
 const SHOW_FORKS_FOR: Millis = 10_000;
 
 /// Since when this process has had the versions of its copies.
@@ -36,8 +36,14 @@ pub struct VersionAges {
     forked: Option<(Version, Millis)>,
     /// On the last tick, the live copy's branch had committed within [`MAX_FORK_SILENCE`].
     is_branch_alive: bool,
-    /// Since when every holder has been shown the forked copies.
-    shown_since: Option<Millis>,
+}
+
+/// How far a node that no longer holds the shard has come in showing one forked copy to the holders.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Showing {
+    /// A holder that can judge the copy has been answering since then.
+    AnsweredSince(Millis),
+    Done,
 }
 
 impl Replica {
@@ -94,27 +100,37 @@ impl Replica {
         self.doubt_fork(position, self.age_of_forked_copy(position, traces, now), now);
     }
 
-    /// A node that no longer holds the shard rebuilds no replica that could judge its copies, so the holders must. It
-    /// does not go on for ever, since any later step back of the clocks would make a fork look like a loss.
+    /// A node that no longer holds the shard rebuilds no replica that could judge its copies, so the holders must. Once a
+    /// current one has judged a copy's own position, that is shown no more, since any later step back of the clocks would
+    /// make a fork look like a loss. The verdict on the end before the fork depends on no clock.
     pub(crate) fn show_forked_copies(&mut self, connections: &mut Connections, now: Now) {
         let (shard, placement) = (self.shard, self.node.topology.placement(self.shard));
         if placement.holders().any(|node| node == self.node.id) {
             return;
         }
-        if !placement.holders().all(|holder| connections.is_up(holder)) {
-            self.version_ages.shown_since = None;
-        } else if now.since(*self.version_ages.shown_since.get_or_insert(now.steady)) > SHOW_FORKS_FOR {
-            return;
-        }
-        for copy in self.inventory.quarantined().iter().filter(|copy| self.is_fork(&copy.position)) {
-            let Some(traces) = self.unreviewed_copies.get(&copy.number) else { continue };
+        let is_answered = self.is_answered_by_successor();
+        self.fork_showings.retain(|_, showing| is_answered || *showing == Showing::Done);
+        for copy in self.inventory.quarantined() {
+            let traces = self.unreviewed_copies.get(&copy.number);
+            let Some(traces) = traces.filter(|_| self.is_fork(&copy.position)) else { continue };
+            if is_answered {
+                let showing =
+                    self.fork_showings.entry(copy.number).or_insert(Showing::AnsweredSince(now.steady));
+                if matches!(*showing, Showing::AnsweredSince(since) if now.since(since) > SHOW_FORKS_FOR) {
+                    *showing = Showing::Done;
+                }
+            }
+            let is_judged = self.fork_showings.get(&copy.number) == Some(&Showing::Done);
             let age = self.age_of_forked_copy(&copy.position, traces, now);
             let before_fork = self.last_end_before_fork(&copy.position, traces);
             for holder in placement.holders() {
                 if !connections.is_up(holder) {
                     continue;
                 }
-                connections.send(holder, &Message::SeenInEarlierEra { shard, position: copy.position, age });
+                if !is_judged {
+                    connections
+                        .send(holder, &Message::SeenInEarlierEra { shard, position: copy.position, age });
+                }
                 if let Some(position) = before_fork {
                     connections.send(holder, &Message::FurthestSeen { shard, position });
                 }

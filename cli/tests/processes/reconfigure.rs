@@ -340,7 +340,9 @@ fn a_drained_region_takes_new_objects_which_are_homed_there_once_it_is_undrained
     let mut db = dev.client("c");
     reconfigure(&env, "drain c");
     eventually("the follower knows of the drain", || !homes(&mut db).contains(&"c".into()));
-    let ids = ["OBJ.ADD post data", "OBJ.NEWID ONCE key"].map(|write| db.write_with_retries(write).0);
+    let writes =
+        ["OBJ.ADD post data", "OBJ.NEWID ONCE key", "OBJ.ADD post data HOME c", "OBJ.NEWID HOME c ONCE key"];
+    let ids = writes.map(|write| db.write_with_retries(write).0);
 
     reconfigure(&env, "undrain c");
     eventually("the follower knows that it has ended", || homes(&mut db).contains(&"c".into()));

@@ -65,7 +65,7 @@ impl Session {
             None => (new_ids.place(request.place, request.once.map(|once| once.digest), view, thread), None),
         };
         // A write with a key may be a retry, which only its key shard can tell.
-        if new_ids.lacks_home() && request.once.is_none() {
+        if new_ids.lacks_home && request.once.is_none() {
             thread.activity.wrote(0, Some(Code::Unavailable));
             self.reply().error(&WriteJob::has_no_home());
             return;
@@ -80,26 +80,26 @@ impl Session {
             Operation::Block(block) => block.shards(view.topology()).into(),
             _ => Box::default(),
         };
-        let admin_password = self.admin_password_for(&request.operation);
-        let placing = new_ids.placing(&request.operation);
-        let job = WriteJob {
+        let mut job = WriteJob {
             client: self.client,
             reply_id,
+            placing: new_ids.placing(&request.operation),
+            homes: new_ids.homes.into(),
+            admin_password: self.admin_password_for(&request.operation),
             request,
             shard,
             inverse_shard,
             block_shards,
             chain: None,
             path: Path::Direct,
-            placing,
             has_few_pending_writes,
             last_chance: None,
-            admin_password,
             deadline: WriteDeadline {
                 arrived_at: self.arrived_at,
                 waiting_since: self.waiting_since.clone(),
             },
         };
+        job.propose_if_away(view.topology());
         let has_no_outage = |shard| view.shared.route_status(shard).outage.is_none();
         let may_reroute = view.topology().format() >= Format::SAFEGUARDS;
         let cluster = Cluster {

@@ -1,12 +1,13 @@
-//! Sends a write to the shards that its key shard has [chosen for its new ids](liana_model::once).
+//! Follows the [placements](liana_model::once) of a write's new ids, and adds one if their shards have left home.
 
 use liana_model::ShardId;
-use liana_model::block::BlockWrite;
+use liana_model::block::{BlockWrite, digest_at_delegate};
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
-use liana_model::once::{Placement, strong_digest};
+use liana_model::format::Format;
+use liana_model::once::{Once, Placement, strong_digest};
 
-use crate::job::{Path, Placing, WriteJob};
+use crate::job::{Path, Placing, WantedHome, WriteJob};
 
 impl WriteJob {
     /// The operation to propose next: the write itself, or else the question of where it goes.
@@ -22,27 +23,71 @@ impl WriteJob {
             _ => return operation.clone(),
         };
         let key = strong_digest(once, operation);
-        Operation::Place(Placement { key_shard: self.shard, key, shards, delegate })
+        let (key_shard, key) = match self.path {
+            Path::Direct | Path::Delegating(_) => (self.shard, key),
+            Path::Delegated => (self.shard, digest_at_delegate(key)),
+            Path::Relayed(to) => (to, digest_at_delegate(key)),
+        };
+        Operation::Place(Placement { key_shard, key, shards, delegate })
     }
 
-    /// Moves the new ids to these shards, or leaves them if there are none. Returns false if that makes no sense.
-    pub(super) fn place(&mut self, shards: &[ShardId], topology: &Topology) -> bool {
-        let fits = (shards.is_empty() || shards.len() == self.request.operation.new_ids())
-            && shards.iter().all(|&shard| shard < topology.catalog_shard());
-        if std::mem::replace(&mut self.placing, Placing::Decided) == Placing::Decided || !fits {
+    /// If a new id is bound for a shard that has left its region, proposes shards that are at home, and returns true.
+    pub(crate) fn propose_if_away(&mut self, topology: &Topology) -> bool {
+        // In an older format, the retry of a write that was made cannot be told from a first attempt.
+        if self.homes.is_empty() || topology.format() < Format::SAFEGUARDS {
             return false;
         }
-        let Operation::Block(block) = &mut self.request.operation else {
-            self.shard = shards.first().copied().unwrap_or(self.shard);
+        if self.homes.iter().flatten().any(|home| !topology.takes_new_ids(home.region)) {
+            self.placing = Placing::Proposed(Box::default());
             return true;
-        };
-        for (write, &chosen) in block.0.iter_mut().filter(|write| write.is_new_id()).zip(shards) {
-            if let BlockWrite::Add { shard, .. } | BlockWrite::NewId { shard } = write {
-                *shard = chosen;
-            }
         }
-        self.shard = block.coordinator(topology).expect("a block is not empty");
-        self.block_shards = block.shards(topology).into();
+        let shards = match &self.request.operation {
+            Operation::Block(block) => {
+                let new_ids = block.0.iter().filter(|write| write.is_new_id());
+                new_ids.map(|write| write.shards(topology).0).collect()
+            }
+            _ => vec![self.shard],
+        };
+        let at_home = |(&shard, home): (&ShardId, &Option<WantedHome>)| {
+            home.map_or(shard, |home| topology.shard_at_home(home.region, shard, home.choice))
+        };
+        let proposed = Vec::from_iter(shards.iter().zip(&self.homes).map(at_home));
+        let is_away = proposed != shards;
+        if is_away {
+            self.placing = Placing::Proposed(proposed.into());
+        }
+        is_away
+    }
+
+    /// Moves the new ids to these shards. With none, an earlier attempt has fixed them where they are. Returns false if the
+    /// answer makes no sense.
+    pub(super) fn place(&mut self, shards: &[ShardId], topology: &Topology) -> bool {
+        let has_proposed = matches!(self.placing, Placing::Proposed(_));
+        self.placing = Placing::Direct;
+        if shards.is_empty() {
+            return has_proposed;
+        }
+        if shards.len() != self.request.operation.new_ids()
+            || shards.iter().any(|&shard| shard >= topology.catalog_shard())
+        {
+            return false;
+        }
+        self.request.once = self.request.once.map(Once::after_placement);
+        if let Operation::Block(block) = &mut self.request.operation {
+            for (write, &chosen) in block.0.iter_mut().filter(|write| write.is_new_id()).zip(shards) {
+                if let BlockWrite::Add { shard, .. } | BlockWrite::NewId { shard } = write {
+                    *shard = chosen;
+                }
+            }
+            self.block_shards = block.shards(topology).into();
+            // A delegate goes on deciding the block, which so keeps its place in its chain.
+            if self.path == Path::Direct {
+                self.shard = block.coordinator(topology).expect("a block is not empty");
+            }
+        } else {
+            self.shard = shards[0];
+        }
+        self.propose_if_away(topology);
         true
     }
 }

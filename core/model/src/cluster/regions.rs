@@ -30,18 +30,19 @@ impl Topology {
         self.key_shard(home, choice)
     }
 
-    /// The shard that a new object with a `ONCE` key should go to: its key shard, unless that has left the region.
-    pub fn shard_at_home(&self, home: RegionId, key_shard: ShardId, choice: u64) -> ShardId {
-        fail::fail_point!("add-stays-on-key-shard", |_| key_shard);
+    /// The shard that a new object with a `ONCE` key should go to: the one that it is bound for, unless that has left the
+    /// region.
+    pub fn shard_at_home(&self, home: RegionId, bound_for: ShardId, choice: u64) -> ShardId {
+        fail::fail_point!("add-stays-on-key-shard", |_| bound_for);
         let other = self.shard_in(home, mix64(choice));
-        let is_better = |is_home: &dyn Fn(ShardId) -> bool| is_home(other) && !is_home(key_shard);
+        let is_better = |is_home: &dyn Fn(ShardId) -> bool| is_home(other) && !is_home(bound_for);
         let has_left = is_better(&|shard| self.home(shard) == home)
             || is_better(&|shard| self.placement(shard).home == home);
-        if has_left && self.format() >= Format::SAFEGUARDS { other } else { key_shard }
+        if has_left && self.format() >= Format::SAFEGUARDS { other } else { bound_for }
     }
 
-    /// Whether the region's followers may make new ids without a `HOME`. They may if a shard is at home there or will be,
-    /// since a drained region must go on serving. So must a retired one, until its clients have left.
+    /// Whether new ids may be made for the region. They may if a shard is at home there or will be, since a drained region
+    /// must go on serving. So must a retired one, until its clients have left.
     pub fn takes_new_ids(&self, region: RegionId) -> bool {
         self.is_home_to_a_shard(region)
             || self.changes().retired.contains(&region)

@@ -11,12 +11,18 @@
 //! Every attempt of an `OBJ.ADD` must meet the first, so all go to one [key shard](crate::cluster::Topology::key_shards).
 //! If that shard is no longer homed in the region that was asked for, the follower first sends it a [`Placement`], which
 //! proposes a shard that is. The key shard remembers the first proposal in place of a reply, and answers every later
-//! attempt with it. The follower then makes the write on that shard, with the same key.
+//! attempt with it. The follower then makes the write on that shard, [as if it had another key](Once::after_placement).
 //!
-//! If `HOME` names a region that has no shard, the placement proposes none. The write is then refused, unless an earlier
-//! attempt has been placed or made.
+//! That attempt may be refused, and the chosen shard may leave too before the next. It then acts as the key shard did, so
+//! the placements form a chain. Each shard of the chain either makes the write or places it, whichever comes first in its
+//! log, and never both. So all attempts take the same way, and the write is made only at its end. An attempt renews each
+//! placement that it passes, so the way lasts as long as the key.
 //!
-//! A block is placed as a whole, by the coordinator that it has while all of its new ids are on their key shards.
+//! If the region has no shard, and none will return to it, the placement proposes none. The write is then refused, unless
+//! an earlier attempt has been placed or made.
+//!
+//! A block is placed as a whole, by the coordinator that it has while all of its new ids are on their key shards. If
+//! that has delegated the block, the whole chain of placements lies on the delegate.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest as _, Sha256};
@@ -37,6 +43,15 @@ pub struct Once {
     /// The [`secure_hash`] of the key, and of what else the command has besides its operation. It is sent from
     /// [`Format::SAFEGUARDS`](crate::format::Format::SAFEGUARDS) on.
     pub key_hash: Option<KeyHash>,
+}
+
+impl Once {
+    /// What recognizes the attempts that have followed one more placement. A chain of placements may return to a shard
+    /// that it has passed, and must not meet its own earlier placement there.
+    pub fn after_placement(self) -> Once {
+        fail::fail_point!("placed-write-keeps-its-key", |_| self);
+        Once { digest: secure_hash(&(self.digest, self.key_hash)), ..self }
+    }
 }
 
 /// An optional [`Once`] as it is stored and sent. The first two variants have the encoding of an `Option<Digest>`.
@@ -78,9 +93,9 @@ impl Write {
 /// Asks a key shard where a write's new ids go, or which shard decides a block.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Placement {
-    /// The shard that would get the write if no key shard had moved.
+    /// The shard that would get the write without this placement.
     pub key_shard: ShardId,
-    /// The write's [`strong_digest`].
+    /// The digest under which that shard would file the write's key.
     pub key: Digest,
     /// The shard that is proposed for each new id, in order.
     pub shards: Vec<ShardId>,

@@ -19,7 +19,7 @@
 //!
 //! Every attempt of a block with a `ONCE` key must be decided by one shard. So the follower first asks the block's own
 //! coordinator to [record the delegate](crate::once::Placement) under the key. A retry that comes there is told of the
-//! delegate, and is then relayed to it.
+//! delegate, and goes there, through the outbox if it is in a chain.
 
 use serde::{Deserialize, Serialize};
 
@@ -70,6 +70,7 @@ pub enum Rejection {
     OtherType(String),
     Invalid(String),
     Refused(Refusal),
+    Placed(Vec<ShardId>),
 }
 
 impl Run {
@@ -85,7 +86,7 @@ impl Operation {
     pub fn can_be_relayed(&self) -> bool {
         match self {
             Operation::Object { edit, .. } => !matches!(edit, ObjectEdit::Merge(_)),
-            Operation::Link { .. } => true,
+            Operation::Link { .. } | Operation::Place(_) => true,
             Operation::Block(block) => block.can_be_delegated(),
             _ => false,
         }
@@ -126,6 +127,7 @@ impl Rejection {
             Outcome::OtherType(kind) => Some(Rejection::OtherType(kind)),
             Outcome::Invalid(reason) => Some(Rejection::Invalid(reason)),
             Outcome::Refused(refusal) => Some(Rejection::Refused(refusal)),
+            Outcome::Placed(shards) => Some(Rejection::Placed(shards)),
             _ => None,
         }
     }
@@ -138,6 +140,7 @@ impl From<Rejection> for Outcome {
             Rejection::OtherType(kind) => Outcome::OtherType(kind),
             Rejection::Invalid(reason) => Outcome::Invalid(reason),
             Rejection::Refused(refusal) => Outcome::Refused(refusal),
+            Rejection::Placed(shards) => Outcome::Placed(shards),
         }
     }
 }

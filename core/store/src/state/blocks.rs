@@ -23,7 +23,13 @@ impl Applier<'_> {
     }
 
     pub fn decide_delegated_block(&mut self, block: Block, once: Option<Digest>) -> Result<CommandResult> {
-        self.decide(block, once, once.map(block::digest_at_delegate))
+        let key = once.map(block::digest_at_delegate);
+        if let Some(digest) = key
+            && let Some(shards) = self.renew_placement(digest)?
+        {
+            return Ok(Outcome::Placed(shards).into());
+        }
+        self.decide(block, once, key)
     }
 
     /// Refuses the whole block, or else makes this shard's writes and puts the other shards' parts in the outbox. The

@@ -133,7 +133,7 @@ impl Model {
                     ..
                 }) => {}
                 Command::Write(Write { operation: Operation::Place(placement), expires, once }) => {
-                    self.place(shard, placement, once, age <= expires && entry.format >= Format::SAFEGUARDS)
+                    self.place(shard, placement, once, age <= expires && entry.format >= Format::SAFEGUARDS);
                 }
                 Command::Write(Write { operation, expires, once })
                     if age <= expires && self.charge(&operation, &mut cost) =>

@@ -29,11 +29,14 @@ impl Model {
         let is_taken = self.is_in_time(shard, &write)
             && !format.is_some_and(|format| write.lacks_key_hash(format))
             && match handling {
-                Handling::Own => {
-                    self.charge(&write.operation, entry_cost)
-                        && self.write_unless_placed(shard, write.operation, write.once)?
-                }
-                Handling::Delegated => self.write_passed_on(shard, write, false).map(|()| true)?,
+                Handling::Own => match write.operation {
+                    Operation::Place(placement) => self.place(shard, placement, write.once, true),
+                    operation => {
+                        self.charge(&operation, entry_cost)
+                            && self.write_unless_placed(shard, operation, write.once)?
+                    }
+                },
+                Handling::Delegated => self.write_passed_on(shard, write, false)?,
                 Handling::Relayed { to, expires } => {
                     self.enqueue(shard, to, Pending::Relayed(Write { expires, ..write }));
                     true
@@ -53,13 +56,20 @@ impl Model {
         Ok(())
     }
 
-    fn write_passed_on(&mut self, shard: ShardId, write: Write, is_from_copy: bool) -> Checked {
+    /// Returns false if the shard turns the write away.
+    fn write_passed_on(&mut self, shard: ShardId, write: Write, is_from_copy: bool) -> Checked<bool> {
         if !self.is_in_time(shard, &write) {
-            return Ok(());
+            return Ok(false);
+        }
+        if let Operation::Place(placement) = write.operation {
+            return Ok(self.place(shard, placement, write.once, true));
         }
         let key = write.once.map(|once| strong_digest(once, &write.operation));
         let key =
             if matches!(write.operation, Operation::Block(_)) { key.map(digest_at_delegate) } else { key };
+        if key.is_some_and(|key| self.is_placed.get(&(shard, key)) == Some(&true)) {
+            return Ok(false);
+        }
         let known = self.keys_since_recovery.get(&shard);
         if is_from_copy || known.is_some() {
             // An outbox may deliver a write again that a recovery has lost, together with its key.
@@ -68,7 +78,10 @@ impl Model {
         }
         let id = self.write(shard, write.operation)?;
         self.note_key(shard, id, key);
-        Ok(())
+        if self.registry.writes[id].effect.is_some() {
+            self.is_placed.extend(key.map(|key| ((shard, key), false)));
+        }
+        Ok(true)
     }
 
     /// Notes the key that a recovered shard has filed, if the write has taken effect.

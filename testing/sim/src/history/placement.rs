@@ -11,13 +11,14 @@ use super::model::Model;
 use crate::violation::Checked;
 
 impl Model {
+    /// Returns false if the shard answers with a placement, which turns the rest of a run away.
     pub(super) fn place(
         &mut self,
         shard: ShardId,
         placement: Placement,
         once: Option<Once>,
         is_in_time: bool,
-    ) {
+    ) -> bool {
         let was_made_before_upgrade =
             once.is_some_and(|once| self.is_placed.contains_key(&(shard, once.digest)));
         // A placement that proposes nothing only looks for an earlier attempt, and does not use up the key.
@@ -25,6 +26,7 @@ impl Model {
         if is_in_time && is_proposal {
             self.is_placed.entry((shard, placement.key)).or_insert(!was_made_before_upgrade);
         }
+        !was_made_before_upgrade && !self.is_placed.contains_key(&(shard, placement.key))
     }
 
     /// Returns false if the shard turns the write away.

@@ -139,11 +139,12 @@ fn adds_with_keys_stay_in_their_region_when_a_key_shard_leaves_and_are_made_once
 }
 
 /// Sends a write or a block that adds one object, and returns its id, which is the highest result.
-fn new_id(cluster: &mut Cluster, write: WriteId) -> Checked<u64> {
+pub fn new_id(cluster: &mut Cluster, write: WriteId) -> Checked<u64> {
     let reply = cluster.call(HOME.follower, |it, client| it.send_write(client, write, None))?;
     let result =
         |reply: &Reply| if let [Reply::Integer(result), ..] = reply.parts() { Some(*result) } else { None };
-    Ok(result(&reply).or(reply.parts().iter().filter_map(result).max()).expect("the write is acknowledged"))
+    let id = result(&reply).or(reply.parts().iter().filter_map(result).max());
+    Ok(id.unwrap_or_else(|| panic!("the write got {reply:?}")))
 }
 
 /// The old disk says that its leader is the shard's only voter, and so a majority by itself.

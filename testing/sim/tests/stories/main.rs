@@ -31,6 +31,7 @@ mod moves;
 mod outbox_numbers;
 mod outdated_configs;
 mod pipelines;
+mod placements;
 mod prefetch;
 mod purges;
 mod reconfiguration;

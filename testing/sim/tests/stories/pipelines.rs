@@ -11,7 +11,7 @@ use liana_sim::{Checked, Cluster, MS, SECOND};
 use crate::blocks::{block, far_apart, ids_in_each_region};
 use crate::fixtures::*;
 
-fn register(
+pub fn register(
     cluster: &mut Cluster,
     operations: impl IntoIterator<Item = Operation>,
     once: bool,
@@ -22,7 +22,7 @@ fn register(
         .collect()
 }
 
-fn send(cluster: &mut Cluster, follower: NodeId, writes: &[usize]) -> Vec<CommandId> {
+pub fn send(cluster: &mut Cluster, follower: NodeId, writes: &[usize]) -> Vec<CommandId> {
     let client = cluster.connect(follower);
     let send_one = |&write: &usize| {
         let command = cluster.send_write(client, write, None);
@@ -32,7 +32,7 @@ fn send(cluster: &mut Cluster, follower: NodeId, writes: &[usize]) -> Vec<Comman
 }
 
 /// The code of each reply, or "ok".
-fn codes(cluster: &mut Cluster, commands: Vec<CommandId>) -> Checked<Vec<String>> {
+pub fn codes(cluster: &mut Cluster, commands: Vec<CommandId>) -> Checked<Vec<String>> {
     commands.into_iter().map(|command| Ok(cluster.reply(command)?.code().unwrap_or("ok").into())).collect()
 }
 

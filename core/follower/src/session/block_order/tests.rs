@@ -48,6 +48,7 @@ fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bo
         chain: None,
         path: Path::Direct,
         placing: Placing::Direct,
+        homes: Box::default(),
         inverse_shard: None,
         block_shards,
         has_few_pending_writes: true,

@@ -1,0 +1,155 @@
+//! Homes move between the attempts of a write with a `ONCE` key and a new id. The model checks that none is made twice.
+
+use liana_model::cluster::{Edit, Survive};
+use liana_model::command::{ObjectEdit, Operation};
+use liana_model::{Id, ShardId};
+use liana_sim::clients::Reply;
+use liana_sim::history::WriteId;
+use liana_sim::world::Setup;
+use liana_sim::{Checked, Cluster, MS, SECOND};
+
+use crate::blocks::block;
+use crate::fixtures::*;
+use crate::growth::new_id;
+use crate::pipelines::{codes, register, send};
+
+/// The key shards of [`HOME`], in a cluster of six shards.
+const KEY_SHARDS: [ShardId; 2] = [0, 3];
+
+fn start_with_six_shards(mut setup: Setup) -> Checked<Cluster> {
+    setup.spec.shards = 6;
+    Cluster::ready(setup)
+}
+
+fn add(data: String) -> Operation {
+    Operation::Add { kind: "post".into(), data: data.into() }
+}
+
+/// Makes one of the key shards the only shard of [`HOME`], and returns it. They take turns.
+fn leave_one_at_home(cluster: &mut Cluster, turn: usize) -> Checked<ShardId> {
+    let (stays, leaves) = (KEY_SHARDS[turn % 2], KEY_SHARDS[(turn + 1) % 2]);
+    reconfigure(cluster, &[Edit::Home(stays, 0), Edit::Home(leaves, 1)], 15 * SECOND)?;
+    assert_eq!([stays, leaves].map(|shard| cluster.world.topology().home(shard)), [0, 1]);
+    Ok(stays)
+}
+
+fn new_ids(cluster: &mut Cluster, writes: &[WriteId]) -> Checked<Vec<Id>> {
+    writes.iter().map(|&write| new_id(cluster, write)).collect()
+}
+
+/// Makes the writes, which must end up on `shard`, and retries them while each key shard is away.
+fn make_and_retry(cluster: &mut Cluster, writes: &[WriteId], shard: ShardId) -> Checked<Vec<Id>> {
+    let ids = new_ids(cluster, writes)?;
+    for &id in &ids {
+        assert_eq!(cluster.world.topology().shard_of(id), shard);
+    }
+    for turn in 0..2 {
+        leave_one_at_home(cluster, turn)?;
+        assert_eq!(new_ids(cluster, writes)?, ids);
+    }
+    Ok(ids)
+}
+
+/// Each refusal adds a placement to the chain, which so returns to shards that it has passed.
+#[test]
+fn a_refused_add_is_made_once_and_at_home_although_the_shards_that_were_chosen_for_it_have_left() -> Checked {
+    for refusals in 1..=3 {
+        let mut cluster = start_with_six_shards(Setup::standard(3, Survive::Nothing))?;
+        let id = cluster.ids_on(1).next().unwrap();
+        let kinds = |n| {
+            let first = block([add(format!("first {n}")), put(id, format!("first {n}"))]);
+            [add(format!("single {n}")), first]
+        };
+        let writes = register(&mut cluster, (0..8).flat_map(kinds), true);
+        for turn in 0..refusals {
+            leave_one_at_home(&mut cluster, turn)?;
+            cluster.world.kill(HOME.leader);
+            cluster.run_for(6 * SECOND)?;
+            for &write in &writes {
+                let commands = send(&mut cluster, HOME.follower, &[write]);
+                assert_eq!(codes(&mut cluster, commands)?, ["UNAVAILABLE"]);
+            }
+            cluster.world.heal()?;
+            cluster.await_healthy()?;
+        }
+        let shard = leave_one_at_home(&mut cluster, refusals)?;
+        make_and_retry(&mut cluster, &writes, shard)?;
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+/// The block keeps its coordinator, so a write may follow it in its chain while it is placed anew.
+#[test]
+fn a_block_that_has_met_a_conflict_is_placed_anew_and_is_not_overtaken_meanwhile() -> Checked {
+    let mut cluster = start_with_six_shards(three_regions())?;
+    let ids = Vec::from_iter(cluster.ids_on(1).take(8));
+    let if_absent = |id| Operation::Object { id, if_version: Some(0), edit: ObjectEdit::Delete };
+    let blocks = ids.iter().map(|&id| block([if_absent(id), add(format!("after {id}"))]));
+    let writes = register(&mut cluster, blocks, true);
+    leave_one_at_home(&mut cluster, 0)?;
+    for (&id, &write) in ids.iter().zip(&writes) {
+        save(&mut cluster, HOME.follower, put(id, "in the way"))?;
+        let commands = send(&mut cluster, HOME.follower, &[write]);
+        assert_eq!(codes(&mut cluster, commands)?, ["CONFLICT"]);
+        save(
+            &mut cluster,
+            HOME.follower,
+            Operation::Object { id, if_version: None, edit: ObjectEdit::Delete },
+        )?;
+    }
+    let shard = leave_one_at_home(&mut cluster, 1)?;
+    for (&id, &write) in ids.iter().zip(&writes) {
+        let behind = register(&mut cluster, [put(id, "behind")], false);
+        let commands = send(&mut cluster, HOME.follower, &[write, behind[0]]);
+        assert_eq!(codes(&mut cluster, commands)?, ["ok", "ok"]);
+    }
+    make_and_retry(&mut cluster, &writes, shard)?;
+    cluster.audit()
+}
+
+/// The follower dies at each stage of the first attempts, so some blocks have a delegate that has never heard of them.
+#[test]
+fn a_delegated_block_that_was_never_made_is_made_once_and_at_home_after_its_key_shard_has_left() -> Checked {
+    for delay in [100, 200, 350] {
+        let mut setup = three_regions();
+        setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = 200.0);
+        let mut cluster = start_with_six_shards(setup)?;
+        let author = cluster.ids_on(2).next().unwrap();
+        let items = Vec::from_iter((0..18).map(|n| cluster.ids_on([2, 1, 0][n % 3]).nth(n + 1).unwrap()));
+        let post = |(n, &id): (usize, &Id)| {
+            let mut writes = [put(id, n), put(author, n), add(format!("post {n}"))];
+            writes.rotate_right(n % 2);
+            block(writes)
+        };
+        let writes = register(&mut cluster, items.iter().enumerate().map(post), true);
+        cluster.clients.allow_failures();
+        send(&mut cluster, HOME.follower, &writes);
+        cluster.run_for(delay * MS)?;
+        cluster.world.kill(HOME.follower);
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+
+        let shard = leave_one_at_home(&mut cluster, 0)?;
+        let mut unmade = Vec::new();
+        for (&id, &write) in items.iter().zip(&writes) {
+            if cluster.read(HOME.follower, get_fresh(id))? == Reply::Nil {
+                unmade.push(write);
+            }
+        }
+        make_and_retry(&mut cluster, &unmade, shard)?;
+
+        // With every key shard at home again, a retry behind another block is delegated as the first attempt was.
+        let ids = new_ids(&mut cluster, &writes)?;
+        reconfigure(&mut cluster, &KEY_SHARDS.map(|shard| Edit::Home(shard, 0)), 15 * SECOND)?;
+        for &write in &writes {
+            let [ahead, behind] = ["ahead", "behind"].map(|it| put(author, format!("{it} {write}")));
+            let others = register(&mut cluster, [block([ahead]), behind], false);
+            let commands = send(&mut cluster, HOME.follower, &[others[0], write, others[1]]);
+            assert_eq!(codes(&mut cluster, commands)?, ["ok"; 3]);
+        }
+        assert_eq!(new_ids(&mut cluster, &writes)?, ids);
+        cluster.audit()?;
+    }
+    Ok(())
+}

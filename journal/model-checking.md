@@ -107,7 +107,7 @@ warning. So each rule is tied to bounds within which its absence causes a violat
 - **Old disks on a majority of the voters,** and the nonces and the failover log that detect them afterwards. Followers and reads are absent too.
 - **Membership changes,** except the one that ends a recovery. [A second model](../testing/model-check/src/moves.rs) has a move's joint consensus, eras and restored machines, with whole elections as its steps.
   Its two larger scenarios, of which one has five nodes, took 276 s of one core in `liana-model-check moves`, and have no violation.
-  The scenario `replacement` has two processes of one name, but no model has a resumed snapshot. The change that ends a recovery is a single entry in the model, but uses joint consensus in the server. Learners exist only during a recovery, and a run has at most one recovery.
+  The scenario `replacement` has two processes of one name, and [a small model](../testing/model-check/src/marks.rs) has a resumed snapshot. The change that ends a recovery is a single entry in the model, but uses joint consensus in the server. Learners exist only during a recovery, and a run has at most one recovery.
 - **Unsynced writes,** except a primary's last entry. A secondary's write and its sync are one step.
 - **Raft's own machinery:** probing, flow control, leases, log compaction, and snapshots in chunks. In the model, an append carries the whole log from index 1.
 - **The operator's choice of a copy to recover from.** The model drops the entries from before a recovery, so it does not say what a recovery keeps.

@@ -25,11 +25,14 @@ stories=$(cargo test "${flags[@]}" --test stories --no-run 2>&1 | sed -n 's/.*Ex
 "$stories" >/dev/null || { echo "error: the stories fail with no defect, so a failure would prove nothing" >&2 && exit 1; }
 
 try_defect() {
-    local seeds=(--seeds 0..2000) caught
+    local seeds=(--seeds 0..2000) story caught
     if grep -q "^$1 *Promise 9" $list; then seeds=(--damage --seeds 0..500); fi
     export LIANA_PLANTED_DEFECT=$1
-    caught=$("$stories" --test-threads 1 2>&1 | grep -m1 '^test .*FAILED$') ||
-        caught=$("$CARGO_TARGET_DIR/release/liana-sim" "${seeds[@]}" --threads 1 --failures 1 2>&1 | grep -m1 '^seed ') || true
+    story=$(grep -A1 "^$1 " $list | sed -n 's/^  *//p')
+    failed_story() { "$stories" --test-threads 1 "$@" 2>&1 | grep -m1 '^test .*FAILED$'; }
+    caught=$([ -n "$story" ] && failed_story --exact "$story") ||
+        caught=$("$CARGO_TARGET_DIR/release/liana-sim" "${seeds[@]}" --threads 1 --failures 1 2>&1 | grep -m1 '^seed ') ||
+        caught=$(failed_story) || true
     printf '%-34s %.150s\n' "$1" "${caught:-NOT CAUGHT}"
     [ -n "$caught" ]
 }

@@ -5,6 +5,7 @@
 //! every voter.
 
 use liana_model::cluster::{Edit, Role, Survive};
+use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::world::{Latencies, Setup};
@@ -58,8 +59,13 @@ fn finish_move_and_expect(cluster: &mut Cluster, id: Id, data: &str) -> Checked 
 #[test]
 fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_campaign_in_the_old_group() -> Checked
 {
-    for restarts in [false, true] {
-        let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
+    // From format 10 on, a restarted voter also learns from its peers how far its log is committed.
+    for (restarts, format) in
+        [(false, Format::SAFEGUARDS), (true, Format::SAFEGUARDS), (true, Format::COMPACT_FEED)]
+    {
+        let mut setup = Setup::standard(2, Survive::Node);
+        setup.spec.format = format;
+        let (mut cluster, id) = start_cluster(setup)?;
         let slow_voter = 1;
         let old_peers = [0, 2];
         cluster.world.isolate(&[slow_voter]);
@@ -83,6 +89,8 @@ fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_campaign
         cluster.world.isolate(&OLD);
         cluster.world.reconnect(&OLD, &OLD);
         if restarts {
+            // It would otherwise not campaign for lack of the other leaders, whatever its log says.
+            cluster.world.waive_outsiders();
             cluster.world.kill(slow_voter);
             cluster.world.start(slow_voter)?;
         }

@@ -229,8 +229,10 @@ fn in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_check
     story.roll_back(|story| {
         story.save_links(story.destination, 2)?;
         story.cluster.world.block_packets(&[story.source_leader], &[story.other_leader]);
+        story.cluster.world.waive_outsiders();
         Ok(())
     })?;
+    assert!(story.cluster.world.primary_of(story.source).is_some());
     for _ in 0..3 {
         assert!(!story.link_to(story.destination)?);
     }

@@ -400,3 +400,26 @@ fn a_deep_pipeline_does_not_give_up_on_a_replica_that_its_follower_has_not_liste
     assert_eq!(data_or_error(cluster.reply(last)?), "nil");
     Ok(())
 }
+
+/// The region's replica counts as current although its disk keeps it a moment behind the remote one.
+#[test]
+fn a_follower_that_returns_to_its_regions_replica_shows_no_older_version() -> Checked {
+    let setup = three_regions();
+    let (mut cluster, id) = start_cluster(setup.clone())?;
+    cluster.world.kill(FAR.leader);
+    cluster.run_for(5 * SECOND)?;
+    cluster.world.set_latencies(FAR.leader, Latencies { sync: 200 * MS, ..setup.latencies });
+    cluster.world.start(FAR.leader)?;
+
+    let writer = cluster.connect(HOME.follower);
+    let mut shown = Vec::new();
+    for number in 0..1000 {
+        let write = cluster.model.registry.register(put(id, number), false).unwrap();
+        cluster.send_write(writer, write, None);
+        cluster.run_for(10 * MS)?;
+        // Each read has a new connection, which only the follower's watermark keeps from going back.
+        shown.push(data_or_error(cluster.read(FAR.follower, get(id))?).parse::<u64>().ok());
+    }
+    assert!(shown.is_sorted() && shown[999] > Some(900), "{shown:?}");
+    Ok(())
+}

@@ -257,6 +257,59 @@ fn a_backup_of_a_restored_cluster_fails_if_a_shard_has_another_history_by_the_ti
     assert!(env.run_failing(&format!("backup --connect {proxy} copy")).contains("recovered meanwhile"));
 }
 
+/// Returns an address at which a restored server cannot name its histories, as before format 10. Just before a backup's cut,
+/// the ids of the shard that `shard_of` picks move up to the clock, and the shard of `PERSON` is written.
+fn with_ids_that_reach_the_clock(env: &TestEnv, shard_of: fn(&mut Client) -> u16) -> String {
+    let mut db = Client::connect(&env.address());
+    let shard = shard_of(&mut db);
+    let mut move_ids = move || {
+        let (_, now, _): (u64, u64, String) = db.call(&format!("SHARD.RESERVE {shard} 0"));
+        db.write(&format!("SHARD.RESERVE 0 {}", 1u64 << 51));
+        db.write(&format!("SHARD.RESERVE {shard} {now}"));
+        db.write(&format!("OBJ.PUT {PERSON} user name"));
+    };
+    move_ids();
+    let edit = move |commands: String| {
+        if commands.contains("SHARD.OPENCUT") {
+            move_ids();
+        }
+        Way::Pause.enforce(commands).replace("SHARD.HISTORY", "SHARD.DISABLE")
+    };
+    editing_proxy(env.address(), edit, |replies| replies)
+}
+
+fn shard_of_person(db: &mut Client) -> u16 {
+    let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {PERSON}")).0;
+    assert_ne!(shard, 0, "the ids of that shard are far ahead of the clock");
+    shard
+}
+
+/// With no feed, a write moves the feed's start as a recovery does.
+#[test]
+fn a_backup_in_an_older_format_fails_if_the_ids_and_the_feed_of_a_shard_move_as_in_a_recovery() {
+    let env = TestEnv::new();
+    let _server = env.serve("--feed-age 0");
+    let proxy = with_ids_that_reach_the_clock(&env, shard_of_person);
+    assert!(env.run_failing(&format!("backup --connect {proxy} copy")).contains("recovered meanwhile"));
+}
+
+#[test]
+fn a_backup_in_an_older_format_fails_if_the_ids_of_the_catalog_move_as_in_a_recovery() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let catalog = |db: &mut Client| db.call::<redis::InfoDict>("INFO").get("shards").unwrap();
+    let proxy = with_ids_that_reach_the_clock(&env, catalog);
+    assert!(env.run_failing(&format!("backup --connect {proxy} copy")).contains("recovered meanwhile"));
+}
+
+#[test]
+fn a_backup_in_an_older_format_succeeds_if_the_ids_merely_keep_up_with_the_clock() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let proxy = with_ids_that_reach_the_clock(&env, shard_of_person);
+    assert!(env.run(&format!("backup --connect {proxy} copy")).contains("Backed up 1 objects"));
+}
+
 #[test]
 fn a_backup_fails_if_the_catalog_has_another_history_by_the_time_that_the_link_types_are_read() {
     let Scene { env, _server, .. } = Scene::new(0);

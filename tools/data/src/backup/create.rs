@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
-use futures_util::future::try_join_all;
 use indicatif::{HumanBytes, HumanCount};
 use liana_admin::ConnectArgs;
 use liana_client::{Error, Id};
@@ -13,6 +12,7 @@ use liana_model::new_ids::follows_lost_history;
 
 use super::cut::Cut;
 use super::folder::{BackupFolder, FORMAT, LockedFolder, Manifest};
+use super::histories::{Histories, RECOVERED_MEANWHILE};
 use super::late_writes::{Redo, is_saved_side};
 use super::marker;
 use super::purged_links::{PurgedLinks, UnclearRetype};
@@ -25,7 +25,6 @@ use crate::row::Row;
 
 /// A reading starts again if no replica of some shard has kept its read view, or if it meets an [`UnclearRetype`].
 const ATTEMPTS: usize = 3;
-const RECOVERED_MEANWHILE: &str = "a shard has been recovered meanwhile";
 const REPAIR_ADVICE: &str =
     "the links have not been shown to agree with their inverses; first run: liana check --repair";
 
@@ -72,9 +71,7 @@ async fn back_up(
     began: u64,
     progress: &Progress,
 ) -> Result<Manifest> {
-    // The last of these shards is the catalog's.
-    let histories = || try_join_all((0..=cluster.shards.end).map(|shard| cluster.history(shard)));
-    let first_histories = histories().await?;
+    let histories = Histories::read(cluster).await?;
     let was_recovered = follows_lost_history(last_id(cluster).await?);
     check_links(cluster, was_recovered, progress).await?;
     let copy = async || read_shards(cluster, Cut::open(cluster).await?, Some(folder), progress).await;
@@ -83,9 +80,7 @@ async fn back_up(
     let last_id = last_id(cluster).await?;
     ensure!(was_recovered || !follows_lost_history(last_id), RECOVERED_MEANWHILE);
     let link_types = cluster.link_types().await?.into_iter().map(|kind| (kind.name, kind.inverse)).collect();
-    // Whatever was read from a shard that has been recovered may lack writes from before the backup began.
-    let mut pairs = first_histories.iter().zip(histories().await?);
-    ensure!(pairs.all(|(first, now)| first.is_none() || *first == now), RECOVERED_MEANWHILE);
+    histories.check_unchanged(cluster).await?;
     let manifest = Manifest {
         format: FORMAT,
         cluster: cluster.id.clone(),

@@ -8,6 +8,7 @@
 pub mod create;
 mod cut;
 mod folder;
+mod histories;
 mod late_writes;
 mod marker;
 mod pause;

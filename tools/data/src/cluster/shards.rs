@@ -1,5 +1,6 @@
 //! The admin commands that work on one shard, and the scan that is built on them.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -35,6 +36,15 @@ pub struct ReadView {
     /// The log index at which every replica took the snapshot.
     pub index: u64,
     /// The view has every change up to this version.
+    pub version: Version,
+}
+
+/// How far a shard's new ids had come at one moment.
+#[derive(Clone, Copy)]
+pub struct IdCounter {
+    /// The highest id that was handed out or reserved.
+    pub last_id: Id,
+    /// The shard's version, which follows the cluster's clock in microseconds.
     pub version: Version,
 }
 
@@ -168,7 +178,26 @@ impl Cluster {
 
     /// The shard's version, which follows the cluster's clock in microseconds.
     pub async fn present_version(&self, shard: Shard) -> Result<Version> {
-        Ok(self.client.call::<(Value, Version, Value)>(cmd("SHARD.RESERVE").arg(shard).arg(0)).await?.1)
+        Ok(self.id_counter(shard).await?.version)
+    }
+
+    /// Commits an empty write, so the answer is current.
+    pub async fn id_counter(&self, shard: Shard) -> Result<IdCounter> {
+        let (last_id, version, _token): (_, _, Value) =
+            self.client.call(cmd("SHARD.RESERVE").arg(shard).arg(0)).await?;
+        Ok(IdCounter { last_id, version })
+    }
+
+    /// The version after which the shard's feed still has every change.
+    pub async fn feed_start(&self, shard: Shard) -> Result<Version> {
+        // A follower reads the feed from a replica that has applied the writes which it has acknowledged.
+        let catch_up = cmd("SHARD.RESERVE").arg(shard).arg(0).take();
+        let ask = cmd("XINFO").arg("STREAM").arg(format!("changes:{shard}")).take();
+        let mut info: HashMap<String, Value> = self.client.call_after(&catch_up, &ask).await?;
+        let position = info.remove("max-deleted-entry-id").map(String::from_redis_value).transpose()?;
+        position
+            .and_then(|it| it.split_once('-')?.0.parse().ok())
+            .context("XINFO does not say where the feed starts")
     }
 
     /// Asks the follower which shard holds the id.

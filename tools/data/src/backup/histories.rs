@@ -1,0 +1,98 @@
+//! Finds out whether a shard has been recovered while a backup ran. What was read from it may then lack writes from before
+//! the backup began.
+//!
+//! From format 10 on, a shard names its history. In an older format the tool goes by two counters, the last id and the start
+//! of the feed. A recovery moves both past every earlier version, so one that has stayed behind rules a recovery out.
+
+use anyhow::{Context, Result, ensure};
+use futures_util::future::try_join_all;
+
+use crate::cluster::{Cluster, IdCounter, Shard};
+
+pub const RECOVERED_MEANWHILE: &str = "a shard has been recovered meanwhile";
+const MAYBE_RECOVERED: &str = "a shard has been recovered meanwhile, or else both its new ids and the start of its feed have \
+    passed the time at which the backup began; only from format 10 on can these be told apart";
+
+/// What each shard has shown of its history. The last is the catalog.
+pub struct Histories(Vec<History>);
+
+#[derive(Clone, Copy)]
+enum History {
+    Named(u64),
+    Unnamed(IdCounter),
+}
+
+impl Histories {
+    pub async fn read(cluster: &Cluster) -> Result<Histories> {
+        let read = async |shard| match cluster.history(shard).await? {
+            Some(id) => Ok(History::Named(id)),
+            None => cluster.id_counter(shard).await.map(History::Unnamed),
+        };
+        try_join_all((0..=cluster.shards.end).map(read)).await.map(Histories)
+    }
+
+    /// Fails unless every shard is known to have the same history still.
+    pub async fn check_unchanged(&self, cluster: &Cluster) -> Result<()> {
+        let check = async |(shard, history): (Shard, &History)| {
+            history.check_unchanged(cluster, shard).await.with_context(|| format!("shard {shard}"))
+        };
+        try_join_all((0..).zip(&self.0).map(check)).await.map(drop)
+    }
+}
+
+impl History {
+    async fn check_unchanged(self, cluster: &Cluster, shard: Shard) -> Result<()> {
+        match self {
+            History::Named(id) => ensure!(cluster.history(shard).await? == Some(id), RECOVERED_MEANWHILE),
+            History::Unnamed(before) => {
+                if !ids_rule_out_recovery(before, cluster.id_counter(shard).await?) {
+                    // The catalog has no feed, and hands out no ids.
+                    ensure!(cluster.shards.contains(&shard), RECOVERED_MEANWHILE);
+                    ensure!(cluster.feed_start(shard).await? <= before.version, MAYBE_RECOVERED);
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+/// A recovery [moves the ids](liana_model::new_ids::above_lost_history) up to the present version. Ids that an import has
+/// pushed above the versions are moved on by days' worth of versions instead, or fall back if that import is lost.
+fn ids_rule_out_recovery(before: IdCounter, after: IdCounter) -> bool {
+    let Some(risen) = after.last_id.checked_sub(before.last_id) else { return false };
+    let Some(elapsed) = after.version.checked_sub(before.version) else { return false };
+    risen == 0 || after.last_id <= before.version || (before.last_id > after.version && risen <= elapsed)
+}
+
+#[cfg(test)]
+mod tests {
+    use liana_model::new_ids::{FIRST_ID, above_lost_history};
+
+    use super::*;
+
+    const SECOND: u64 = 1_000_000;
+    const BEGAN: u64 = 1_800_000_000 * SECOND;
+    const IMPORTED: u64 = 1 << 60;
+
+    fn is_ruled_out(first_id: u64, last_id: u64) -> bool {
+        let after = IdCounter { last_id, version: BEGAN + 60 * SECOND };
+        ids_rule_out_recovery(IdCounter { last_id: first_id, version: BEGAN }, after)
+    }
+
+    #[test]
+    fn ids_that_are_handed_out_well_behind_or_ahead_of_the_clock_rule_out_a_recovery() {
+        for first_id in [FIRST_ID, BEGAN - SECOND, IMPORTED] {
+            assert!(is_ruled_out(first_id, first_id) && is_ruled_out(first_id, first_id + 50_000));
+        }
+    }
+
+    #[test]
+    fn the_ids_of_a_recovered_shard_never_rule_it_out() {
+        for first_id in [FIRST_ID, BEGAN - SECOND, BEGAN, BEGAN + SECOND, IMPORTED] {
+            for id_of_copy in [FIRST_ID, first_id - 1000, first_id] {
+                let recovered = above_lost_history(id_of_copy, BEGAN - 5 * SECOND, BEGAN + 10 * SECOND);
+                assert!(!is_ruled_out(first_id, recovered), "{first_id} {id_of_copy}");
+            }
+        }
+    }
+}

@@ -12,4 +12,5 @@
 
 **Cost.** An empty row does not name its link, so other links' retries that wait at that moment get `UNKNOWN` as well.
 
-**Not tried.** A former primary that still holds such a reply after a handover is not told that its successor has sent the move without the link.
+**Review.** By reading, the retry of a block waits for the same kind of row and is covered, no retry can be confirmed before the move, and one that is applied later lies behind the row that replaced the data.
+But only the sender's own replies were given up, so [a former primary acknowledged such a retype](bug-former-primary-acknowledges-superseded-retype.md).

@@ -12,7 +12,7 @@ use super::replication::catch_up_window::CatchUpWindow;
 use super::replication::idle::HeartbeatRounds;
 use super::snapshot::orders::SnapshotOrders;
 use crate::state::Members;
-use crate::timeouts::MIN_TIME_AS_PRIMARY;
+use crate::timeouts::{MIN_TIME_AS_PRIMARY, PREDECESSOR_ANSWERS_FOR};
 
 /// A peer counts as caught up if it has what was committed this many heartbeat ticks ago, which is about a second.
 const COMMIT_INDEXES_KEPT: usize = 4;
@@ -98,6 +98,12 @@ impl Replica {
         if !self.is_rebuilding() {
             self.recovering = false;
         }
+    }
+
+    /// Whether this replica has been the primary for so long that no follower still waits for an earlier one to answer.
+    pub fn has_outlasted_predecessors(&self, now: Now) -> bool {
+        let began = self.as_primary.as_ref().and_then(|primary| primary.first_entry_at);
+        began.is_some_and(|at| now.since(at) >= PREDECESSOR_ANSWERS_FOR)
     }
 
     /// Whether this replica is the primary, and streams its log to the peer, which is about a second behind at most.

@@ -2,6 +2,7 @@
 
 use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::LinkType;
+use liana_model::cluster::{Role, Survive};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
 use liana_model::recovery::CopyState;
 use liana_model::{Id, Key, NodeId};
@@ -307,20 +308,29 @@ fn retype_after_loss(is_retyped_again: bool) -> Checked {
 
 /// Returns large links from one id, whose other sides a recovery has lost, as a function of a link's number.
 fn lost_links(count: usize) -> Checked<(Cluster, impl Fn(usize, LinkType, LinkEdit) -> Operation)> {
-    let (mut cluster, home) = start_cluster(voter_and_learner())?;
+    lost_links_in(voter_and_learner(), count)
+}
+
+fn lost_links_in(
+    setup: Setup,
+    count: usize,
+) -> Checked<(Cluster, impl Fn(usize, LinkType, LinkEdit) -> Operation)> {
+    let (mut cluster, home) = start_cluster(setup)?;
     let topology = cluster.world.topology().clone();
+    let leaders = Vec::from_iter(topology.present_in(1, Role::Leader));
+    let follower = topology.present_in(1, Role::Follower).next().unwrap();
     let is_ordered_at_home = |&id: &Id| topology.shards_for_link(home, FRIEND, id) == (SHARD, Some(1));
     let ids = Vec::from_iter(cluster.ids_on(1).filter(is_ordered_at_home).take(count));
     let near = ids[0];
     let link = move |at: usize, kind, edit| Operation::Link { id1: home, kind, id2: ids[at], edit };
     for at in 0..count {
         let data = format!("{at:1000}").into();
-        save(&mut cluster, NEAR.follower, link(at, FRIEND, LinkEdit::Add { time: None, data }))?;
+        save(&mut cluster, follower, link(at, FRIEND, LinkEdit::Add { time: None, data }))?;
     }
     cluster.run_for(5 * SECOND)?;
-    wipe(&mut cluster, &[NEAR.leader])?;
+    wipe(&mut cluster, &leaders)?;
     assert_refuses(&mut cluster, near)?;
-    recover_all(&mut cluster, NEAR.leader, CopyState::Rebuilding)?;
+    recover_all(&mut cluster, leaders[0], CopyState::Rebuilding)?;
     Ok((cluster, link))
 }
 
@@ -371,5 +381,47 @@ fn the_retry_of_a_retype_is_not_acknowledged_while_its_link_lacks_a_side() -> Ch
         assert_eq!(at_once, cluster.read(NEAR.follower, inverse)?);
     }
     cluster.run_for(5 * SECOND)?;
+    cluster.audit()
+}
+
+/// The former primary cannot reach the destination until its successor has had time to send the move without the link. The
+/// other links keep the row that sets it right from following at once.
+#[test]
+fn a_former_primary_does_not_acknowledge_a_retype_while_its_link_lacks_a_side() -> Checked {
+    let setup = Setup::standard(2, Survive::Node);
+    let (mut cluster, link) = lost_links_in(setup, 30)?;
+    let topology = cluster.world.topology().clone();
+    let leaders_in = |region| Vec::from_iter(topology.present_in(region, Role::Leader));
+    let follower = topology.present_in(0, Role::Follower).next().unwrap();
+    let is_primary = |&node: &NodeId| {
+        cluster.world.store(node).and_then(|store| store.replica(SHARD)).is_some_and(|it| it.is_primary())
+    };
+    let former = leaders_in(0).into_iter().find(is_primary).unwrap();
+    let send = |cluster: &mut Cluster, operation| {
+        let client = cluster.connect(follower);
+        let write = cluster.model.registry.register(operation, true).unwrap();
+        let command_id = cluster.send_write(client, write, None);
+        cluster.keep_reply(command_id)
+    };
+    cluster.clients.allow_failures();
+    cluster.world.block_packets(&[former], &leaders_in(1));
+    let retype = send(&mut cluster, link(0, FRIEND, LinkEdit::Retype(LIKES)));
+    cluster.run_for(20 * MS)?;
+    let add = |at| link(at, LIKES, LinkEdit::Add { time: None, data: format!("later {at}").into() });
+    send(&mut cluster, block((1..30).map(|at| link(at, FRIEND, LinkEdit::Retype(LIKES)))));
+    cluster.run_for(10 * MS)?;
+    send(&mut cluster, block((0..30).map(add)));
+    cluster.run_for(20 * MS)?;
+    cluster.world.begin_shutdown(former);
+    cluster.run_for(2 * SECOND)?;
+    cluster.world.reconnect_all();
+    if cluster.reply(retype)?.code().is_none() {
+        let Operation::Link { id2, .. } = add(0) else { unreachable!() };
+        let inverse = Read { options: get_fresh(id2).options, ..Read::whole(Key::list(id2, LIKED_BY.id)) };
+        assert_eq!(cluster.read(follower, inverse)?.parts()[2].parts().len(), 1);
+    }
+    cluster.world.kill(former);
+    cluster.world.start(former)?;
+    cluster.run_for(20 * SECOND)?;
     cluster.audit()
 }

@@ -13,7 +13,7 @@ In `slow_pages_never_reach_a_consumer.py`, three consumers and reads of 50 ms ar
 
 **Cost.** Each request that needs the disk searches its queue, which has at most 4,096 entries.
 
-**What remains.** Five such consumers ask for about all that this disk can read, and 14 of their 41 reads still failed. They get `UNAVAILABLE`, where `OVERLOADED` would be the true reason.
+**What remains.** Five such consumers ask for about all that this disk can read, and 14 of their 41 reads still failed. They [get `OVERLOADED`](bug-busy-feed-called-unavailable.md).
 
 **Review.** No wrong page was found. A number is reused only while its query is unchanged, it is forgotten when its first page comes, and a restarted follower draws other numbers.
 The story `late_copies_of_a_slow_page_are_not_taken_for_later_pages` compares every reply with the model, with reads on both sides of the two timeouts, and restarts of the follower and the leader.

@@ -6,7 +6,6 @@
 //! The streams first share the reply's bytes equally. If that leaves most of the bytes unused, the streams that have
 //! more entries share the rest in a second round, so one busy shard among many idle ones is still read in large pages.
 
-use liana_model::catalog::Catalog;
 use liana_model::feed::{EarlierEnd, FeedEntry, FeedPage, PageStamps};
 use liana_model::{Millis, Now, Version};
 use liana_protocol::peer::Message;
@@ -87,13 +86,13 @@ impl PendingCommand {
                 Progress::Answered { .. } => self.unanswered += 1,
             }
             // The source may only be slow, so a repeated request keeps its number, and the first page to come is taken.
-            let request = match std::mem::replace(&mut stream.progress, Progress::Due) {
-                Progress::Sent { request, to: asked, .. } if asked == to => request,
-                _ => context.next_request(),
+            let (request, first_at) = match std::mem::replace(&mut stream.progress, Progress::Due) {
+                Progress::Sent { request, to: asked, first_at, .. } if asked == to => (request, first_at),
+                _ => (context.next_request(), context.now.steady),
             };
             let query = stream.next_query(&self.job.request, self.page_bytes);
             if context.connections.send(to, &Message::ReadFeed { request, shard: stream.shard, query }) {
-                stream.progress = Progress::Sent { request, to, at: context.now.steady };
+                stream.progress = Progress::Sent { request, to, first_at, at: context.now.steady };
                 requests.insert(request, (self.number, index));
             }
         }
@@ -222,15 +221,21 @@ impl PendingCommand {
         }
     }
 
-    pub fn reply(&self, catalog: &Catalog) -> Result<Vec<u8>, Error> {
+    pub fn reply(&self, context: &PartitionContext) -> Result<Vec<u8>, Error> {
         if let Some(error) = &self.trimmed {
             return Err(error.clone());
         }
         if !self.has_reached_any {
+            if let Some(stream) = self.streams.iter().find(|stream| stream.waits_for_busy_source(context)) {
+                let name = stream_name(stream.shard);
+                return Err(
+                    Code::Overloaded.because(format!("the leader of {name} is too busy; try again later"))
+                );
+            }
             let name = stream_name(self.streams[0].shard);
             let others = if self.streams.len() > 1 { ", nor can the other streams" } else { "" };
             return Err(Code::Unavailable.because(format!("{name} cannot be reached now{others}; try again")));
         }
-        reply::render(&self.job, &self.streams, catalog)
+        reply::render(&self.job, &self.streams, &context.shared.schema().catalog)
     }
 }

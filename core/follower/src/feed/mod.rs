@@ -129,7 +129,7 @@ impl FeedReads {
         self.streams -= command.job.request.streams.len();
         self.held_bytes -= command.held_bytes();
         command.cancel_requests(&mut self.requests);
-        let reply = command.reply(&context.shared.schema().catalog);
+        let reply = command.reply(context);
         context.activity.read_feed(reply.as_ref().map(|_| command.entries()).map_err(|error| error.code));
         answer(&command.job, reply, context);
     }

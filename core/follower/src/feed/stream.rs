@@ -6,8 +6,9 @@ use liana_protocol::resp::{FeedCommand, FeedRequest, FeedStart};
 
 use super::barrier::Barrier;
 use super::type_names::TypeNames;
+use crate::context::PartitionContext;
 use crate::shared::RouteStatus;
-use crate::timeouts::FEED_RESEND_AFTER;
+use crate::timeouts::{FEED_RESEND_AFTER, READ_TIMEOUT};
 
 /// Each of two clocks may be off by the tolerance before it is corrected, and their bounds are as wide as a round trip.
 const MAX_SKEW: Millis = 4 * ClockBounds::TOLERANCE;
@@ -34,8 +35,8 @@ pub(super) struct Stream {
 pub(super) enum Progress {
     /// A request must be sent as soon as the shard has a source.
     Due,
-    /// A request awaits its page.
-    Sent { request: u64, to: NodeId, at: Millis },
+    /// A request awaits its page. It has been repeated if `at` is later than `first_at`.
+    Sent { request: u64, to: NodeId, first_at: Millis, at: Millis },
     /// A page has come, from a replica whose watermark had this version.
     Answered { watermark: Version },
 }
@@ -64,6 +65,13 @@ impl Stream {
             Progress::Sent { to, at, .. } => route.source != Some(to) || now.since(at) >= FEED_RESEND_AFTER,
             Progress::Answered { watermark } => is_waiting && route.version > watermark,
         }
+    }
+
+    /// Whether the shard's source is alive, and has had the request for most of a command's time without refusing it.
+    pub fn waits_for_busy_source(&self, context: &PartitionContext) -> bool {
+        let Progress::Sent { to, first_at, .. } = self.progress else { return false };
+        let (source, now) = (context.source(self.shard), context.now);
+        source.node() == Some(to) && source.hears_from_source(now) && now.since(first_at) > READ_TIMEOUT / 2
     }
 
     pub fn next_query(&self, request: &FeedRequest, max_bytes: usize) -> FeedQuery {

@@ -1,0 +1,13 @@
+# Readers of the feed on a saturated disk were told that the stream could not be reached
+
+**It is fixed.**
+
+**How it showed.** Five consumers [asked for all that a slow disk could read](bug-slow-feed-pages-never-arrive.md), and a third of their reads got `UNAVAILABLE`, in a healthy cluster.
+
+**Cause.** A command that got no page had only one error.
+
+**Fix.** It gets `OVERLOADED` if [a stream's source](../core/follower/src/feed/stream.rs) still sends heartbeats, and has had the request for over half of the command's time without refusing it. A miss is judged in much the same way.
+
+**Test.** The story `a_reader_of_the_feed_is_told_of_a_saturated_disk_as_a_load_and_of_a_partition_as_an_outage`, which failed without the fix.
+
+**Cost.** None. A leader's refusal names no reason, so one whose queue of 4,096 requests is full still causes `UNAVAILABLE`.

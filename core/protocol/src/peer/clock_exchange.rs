@@ -277,6 +277,27 @@ mod tests {
         }
     }
 
+    /// The leader's reply is slow, so the lower bound is 2 s too early, and the correction of the clock looks like a second
+    /// stop. A time that is too late only makes `MAXAGE` ask for more.
+    #[test]
+    fn a_correction_that_passes_for_a_second_stop_puts_the_time_ahead_only_until_a_leader_answers() {
+        let topology = Topology::new(ClusterSpec::uniform(1, 3, 2, Survive::Node)).unwrap();
+        let mut exchange = ClockExchange::new(FOLLOWERS[0]);
+        let mut error_ms = |reply: Option<(Millis, u64)>, true_ms: u64, behind_ms: u64| {
+            if let Some((stamp, at_ms)) = reply {
+                let wall_us = TRUE_TIME + at_ms * 1000;
+                exchange.receive(LEADERS[0], &Message::ClockReading { stamp, wall_us });
+            }
+            let now = Now { steady: 2000, wall_us: TRUE_TIME + true_ms * 1000 - behind_ms * 1000 };
+            exchange.run(now, &topology, &mut Connections::new(5));
+            (exchange.bounds().correct(now).wall_us as i64 - (TRUE_TIME + true_ms * 1000) as i64) / 1000
+        };
+        error_ms(Some((0, 0)), 2000, 10_000);
+        error_ms(None, 3000, 10_000);
+        assert!((0..=10_000).contains(&error_ms(None, 3000, 0)));
+        assert_eq!(error_ms(Some((2000, 3000)), 3000, 0), 0);
+    }
+
     #[test]
     fn a_reply_from_before_a_stop_does_not_set_the_time_back() {
         let [_, moved] = time_moved_by(2 * HOUR, true);

@@ -11,7 +11,7 @@ In `node_that_cannot_finish_exits_late.py`, a follower whose client reads no rep
 
 **Test.** The unit test `a_node_that_cannot_finish_its_work_leaves_itself_time_to_exit_within_five_seconds` fails with the old period. The script holds. No script makes a leader use up its period.
 
-**Cost.** A leader that would have finished between 4.2 and 5 s now leaves those writes `UNKNOWN`, and those shards to an election. A node whose disk or CPU stalls while it exits can still be late.
+**Cost.** A leader that would have finished between 4.2 and 5 s now leaves those writes `UNKNOWN`, and those shards to an election. A node whose disk stalls while it exits [is ended at a deadline](bug-stuck-leader-ignores-sigterm.md).
 
 **Review.** Nothing was found. A follower that was cut off got 36 writes, `FRESH` reads and blocking reads of the feed 30 ms before SIGTERM. It answered all of them, and exited after 4.63 s.
 A leader that was cut off with writes in progress exited after 2.82 s, so the end of a leader's period is still untried.

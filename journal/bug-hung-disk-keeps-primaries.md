@@ -29,4 +29,4 @@ when only reads hung, however long ago they had begun to (`hung_reads_fail_first
 - [An idle node did not know that its reads hung, and slow disks moved idle primaries back and forth](bug-hung-reads-fail-idle-node.md)
 
 **Further review.** On real processes with one and three workers, a reviewer hung the reads of one idle leader, of two, of all three, and of one beside a dead one, and hung and healed them in turns. The primaries moved to a sound leader after 4.1 to 4.4 s,
-stayed while every disk hung, and came back after the heal. `/health` failed after 30 s, and no write was lost. A leader whose probe hangs does not exit on SIGTERM while the read lasts.
+stayed while every disk hung, and came back after the heal. `/health` failed after 30 s, and no write was lost. A leader whose probe hangs [did not exit on SIGTERM](bug-stuck-leader-ignores-sigterm.md), which is fixed.

@@ -14,4 +14,4 @@
 **Review.** The script was run again. The handshake was read for a leader that gives up between another's question and its report, and for repairs that run outside the write lock. Neither can happen.
 
 **Further review.** On a standalone server, a reviewer made each kind of file unreadable for 68 s, at a start or under writes, and with a kill in between: one table, all tables, the log, the MANIFEST, `CURRENT`, the options, the synced position,
-the token keys, the evidence, the identity, and all at once. In all 24 runs every acknowledged object was there afterwards. A start that waits for such a file did not heed SIGTERM within 8 s. Unreadable identity files [were overwritten](bug-read-errors-replace-identity.md), which is fixed.
+the token keys, the evidence, the identity, and all at once. In all 24 runs every acknowledged object was there afterwards. A start that waits for such a file [did not heed SIGTERM](bug-stuck-leader-ignores-sigterm.md), which is fixed. Unreadable identity files [were overwritten](bug-read-errors-replace-identity.md), which is fixed.

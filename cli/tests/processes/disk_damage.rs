@@ -147,6 +147,26 @@ fn a_sole_voter_gives_up_no_rows_however_long_a_read_fails() {
     writes.verify(&mut Client::connect(&env.address())).unwrap();
 }
 
+/// The server would try the file for 30 seconds, and then log an error. It must not get that far.
+#[test]
+fn a_server_that_is_stuck_in_a_read_stops_on_sigterm_and_loses_nothing() {
+    let env = TestEnv::with_read_errors();
+    let mut writes = RecordedWrites::default();
+    let mut server = env.serve("");
+    writes.write_objects(&mut Client::connect(&env.address()), 10);
+    server.stop(Signal::KILL);
+
+    fs::write(env.path("unreadable"), "MANIFEST").unwrap();
+    let mut server = env.spawn(&format!("serve --data data --port {}", env.port));
+    eventually("a read fails", || server.output().contains("trying again"));
+    assert!(server.stop(Signal::TERM).success());
+    assert!(!server.output().contains("ERROR"));
+    fs::remove_file(env.path("unreadable")).unwrap();
+
+    let _server = env.serve("");
+    writes.verify(&mut Client::connect(&env.address())).unwrap();
+}
+
 /// Starts the stopped leaders while some of their files cannot be read, until each has decided what to do about that.
 fn start_with_unreadable(env: &TestEnv, dev: &DevCluster, part_of_path: &str, leaders: &[&str]) {
     fs::write(env.path("unreadable"), part_of_path).unwrap();

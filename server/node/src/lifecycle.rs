@@ -2,7 +2,7 @@
 //!
 //! A graceful shutdown has two phases. While the node is *leaving*, its leader hands its primaries over and its
 //! follower answers the commands that it has received. When both have finished, or the grace period is over, the main
-//! thread sets the *stop* flag, and every thread ends.
+//! thread sets the *stop* flag, and every thread ends. If one cannot, the process [exits without it](exit_soon_after_signal).
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -13,6 +13,8 @@ use liana_health::ConfigRecordReport;
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
 use liana_model::format::Formats;
+use signal_hook::consts::{SIGINT, SIGTERM};
+use signal_hook::iterator::Signals;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::sync::watch;
 
@@ -23,6 +25,8 @@ use crate::metrics::Metrics;
 const GRACE_PERIOD: Duration = Duration::from_millis(4800);
 /// A leader needs longer to exit, since it closes its store. By this time the writes that it had accepted are timing out.
 const LEADER_GRACE_PERIOD: Duration = Duration::from_millis(4200);
+/// This long after a signal, the process ends whatever its threads are doing.
+const EXIT_DEADLINE: Duration = Duration::from_millis(4900);
 /// How often a leader that lacks a record of the config looks for a new cluster file.
 const RECORD_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -191,6 +195,24 @@ impl StopSignals {
             _ = self.terminate.recv() => {}
         }
     }
+}
+
+/// Ends the process if it outlives a stop signal by [`EXIT_DEADLINE`]. Any thread, even the main one, can be stuck in a call
+/// to the disk. To leave it there is as safe as a crash.
+#[allow(unsafe_code)]
+pub fn exit_soon_after_signal() -> std::io::Result<()> {
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let watch = move || {
+        signals.forever().next();
+        std::thread::sleep(EXIT_DEADLINE);
+        // The log may be on the same disk.
+        _ = std::thread::Builder::new()
+            .spawn(|| tracing::warn!("a thread has not stopped in time, so the node exits without it"));
+        std::thread::sleep(POLL_INTERVAL);
+        // SAFETY: the call has no preconditions. Unlike `exit`, it runs no destructors of RocksDB, which wait for its threads.
+        unsafe { libc::_exit(0) }
+    };
+    std::thread::Builder::new().name("exit-deadline".into()).spawn(watch).map(drop)
 }
 
 #[cfg(test)]

@@ -17,7 +17,7 @@ use crate::context::{NodeContext, Options};
 use crate::descriptors::{self, ConnectionLimits};
 use crate::disk::{ConfigRecord, DataFolder};
 use crate::follower::LocalAcceptor;
-use crate::lifecycle::{Lifecycle, StopSignals};
+use crate::lifecycle::{Lifecycle, StopSignals, exit_soon_after_signal};
 use crate::metrics::Metrics;
 use crate::net::Ports;
 use crate::reload::ReloadSignal;
@@ -150,6 +150,7 @@ async fn supervise(
     standalone: Option<StandaloneAddresses>,
 ) -> Result<()> {
     let signals = StopSignals::listen()?;
+    exit_soon_after_signal()?;
     let acceptor = Arc::new(LocalAcceptor::default());
     let has_follower = tiers.iter().any(|tier| context.topology.node(tier.node).role == Role::Follower);
     let may_be_dialled = standalone.as_ref().is_some_and(|addresses| addresses.may_be_dialled);

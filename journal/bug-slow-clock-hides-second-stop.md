@@ -8,9 +8,9 @@
 
 **Review.** The fix was only read. After a first jump, a clock that is put right would pass for a second stop if the lower bound were over 500 ms too early, until a peer answers.
 
-**That is no wrong answer.** `a_correction_that_passes_for_a_second_stop_puts_the_time_ahead_only_until_a_leader_answers` stages it. The follower's time is then too late, by at most the correction, and one leader's reply ends that.
+**It is so, and `MAXAGE` stays right.** `a_correction_that_passes_for_a_second_stop_puts_the_time_ahead_only_until_a_leader_answers` stages it. The follower's time is then too late, by at most the correction, and one leader's reply ends that.
 It is the state that any clock which jumps ahead leaves. A later time makes `MAXAGE` ask for a newer watermark, so the read commits a barrier or is refused. The only other answer that depends on the time is
-the meaning of `$`, which needs a page from a leader, and a follower asks every leader for the time as soon as it sees the jump.
+the meaning of `$`, and [that was wrong after any such jump](bug-dollar-trusts-jumped-clock.md).
 
 Nor could the follower know better. In one execution a reply took 2 s to come back, the clock is 10 s behind, and it is put right. In the other the request took those 2 s, the clock is 8 s behind, and the machine is stopped for 10 s.
 All readings are the same, and in the second only the later time keeps `MAXAGE` right.

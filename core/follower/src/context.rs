@@ -7,7 +7,7 @@ use std::sync::Arc;
 use liana_health::LagMeter;
 use liana_model::cluster::{Role, Topology};
 use liana_model::command::Command;
-use liana_model::{Key, Millis, NodeId, Now, ShardId, Version};
+use liana_model::{Key, NodeId, Now, ShardId, Version, Watermark};
 use liana_protocol::peer::{AdminProposal, Connections, Message, Proposal};
 use liana_protocol::resp::Password;
 
@@ -70,8 +70,8 @@ pub struct PartitionContext {
     pub activity: Activity,
     /// Indexed by shard.
     pub lag_meters: Vec<LagMeter>,
-    /// Indexed by shard. The age in each watermark, which other partitions need for the writes that they have relayed.
-    pub ages: Vec<Millis>,
+    /// Indexed by shard. The latest from each stream. Other partitions need their times, for relayed writes and for the feed.
+    pub watermarks: Vec<Watermark>,
     /// The time of the latest call into the partition.
     pub now: Now,
     /// The numbers of all the requests that this partition has made since the process started.
@@ -110,7 +110,7 @@ impl PartitionContext {
             hit_counts: HitCounts::default(),
             activity: Activity::default(),
             lag_meters: vec![LagMeter::default(); topology.shards().len()],
-            ages: vec![0; topology.shards().len()],
+            watermarks: vec![Watermark::default(); topology.shards().len()],
             now,
             requests: PartitionLayout::first_requests(partition, nonce),
             usage: Usage::default(),
@@ -148,7 +148,8 @@ impl PartitionContext {
             is_cut_off: source.is_cut_off(self.now),
             source: source.node(),
             version: source.position().version,
-            age: self.ages[usize::from(shard)],
+            age: self.watermarks[usize::from(shard)].age,
+            wall_us: self.watermarks[usize::from(shard)].wall_us,
         }
     }
 

@@ -113,7 +113,7 @@ impl PendingCommand {
         let command = self.job.request.command;
         let stream = &mut self.streams[index];
         let blocks = matches!(command, FeedCommand::Read { block: 1.. });
-        if blocks && stream.start_before(&page, earlier, self.started_at, context.now) {
+        if blocks && stream.start_before(&page, earlier, self.started_at, context) {
             return self.send_due_requests(requests, context);
         }
         // The position that stands for `$` need not be that of a change.

@@ -113,12 +113,20 @@ impl Stream {
     /// A change is older than the command if this follower had it then, or if the replica has had it for longer than the
     /// command has waited. Neither test compares two nodes' clocks. Any other change is delivered rather than skipped,
     /// unless its version is older than any skew can explain.
-    pub fn start_before(&mut self, page: &FeedPage, earlier: &[EarlierEnd], began: Now, now: Now) -> bool {
+    pub fn start_before(
+        &mut self,
+        page: &FeedPage,
+        earlier: &[EarlierEnd],
+        began: Now,
+        context: &PartitionContext,
+    ) -> bool {
         let Some(known) = self.version_at_start.filter(|_| self.start == FeedStart::Now) else {
             return false;
         };
-        let waited_us = *now.micros_since(began).end();
-        let long_before = now.wall_us.saturating_sub(waited_us + MAX_SKEW * 1000);
+        let waited_us = *context.now.micros_since(began).end();
+        // A follower believes for a while a clock that has jumped ahead, so the shard must have reached that time too.
+        let shard_time = context.route_status(self.shard).wall_us.max(page.watermark);
+        let long_before = context.now.wall_us.min(shard_time).saturating_sub(waited_us + MAX_SKEW * 1000);
         let position = FeedId::end_of(known.max(long_before)).max(EarlierEnd::before(earlier, waited_us));
         let has_missed = position < page.info.last;
         if has_missed {

@@ -4,6 +4,7 @@
 use liana_model::cluster::ClusterSpec;
 use liana_model::command::{LinkEdit, Operation};
 use liana_model::feed::FeedId;
+use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{Expectations, FeedRead, Options, PIN, Read, Reply, TAG};
@@ -263,6 +264,31 @@ fn dollar_divides_the_changes_at_its_command_whichever_way_the_primarys_clock_is
         assert_eq!(entries_in(&reply), 1, "{skew}");
         let first_id = &reply.parts()[0].parts()[1].parts()[0].parts()[0];
         assert_eq!(*first_id, Reply::Bulk(id_of_entry(&cluster, 1).to_string().into()));
+    }
+    Ok(())
+}
+
+/// Until its next round of questions, a follower believes a clock that has jumped ahead.
+#[test]
+fn dollar_divides_the_changes_at_its_command_although_the_followers_clock_has_just_jumped_ahead() -> Checked {
+    for format in [Format::COMPACT_FEED, Format::SAFEGUARDS] {
+        let mut setup = three_regions();
+        setup.spec.format = format;
+        let (mut cluster, id) = start_cluster(setup)?;
+        put_many(&mut cluster, id, 0..1)?;
+        cluster.run_for(3 * SECOND)?;
+        cluster.world.block_packets(&[FAR.follower], &[FAR.leader]);
+        cluster.world.set_clock(FAR.follower, 60 * SECOND as i64);
+        let client = cluster.connect(FAR.follower);
+        let words = ["XREAD", "BLOCK", "4000", "STREAMS", "changes:0", "$"].map(str::as_bytes);
+        let read = cluster.clients.admin_command(client, &words, &mut cluster.world);
+        cluster.keep_reply(read);
+        cluster.run_for(MS)?;
+
+        put_many(&mut cluster, id, 1..2)?;
+        cluster.run_for(100 * MS)?;
+        cluster.world.reconnect_all();
+        assert_eq!(entries_in(&cluster.reply(read)?), 1, "{format:?}");
     }
     Ok(())
 }

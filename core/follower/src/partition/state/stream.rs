@@ -161,7 +161,7 @@ impl PartitionState {
         if !is_same_history && shard == view.topology.catalog_shard() {
             view.forget_catalog();
         }
-        self.context.ages[usize::from(shard)] = watermark.age;
+        self.context.watermarks[usize::from(shard)] = watermark;
         let missed = missed.unwrap_or_default();
         self.context.kept_items.note_changes(&missed);
         view.advance(shard, watermark, &missed, now);
@@ -204,7 +204,7 @@ impl PartitionState {
             now.steady,
             unsubscribe,
         );
-        self.context.ages[usize::from(shard)] = watermark.age;
+        self.context.watermarks[usize::from(shard)] = watermark;
         self.context.kept_items.note_changes(changes);
         view.advance(shard, watermark, changes, now);
         self.publish_versions(shard, view);

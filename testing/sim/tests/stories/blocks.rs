@@ -384,12 +384,12 @@ fn the_retry_of_a_retype_is_not_acknowledged_while_its_link_lacks_a_side() -> Ch
     cluster.audit()
 }
 
-/// The former primary cannot reach the destination until its successor has had time to send the move without the link. The
-/// other links keep the row that sets it right from following at once.
+/// The former primary cannot reach the destination until its successor has sent the move without the link, or has had time
+/// to. The successor is then cut off, before the other links' rows and the one that sets the link right have all arrived.
 #[test]
 fn a_former_primary_does_not_acknowledge_a_retype_while_its_link_lacks_a_side() -> Checked {
     let setup = Setup::standard(2, Survive::Node);
-    let (mut cluster, link) = lost_links_in(setup, 30)?;
+    let (mut cluster, link) = lost_links_in(setup, 300)?;
     let topology = cluster.world.topology().clone();
     let leaders_in = |region| Vec::from_iter(topology.present_in(region, Role::Leader));
     let follower = topology.present_in(0, Role::Follower).next().unwrap();
@@ -407,19 +407,30 @@ fn a_former_primary_does_not_acknowledge_a_retype_while_its_link_lacks_a_side() 
     cluster.world.block_packets(&[former], &leaders_in(1));
     let retype = send(&mut cluster, link(0, FRIEND, LinkEdit::Retype(LIKES)));
     cluster.run_for(20 * MS)?;
+    let sequence =
+        cluster.world.store(former).and_then(|store| store.replica(SHARD)).unwrap().outbox_backlog(1).issued;
     let add = |at| link(at, LIKES, LinkEdit::Add { time: None, data: format!("later {at}").into() });
-    send(&mut cluster, block((1..30).map(|at| link(at, FRIEND, LinkEdit::Retype(LIKES)))));
+    send(&mut cluster, block((1..300).map(|at| link(at, FRIEND, LinkEdit::Retype(LIKES)))));
     cluster.run_for(10 * MS)?;
-    send(&mut cluster, block((0..30).map(add)));
+    send(&mut cluster, block((0..300).map(add)));
     cluster.run_for(20 * MS)?;
     cluster.world.begin_shutdown(former);
-    cluster.run_for(2 * SECOND)?;
-    cluster.world.reconnect_all();
+    let cursor = |cluster: &Cluster| {
+        let replicas = leaders_in(1).into_iter().filter_map(|node| cluster.world.store(node)?.replica(1));
+        replicas.map(|replica| replica.highest_outbox_cursor()).max()
+    };
+    let end = cluster.world.now() + 3500 * MS;
+    while cursor(&cluster) < Some(sequence) && cluster.world.now() < end {
+        cluster.run_for(MS)?;
+    }
+    cluster.world.block_packets(&leaders_in(0), &leaders_in(1));
+    cluster.world.reconnect(&[former], &leaders_in(1));
     if cluster.reply(retype)?.code().is_none() {
         let Operation::Link { id2, .. } = add(0) else { unreachable!() };
         let inverse = Read { options: get_fresh(id2).options, ..Read::whole(Key::list(id2, LIKED_BY.id)) };
         assert_eq!(cluster.read(follower, inverse)?.parts()[2].parts().len(), 1);
     }
+    cluster.world.reconnect_all();
     cluster.world.kill(former);
     cluster.world.start(former)?;
     cluster.run_for(20 * SECOND)?;

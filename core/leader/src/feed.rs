@@ -1,7 +1,7 @@
 //! Serves pages of the [change feed](liana_model::feed) to followers.
 //!
 //! A leader never waits for a change on behalf of a consumer: it answers each request with what it has. A consumer that
-//! has caught up is answered from memory. Other requests join a bounded queue, from which only a few batches are read
+//! has caught up is answered from memory. Other requests join a bounded queue, from which only a few pages are read
 //! at a time, and at a limited rate. So consumers with a backlog leave the disk and the connections to the cache misses.
 //! The requests for recent changes have a queue and a rate of their own, so they do not wait behind a backlog either.
 
@@ -18,14 +18,13 @@ use crate::timeouts::FEED_REQUEST_EXPIRY;
 
 /// Further requests are refused, and their followers ask again.
 const MAX_QUEUED: usize = 4096;
-/// No batch is started once the pages of this tick have this size. That is 20 MiB a second for each queue.
+/// No read is started once the pages of this tick have this size. That is 20 MiB a second for each queue.
 const BYTES_PER_TICK: usize = 2 << 20;
-const MAX_RUNNING_BATCHES: usize = 2;
+/// Nor is one started while a queue has this many running, or while those have asked for this many bytes.
+const MAX_RUNNING_PAGES: usize = 16;
+const MAX_RUNNING_BYTES: u32 = 2 << 20;
 /// A consumer has a backlog if it lacks a change that is older than this. It must outlast a few round trips between regions.
 const RECENT: Millis = 2000;
-/// A batch ends with the request that brings it to this many pages, or to this many requested bytes.
-const BATCH_PAGES: usize = 8;
-const BATCH_BYTES: u32 = 1 << 20;
 /// A follower never asks for more than this. The limit protects the leader from a peer that does.
 const MAX_PAGE_BYTES: u32 = 2 << 20;
 
@@ -48,22 +47,25 @@ pub struct FeedReads {
 struct Queue {
     /// Each request, and when its follower last sent it.
     queued: VecDeque<(PageRequest, Millis)>,
-    running_batches: usize,
+    running_pages: usize,
+    running_bytes: u32,
     /// The size of the pages that have been sent, less the allowance of the ticks since then.
     sent_bytes: usize,
 }
 
-/// Some pages to be read from one snapshot of the engine, on any thread.
-pub struct FeedBatch {
+/// A page to be read from a snapshot of the engine, on any thread.
+pub struct FeedRead {
     is_recent: bool,
     reader: Reader,
-    requests: Vec<(PageRequest, FeedView)>,
+    request: PageRequest,
+    feed: FeedView,
 }
 
-/// The result of a [`FeedBatch`]. A page is `None` if its read met damage.
-pub struct FeedResults {
+/// The result of a [`FeedRead`]. The page is `None` if the read met damage.
+pub struct FeedResult {
     is_recent: bool,
-    pages: Vec<(PageRequest, Option<StampedPage>)>,
+    request: PageRequest,
+    page: Option<StampedPage>,
 }
 
 type StampedPage = (FeedPage, PageStamps);
@@ -93,28 +95,27 @@ impl FeedReads {
     }
 
     /// Must be called straight after the store's flush, when its replicas and its engine agree.
-    pub fn start_batches(
-        &mut self,
-        store: &Store,
-        connections: &mut Connections,
-        now: Now,
-    ) -> Vec<FeedBatch> {
-        let start = |is_recent| {
-            let requests = self.queue(is_recent).start_batch(store, connections, now)?;
-            Some(FeedBatch { is_recent, reader: store.reader(), requests })
-        };
-        [true, false].into_iter().filter_map(start).collect()
+    pub fn start_reads(&mut self, store: &Store, connections: &mut Connections, now: Now) -> Vec<FeedRead> {
+        let mut reads = Vec::new();
+        let mut reader = None;
+        for is_recent in [true, false] {
+            while let Some((request, feed)) = self.queue(is_recent).start_next(store, connections, now) {
+                let reader = reader.get_or_insert_with(|| store.reader()).clone();
+                reads.push(FeedRead { is_recent, reader, request, feed });
+            }
+        }
+        reads
     }
 
-    pub fn finish(&mut self, results: FeedResults, connections: &mut Connections) {
-        let queue = self.queue(results.is_recent);
-        assert!(queue.running_batches > 0, "a batch of feed pages was finished that was never started");
-        queue.running_batches -= 1;
-        for (request, page) in results.pages {
-            queue.sent_bytes +=
-                page.iter().flat_map(|(page, _)| &page.entries).map(FeedEntry::size).sum::<usize>();
-            request.answer(page, connections);
-        }
+    pub fn finish(&mut self, result: FeedResult, connections: &mut Connections) {
+        let FeedResult { is_recent, request, page } = result;
+        let queue = self.queue(is_recent);
+        assert!(queue.running_pages > 0, "a page of the feed was finished that was never started");
+        queue.running_pages -= 1;
+        queue.running_bytes -= request.max_bytes();
+        queue.sent_bytes +=
+            page.iter().flat_map(|(page, _)| &page.entries).map(FeedEntry::size).sum::<usize>();
+        request.answer(page, connections);
     }
 
     fn queue(&mut self, is_recent: bool) -> &mut Queue {
@@ -132,38 +133,33 @@ impl Queue {
         }
     }
 
-    fn start_batch(
+    fn start_next(
         &mut self,
         store: &Store,
         connections: &mut Connections,
         now: Now,
-    ) -> Option<Vec<(PageRequest, FeedView)>> {
-        if self.running_batches >= MAX_RUNNING_BATCHES || self.sent_bytes >= BYTES_PER_TICK {
+    ) -> Option<(PageRequest, FeedView)> {
+        if self.running_pages >= MAX_RUNNING_PAGES
+            || self.running_bytes >= MAX_RUNNING_BYTES
+            || self.sent_bytes >= BYTES_PER_TICK
+        {
             return None;
         }
-        let mut requests = Vec::new();
-        let mut bytes = 0;
-        while requests.len() < BATCH_PAGES
-            && bytes < BATCH_BYTES
-            && let Some((request, asked_at)) = self.queued.pop_front()
-        {
+        while let Some((request, asked_at)) = self.queued.pop_front() {
             // A slow disk would otherwise spend all its time on pages that nobody awaits.
             if now.since(asked_at) > FEED_REQUEST_EXPIRY {
                 continue;
             }
             match readable_feed(store, request.shard, now) {
                 Some(feed) if !connections.is_congested(request.follower) => {
-                    bytes += request.max_bytes();
-                    requests.push((request, feed));
+                    self.running_pages += 1;
+                    self.running_bytes += request.max_bytes();
+                    return Some((request, feed));
                 }
                 _ => request.answer(None, connections),
             }
         }
-        if requests.is_empty() {
-            return None;
-        }
-        self.running_batches += 1;
-        Some(requests)
+        None
     }
 }
 
@@ -203,15 +199,11 @@ impl PageRequest {
     }
 }
 
-impl FeedBatch {
-    pub fn run(self) -> Result<FeedResults> {
-        let mut pages = Vec::new();
-        for (request, feed) in self.requests {
-            let page = unless_damaged(feed.page(&self.reader, request.query))?;
-            let page = page.map(|page| request.stamp(page, &feed));
-            pages.push((request, page));
-        }
-        Ok(FeedResults { is_recent: self.is_recent, pages })
+impl FeedRead {
+    pub fn run(self) -> Result<FeedResult> {
+        let FeedRead { is_recent, reader, request, feed } = self;
+        let page = unless_damaged(feed.page(&reader, request.query))?.map(|page| request.stamp(page, &feed));
+        Ok(FeedResult { is_recent, request, page })
     }
 }
 

@@ -1,5 +1,5 @@
 """Every disk takes 50 ms for each read, and the leaders have restarted. Consumers follow the feed through each follower in turn, while a backup is made.
-The pages of most streams then take over a second and are left out of reply after reply, so far more than 1% of the changes come late.
+The pages of some streams then take over a second and are left out of their reply, so more than 1% of the changes come late.
 """
 
 from cluster import *

@@ -2,6 +2,7 @@ use liana_model::feed::{FeedId, FeedQuery};
 use liana_protocol::peer::Message;
 
 use super::cluster::*;
+use crate::Lane;
 
 fn read_after(request: u64, after: FeedId) -> Message {
     let query = FeedQuery::Range { after, through: FeedId::END, count: 1, max_bytes: 1 << 20 };
@@ -33,4 +34,22 @@ fn a_consumer_that_has_caught_up_does_not_wait_behind_backlogs() {
 
     cluster.wait(1000);
     assert_eq!(take_pages(&mut cluster).len(), 20 - sent_at_once);
+}
+
+#[test]
+fn each_page_is_a_read_of_its_own_in_a_lane_that_backups_do_not_use() {
+    let mut cluster = Cluster::one_region();
+    cluster.write(put(cluster.an_id(), "news"));
+    cluster.lanes.clear();
+    cluster.hold_reads();
+
+    for request in 0..20 {
+        let query =
+            FeedQuery::Range { after: FeedId::START, through: FeedId::END, count: 1, max_bytes: 1000 };
+        cluster.send(FOLLOWER, LEADER, Message::ReadFeed { request, shard: 0, query });
+    }
+    assert_eq!(cluster.lanes, [Lane::Feed; 16]);
+
+    cluster.finish_held_reads();
+    assert_eq!(take_pages(&mut cluster).len(), 20);
 }

@@ -217,7 +217,7 @@ fn a_page_of_the_feed_does_not_queue_behind_a_read_at_a_deep_offset() {
         Message::Query { request: 1, key: Key::list(post, LIKES.id), queries, max_bytes: 1000 },
     );
     cluster.send(FOLLOWER, LEADER, Message::ReadFeed { request: 2, shard: 0, query: FeedQuery::Ends });
-    assert_eq!(cluster.lanes, [Lane::LongWalks, Lane::Pages]);
+    assert_eq!(cluster.lanes, [Lane::LongWalks, Lane::Feed]);
 }
 
 #[test]

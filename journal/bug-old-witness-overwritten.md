@@ -16,8 +16,11 @@ From format 10 on, the log remembers 1,024 terms, and each term also leaves [a r
 now looks for the copy's last change in the rebuilt replica's feed, and the shard refuses if the feed reaches back that far and lacks it. That costs one read. The tests are `a_learner_exposes_an_old_disk_after_more_terms_than_an_older_format_remembers`
 and `a_learner_that_has_only_missed_more_terms_than_an_older_format_remembers_shows_no_loss`.
 
-The feed may have been trimmed past that change too, or the witness may be a follower. For that, each node now [notes the terms that it forgets](bug-old-format-forgets-terms.md).
+**Still open before format 10.** The feed has been trimmed past that change too (`old_format_ignores_witness_older_than_feed.py`), or the witness is a follower. A healthy replica that was away for 256 terms, and one with writes that the voters lost before
+those terms, both have a nonce that the voters do not know and a version below all that they remember. If the items have been written again since, the voters' disks are the same in both. To refuse both would let one healthy replica stop its shard, which promise 1 forbids.
+Where the items have not been written again, a comparison of the two copies could tell, and is not made. The copy is kept. Notes beside the copy [were tried and undone](bug-old-format-forgets-terms.md).
 
 **Review.** A reviewer read the rows of ended terms, and their use by snapshots and recoveries, and found no fault.
 
-**Review.** A second reviewer looked for a healthy copy whose last change is missing from the feed, after trims, a retention of 0, recoveries and salvages, by reading, and found none.
+**Review.** A second reviewer looked for a healthy copy whose last change is missing from the feed, after trims, a retention of 0, recoveries and salvages, by reading, and found none. The script still shows the remainder.
+The argument holds only where the items have been written again, so the remainder is open, and not impossible.

@@ -15,11 +15,11 @@ use super::AppliedState;
 use super::cut::Cut;
 use super::entry::{CommandResult, EntryPayload, PendingInverse};
 use super::feed_state::FeedWriter;
-use super::last_numbers::LastNumbers;
 use super::lost_rows::LostRows;
 use super::members::Members;
 use super::outbox_backlog::OutboxBacklog;
 use super::prefetch::Rows;
+use super::recent_destinations::RecentDestinations;
 use super::unfinished_purges::Purges;
 use super::upcoming_ids::UpcomingIds;
 use crate::engine::{CopyPrefix, Result};
@@ -30,7 +30,7 @@ pub(super) struct Applier<'a> {
     pub applied: &'a mut AppliedState,
     pub members: &'a Members,
     pub backlogs: &'a mut BTreeMap<ShardId, OutboxBacklog>,
-    pub last_numbers: &'a mut LastNumbers,
+    pub recent_destinations: &'a mut RecentDestinations,
     pub highest_type: &'a mut Option<TypeId>,
     pub watches_until: &'a mut Millis,
     pub types_reserved_in: &'a mut HistoryId,

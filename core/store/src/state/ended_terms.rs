@@ -3,14 +3,11 @@
 //! The [failover log](liana_model::history::FailoverLog) is in memory, so it must forget. A witness of a loss may be away
 //! for any number of terms, and these rows judge its position then. They also say at which index each term ended, which
 //! tells whether an entry in a damaged copy's log was committed. They are read only for such rare questions.
-//!
-//! The state of an older format may have no such rows. So each node also notes the terms that its failover log forgets,
-//! beside its copy's log. The notes are in no snapshot, and an earlier release keeps none, so they may have gaps.
 
 use liana_model::Version;
 use liana_model::cluster::LogPosition;
 use liana_model::format::Format;
-use liana_model::history::{ForgottenTerm, Relation, ShardPosition};
+use liana_model::history::{Relation, ShardPosition};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
@@ -38,39 +35,23 @@ impl StateMachine {
         }
     }
 
-    /// Must be called before the first entry with another nonce is applied.
-    pub(super) fn end_term_in_failover_log(&mut self, batch: &mut WriteBatch) {
-        let ShardPosition { nonce, version, .. } = self.position();
-        let Some(forgotten) = self.failover_log.end_term(nonce, version, self.applied.format) else { return };
-        fail::fail_point!("old-terms-forgotten", |_| ());
-        batch.save(Space::Log, self.prefix.forgotten_term(forgotten.last), &forgotten);
-    }
-
     /// Whether the history of this copy, which is at `own`, passes through `other`. The position stays forgotten if its
-    /// term has neither a row nor a note that can be read.
+    /// term ended in an older format, or if the row cannot be read.
     pub fn relation(&self, engine: &dyn Read, own: &ShardPosition, other: &ShardPosition) -> Relation {
         let remembered = self.failover_log.relation(own, other);
         if remembered != Relation::Forgotten {
             return remembered;
         }
-        let nonce = match self.find_ended_term(engine, other.version, |_| true) {
-            Ok(Some(ended)) if ended.began_after < other.version => Some(ended.nonce),
-            _ => self.noted_nonce_at(engine, other.version),
-        };
-        match nonce {
-            Some(nonce) if nonce == other.nonce => Relation::Reached,
-            Some(_) => Relation::Diverged,
-            None => Relation::Forgotten,
+        match self.find_ended_term(engine, other.version, |_| true) {
+            Ok(Some(ended)) if ended.began_after < other.version => {
+                if ended.nonce == other.nonce {
+                    Relation::Reached
+                } else {
+                    Relation::Diverged
+                }
+            }
+            _ => Relation::Forgotten,
         }
-    }
-
-    fn noted_nonce_at(&self, engine: &dyn Read, version: Version) -> Option<u32> {
-        let (range, mut first) = (self.prefix.forgotten_terms_from(version), None);
-        let scanned = engine.scan(Space::Log, keys::borrow(&range), &mut |_, row| {
-            first = decode::<ForgottenTerm>(row).ok();
-            false
-        });
-        scanned.ok().and(first).filter(|term| term.began_after < version).map(|term| term.nonce)
     }
 
     /// Whether this history may have had that primary at `version` or later, however long ago.

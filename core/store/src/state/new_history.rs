@@ -14,7 +14,6 @@ use liana_model::format::Format;
 use liana_model::history::{FailoverLog, HistoryId};
 use liana_model::{NodeId, TypeId, Version, new_ids};
 
-use super::last_numbers::LastNumbers;
 use super::{Members, OutboxBacklog, StateMachine};
 use crate::engine::{Result, Space, WriteBatch};
 
@@ -66,7 +65,6 @@ impl StateMachine {
         let highest_number = new.highest_cursor.max(applied.last_sequence);
         applied.outbox_start = outbox_start(applied.watermark.version, highest_number);
         self.renumber_outboxes(batch)?;
-        self.last_numbers = LastNumbers::begin_at(self.applied.last_sequence);
         self.restart_feed(batch);
         if self.prefix.shard == topology.catalog_shard() {
             self.keep_latest_config(topology, batch)?;

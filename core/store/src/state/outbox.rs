@@ -106,13 +106,13 @@ impl Applier<'_> {
 
     /// Saves a row for the shard `to`, and returns its sequence number.
     pub fn push_to_outbox(&mut self, to: ShardId, payload: OutboxPayload) -> u64 {
+        if self.applied.format < Format::SAFEGUARDS {
+            self.recent_destinations.add(to, self.applied.last_sequence);
+        }
         let backlog = self.backlogs.entry(to).or_insert(OutboxBacklog::empty_at(self.applied.last_sequence));
         backlog.issued = backlog.issued.saturating_add(1);
         let sequence = backlog.issued;
         self.note_sequence_used(sequence);
-        if self.applied.format < Format::SAFEGUARDS {
-            self.last_numbers.note(to, sequence);
-        }
         self.rows.save(self.prefix.outbox_write(to, sequence), &OutboxWrite::new(payload));
         sequence
     }

@@ -1,7 +1,5 @@
 //! No copy is given up, or deleted, while it may be the only one with some write.
 
-use std::sync::Arc;
-
 use liana_model::cluster::{Edit, Role, Survive};
 use liana_model::format::Format;
 use liana_model::recovery::CopyState;
@@ -9,7 +7,7 @@ use liana_model::{Id, Millis};
 use liana_protocol::peer::Health;
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Operator, SECOND, add_node};
-use liana_store::engine::{Batch, Engine, Space};
+use liana_store::engine::Space;
 
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
@@ -64,29 +62,13 @@ fn witness_returns_after(terms: usize, format: Format) -> Checked<(Cluster, Id)>
     learner_returns_after(terms, setup, true, &[])
 }
 
-/// As [`miss_terms`]. The voter has no notes of its forgotten terms, as if an earlier release had run meanwhile.
+/// The voter takes the `later` writes before the learner returns.
 fn learner_returns_after(
     terms: usize,
-    setup: Setup,
+    mut setup: Setup,
     is_write_lost: bool,
     later: &[&str],
 ) -> Checked<(Cluster, Id)> {
-    let (mut cluster, id) = miss_terms(terms, setup, is_write_lost, later)?;
-    let voter = cluster.world.store(HOME.leader).and_then(|it| it.replica(SHARD)).expect("the voter runs");
-    let cleared = vec![(Space::Log, voter.prefix().forgotten_terms_from(0))];
-    let batch = Arc::new(Batch { cleared, ..Batch::default() });
-    cluster.world.disk(HOME.leader).write(batch).expect("the disk has room");
-    start_learner(&mut cluster)?;
-    Ok((cluster, id))
-}
-
-fn start_learner(cluster: &mut Cluster) -> Checked {
-    cluster.world.start(NEAR.leader)?;
-    cluster.run_for(5 * SECOND)
-}
-
-/// The learner is down while the voter has this many terms, and then takes the `later` writes.
-fn miss_terms(terms: usize, mut setup: Setup, is_write_lost: bool, later: &[&str]) -> Checked<(Cluster, Id)> {
     setup.leader.store.log_entries = 2;
     setup.leader.store.log_tail_bytes = 0;
     setup.leader.store.log_summary_entries = 1;
@@ -112,6 +94,8 @@ fn miss_terms(terms: usize, mut setup: Setup, is_write_lost: bool, later: &[&str
     }
     cluster.run_for(5 * SECOND)?;
     later.iter().try_for_each(|data| save(&mut cluster, HOME.follower, put(id, data)))?;
+    cluster.world.start(NEAR.leader)?;
+    cluster.run_for(5 * SECOND)?;
     Ok((cluster, id))
 }
 
@@ -167,23 +151,8 @@ fn a_learner_that_has_only_missed_more_terms_than_an_older_format_remembers_show
 }
 
 #[test]
-fn a_learner_exposes_an_old_disk_that_an_older_format_and_its_feed_have_both_forgotten() -> Checked {
-    let (mut cluster, _) = miss_terms(300, older_format_with_feed(0), true, &["later"])?;
-    start_learner(&mut cluster)?;
-    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
-    Ok(())
-}
-
-#[test]
-fn the_notes_of_forgotten_terms_show_no_loss_to_a_learner_that_has_only_missed_them() -> Checked {
-    let (mut cluster, id) = miss_terms(300, older_format_with_feed(0), false, &["later"])?;
-    start_learner(&mut cluster)?;
-    save(&mut cluster, NEAR.follower, put(id, "still served"))
-}
-
-#[test]
 #[ignore = "a known issue, which testing/defects/stories shows"]
-fn a_learner_exposes_an_old_disk_whose_terms_an_earlier_release_has_forgotten() -> Checked {
+fn a_learner_exposes_an_old_disk_that_an_older_format_and_its_feed_have_both_forgotten() -> Checked {
     let (cluster, _) = learner_returns_after(300, older_format_with_feed(0), true, &["later"])?;
     assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
     Ok(())

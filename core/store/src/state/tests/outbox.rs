@@ -148,26 +148,3 @@ fn a_delete_that_finds_its_link_only_on_the_destination_answers_1_and_so_does_it
         assert_eq!(first.1 > 0, names_destination);
     }
 }
-
-/// An earlier release applies entries, and keeps no notes.
-#[test]
-fn the_notes_of_the_last_numbers_outlast_a_restart_unless_entries_were_applied_without_them() {
-    for keeps_notes in [true, false] {
-        let mut story = Story::new();
-        let (to, other) = (story.destination.number(), 7);
-        let mut last = 0;
-        for (time, saves) in [(1, true), (2, keeps_notes)] {
-            last = story.alice_follows_bob(time);
-            story.trim(last);
-            if saves {
-                story.source.state.save_last_numbers(&mut story.source.batch);
-                story.source.batch.write().unwrap();
-            }
-        }
-        story.source.restart();
-        let spec = ClusterSpec { format: Format::COMPACT_FEED, ..story.source.topology.spec().clone() };
-        let older = Topology::new(spec).unwrap();
-        let highest = |to| story.source.state.highest_possible_cursor(to, &older);
-        assert_eq!([highest(to), highest(other)], [last, if keeps_notes { 0 } else { last }]);
-    }
-}

@@ -12,3 +12,6 @@ which coordinated it. All three of its writes were applied and checked. Only the
 **Test.** That seed fails at d587dc31, and passes there with this change alone. Later changes have shifted what the seed does, so no test in CI stages it.
 
 **Cost.** None.
+
+**Review.** The change was read. It excuses only a block that the model never saw decided, and whose possible coordinators include a fork. A write counts as arrived if an equal one that was registered later has taken effect,
+which another client's delete could satisfy, but every write of the block would need such a twin.

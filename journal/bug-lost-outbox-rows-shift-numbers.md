@@ -1,10 +1,16 @@
 # A copy that has lost rows of its outbox numbers the end of its log wrongly
 
-Open. The script is `stories/lost_outbox_rows_shift_later_numbers.py`. It was found by reading, as a sibling of [the undecided block's numbers](bug-recovery-shifts-outbox-numbers.md).
+Partly fixed: no row is applied twice on another shard. Such rows are still lost (`stories/lost_outbox_rows_shift_later_numbers.py`), and a lost cursor still repeats a part on the recovered shard (`stories/lost_cursor_repeats_a_part.py`).
+It was found by reading, as a sibling of [the undecided block's numbers](bug-recovery-shifts-outbox-numbers.md).
 
-- **Symptom.** The last row of a backlog is unreadable, and the log goes on with a link. After `liana recover`, that link lacks its other side, although its entry and its lists were intact.
-- **Cause.** A backlog's end is not stored, but is found by scanning its rows. So the link's row gets the lost row's number, which the destination's cursor has passed.
-  By the code, a backlog that is lost whole begins again from the shard's highest number, so a row can also get too high a number, and be applied twice. And a copy that has lost a cursor skips the deliveries that depend on it, with the rows that they had made.
-- **What the operator is told.** The report of such a copy lists unreadable "writes on their way to or from this shard". It does not say that one may be repeated.
-- **What was tried.** Padding makes the numbers independent of the items, and the test shows that this is not enough. To drop every later row would prevent a repeat, but most backlogs are empty, and then the numbers are right.
-  Each row, cursor and trim could name the entry and the command that made the row. That changes every delivery, and was not attempted.
+- **Symptom.** A backlog was unreadable, and the log went on with a block. After `liana recover`, a healthy shard made that block's part a second time. If only the backlog's last row was lost, a later link lacked its other side.
+- **Cause.** A backlog's end is not stored, but is found by scanning its rows. A backlog that is lost whole begins again from the shard's highest number, which is too high, and one that has lost its end goes on too low.
+  A copy that has lost a cursor applies other rows of a delivery than it first did, and so makes more or fewer rows of its own.
+- **Fix.** The recovery [finds out whether it knows the numbers](../core/store/src/state/lost_rows.rs), and if not, leaves the later rows empty. From format 10 on, the row with the counters has a checksum of the backlogs' ends.
+  So nothing is dropped if the unreadable range held no backlog's end, and rows that an unverified copy lacks are noticed too. In the older formats, any unreadable part of the outbox counts, and an unverified copy can still repeat a row.
+  The numbers are also unknown after a delivery that may make rows, if its cursor is unreadable.
+- **Tests.** `no_row_that_follows_a_lost_backlog_is_applied_twice` and `no_row_that_follows_a_delivery_to_a_lost_cursor_is_applied_twice` failed without the fix. `the_rows_of_a_logs_end_are_delivered_if_no_backlog_has_lost_its_end` guards against dropping too much.
+- **Cost.** Up to eleven bytes in each entry's row of counters, and one hash for each backlog. An emptied row that had not arrived is lost, even if its wrong number would have done no harm. Its write was not acknowledged, unless it is a purge.
+  The report lists such writes, or says that the copy is unverified, and `liana check --repair` mends the links.
+- **What is left.** The checksum cannot give the numbers back. That needs every backlog's end in each entry's batch, which is up to thousands of numbers, and it would not help after a lost cursor. It was not built.
+  Without its cursor, a shard cannot tell a duplicate from a new row: the source sends the same delivery whether its first one was lost, or only the answer to it. The part is then made again, which the report now says. An unverified copy may have a stale cursor, which is not noticed.

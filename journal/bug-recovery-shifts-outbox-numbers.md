@@ -13,3 +13,7 @@ Fixed from format 10 on. Until then it is open, and the script is `stories/old_f
 - **Failed attempt.** We first gave an undecided block its empty rows only in the recovery. If the block had been refused, the later numbers were then too high, and the second block added its object twice.
   That is worse, since it can overwrite newer data on a healthy shard. `no_row_that_follows_an_undecided_block_is_applied_twice` guards against it. In the older formats, the copy is the same in both cases, and the cursor is only a number.
 - **Not chosen.** Each row, cursor and trim could name the entry and the command that made the row. That changes every delivery, but would also cover [a copy that has lost rows of the outbox itself](bug-lost-outbox-rows-shift-numbers.md).
+
+**Review.** Every path that makes a row was compared with the padding, and copies were recovered without their `ONCE` keys, their outbox and their cursors. [A retried part took no number](bug-retried-part-takes-no-number.md), which is fixed.
+After that, 4,000 random logs of blocks, retries, relayed writes, purges and trims took the same numbers in an intact shard and in a copy without some items or keys.
+By the code, nothing bounds the outbox of an unreachable shard but the disk. Refused writes now add to it as made ones do, and a leader that stops waits for their rows too.

@@ -14,3 +14,5 @@ A condition that fails by no more than such a shift is [undecided](bug-undecided
 
 **Cost.** Nothing changes outside a recovery. If the write that is left out had been refused or had found nothing, an `IFVERSION` in the end of the log that names a later version of that entry is now lost, as other undecided writes are.
 The copy is the same in both cases, and we assume the more usual one.
+
+**Review.** Entries with large objects were applied to an intact shard and to a salvaged copy. [A write that was refused for its cost is made](bug-recovery-makes-costly-write.md), which is open. The rest was read, and nothing was found.

@@ -7,3 +7,5 @@ Fixed from format 10 on. It was found by reading, as a sibling of [the shifted n
 - **Fix.** While [a cursor](../core/store/src/state/outbox_cursor.rs) has had only renumbered rows since its jump, it follows their first numbers, and keeps the last of those through the next jump.
 - **Test.** `a_second_recovery_delivers_the_rest_of_a_renumbered_backlog_exactly_once`, which failed without the fix.
 - **Cost.** One more byte in such a cursor's row, which needs format 10.
+
+**Review.** In 4,000 random runs of links, partial deliveries, trims and recoveries, each row was applied exactly once. The upgrade, jumps backwards and a recovered destination were only traced by hand. Nothing was found.

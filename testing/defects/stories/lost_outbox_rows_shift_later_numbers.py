@@ -1,4 +1,4 @@
-"""A copy has lost the last row of a backlog. The next row, from the end of its log, gets that row's number, and the destination skips it."""
+"""A copy has lost the last row of a backlog. The recovery cannot number the next row, from the end of its log, and so leaves it empty."""
 
 from ignored_story import *
 

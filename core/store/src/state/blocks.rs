@@ -170,9 +170,13 @@ impl Applier<'_> {
         fail::fail_point!("retried-block-applied-again", !write.is_conditional(), |_| self
             .apply_block_write(Some(write.clone()), once, &[]));
         let Some(digest) = once else { return Ok(Outcome::Unknown.into()) };
-        let Some(first) = self.find_once_key(digest)? else { return Ok(Outcome::Unknown.into()) };
+        let inverse_shard = write.shards(self.topology).1;
+        let Some(first) = self.find_once_key(digest)? else {
+            inverse_shard.into_iter().for_each(|to| self.pad_outbox(to));
+            return Ok(Outcome::Unknown.into());
+        };
         let receipt = self.receipt(first.result, first.version);
-        self.answer_retry(receipt, &write.to_operation(), write.shards(self.topology).1, digest)
+        self.answer_retry(receipt, &write.to_operation(), inverse_shard, digest)
     }
 }
 

@@ -8,17 +8,22 @@
 //!
 //! A write that is left out still uses up its version. Later writes of its entry would otherwise get lower versions than they
 //! first had, which clients may know for other data.
+//!
+//! If the end of a backlog or a cursor is lost, later rows of the outbox may get other numbers than they first had. One whose
+//! number is too high would be applied twice, over a healthy shard's newer data. So those rows are left empty, as if they had
+//! been lost too. Any whose write was acknowledged have arrived already.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
 use liana_model::block::{BlockWrite, WriteIndex};
 use liana_model::catalog::Catalog;
-use liana_model::command::Digest;
+use liana_model::command::{Digest, OutboxPayload, OutboxWrite};
+use liana_model::format::Format;
 use liana_model::{Id, Key, Version, lanes};
 
-use super::StateMachine;
 use super::applier::Applier;
+use super::{StateMachine, outbox_backlog};
 use crate::engine::{RawKey, Read, ReadableRows, Result, Space, keys};
 
 /// What the end of a log cannot rely on. It is empty outside a recovery.
@@ -28,6 +33,8 @@ pub(super) struct LostRows {
     undecided: Effects,
     /// How many writes have been left out. Any that had been refused make later versions too high.
     skipped_versions: u64,
+    /// The outbox's next rows may not get the numbers that they first had.
+    pub are_numbers_unknown: bool,
 }
 
 /// What blocks may have changed.
@@ -93,6 +100,16 @@ impl LostRows {
         key.is_some_and(|key| self.undecided.keys.contains(&key))
     }
 
+    /// Follows a delivery of these rows. Without the cursor, nothing says which of them were applied, and made rows here.
+    pub fn note_delivery(&mut self, cursor: &RawKey, writes: &[OutboxWrite]) {
+        let may_make_rows = |write: &OutboxWrite| {
+            use OutboxPayload::{BlockPart, PurgeDelete, Relayed};
+            matches!(write.payload, BlockPart(_) | PurgeDelete(_) | Relayed(_))
+        };
+        self.are_numbers_unknown |=
+            self.ranges.iter().any(|lost| lost.contains(cursor)) && writes.iter().any(may_make_rows);
+    }
+
     /// The object has been put or deleted, so it no longer matters what it was.
     pub fn note_replaced(&mut self, object: Id) {
         self.undecided.objects.remove(&object);
@@ -113,7 +130,12 @@ impl StateMachine {
         if Catalog::decode(&catalog).version < self.applied.catalog_version {
             lost.push(self.prefix.heads_of(&(Key::CATALOG..=Key::CATALOG)));
         }
-        Ok(LostRows { ranges: lost, ..LostRows::default() })
+        let are_numbers_unknown = if self.applied.format >= Format::SAFEGUARDS {
+            self.applied.backlog_checksum != outbox_backlog::checksum(&self.backlogs)
+        } else {
+            !rows.skipped_in(Space::Graph, &self.prefix.outbox()).is_empty()
+        };
+        Ok(LostRows { ranges: lost, are_numbers_unknown, ..LostRows::default() })
     }
 }
 

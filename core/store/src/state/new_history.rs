@@ -79,7 +79,7 @@ impl StateMachine {
         self.members = Members::sole_voter(new.voter, topology.epoch());
         batch.save(Space::Graph, self.prefix.failover_log(), &self.failover_log);
         batch.save(Space::Graph, self.prefix.members(), &self.members);
-        self.applied.save(self.prefix, batch);
+        self.save_applied_state(batch);
         Ok(())
     }
 

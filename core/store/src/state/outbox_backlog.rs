@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use liana_model::ShardId;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::engine::{CopyPrefix, Read, Result, Space, keys};
 
@@ -36,4 +37,12 @@ pub fn read_backlogs(engine: &dyn Read, prefix: CopyPrefix) -> Result<BTreeMap<S
         true
     })?;
     Ok(backlogs)
+}
+
+/// A checksum of where the backlogs end, which is all that the next rows' numbers depend on. It is 0 for an empty outbox.
+pub fn checksum(backlogs: &BTreeMap<ShardId, OutboxBacklog>) -> u64 {
+    let term = |(&to, backlog): (&ShardId, &OutboxBacklog)| {
+        xxh3_64_with_seed(&backlog.issued.to_le_bytes(), to.into())
+    };
+    backlogs.iter().map(term).fold(0, u64::wrapping_add)
 }

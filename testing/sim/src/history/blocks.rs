@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use liana_model::block::{Block, BlockPart, digest_of_write};
 use liana_model::command::{ObjectEdit, Operation};
+use liana_model::format::Format;
 use liana_model::{Id, Key, Millis, ShardId, Version};
 
 use super::items::{Value, WriteId};
@@ -63,8 +64,8 @@ impl Model {
     }
 
     /// A shard can lack the keys of a retried part in two ways. A recovery can lose the first attempt together with its
-    /// keys, and the keys can expire before the retry is delivered. A retry of those writes does nothing at all, so they
-    /// are removed from `writes`. The shard must know every other key.
+    /// keys, and the keys can expire before the retry is delivered. Before format 10, a retry of those writes does nothing
+    /// at all, so they are removed from `writes`. From then on, it takes the same numbers as any other retry.
     pub(super) fn track_once_keys(&mut self, shard: ShardId, part: &BlockPart, writes: &mut Vec<WriteId>) {
         let Some(once) = part.once else { return };
         let period = self.shards[usize::from(shard)].age / ONCE_KEY_PERIOD;
@@ -74,7 +75,9 @@ impl Model {
                 |key| self.keys_since_recovery.get(&shard).is_some_and(|known| !known.contains(&key));
             let is_expired =
                 |key| self.part_key_periods.get(&(shard, key)).is_some_and(|saved| period > saved + 1);
-            writes.retain(|_| keys.next().is_none_or(|key| !is_lost(key) && !is_expired(key)));
+            if self.shards[usize::from(shard)].format < Some(Format::SAFEGUARDS) {
+                writes.retain(|_| keys.next().is_none_or(|key| !is_lost(key) && !is_expired(key)));
+            }
         } else {
             self.part_key_periods.extend(keys.clone().map(|key| ((shard, key), period)));
             if let Some(known) = self.keys_since_recovery.get_mut(&shard) {

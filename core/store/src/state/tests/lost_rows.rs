@@ -291,3 +291,39 @@ fn a_merge_that_was_refused_because_of_a_block_is_not_made_once_that_block_canno
         assert_eq!(shard.head(Key::object(id)), before);
     }
 }
+
+/// One entry merges into an object of this size, which the copy has lost, and then into an intact one of 20 KB. Returns
+/// whether the second merge was made at first, and whether it is made in the copy.
+fn merges_behind_lost_object(lost_bytes: usize) -> [bool; 2] {
+    let mut ids = ids_of_first_shard();
+    let (lost, intact) = (ids.next().unwrap(), ids.next().unwrap());
+    let edit = |id, edit| Operation::Object { id, if_version: None, edit };
+    [false, true].map(|is_copy| {
+        let mut shard = Shard::new(0);
+        shard.upgrade();
+        for (id, bytes) in [(lost, lost_bytes), (intact, 20_000)] {
+            let data = format!(r#"{{"a":"{}"}}"#, "a".repeat(bytes)).into();
+            shard.is_accepted(edit(id, ObjectEdit::Put { kind: "user".into(), data, keep_type: false }));
+        }
+        if is_copy {
+            shard.salvage_after_damage_to(Some(Key::object(lost)));
+        }
+        let before = shard.head(Key::object(intact));
+        let merges = [lost, intact].map(|id| edit(id, ObjectEdit::Merge(r#"{"b":1}"#.into())));
+        shard.apply_writes(&merges, intact);
+        shard.head(Key::object(intact)) != before
+    })
+}
+
+#[test]
+fn a_merge_behind_a_lost_small_object_is_kept() {
+    assert_eq!(merges_behind_lost_object(10), [true, true]);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_merge_that_was_refused_for_a_lost_objects_cost_is_not_made() {
+    let [at_first, in_copy] = merges_behind_lost_object(600_000);
+    assert!(!at_first);
+    assert!(!in_copy, "the defect: the refused merge is made");
+}

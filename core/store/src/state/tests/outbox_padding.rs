@@ -1,12 +1,14 @@
 //! The end of a log gives the outbox's rows the same numbers in a copy that has lost rows as it did at first.
 
-use liana_model::block::{Block, BlockWrite};
-use liana_model::command::OutboxWrite;
+use std::ops::Range;
+
+use liana_model::block::{Block, BlockPart, BlockWrite};
+use liana_model::command::{OutboxPayload, OutboxWrite};
 use liana_model::purge::{PurgeCursor, PurgeStep, PurgeTarget};
 
 use super::lost_rows::put;
 use super::*;
-use crate::engine::Space;
+use crate::engine::{RawKey, ReadableRows, Space};
 
 /// The log ends with a conditional block, another block and a link, which alone has not been delivered. The copy that is
 /// recovered is the same whether or not the block was made. Returns how many changes the destination then makes.
@@ -64,10 +66,14 @@ struct Recovery {
 
 impl Recovery {
     fn new() -> Recovery {
+        Recovery::in_format(Format::SAFEGUARDS)
+    }
+
+    fn in_format(format: Format) -> Recovery {
         let ((source, destination), (copy, _)) = (source_and_destination(), source_and_destination());
         let (alice, bob) = (source.some_id(), destination.some_id());
         let mut recovery = Recovery { source, copy, destination, alice, bob };
-        recovery.in_both(Shard::upgrade);
+        recovery.in_both(|shard| _ = shard.apply_entry(EntryPayload { format, ..EntryPayload::default() }));
         recovery
     }
 
@@ -86,6 +92,29 @@ impl Recovery {
 
     fn new_object(&self) -> BlockWrite {
         BlockWrite::Add { shard: self.destination.number(), kind: "post".into(), data: Bytes::new() }
+    }
+
+    /// Delivers a part of the destination's block, which adds a link, as that shard's row with this number.
+    fn receive_part(&mut self, number: u64, is_retry: bool) {
+        let link = BlockWrite::Link { id1: self.alice, kind: FOLLOWS, id2: self.bob, edit: ADD };
+        let part = BlockPart { writes: vec![(0, link)], once: Some([1; 16]), is_retry };
+        let writes = vec![OutboxWrite::new(OutboxPayload::BlockPart(part))];
+        let from = self.destination.number();
+        let delivery = Command::OutboxWrites { from, confirmed: 0, first: number, writes };
+        self.in_both(|shard| _ = shard.apply(delivery.clone()));
+    }
+
+    /// Makes rows of the copy unreadable, and salvages it.
+    fn lose(&mut self, range: impl Fn(CopyPrefix) -> Range<RawKey>) {
+        self.copy.engine.damage(Space::Graph, range(self.copy.state.prefix));
+        self.copy.engine.scrub();
+        let Shard { engine, batch, state, topology } = &mut self.copy;
+        ReadableRows::with(&**engine, |rows| {
+            *state = StateMachine::open(rows, state.prefix, topology)?;
+            state.salvage(rows, false, 1 << 40, batch)
+        })
+        .unwrap();
+        batch.write().unwrap();
     }
 
     /// Returns how many changes the destination makes for the recovered copy.
@@ -170,6 +199,81 @@ fn no_row_that_follows_a_lost_row_passes_for_a_duplicate() {
     copy.salvage_after_damage_to(None);
     recovery.link(ADD);
     assert_eq!(recovery.finish(), 1, "the defect: the link has one side");
+}
+
+/// The counter is as after a longer backlog for another destination, so a new backlog would begin far above this one.
+#[test]
+fn no_row_that_follows_a_lost_backlog_is_applied_twice() {
+    for (format, is_unverified) in
+        [(Format::COMPACT_FEED, false), (Format::SAFEGUARDS, false), (Format::SAFEGUARDS, true)]
+    {
+        let mut recovery = Recovery::in_format(format);
+        recovery.link(ADD);
+        recovery.in_both(|shard| shard.state.applied.last_sequence += 100);
+        recovery.in_both(|shard| _ = shard.apply(Command::Barrier));
+        if is_unverified {
+            let copy = &mut recovery.copy;
+            copy.batch.clear(Space::Graph, copy.state.prefix.outbox());
+            copy.batch.write().unwrap();
+            copy.salvage_after_damage_to(None);
+        } else {
+            recovery.lose(CopyPrefix::outbox);
+        }
+        let writes = vec![put(recovery.alice, None, "user", false), recovery.new_object()];
+        recovery.write(Operation::Block(Block(writes)));
+        recovery.source.deliver_all(&mut recovery.destination);
+        assert_eq!(recovery.finish(), 0, "{format:?}");
+    }
+}
+
+#[test]
+fn the_rows_of_a_logs_end_are_delivered_if_no_backlog_has_lost_its_end() {
+    let mut recovery = Recovery::new();
+    recovery.lose(CopyPrefix::outbox);
+    recovery.assert_only_the_undelivered_row_is_applied();
+
+    let mut recovery = Recovery::new();
+    recovery.link(ADD);
+    recovery.copy.salvage_after_damage_to(None);
+    recovery.assert_only_the_undelivered_row_is_applied();
+}
+
+fn cursors(prefix: CopyPrefix) -> Range<RawKey> {
+    prefix.outbox_cursor(0)..prefix.outbox().start
+}
+
+/// The copy takes a duplicate for a new row, and so numbers one inverse write too many.
+#[test]
+fn no_row_that_follows_a_delivery_to_a_lost_cursor_is_applied_twice() {
+    let mut recovery = Recovery::new();
+    recovery.receive_part(1, false);
+    recovery.lose(cursors);
+    recovery.receive_part(1, false);
+    let writes = vec![put(recovery.alice, None, "user", false), recovery.new_object()];
+    recovery.write(Operation::Block(Block(writes)));
+    recovery.source.deliver_all(&mut recovery.destination);
+    assert_eq!(recovery.finish(), 0);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_copy_that_has_lost_a_cursor_makes_no_part_twice() {
+    let mut recovery = Recovery::new();
+    recovery.receive_part(1, false);
+    recovery.link(LinkEdit::Delete);
+    recovery.lose(cursors);
+    recovery.receive_part(1, false);
+    let times = recovery.copy.link_times(Key::list(recovery.alice, FOLLOWS.id));
+    assert!(times.is_empty(), "the defect: the deleted link is back");
+}
+
+#[test]
+fn a_retried_part_takes_its_numbers_even_if_its_keys_are_lost() {
+    let mut recovery = Recovery::new();
+    recovery.receive_part(1, false);
+    recovery.lose(|prefix| prefix.once_in(0..u64::MAX));
+    recovery.receive_part(2, true);
+    recovery.assert_only_the_undelivered_row_is_applied();
 }
 
 #[test]

@@ -61,7 +61,7 @@ fn part(part: &Unreadable) -> String {
             format!("unreadable links of long lists with {}", ids(first, last))
         }
         Unreadable::Bookkeeping => {
-            "unreadable ONCE keys, feed entries, or writes on their way to or from this shard".into()
+            "unreadable ONCE keys, feed entries, or writes on their way to or from this shard (some may be made twice)".into()
         }
         Unreadable::Unverified => {
             "an unknown number of rows, perhaps none: the copy cannot be verified".into()

@@ -8,3 +8,5 @@ Fixed.
   The end of the last term before the fork is judged without a clock, so it is shown for as long as the copy is kept.
 - **Test.** `a_departed_voter_shows_a_loss_before_its_fork_again_when_the_shard_has_other_holders`, which failed without the fix.
 - **Cost.** One small message to each holder on each heartbeat, beside the status that such a replica sends anyway, until an operator discards the copy.
+
+**Review.** No bug was found. In a new story, the holders go back three times to disks from before their verdict, and the departed voter shows the loss each time. The messages that never end are bounded by the quarantined copies.

@@ -21,3 +21,7 @@ To remove that leader then needs a restart with `--trust-disk`. Without a restar
 and `liana reconfigure` says to start new leaders first. The old order still works, with a pause of the writes from the restart until the new leaders run.
 
 **Left.** Copies from before the leader was added [cannot know of it](bug-former-voters-elect.md#every-leader-must-be-heard).
+
+**Review.** The story fails without the fix, and the two executions hold. On real processes, a2adec98 was upgraded beside an added leader of that release with no shard, and took writes. After a power cut in the middle of a move to a leader that had never run,
+reads went on, and writes resumed once that leader started. A dead leader's replacement was finished after a power cut, with `--trust-disk`. But [a standalone server refused that flag](bug-standalone-refuses-trust-disk.md).
+The changed story has dropped only the demand that was the bug. `waive_outsiders` and `restore_cluster_files` follow the new rule, and the latter now restores files in more cases.

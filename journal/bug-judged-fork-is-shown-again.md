@@ -9,3 +9,5 @@ Fixed while the witness keeps running.
 - **Cost.** For those 10 s, the follower sends the position with each heartbeat. If the voters then go back to disks from before their verdict, only a restart of the departed voter shows it again.
 
 **Left.** A leader that restarts judges or shows its quarantined copies afresh. If the clocks are then earlier than the fork's writes, the shard refuses, as [for any fork whose versions are ahead of the clocks](bug-former-voters-elect.md#the-third-fix).
+
+**Review.** No bug was found. In a new story, the voter goes back three times to a disk from before its verdict, and a follower shows the loss each time. By reading, the follower's 10 s also run while it is disconnected, but it shows the position once more before it forgets it.

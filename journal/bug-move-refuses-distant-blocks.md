@@ -1,6 +1,6 @@
 # A move between distant regions refused some blocks
 
-**Status: fixed from format 10.**
+**Status: fixed from format 10, except [between still more distant regions](bug-move-fails-very-distant-blocks.md).**
 
 **How it showed.** In [the check of the promises](../testing/promises/PROMISES.md), profile `far`, seed 988679, a block and the write behind it got `UNAVAILABLE` after 2.3 s, while homes moved and nothing had failed.
 In `move_between_distant_regions_refuses_blocks.py`, with round trips of 350 ms, about 1% of the blocks failed during the moves, and none before them.
@@ -18,7 +18,7 @@ In the simulator, none of about 7,000 blocks failed at each of 280, 330, 350, 37
 
 **Cost.** Deliveries and `FRESH` reads pause for up to a tick longer than before, or for up to a second longer if the primary's disk is slow. Writes pause for up to a second less.
 
-**Limits.** A handover still pauses writes for about three and a half round trips, and a block may meet one in each of its shards. Round trips of over 400 ms were not measured.
+**Limits.** A handover still pauses writes for about three and a half round trips, and a block may meet one in each of its shards.
 Two kinds of handover still wait for their outboxes, for up to a second:
 
 - Before format 10, the successor may be of a release that passes no results back.
@@ -29,3 +29,7 @@ Two kinds of handover still wait for their outboxes, for up to a second:
 | Not waiting for the outbox, but still taking deliveries | As many blocks failed, since the log never came to rest. |
 | Sending a block at once although another of its shards has no route | As many were refused, and a real failure of that shard would end in `UNKNOWN` in place of a refusal. |
 | Not waiting for the log either | It was no faster, and a primary that applies late could miss its writes' results. |
+
+**Review.** In 80 simulated handovers under blocks, with three and five voters, the successor lost power, was paused or was cut off, or the primary lost power or got a slow disk. Writes always resumed within 2.5 s, and no `FRESH` or `MAXAGE` read was stale.
+Leaders were replaced under blocks at 150 and 350 ms, with each kind of `survive`, and no reply was lost with a deleted replica. But [blocks can still run out of time](bug-move-fails-very-distant-blocks.md).
+By reading, [the wait before a move's data is given up](bug-former-primary-acknowledges-superseded-retype.md) starts with the successor's first entry, which is after the former primary accepted its last write, so it covers these replies too.

@@ -10,3 +10,5 @@ Node 0 had an empty disk that was also full, so it ran without any replica. It w
 **Fix.** A node without a replica has not caught up while the config names it as any holder of the shard, and not only as one of the target. No check has changed.
 
 **Test.** At d587dc31, the seed fails without this change and passes with it.
+
+**Review.** By reading, the change holds back only a fault beyond promise 1, since an outgoing voter without a replica has lost its disk. A holder that has a replica is judged by its health, as before.

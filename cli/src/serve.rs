@@ -75,7 +75,7 @@ pub struct Args {
     log_format: LogFormat,
     /// Vote without first catching up. Use this only if most of a shard's voters have restarted and another is
     /// permanently lost. If this disk has been rolled back, acknowledged writes will be lost
-    #[arg(long, requires = "cluster")]
+    #[arg(long)]
     trust_disk: bool,
     /// The folder of certificates and users that `liana init` creates. With it, every connection needs TLS, and every
     /// client needs a password. SIGHUP makes the node read the folder again

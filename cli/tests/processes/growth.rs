@@ -58,6 +58,23 @@ fn a_standalone_server_that_restarts_before_new_leaders_run_can_remove_them_or_g
 }
 
 #[test]
+fn a_standalone_server_that_has_kept_its_command_line_can_remove_a_mistyped_leader_after_a_crash() {
+    let env = TestEnv::new();
+    let mut server = env.serve(SMALL);
+    let port = port_of(&env, 1);
+    let addresses = format!("--address 127.0.0.1:{port} --http 127.0.0.1:{}", port + 1);
+    reconfigure(&env, &format!("add mistyped --role leader --region local {addresses} --no-wait"));
+    server.stop(Signal::KILL);
+
+    let mut server = env.serve(&format!("{SMALL} --trust-disk"));
+    reconfigure(&env, "remove mistyped");
+    assert!(server.stop(Signal::TERM).success());
+    let _server = env.serve(SMALL);
+    await_health(&env);
+    Client::connect(&env.address()).write("OBJ.PUT 1 note saved");
+}
+
+#[test]
 fn a_standalone_server_grows_to_four_regions_and_is_then_retired() {
     let env = TestEnv::new();
     let mut server = env.serve(SMALL);

@@ -21,9 +21,24 @@ fn triangle(first: Id) -> Operation {
 /// Such a block needs six round trips, so it cannot also wait a second for a primary whose log never comes to rest.
 #[test]
 fn no_block_fails_while_busy_shards_move_between_distant_regions() -> Checked {
+    move_homes_under_blocks(regions_apart(350.0)?)
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn no_block_fails_while_shards_move_between_regions_that_are_half_a_second_apart() -> Checked {
+    let mut cluster = regions_apart(500.0)?;
+    cluster.clients.allow_failures();
+    move_homes_under_blocks(cluster)
+}
+
+fn regions_apart(round_trip_ms: f64) -> Checked<Cluster> {
     let mut spec = ClusterSpec { shards: 8, ..ClusterSpec::uniform(3, 1, 1, Survive::Region) };
-    spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = 350.0);
-    let mut cluster = Cluster::ready(Setup { spec, ..three_regions() })?;
+    spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = round_trip_ms);
+    Cluster::ready(Setup { spec, ..three_regions() })
+}
+
+fn move_homes_under_blocks(mut cluster: Cluster) -> Checked {
     let mut senders = cluster.world.tier(Role::Follower).into_iter().cycle().zip((1..).step_by(3));
     let mut sent = Vec::new();
     for region in 0..3 {
@@ -43,7 +58,7 @@ fn no_block_fails_while_busy_shards_move_between_distant_regions() -> Checked {
     }
     for command_id in sent {
         let reply = cluster.reply(command_id)?;
-        assert_eq!(reply.code(), None, "{reply:?}");
+        assert_eq!(reply.code(), None, "the defect: {reply:?}");
     }
     Ok(())
 }

@@ -589,9 +589,8 @@ fn a_loss_before_a_move_is_not_taken_for_a_fork_however_long_its_witness_was_dow
     lose_write_before_a_move(Witness::Down(FAR.leader), true, 70 * SECOND)
 }
 
-/// The only witness is a follower that is cut off from before the loss until after the move.
-#[test]
-fn writes_that_a_fast_clock_dated_and_that_were_lost_before_a_move_are_not_taken_for_a_fork() -> Checked {
+/// The only witness is a follower that is cut off from before the loss until after the move. Returns the new voter.
+fn lose_write_unseen_by_a_follower() -> Checked<(Cluster, NodeId)> {
     let mut setup = single_server();
     setup.spec = ClusterSpec { shards: 3, ..ClusterSpec::uniform(1, 1, 2, Survive::Nothing) };
     let (mut cluster, id) = start_cluster(setup)?;
@@ -611,10 +610,30 @@ fn writes_that_a_fast_clock_dated_and_that_were_lost_before_a_move_are_not_taken
     let add = add_node(cluster.world.topology(), 0, Role::Leader);
     reconfigure(&mut cluster, &[add, Edit::Remove(leader)], 30 * SECOND)?;
     assert!(cluster.world.topology().is_removed(leader));
+    let voter = cluster.world.topology().group(SHARD).voters[0];
+    Ok((cluster, voter))
+}
 
+#[test]
+fn writes_that_a_fast_clock_dated_and_that_were_lost_before_a_move_are_not_taken_for_a_fork() -> Checked {
+    let (mut cluster, _) = lose_write_unseen_by_a_follower()?;
     cluster.world.heal()?;
     cluster.run_for(10 * SECOND)?;
     assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the loss is silent");
+    Ok(())
+}
+
+#[test]
+fn a_follower_shows_a_loss_again_whenever_the_voter_goes_back_to_a_disk_from_before_its_verdict() -> Checked {
+    let (mut cluster, voter) = lose_write_unseen_by_a_follower()?;
+    let disks = [(); 3].map(|()| back_up(&cluster, &[voter]));
+    cluster.world.heal()?;
+    cluster.run_for(15 * SECOND)?;
+    for (round, disk) in disks.into_iter().enumerate() {
+        restore_old_disks(&mut cluster, disk)?;
+        cluster.run_for(15 * SECOND)?;
+        assert!(cluster.lost_shards(&[voter]).contains(&SHARD), "the loss is silent in round {round}");
+    }
     Ok(())
 }
 
@@ -855,5 +874,24 @@ fn a_fork_that_a_follower_has_left_is_no_loss_when_a_replica_restarts_after_the_
     cluster.world.start(HOME.leader)?;
     cluster.run_for(20 * SECOND)?;
     assert!(!cluster.lost_shards(&FAR.nodes()).contains(&SHARD), "the defect: a false loss");
+    Ok(())
+}
+
+#[test]
+fn a_departed_voter_shows_a_loss_again_whenever_the_holders_go_back_to_disks_from_before_their_verdict()
+-> Checked {
+    let (mut cluster, later_disk, id) = lose_term(0)?;
+    let shard = leave_first_leader(&mut cluster)?;
+    let holders = cluster.world.topology().group(shard).voters.clone();
+    let disks = [(); 3].map(|()| back_up(&cluster, &holders));
+    fork_first_region(&mut cluster, later_disk, id, 0)?;
+    cluster.world.kill(HOME.follower);
+    cluster.world.heal()?;
+    cluster.run_for(15 * SECOND)?;
+    for (round, disks) in disks.into_iter().enumerate() {
+        restore_old_disks(&mut cluster, disks)?;
+        cluster.run_for(15 * SECOND)?;
+        assert!(cluster.lost_shards(&holders).contains(&shard), "the loss is silent in round {round}");
+    }
     Ok(())
 }

@@ -15,3 +15,6 @@
 **Tests.** The story `many_retypes_whose_data_is_gone_from_both_shards_hold_up_no_later_write`, which failed without the fix, and `a_superseded_move_is_made_if_the_destination_has_the_data_and_is_confirmed_in_any_case`.
 
 **Cost.** A marked move gets `UNKNOWN` even if the destination had its data. Format 10 gains a meaning for a move without a new link, and no new type.
+
+**Review.** In 230 random stories, lost links were retyped, written again and retried, while the primary handed over, was killed or was paused. No write was acknowledged while its link lacked the other side.
+A story of its own showed that a marked move [removed the link that it replaced](bug-superseded-move-removes-replaced-link.md), as it had before this fix. A recovery's replay of a marked move was only read.

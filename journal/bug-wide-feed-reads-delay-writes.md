@@ -19,3 +19,4 @@ A read from `$` without `BLOCK` finds nothing whenever it runs, so it waits in t
 **Rejected**, by reading. To take its position from the earlier writes' answers would skip changes. Writes to different items may commit in any order, so a later write can get a lower version than an earlier one.
 
 **Review.** An independent reviewer pipelined writes between reads of 100 streams, and of 511 to 513, which is around the bound. All were answered without an error.
+Another sent 1,426 random pipelines of writes and reads from `$` through three regions, and paused each leader meanwhile. No read that did not block showed a change after `$`, and each that blocked began after the write before it and skipped none behind it.

@@ -47,8 +47,8 @@ pub enum OutboxPayload {
     Relayed(Box<Write>),
     /// The other side of a `LINK.RETYPE` of a large link, without the data, which the destination has already.
     Move {
-        /// It removes the link from one list, and sets it in another with empty data. If it removes the link from both, the
-        /// source has replaced the data since. The destination then moves the link if it can, and otherwise goes on.
+        /// It removes the link from one list, and sets it in another with empty data. If the second has no value, the source has
+        /// replaced the data since. The destination then moves the link if it can, and otherwise only removes the old one.
         inverse: InverseWrite,
         /// The [digest](crate::command::link_digest) of the link's time and data.
         digest: u64,

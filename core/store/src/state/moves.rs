@@ -47,8 +47,13 @@ impl Applier<'_> {
             if self.is_unknown(old.list, false) {
                 self.lost_rows.note_lost_move(old.list.id);
                 new.value = None;
+            } else if new.value.is_none() {
+                // The new list keeps any link that it has, until the row that has replaced the data arrives.
+                inverse.assignments.pop();
+            } else {
+                return Ok(false);
             }
-            return Ok(new.value.is_none());
+            return Ok(true);
         }
         *self.cost += found.as_ref().map_or(0, |(_, data)| data.len());
         new.value = found;

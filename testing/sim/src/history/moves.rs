@@ -16,18 +16,21 @@ impl Model {
         let new = &mut inverse.assignments[1];
         if is_same {
             new.value = value;
+        } else if new.value.is_none() {
+            inverse.assignments.pop();
+        } else {
+            return false;
         }
-        is_same || new.value.is_none()
+        true
     }
 
     /// If the destination has lost a move's data, and the source has since replaced it, only the old link is removed.
     pub(super) fn follow_superseded_move(&self, pending: &mut Pending, logged: &OutboxPayload) {
         if let (Pending::Inverse(_, _, edits, _), OutboxPayload::Move { inverse, .. }) = (pending, logged)
-            && let ([old, new], [_, sent]) = (&mut edits[..], &inverse.assignments[..])
-            && sent.value.is_none()
+            && let ([old, new], [_]) = (&mut edits[..], &inverse.assignments[..])
             && self.find_link(old).map(|it| (it.time, it.data)) != new.link.map(|it| (it.time, it.data))
         {
-            new.link = None;
+            new.applies = false;
         }
     }
 }

@@ -436,3 +436,31 @@ fn a_former_primary_does_not_acknowledge_a_retype_while_its_link_lacks_a_side() 
     cluster.run_for(20 * SECOND)?;
     cluster.audit()
 }
+
+/// The retype replaces a link that both shards have. Large links keep the row that sets it right from following at once.
+#[test]
+fn a_retype_whose_data_is_gone_does_not_remove_the_link_that_it_replaces() -> Checked {
+    let (mut cluster, link) = lost_links(60)?;
+    let add = |at, kind, data: String| link(at, kind, LinkEdit::Add { time: None, data: data.into() });
+    save(&mut cluster, HOME.follower, add(0, LIKES, "earlier".into()))?;
+    for at in 1..60 {
+        save(&mut cluster, HOME.follower, add(at, FRIEND, format!("{at:60000}")))?;
+    }
+    cluster.clients.allow_failures();
+    cluster.world.block_packets(&[HOME.leader], &[NEAR.leader]);
+    let retypes = block((0..60).map(|at| link(at, FRIEND, LinkEdit::Retype(LIKES))));
+    for operation in [retypes, add(0, LIKES, "later".into())] {
+        let client = cluster.connect(HOME.follower);
+        let write = cluster.model.registry.register(operation, true).unwrap();
+        cluster.send_write(client, write, None);
+        cluster.run_for(100 * MS)?;
+    }
+    cluster.world.reconnect_all();
+    let Operation::Link { id2, .. } = add(0, LIKES, String::new()) else { unreachable!() };
+    let inverse = Read { options: get_fresh(id2).options, ..Read::whole(Key::list(id2, LIKED_BY.id)) };
+    let end = cluster.world.now() + 5 * SECOND;
+    while cluster.world.now() < end {
+        assert_eq!(cluster.read(NEAR.follower, inverse.clone())?.parts()[2].parts().len(), 1);
+    }
+    cluster.audit()
+}

@@ -22,3 +22,7 @@ Those streams fell further behind, so their next pages needed more reads.
 - To read fewer pages at once after a large one still let the first sixteen take up to 170 MiB.
 
 **Still to try.** The leader could keep its recent changes in memory, or learn a page's size before it reads it. The follower could keep a page that comes late for the consumer's next command.
+
+**Review.** The test fails if the pages share the backup's lane. With only the feed's threads hung in a read, `/health` failed after 30 s, and passed again once the disk answered.
+Nine consumers in three regions got the same complete streams, in order, through a slow disk, a restart and a leader that was wiped and rebuilt. A recovery was only read: a page and its view of the feed still come from one snapshot.
+With `--memory 256MiB`, 200 consumers of a backlog of 1 MB objects took a leader to 305 MiB, and to 228 MiB before. Its cache of items was not full, so such a load can use up the ordinary margin, but not that for the worst clients.

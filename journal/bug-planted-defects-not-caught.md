@@ -19,3 +19,6 @@ We did not wait to see whether the rest of the 2,000 seeds would catch the last 
 [The list](../testing/sim/planted-defects.txt) now names a story for most defects. The script tries that one, then the seeds, and then all stories.
 
 **Cost.** None.
+
+**Afterwards.** At 04fcf210, `make planted-defects` caught all 133 defects in eight minutes on a busy machine: 119 by a story, and 14 by a seed below 150.
+With the rule about hearing every leader switched off, 357 of 366 stories still passed. The other nine are about restored voters, so that rule hides no failure in the rest.

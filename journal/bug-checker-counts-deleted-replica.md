@@ -9,3 +9,5 @@
 **Fix.** [The check](../testing/sim/src/scenario/damage/loss_checks.rs) leaves out a replica whose every row had been deleted before the damage, unless its leader restarts with the damage. A deletion after the damage fails as before.
 
 **Test.** The seed is in `damage_seeds_that_once_failed_pass`.
+
+**Review.** The check was wrong. The trace has the move's end at 5.292 s and the damage at 5.310 s, so the replica was not the last copy when it was deleted. The new check leaves out only a replica that has no row before the damage, and is as strict for every other.

@@ -16,3 +16,5 @@ A copy with no readable row ranks only as far as its log takes it, and is [shown
 **Cost.** None.
 
 **What remains.** A replica goes on trimming its log until the tick after its damage is found, as it does for all the time before. The end of the log is not applied from the second position, which is only a lower bound.
+
+**Review.** The change was read, and found sound. A copy with a position and few readable rows now ranks as one with a readable position always has: behind an intact copy that is less than a minute older, and with its unreadable ranges listed.

@@ -14,7 +14,11 @@ The inventory lists the scratch copy as quarantined before its first row is writ
 **Tests.** `a_long_log_rebuilds_a_salvaged_copy_in_small_batches` and `a_power_cut_after_any_batch_of_a_long_replay_loses_nothing` failed without the fix. `a_long_replay_that_is_declined_leaves_the_salvaged_copy_and_no_other` guards the clean-up.
 With pieces of 300 bytes, the process tests of a replay and 700 damage seeds passed too.
 
-**Cost.** The disk needs room for the shard twice. A crash during the replay leaves the scratch copy, which is listed as an older, unverified copy until an operator discards it.
+**Cost.** The disk needs room for the shard twice. A crash during the replay leaves the scratch copy, which is listed as an older, unverified copy until the next attempt uses it, or an operator discards it.
 If a salvaged copy also has unreadable ranges, or has lost its position, its whole log is read while the workers are paused, to list it and to check the order. Other salvaged copies are no longer read for that. No format changes.
 
-**What remains.** If a verified copy's damage is found only after the recovery has begun, its log is still replayed in one batch.
+**Review.** Real processes replayed a log of 250 MB in under 5 s, with a peak of 181 MiB. The leader was killed twice during the replay and once just after it, and in another run its disk filled up twice. No write was lost,
+and the partial copies were listed behind their source, with the writes that they lack. But [they added up](bug-scratch-copies-add-up.md). A replay that fills the disk makes the leader reopen its store, and the command fails until there is room.
+Damage that was first found during a recovery still led to a replay in one batch. That recovery is now declined, and the next one has a scratch copy: `damage_that_is_found_during_a_recovery_does_not_make_it_replay_a_long_log_in_one_batch` failed without that.
+
+**What remains.** Before format 10, a verified copy whose position is unreadable does not show which entries were committed, so its log is still replayed in one batch.

@@ -1,6 +1,6 @@
 # The replay discarded a recovered shard's rows if its log had lost its header
 
-**Status: fixed**, unless the copy's position is lost as well. No release had it.
+**Status: fixed**, but for the case below. No release had it.
 
 **How it showed.** In a review of [the replay's guards](bug-replay-discards-salvaged-rows.md). A shard had been recovered once, and a salvage then lost its log's header and brought back entry 1 of the earlier history. The replay dropped every row from before the first recovery.
 
@@ -12,4 +12,8 @@
 
 **Cost.** None.
 
-**What remains.** It takes a first recovery from a copy without a position, and then a salvage that loses both the header and the position, and brings back that entry. The copy is listed as unverified.
+**Review.** With the position lost as well, the replay still dropped the rows. So a log is now replayed only if no item is older than its first write, which costs one more scan of the items.
+`a_log_that_begins_after_an_item_was_written_is_not_replayed` failed without that.
+
+**What remains.** After a first recovery from a copy without a position, a salvage loses both the header and the position, and brings back that entry, and every item that the recovery kept has a version that was ahead of the clock then.
+The copy is listed as unverified. This shares a known issue with [the replaced entry](bug-replay-applies-replaced-entry.md), and has no test of its own.

@@ -11,3 +11,6 @@
 **Test.** The story `a_complete_log_is_replayed_although_the_salvaged_position_is_stale` failed without the fix.
 
 **Cost.** None.
+
+**Review.** A log that reaches only the earlier position is not replayed over a later state, since the state's own version is compared too. Before format 10 the bug is a known issue, which `old_format_stale_position_prevents_replay.py` shows.
+A refusal cannot help there, since it is the refusal to replay that loses the object.

@@ -121,11 +121,15 @@ impl Session {
         trace: &Trace,
         thread: &mut ThreadState,
     ) {
-        if trace.waits.total() >= WRITE_TIMEOUT - TIME_TO_COMMIT && is_given_up(&reply) {
+        let is_given_up = is_given_up(&reply);
+        if trace.waits.total() >= WRITE_TIMEOUT - TIME_TO_COMMIT && is_given_up {
             self.shed_backlog(thread.now);
         }
         self.fill_write_reply(reply_id, reply, trace, thread);
-        let released = self.block_order.finish(reply_id, thread.now.steady);
+        let released = match is_given_up {
+            true => self.block_order.give_up(reply_id, thread.now.steady),
+            false => self.block_order.finish(reply_id, thread.now.steady),
+        };
         self.start_released(released, thread);
     }
 

@@ -133,17 +133,17 @@ impl Inventory {
 
     /// Takes a fresh number for a [scratch copy](super::replay). It counts as quarantined, so that nothing else uses the
     /// number, and a crash leaves no rows that the inventory does not list.
-    pub fn add_scratch_copy(&mut self, history: HistoryId) -> Result<CopyPrefix> {
+    pub fn add_scratch_copy(&mut self, source: CopyNumber) -> Result<CopyPrefix> {
         let number = self.fresh_number().filter(|&it| it != self.spare).ok_or_else(|| self.full_error())?;
-        let position = ShardPosition { history, ..ShardPosition::default() };
+        let position = self.scratch_position(source);
         self.quarantined.push(QuarantinedCopy { number, position, unverified: true });
         Ok(self.prefix_of(number))
     }
 
-    /// The history of the live copy, or of a quarantined one.
-    pub fn history_of(&self, number: CopyNumber) -> HistoryId {
-        let copy = self.quarantined.iter().find(|copy| copy.number == number);
-        copy.map_or(self.history, |copy| copy.position.history)
+    /// What an unfinished replay of the copy `source` has left behind.
+    pub fn scratch_copy_of(&self, source: CopyNumber) -> Option<CopyPrefix> {
+        let position = self.scratch_position(source);
+        self.quarantined.iter().find(|copy| copy.position == position).map(|copy| self.prefix_of(copy.number))
     }
 
     /// Makes the spare copy, which holds a whole snapshot, the live one.
@@ -202,6 +202,14 @@ impl Inventory {
     pub fn furthest_quarantined(&self) -> Option<ShardPosition> {
         let positions = self.quarantined.iter().map(|copy| copy.position);
         positions.filter(|position| position.history == self.history).max_by_key(|position| position.version)
+    }
+
+    /// A scratch copy is recorded without a version, and with its source in place of a nonce. No true position has a nonce
+    /// and no version.
+    fn scratch_position(&self, source: CopyNumber) -> ShardPosition {
+        let copy = self.quarantined.iter().find(|copy| copy.number == source);
+        let history = copy.map_or(self.history, |copy| copy.position.history);
+        ShardPosition { history, nonce: u32::from(source) + 1, ..ShardPosition::default() }
     }
 
     /// The first free number after all that are in use.

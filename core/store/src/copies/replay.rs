@@ -3,6 +3,7 @@
 //! A short log is replayed in the promotion's one batch. A long one is replayed in pieces, into a *scratch copy* under
 //! another prefix, which takes the damaged copy's place in that batch. So the damaged copy does not change before then.
 
+use liana_model::Version;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::history::ShardPosition;
 
@@ -51,7 +52,7 @@ fn may_replay(rows: &ReadableRows, (prefix, is_unverified): (CopyPrefix, bool)) 
 }
 
 /// The log of an unverified copy may be cut short, or hold entries that were replaced. So it must lead without a break to
-/// one of the copy's two positions, either of which may be stale, and no item or change may be later than that position.
+/// one of the copy's two positions, either of which may be stale, and every item must have been written on the way.
 fn position_that_explains_rows(
     rows: &ReadableRows,
     prefix: CopyPrefix,
@@ -65,14 +66,20 @@ fn position_that_explains_rows(
     let positions = [state.position(), read_second_position(rows, prefix)?.unwrap_or_default()];
     let end = positions[0].entry.index.max(positions[1].entry.index);
     let (mut last, mut nonce, mut reached) = (LogPosition::default(), 0, None);
+    let mut first_us = None;
     log::read_entries(rows, prefix, 1..end + 1, |entry| {
-        // Every term opens with an entry that has no payload. Nothing else shows that such an entry has replaced a write.
+        // Every term opens with an entry that has no payload. The nonces do not show that such an entry has replaced a write.
         let follows = entry.index == last.index + 1
             && match EntryPayload::decode(&entry.data) {
                 Ok(None) => entry.term > last.term,
                 Ok(Some(payload)) => {
                     let previous_nonce = std::mem::replace(&mut nonce, payload.nonce);
-                    entry.term == last.term && payload.previous_nonce == previous_nonce
+                    first_us.get_or_insert(payload.wall_us);
+                    // No entry's version is below its time.
+                    let at_least =
+                        ShardPosition { nonce, version: payload.wall_us, ..ShardPosition::default() };
+                    let is_replaced = state.failover_log().has_ended_before(&at_least);
+                    entry.term == last.term && payload.previous_nonce == previous_nonce && !is_replaced
                 }
                 Err(_) => false,
             };
@@ -85,7 +92,8 @@ fn position_that_explains_rows(
     let Some(position) = reached else { return Ok(None) };
     // A deletion leaves no item, so only the feed shows it.
     let explains_rows = last_version_in_feed(rows, prefix)?.is_none_or(|version| version <= position.version)
-        && state.latest_version(rows, true)? <= position.version;
+        && state.latest_version(rows, true)? <= position.version
+        && !state.has_item_before(rows, first_us.unwrap_or(Version::MAX))?;
     Ok(explains_rows.then_some(position))
 }
 

@@ -24,18 +24,28 @@ impl StateMachine {
         let mut latest = self.watermark().version;
         if is_unverified || latest == 0 {
             latest = self.purges.unfinished.keys().copied().fold(latest, Version::max);
-            let heads = self.prefix.items_from(Key::object(0));
-            rows.scan(Space::Graph, keys::borrow(&heads), &mut |row, head| {
-                let version = if keys::item_of_row(row).is_object() {
-                    Object::decode(head).map_or(0, |object| object.version)
-                } else {
-                    List::decode(head).version
-                };
-                latest = latest.max(version);
-                true
-            })?;
+            self.visit_item_versions(rows, |version| latest = latest.max(version))?;
         }
         Ok(latest)
+    }
+
+    /// Whether some item was last written before this version. This reads every item.
+    pub fn has_item_before(&self, rows: &ReadableRows, first: Version) -> Result<bool> {
+        let mut is_found = false;
+        self.visit_item_versions(rows, |version| is_found |= (1..first).contains(&version))?;
+        Ok(is_found)
+    }
+
+    fn visit_item_versions(&self, rows: &ReadableRows, mut visit: impl FnMut(Version)) -> Result<()> {
+        let heads = self.prefix.items_from(Key::object(0));
+        rows.scan(Space::Graph, keys::borrow(&heads), &mut |row, head| {
+            visit(if keys::item_of_row(row).is_object() {
+                Object::decode(head).map_or(0, |object| object.version)
+            } else {
+                List::decode(head).version
+            });
+            true
+        })
     }
 
     /// Repairs the long lists, and gives `version` to those that change. That is written to the engine at once, and is

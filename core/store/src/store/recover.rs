@@ -74,7 +74,12 @@ impl PendingRecovery {
     }
 
     fn has_more_damage(&self, rows: &ReadableRows) -> Result<bool> {
-        let parts = copies::unreadable_parts(rows, (self.prefix, self.is_unverified), &self.topology)?;
+        let copy = (self.prefix, self.is_unverified);
+        // The log may restore the new damage, but only the next attempt can reserve the room for a long replay.
+        if self.scratch.is_none() && copies::needs_scratch_copy(rows, copy)? {
+            return Ok(true);
+        }
+        let parts = copies::unreadable_parts(rows, copy, &self.topology)?;
         Ok(!parts.iter().all(|part| self.accepted.contains(part)))
     }
 }
@@ -146,11 +151,19 @@ impl Store {
     fn add_scratch_copy(&mut self, order: &Recovery) -> Result<Option<CopyPrefix>> {
         let inventory = self.replicas[&order.shard].inventory();
         let copy = (inventory.prefix_of(order.copy), inventory.is_unverified(order.copy));
-        if !ReadableRows::with(&**self.batch.engine(), |rows| copies::needs_scratch_copy(rows, copy))? {
+        let engine = &**self.batch.engine();
+        if !ReadableRows::with(engine, |rows| copies::needs_scratch_copy(rows, copy))? {
             return Ok(None);
         }
+        // Nothing can be discarded while the shard is lost, so the attempts must not add up. But what an earlier one has left
+        // may be overwritten only if the log still has all of it.
+        if let Some(left) = inventory.scratch_copy_of(order.copy)
+            && ReadableRows::with(engine, |rows| copies::can_replay_whole_log(rows, copy, self.topology()))?
+        {
+            return Ok(Some(left));
+        }
         let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
-        let scratch = inventory.add_scratch_copy(inventory.history_of(order.copy))?;
+        let scratch = inventory.add_scratch_copy(order.copy)?;
         inventory.save(&mut self.batch);
         self.write_and_sync()?;
         Ok(Some(scratch))

@@ -30,8 +30,6 @@ pub struct SentWrite {
     pub time_to_commit: Micros,
     /// Whether it may have to wait for a write that a fault allows to fail, and so to use up all of its time.
     pub follows_unpromised_write: bool,
-    /// Whether it may have to wait for such a write, or for one that itself may, and so on.
-    pub is_queued_behind_fault: bool,
     /// Whether it makes a new id, and its follower's region was home to no shard when it was sent.
     pub lacked_home: bool,
     /// The user whose token went with the write, and the serial number of the newest token that was joined

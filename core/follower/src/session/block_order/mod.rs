@@ -189,6 +189,15 @@ impl BlockOrder {
         self.with_time_needed(released)
     }
 
+    /// The same, for a write that an outage or a timeout has ended. That is a warning for the writes that have waited for
+    /// it, but says nothing of the shards of those further behind.
+    pub fn give_up(&mut self, reply_id: ReplyId, now: Millis) -> Vec<Released> {
+        let pace = self.pace;
+        let released = self.finish(reply_id, now);
+        self.pace = pace;
+        released
+    }
+
     /// The same, for a write that was never sent, and so shows nothing of how long writes take.
     pub fn cancel(&mut self, reply_id: ReplyId, now: Millis) -> Vec<Released> {
         let released = self.remove(reply_id, now);

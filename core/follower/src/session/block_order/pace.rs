@@ -8,7 +8,7 @@ use liana_model::Millis;
 use crate::job::cautious_time_needed;
 use crate::timeouts::COMMIT_SLACK;
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Pace {
     /// By how much each of the last turns took longer than its round trips. A chain usually alternates two kinds of write.
     overruns: [Millis; 2],

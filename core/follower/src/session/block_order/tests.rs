@@ -156,3 +156,15 @@ fn many_purges_behind_many_links_list_those_links_once() {
     assert!((0..99).all(|reply_id| released_by(order, reply_id).is_empty()));
     assert_eq!(released_by(order, 99), Vec::from_iter(100..200));
 }
+
+#[test]
+fn a_turn_that_was_given_up_counts_only_for_the_writes_that_waited_for_it() {
+    let mut order = BlockOrder::default();
+    assert!(starts(&mut order, 1, block(&[1, 2])));
+    assert!(!starts(&mut order, 2, block(&[2, 3])));
+    assert!(!starts(&mut order, 3, single(3)));
+    let next = order.give_up(1, 4200).remove(0);
+    assert!(next.time_needed >= 1400);
+    let last = order.cancel(2, 4200).remove(0);
+    assert!(last.time_needed < 400, "{}", last.time_needed);
+}

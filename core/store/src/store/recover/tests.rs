@@ -6,7 +6,7 @@ use bytes::Bytes;
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive};
 use liana_model::command::{Command, ObjectEdit, Operation, Write};
 use liana_model::format::Format;
-use liana_model::history::HistoryId;
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::object::Object;
 use liana_model::{Id, Key, Millis};
 
@@ -175,6 +175,7 @@ fn a_power_cut_after_any_batch_of_a_long_replay_loses_nothing() {
             recover(&mut store);
         }
         assert_eq!(live_objects(&after, &store), Vec::from_iter(1..=OBJECTS));
+        assert_eq!(count_copies(&after, &store), 1);
     }
 }
 
@@ -201,4 +202,113 @@ fn an_entry_that_a_later_term_has_replaced_is_not_replayed() {
     let mut store = open(&disk);
     recover(&mut store);
     assert_eq!(live_objects(&disk, &store), [1, 2]);
+}
+
+#[test]
+fn a_replay_that_is_repeated_after_a_crash_takes_the_room_of_the_first() {
+    let disk = disk_with_long_log();
+    for _ in 0..3 {
+        let mut store = open(&disk);
+        drop(repair(&mut store));
+        assert_eq!(count_copies(&disk, &store), 3);
+    }
+    let mut store = open(&disk);
+    recover(&mut store);
+    assert_eq!(live_objects(&disk, &store), Vec::from_iter(1..=OBJECTS));
+    assert_eq!(count_copies(&disk, &store), 1);
+}
+
+#[test]
+fn a_scratch_copy_stays_if_its_log_can_no_longer_be_replayed() {
+    let disk = disk_with_long_log();
+    drop(repair(&mut open(&disk)));
+    let mut batch = WriteBatch::new(disk.clone());
+    batch.delete(Space::Log, SALVAGED.log_entry(OBJECTS - 1));
+    batch.write().unwrap();
+    let mut store = open(&disk);
+    recover(&mut store);
+    let kept = store.replica(SALVAGED.shard).unwrap().inventory().quarantined()[0].number;
+    assert!(objects(&disk, CopyPrefix { copy: kept, ..SALVAGED }).contains(&LOST_ID));
+}
+
+#[test]
+fn damage_that_is_found_during_a_recovery_does_not_make_it_replay_a_long_log_in_one_batch() {
+    let disk = disk_with_long_log();
+    let mut batch = WriteBatch::new(disk.clone());
+    let (space, key) = StoreDamage::Salvaged.row();
+    batch.delete(space, key);
+    let mut inventory = Inventory::empty(SALVAGED.shard);
+    inventory.history = HISTORY;
+    let position = StateMachine::open(&*disk, SALVAGED, &topology()).unwrap().position();
+    inventory.quarantine_live_copy(Some(position)).unwrap();
+    inventory.save(&mut batch);
+    batch.write().unwrap();
+    let mut store = open(&disk);
+    let recovery = repair(&mut store);
+    disk.0.damage(Space::Graph, SALVAGED.item(Key::object(5))..SALVAGED.item(Key::object(6)));
+    disk.0.scrub();
+    assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Err(Declined::MoreDamage));
+    recover(&mut store);
+    assert_eq!(live_objects(&disk, &store), Vec::from_iter(1..=OBJECTS));
+    assert!(*disk.1.lock().unwrap() < 6 << 20);
+}
+
+/// The second term had no entry but its first, in whose place the salvage brings back a write that was never committed.
+fn objects_after_a_term_is_lost(spoil: impl FnOnce(&mut WriteBatch)) -> Vec<Id> {
+    let entries = vec![(1, None), (1, put(1, 1, (0, 1))), (2, None), (3, None), (3, put(20, 1, (1, 2)))];
+    let disk = salvaged_disk(entries, |batch| {
+        log_entry(LogPosition { term: 1, index: 3 }, &put(9, 1, (1, 1)), batch);
+        spoil(batch);
+    });
+    let mut store = open(&disk);
+    recover(&mut store);
+    live_objects(&disk, &store)
+}
+
+#[test]
+fn an_entry_that_a_term_of_one_entry_has_replaced_is_not_replayed() {
+    assert_eq!(objects_after_a_term_is_lost(|_| ()), [1, 20]);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_replaced_entry_is_not_replayed_although_the_failover_log_is_lost() {
+    let objects = objects_after_a_term_is_lost(|batch| batch.delete(Space::Graph, SALVAGED.failover_log()));
+    assert_eq!(objects, [1, 20], "the defect");
+}
+
+/// An earlier recovery has kept the first object, and has begun this log at its second entry. The salvage has lost all
+/// that says so, and has brought back the first entry of the earlier history.
+#[test]
+fn a_log_that_begins_after_an_item_was_written_is_not_replayed() {
+    let entries = vec![(1, None), (1, put(1, 1, (0, 0))), (1, put(2, 1, (0, 1)))];
+    let disk = salvaged_disk(entries, |_| ());
+    let mut batch = WriteBatch::new(disk.clone());
+    let position = StateMachine::open(&*disk, SALVAGED, &topology()).unwrap().position();
+    log_entry(LogPosition { term: 2, index: 2 }, &None, &mut batch);
+    let entry = LogPosition { term: 2, index: 3 };
+    log_entry(entry, &put(2, 1, (0, 1)), &mut batch);
+    batch.save(Space::Log, SALVAGED.second_position(), &ShardPosition { entry, ..position });
+    batch.delete(Space::Graph, SALVAGED.applied_state());
+    batch.write().unwrap();
+    let mut store = open(&disk);
+    recover(&mut store);
+    assert_eq!(live_objects(&disk, &store), [1, 2]);
+}
+
+/// The older formats keep no second position.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_complete_log_of_an_older_format_is_replayed_although_the_position_is_stale() {
+    let old = |id, nonces| put(id, 1, nonces).map(|it| EntryPayload { format: Format::COMPACT_FEED, ..it });
+    let earlier = salvaged_disk(vec![(1, None), (1, old(1, (0, 1)))], |_| ());
+    let entries = vec![(1, None), (1, old(1, (0, 1))), (1, old(2, (1, 1)))];
+    let stale = earlier.get(Space::Graph, &SALVAGED.applied_state()).unwrap().unwrap();
+    let disk = salvaged_disk(entries, |batch| {
+        batch.put(Space::Graph, SALVAGED.applied_state(), stale);
+        batch.delete(Space::Graph, SALVAGED.item(Key::object(1)));
+    });
+    let mut store = open(&disk);
+    recover(&mut store);
+    assert_eq!(live_objects(&disk, &store), [1, 2], "the defect");
 }

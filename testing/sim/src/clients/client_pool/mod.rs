@@ -167,7 +167,7 @@ impl Clients {
         let connection = self.connections.get_mut(&client).expect("the client is connected");
         let topology = world.topology().clone();
         let mut writes_ahead = 0;
-        let (mut follows_unpromised_write, mut is_queued_behind_fault) = (false, false);
+        let mut follows_unpromised_write = false;
         // A block's retry goes to the shard that an earlier attempt has chosen.
         let mut may_pass = self.paths.remove(&id).unwrap_or_default();
         let mut blocks_ahead = 0;
@@ -182,7 +182,6 @@ impl Clients {
                 let waits = !can_share_path(operation, &write.operation, &topology);
                 writes_ahead = writes_ahead.max(earlier.writes_ahead + u64::from(waits || has_two_chains));
                 follows_unpromised_write |= sent.must_succeed.is_none();
-                is_queued_behind_fault |= follows_unpromised_write || earlier.is_queued_behind_fault;
                 may_pass.extend(&earlier.may_pass);
                 may_pass.extend(coordinators_of(operation, &topology));
             }
@@ -225,7 +224,6 @@ impl Clients {
             may_pass,
             writes_ahead,
             follows_unpromised_write,
-            is_queued_behind_fault,
             lacked_home: lacks_home(&write.operation, follower, world),
             session: user.zip(covers),
         });

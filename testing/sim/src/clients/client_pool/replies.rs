@@ -138,11 +138,8 @@ fn is_refused_for_waiting(write: &SentWrite, reply: &Reply, waited: Micros, late
     // A write makes up to three commits. Each may wait for an earlier sync and an earlier read as well as for its own.
     let commit = 2 * (latencies.sync + latencies.confirm + latencies.read) + 8 * latencies.iteration;
     let overrun = 3 * commit + write.time_to_commit / 16;
-    // A fault can make a turn take any time, and the follower then allows every write in that queue the most.
-    let measured = write.time_to_commit + overrun * 3 / 2 + SLACK;
-    let time_needed = if write.is_queued_behind_fault { cautious } else { cautious.min(measured) };
     is_for_waiting
         && reply.code() == Some("OVERLOADED")
         && write.writes_ahead >= SHORTEST_QUEUE
-        && waited + time_needed >= TIMEOUT
+        && waited + cautious.min(write.time_to_commit + overrun * 3 / 2 + SLACK) >= TIMEOUT
 }

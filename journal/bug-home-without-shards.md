@@ -15,5 +15,5 @@ and must then get its first id. So it sends its key shard a [placement](bug-keye
 
 **Found later.**
 
-- [`HOME` with a drained region was refused, with no fault](bug-drained-home-is-refused.md)
+- [`HOME` with a drained region is refused, with no fault](bug-drained-home-is-refused.md)
 - [An add through a region without shards was homed in another](bug-add-through-region-without-shards.md)

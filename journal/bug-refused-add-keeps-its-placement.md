@@ -21,6 +21,15 @@ and with the planted defect `placed-write-keeps-its-key`. The simulator's model 
 **Cost.** In format 10, a placed write is filed under another key. An attempt takes one more commit for each shard on its way that has left, and needs each of them to be up.
 The way grows by one whenever a move falls between a refusal and a retry. A way that takes longer than the write's deadline ends in a refusal, or in `UNKNOWN`.
 
+**Review.** No add was made twice. These attacks were made in the simulator, and the first three are now stories:
+
+- Two followers with opposite configs sent the same adds and blocks at once, while a leader lost power.
+- An add was made at the end of a chain whose placements were about to expire, and was retried four minutes later. Without their renewal, it is made twice.
+- Format 10 was finalised during the attempts, with a follower or a leader the last to hear of it.
+- 60 random runs moved homes, withheld configs, stopped leaders and killed followers. In 24 more, a follower was stopped with its clocks in the middle of an attempt, for longer than the key lasts.
+
+The model still takes every attempt after the first for a retry, on whichever shard, and skips only those that a logged placement turns away. So it is as strict as before.
+
 **Found later.**
 
 - [A delegated block that was retried kept key shards that had left](bug-delegated-block-keeps-its-key-shards.md)

@@ -340,13 +340,31 @@ fn a_drained_region_takes_new_objects_which_are_homed_there_once_it_is_undrained
     let mut db = dev.client("c");
     reconfigure(&env, "drain c");
     eventually("the follower knows of the drain", || !homes(&mut db).contains(&"c".into()));
-    let writes =
-        ["OBJ.ADD post data", "OBJ.NEWID ONCE key", "OBJ.ADD post data HOME c", "OBJ.NEWID HOME c ONCE key"];
-    let ids = writes.map(|write| db.write_with_retries(write).0);
+    let ids = ["OBJ.ADD post data", "OBJ.NEWID ONCE key"].map(|write| db.write_with_retries(write).0);
 
     reconfigure(&env, "undrain c");
     eventually("the follower knows that it has ended", || homes(&mut db).contains(&"c".into()));
     for id in ids {
         assert_eq!(db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).1, "c");
     }
+}
+
+#[test]
+fn a_drained_region_is_refused_as_a_home_but_a_retry_gets_its_first_id() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &REGIONS, 10, "--shards 3 --followers 1");
+    let mut db = dev.client("c");
+    let (early, late) = ("OBJ.ADD post data HOME c ONCE early", "OBJ.ADD post data HOME c ONCE late");
+    let first_id = db.write_with_retries(early).0;
+    reconfigure(&env, "drain c");
+    eventually("the follower knows of the drain", || !homes(&mut db).contains(&"c".into()));
+    assert_eq!(db.write_with_retries(early).0, first_id);
+    for write in ["OBJ.ADD post data HOME c", "OBJ.NEWID HOME c", late] {
+        assert_eq!(db.error_code(write), "UNAVAILABLE");
+    }
+
+    reconfigure(&env, "undrain c");
+    eventually("the follower knows that it has ended", || homes(&mut db).contains(&"c".into()));
+    let id = db.write_with_retries(late).0;
+    assert_eq!(db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).1, "c");
 }

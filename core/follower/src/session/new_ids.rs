@@ -35,11 +35,14 @@ impl NewIds {
             Some(ObjectPlacement::Home(region)) => region,
             None => topology.region_of(view.me()),
         };
-        self.lacks_home |= !topology.takes_new_ids(region);
         thread.placement_counter = thread.placement_counter.wrapping_add(1);
-        let Some(digest) = once else { return topology.shard_in(region, thread.placement_counter) };
-        let choice = u128::from_le_bytes(digest) as u64;
-        self.homes.push(Some(WantedHome { region, choice }));
+        let choice = once.map_or(thread.placement_counter, |digest| u128::from_le_bytes(digest) as u64);
+        let home = WantedHome { region, choice, is_named: placement.is_some() };
+        self.lacks_home |= home.lacks_shard(topology);
+        if once.is_none() {
+            return topology.shard_in(region, choice);
+        }
+        self.homes.push(Some(home));
         topology.shard_for_key(region, choice)
     }
 

@@ -37,7 +37,7 @@ impl WriteJob {
         if self.homes.is_empty() || topology.format() < Format::SAFEGUARDS {
             return false;
         }
-        if self.homes.iter().flatten().any(|home| !topology.takes_new_ids(home.region)) {
+        if self.homes.iter().flatten().any(|home| home.lacks_shard(topology)) {
             self.placing = Placing::Proposed(Box::default());
             return true;
         }

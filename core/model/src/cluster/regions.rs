@@ -41,8 +41,8 @@ impl Topology {
         if has_left && self.format() >= Format::SAFEGUARDS { other } else { bound_for }
     }
 
-    /// Whether new ids may be made for the region. They may if a shard is at home there or will be, since a drained region
-    /// must go on serving. So must a retired one, until its clients have left.
+    /// Whether the region's followers may make new ids without a `HOME`. They may if a shard is at home there or will be,
+    /// since a drained region must go on serving. So must a retired one, until its clients have left.
     pub fn takes_new_ids(&self, region: RegionId) -> bool {
         self.is_home_to_a_shard(region)
             || self.changes().retired.contains(&region)

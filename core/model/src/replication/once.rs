@@ -18,8 +18,8 @@
 //! log, and never both. So all attempts take the same way, and the write is made only at its end. An attempt renews each
 //! placement that it passes, so the way lasts as long as the key.
 //!
-//! If the region has no shard, and none will return to it, the placement proposes none. The write is then refused, unless
-//! an earlier attempt has been placed or made.
+//! If the region has no shard for the id, the placement proposes none. The write is then refused, unless an earlier attempt
+//! has been placed or made.
 //!
 //! A block is placed as a whole, by the coordinator that it has while all of its new ids are on their key shards. If
 //! that has delegated the block, the whole chain of placements lies on the delegate.

@@ -139,12 +139,15 @@ fn adds_with_keys_stay_in_their_region_when_a_key_shard_leaves_and_are_made_once
 }
 
 /// Sends a write or a block that adds one object, and returns its id, which is the highest result.
-pub fn new_id(cluster: &mut Cluster, write: WriteId) -> Checked<u64> {
-    let reply = cluster.call(HOME.follower, |it, client| it.send_write(client, write, None))?;
+fn new_id(cluster: &mut Cluster, write: WriteId) -> Checked<u64> {
+    Ok(new_id_in(cluster.call(HOME.follower, |it, client| it.send_write(client, write, None))?))
+}
+
+pub fn new_id_in(reply: Reply) -> u64 {
     let result =
         |reply: &Reply| if let [Reply::Integer(result), ..] = reply.parts() { Some(*result) } else { None };
     let id = result(&reply).or(reply.parts().iter().filter_map(result).max());
-    Ok(id.unwrap_or_else(|| panic!("the write got {reply:?}")))
+    id.unwrap_or_else(|| panic!("the write got {reply:?}"))
 }
 
 /// The old disk says that its leader is the shard's only voter, and so a majority by itself.

@@ -1,8 +1,9 @@
 //! Homes move between the attempts of a write with a `ONCE` key and a new id. The model checks that none is made twice.
 
-use liana_model::cluster::{Edit, Survive};
+use liana_model::cluster::{ClusterSpec, Edit, Survive};
 use liana_model::command::{ObjectEdit, Operation};
-use liana_model::{Id, ShardId};
+use liana_model::format::Format;
+use liana_model::{Id, NodeId, ShardId};
 use liana_sim::clients::Reply;
 use liana_sim::history::WriteId;
 use liana_sim::world::Setup;
@@ -10,7 +11,7 @@ use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::blocks::block;
 use crate::fixtures::*;
-use crate::growth::new_id;
+use crate::growth::new_id_in;
 use crate::pipelines::{codes, register, send};
 
 /// The key shards of [`HOME`], in a cluster of six shards.
@@ -34,7 +35,16 @@ fn leave_one_at_home(cluster: &mut Cluster, turn: usize) -> Checked<ShardId> {
 }
 
 fn new_ids(cluster: &mut Cluster, writes: &[WriteId]) -> Checked<Vec<Id>> {
-    writes.iter().map(|&write| new_id(cluster, write)).collect()
+    let new_id = |&write: &WriteId| {
+        let reply = cluster.call(HOME.follower, |it, client| it.send_write(client, write, None))?;
+        assert_ne!(
+            reply.code(),
+            Some("OVERLOADED"),
+            "the defect: a lone write is refused in an idle cluster"
+        );
+        Ok(new_id_in(reply))
+    };
+    writes.iter().map(new_id).collect()
 }
 
 /// Makes the writes, which must end up on `shard`, and retries them while each key shard is away.
@@ -108,12 +118,23 @@ fn a_block_that_has_met_a_conflict_is_placed_anew_and_is_not_overtaken_meanwhile
     cluster.audit()
 }
 
-/// The follower dies at each stage of the first attempts, so some blocks have a delegate that has never heard of them.
 #[test]
 fn a_delegated_block_that_was_never_made_is_made_once_and_at_home_after_its_key_shard_has_left() -> Checked {
+    retry_delegated_blocks(200.0)
+}
+
+/// The longest of those retries is relayed three times.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn the_retry_of_a_block_that_its_delegate_has_placed_is_not_refused_between_distant_regions() -> Checked {
+    retry_delegated_blocks(280.0)
+}
+
+/// The follower dies at each stage of the first attempts, so some blocks have a delegate that has never heard of them.
+fn retry_delegated_blocks(rtt_ms: f64) -> Checked {
     for delay in [100, 200, 350] {
         let mut setup = three_regions();
-        setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = 200.0);
+        setup.spec.rtt_ms.iter_mut().flatten().filter(|rtt| **rtt > 0.0).for_each(|rtt| *rtt = rtt_ms);
         let mut cluster = start_with_six_shards(setup)?;
         let author = cluster.ids_on(2).next().unwrap();
         let items = Vec::from_iter((0..18).map(|n| cluster.ids_on([2, 1, 0][n % 3]).nth(n + 1).unwrap()));
@@ -148,6 +169,117 @@ fn a_delegated_block_that_was_never_made_is_made_once_and_at_home_after_its_key_
             let commands = send(&mut cluster, HOME.follower, &[others[0], write, others[1]]);
             assert_eq!(codes(&mut cluster, commands)?, ["ok"; 3]);
         }
+        assert_eq!(new_ids(&mut cluster, &writes)?, ids);
+        cluster.audit()?;
+    }
+    Ok(())
+}
+
+/// Returns a cluster with two followers in each region, and those of the first.
+fn start_with_two_followers(format: Format) -> Checked<(Cluster, [NodeId; 2])> {
+    let spec = ClusterSpec { format, ..ClusterSpec::uniform(3, 1, 2, Survive::Region) };
+    let mut cluster = start_with_six_shards(Setup { spec, ..three_regions() })?;
+    cluster.clients.allow_failures();
+    Ok((cluster, [1, 2]))
+}
+
+/// Single adds, and blocks with a new id that all write one object, so that a pipeline of them is delegated and relayed.
+fn adds_of_each_kind(cluster: &mut Cluster, round: usize) -> Vec<WriteId> {
+    let author = cluster.ids_on(2).next().unwrap();
+    let post = |n: usize| {
+        let name = format!("{round} {n}");
+        let id = cluster.ids_on([2, 1, 0][n % 3]).nth(n + 1).unwrap();
+        match n % 4 {
+            0 => add(name),
+            1 => block([add(name.clone()), put(id, &name), put(author, &name)]),
+            _ => block([put(id, &name), put(author, &name), add(name)]),
+        }
+    };
+    let operations = Vec::from_iter((0..12).map(post));
+    register(cluster, operations, true)
+}
+
+/// Each follower takes the other's choice for a shard that has left. A leader loses power at another stage in each round.
+#[test]
+fn followers_with_opposite_configs_make_an_add_once() -> Checked {
+    let (mut cluster, followers) = start_with_two_followers(Format::SAFEGUARDS)?;
+    let mut earlier = Vec::new();
+    leave_one_at_home(&mut cluster, 0)?;
+    for round in 0..12 {
+        let outdated = followers[round % 2];
+        let writes = adds_of_each_kind(&mut cluster, round);
+        cluster.world.withhold_configs(outdated);
+        leave_one_at_home(&mut cluster, round + 1)?;
+        assert_eq!(cluster.world.config_at(outdated).unwrap().home(KEY_SHARDS[round % 2]), 0);
+        for follower in followers {
+            send(&mut cluster, follower, &writes);
+            send(&mut cluster, follower, &earlier);
+            for &write in &writes {
+                send(&mut cluster, follower, &[write]);
+            }
+        }
+        cluster.run_for(round as u64 * 25 * MS)?;
+        let leader = cluster.world.region((round % 3) as u8)[0];
+        cluster.world.cut_power(leader);
+        cluster.run_for(6 * SECOND)?;
+        cluster.world.release_configs(outdated);
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+        new_ids(&mut cluster, &earlier)?;
+        earlier = writes;
+    }
+    cluster.audit()
+}
+
+/// The keys are filed by periods of seven minutes. The placements are older than two of them when the add is last retried.
+#[test]
+fn a_chain_of_placements_lasts_as_long_as_the_key_of_the_add_that_is_made_at_its_end() -> Checked {
+    let mut cluster = start_with_six_shards(Setup::standard(3, Survive::Nothing))?;
+    let writes = register(&mut cluster, (0..8).map(|n| add(format!("post {n}"))), true);
+    for turn in 0..2 {
+        leave_one_at_home(&mut cluster, turn)?;
+        cluster.world.kill(HOME.leader);
+        cluster.run_for(6 * SECOND)?;
+        let commands = send(&mut cluster, HOME.follower, &writes);
+        assert_eq!(codes(&mut cluster, commands)?, ["UNAVAILABLE"; 8]);
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+    }
+    leave_one_at_home(&mut cluster, 0)?;
+    cluster.run_for(13 * 60 * SECOND - cluster.world.now())?;
+    let ids = new_ids(&mut cluster, &writes)?;
+    leave_one_at_home(&mut cluster, 1)?;
+    cluster.run_for(4 * 60 * SECOND)?;
+    assert_eq!(new_ids(&mut cluster, &writes)?, ids);
+    cluster.audit()
+}
+
+/// In turn, a follower and each leader is the last to hear of the format.
+#[test]
+fn adds_whose_key_shard_is_away_are_made_once_while_placements_come_into_force() -> Checked {
+    for late in [2, 0, 3, 6] {
+        let (mut cluster, followers) = start_with_two_followers(Format::COMPACT_FEED)?;
+        leave_one_at_home(&mut cluster, 0)?;
+        let mut writes = adds_of_each_kind(&mut cluster, 0);
+        new_ids(&mut cluster, &writes)?;
+
+        cluster.world.withhold_configs(late);
+        cluster.world.allow_format(Format::SAFEGUARDS);
+        let config = cluster.world.topology().finalized(Format::SAFEGUARDS).expect("a format may rise");
+        let client = cluster.connect(HOME.follower);
+        cluster.clients.admin_command(client, &[b"CONFIG.SET", &config.encode()], &mut cluster.world);
+        for round in 1..6 {
+            writes.extend(adds_of_each_kind(&mut cluster, round));
+            for follower in followers {
+                send(&mut cluster, follower, &writes);
+            }
+            cluster.run_for(50 * MS)?;
+        }
+        cluster.world.release_configs(late);
+        cluster.run_for(8 * SECOND)?;
+
+        let ids = new_ids(&mut cluster, &writes)?;
+        leave_one_at_home(&mut cluster, 1)?;
         assert_eq!(new_ids(&mut cluster, &writes)?, ids);
         cluster.audit()?;
     }

@@ -1,5 +1,5 @@
-"""A region is drained, which is no fault. `OBJ.ADD ... HOME` with that region must not be refused, as it once was.
-An add for that region is still homed in another until the drain ends.
+"""A region is drained, which is no fault. `OBJ.ADD ... HOME` with that region then gets `UNAVAILABLE`, since no shard has its home there.
+An add through that region, without `HOME`, is homed in another until the drain ends.
 """
 
 from cluster import *

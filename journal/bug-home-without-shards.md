@@ -17,3 +17,4 @@ and must then get its first id. So it sends its key shard a [placement](bug-keye
 
 - [`HOME` with a drained region is refused, with no fault](bug-drained-home-is-refused.md)
 - [An add through a region without shards was homed in another](bug-add-through-region-without-shards.md)
+- [An add for a region that is home to no shard is refused, with no fault](bug-region-without-shards-refuses-adds.md)

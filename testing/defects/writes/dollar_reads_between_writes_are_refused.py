@@ -1,5 +1,5 @@
-"""A pipeline alternates a write and an `XREAD` from `$`, with no fault. Each such read stops the connection until the write before it
-is answered, so most of the writes miss their deadlines. The same pipeline with reads from `0` is the control."""
+"""A pipeline alternates a write and an `XREAD` from `$`, with no fault. If each such read stops the connection until the write before it
+is answered, most of the writes miss their deadlines. The same pipeline with reads from `0` is the control."""
 
 from common import *
 

@@ -390,8 +390,7 @@ fn a_page_that_takes_a_slow_disk_three_seconds_reaches_its_consumer() -> Checked
     Ok(())
 }
 
-#[test]
-fn a_slow_disk_does_not_read_the_pages_of_commands_that_have_given_up() -> Checked {
+fn saturate_disk_with_feed_reads() -> Checked<Cluster> {
     let (mut cluster, id) = start_cluster(three_regions())?;
     put_many(&mut cluster, id, 0..3)?;
     let latencies = Latencies { read: 2 * SECOND, ..cluster.world.setup().latencies };
@@ -401,6 +400,12 @@ fn a_slow_disk_does_not_read_the_pages_of_commands_that_have_given_up() -> Check
         let client = cluster.connect(HOME.follower);
         cluster.send_feed_read(client, FeedRead::after(SHARD, FeedId::START));
     }
+    Ok(cluster)
+}
+
+#[test]
+fn a_slow_disk_does_not_read_the_pages_of_commands_that_have_given_up() -> Checked {
+    let mut cluster = saturate_disk_with_feed_reads()?;
     cluster.run_for(9 * SECOND)?;
     assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "3");
     Ok(())
@@ -408,15 +413,7 @@ fn a_slow_disk_does_not_read_the_pages_of_commands_that_have_given_up() -> Check
 
 #[test]
 fn a_reader_of_the_feed_is_told_of_a_saturated_disk_as_a_load_and_of_a_partition_as_an_outage() -> Checked {
-    let (mut cluster, id) = start_cluster(three_regions())?;
-    put_many(&mut cluster, id, 0..3)?;
-    let latencies = Latencies { read: 2 * SECOND, ..cluster.world.setup().latencies };
-    cluster.world.set_latencies(HOME.leader, latencies);
-    cluster.clients.allow_failures();
-    for _ in 0..200 {
-        let client = cluster.connect(HOME.follower);
-        cluster.send_feed_read(client, FeedRead::after(SHARD, FeedId::START));
-    }
+    let mut cluster = saturate_disk_with_feed_reads()?;
     assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "OVERLOADED");
     cluster.world.isolate(&[HOME.follower]);
     assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "UNAVAILABLE");

@@ -14,3 +14,5 @@
 
 **Review.** Nothing was found in format 10. Nothing is read after the last question, which is a commit, so no stale follower can answer it. The link types come from a follower that has just committed to the catalog.
 A shard that named no history at the start, as when format 10 is finalised during the backup, was not checked at all. It is now checked as in the older formats. The script was run again, and held.
+
+**Review.** On real processes, that backup fails in format 10, and also in format 9.

@@ -10,7 +10,7 @@
 
 **The older formats** cannot commit that question (`old_format_backup_overlooks_second_recovery.py`). There [the tool](../tools/data/src/backup/histories.rs) notes each shard's version and last id when it begins.
 A recovery moves both the last id and the start of the feed past that version, so at the end one of them must still be behind it. Ids that have not changed also do, and so do ids that an import has put ahead of the clock and that have risen no faster than it.
-Otherwise the backup fails. This asks only what the last release can answer. It relies on a recovery starting above the lost versions, as it does unless those were ahead of the clock and it reaches no node that saw them.
+Otherwise the backup fails. This asks only what the last release can answer.
 
 **Rejected.** The ids alone: those that have kept up with the clock end where a recovery would put them, so such a cluster could never be backed up. The feed alone: a cluster may keep none.
 The nodes' HTTP addresses name the histories in every format, but the tool cannot always reach them.
@@ -21,3 +21,6 @@ The nodes' HTTP addresses name the histories in every format, but the tool canno
 both pass the time at which it began. That takes adds at nearly the highest pace, or just after the restore, and a feed that is off or shorter than the backup.
 
 **Review.** The second question came as soon as the tool had its cut, and left out the catalog. So [a backup could lack a link type](bug-backup-lacks-type-after-recovery.md).
+
+**Review** of the older formats. [A recovery below the lost versions was overlooked](bug-backup-overlooks-recovery-below-lost-versions.md). In formats 8 and 9, backups under a load of adds all succeeded:
+of a new cluster, of one with ids above 2^60, of each just after a restore, and of the second just after a recovery.

@@ -2,10 +2,13 @@
 //! the backup began.
 //!
 //! From format 10 on, a shard names its history. In an older format the tool goes by two counters, the last id and the start
-//! of the feed. A recovery moves both past every earlier version, so one that has stayed behind rules a recovery out.
+//! of the feed. A recovery moves both up to its first version, so one that has stayed behind rules a recovery out.
+
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
+use liana_model::Version;
 
 use crate::cluster::{Cluster, IdCounter, Shard};
 
@@ -19,14 +22,18 @@ pub struct Histories(Vec<History>);
 #[derive(Clone, Copy)]
 enum History {
     Named(u64),
-    Unnamed(IdCounter),
+    /// The counter, and when it was asked for.
+    Unnamed(IdCounter, Instant),
 }
 
 impl Histories {
     pub async fn read(cluster: &Cluster) -> Result<Histories> {
         let read = async |shard| match cluster.history(shard).await? {
             Some(id) => Ok(History::Named(id)),
-            None => cluster.id_counter(shard).await.map(History::Unnamed),
+            None => {
+                let asked_at = Instant::now();
+                Ok::<_, anyhow::Error>(History::Unnamed(cluster.id_counter(shard).await?, asked_at))
+            }
         };
         try_join_all((0..=cluster.shards.end).map(read)).await.map(Histories)
     }
@@ -44,11 +51,14 @@ impl History {
     async fn check_unchanged(self, cluster: &Cluster, shard: Shard) -> Result<()> {
         match self {
             History::Named(id) => ensure!(cluster.history(shard).await? == Some(id), RECOVERED_MEANWHILE),
-            History::Unnamed(before) => {
-                if !ids_rule_out_recovery(before, cluster.id_counter(shard).await?) {
+            History::Unnamed(before, asked_at) => {
+                let after = cluster.id_counter(shard).await?;
+                ensure!(after.version >= before.version, RECOVERED_MEANWHILE);
+                let earliest = earliest_recovery(before, after, asked_at.elapsed());
+                if !ids_rule_out_recovery(before, after, earliest) {
                     // The catalog has no feed, and hands out no ids.
                     ensure!(cluster.shards.contains(&shard), RECOVERED_MEANWHILE);
-                    ensure!(cluster.feed_start(shard).await? <= before.version, MAYBE_RECOVERED);
+                    ensure!(cluster.feed_start(shard).await? <= earliest, MAYBE_RECOVERED);
                 }
             }
         }
@@ -56,12 +66,18 @@ impl History {
     }
 }
 
+/// A recovery between the two readings has begun above this version. It begins below the lost versions if those were ahead
+/// of the clock, and no survivor has seen them. But its own have since followed the clock, for no longer than `waited`.
+fn earliest_recovery(before: IdCounter, after: IdCounter, waited: Duration) -> Version {
+    before.version.min(after.version.saturating_sub(waited.as_micros() as u64))
+}
+
 /// A recovery [moves the ids](liana_model::new_ids::above_lost_history) up to the present version. Ids that an import has
 /// pushed above the versions are moved on by days' worth of versions instead, or fall back if that import is lost.
-fn ids_rule_out_recovery(before: IdCounter, after: IdCounter) -> bool {
+fn ids_rule_out_recovery(before: IdCounter, after: IdCounter, earliest: Version) -> bool {
     let Some(risen) = after.last_id.checked_sub(before.last_id) else { return false };
     let Some(elapsed) = after.version.checked_sub(before.version) else { return false };
-    risen == 0 || after.last_id <= before.version || (before.last_id > after.version && risen <= elapsed)
+    risen == 0 || after.last_id <= earliest || (before.last_id > after.version && risen <= elapsed)
 }
 
 #[cfg(test)]
@@ -75,8 +91,22 @@ mod tests {
     const IMPORTED: u64 = 1 << 60;
 
     fn is_ruled_out(first_id: u64, last_id: u64) -> bool {
+        is_ruled_out_with_clock_ahead(first_id, last_id, 0)
+    }
+
+    /// The backup takes a minute, and the first version that it sees is so far ahead of the clock.
+    fn is_ruled_out_with_clock_ahead(first_id: u64, last_id: u64, ahead: u64) -> bool {
+        let before = IdCounter { last_id: first_id, version: BEGAN + ahead };
         let after = IdCounter { last_id, version: BEGAN + 60 * SECOND };
-        ids_rule_out_recovery(IdCounter { last_id: first_id, version: BEGAN }, after)
+        ids_rule_out_recovery(before, after, earliest_recovery(before, after, Duration::from_secs(60)))
+    }
+
+    #[test]
+    fn a_recovery_that_begins_below_the_lost_versions_is_not_ruled_out() {
+        let first_id = BEGAN - 100 * SECOND;
+        let recovered = above_lost_history(first_id, BEGAN - 50 * SECOND, BEGAN + 10 * SECOND);
+        assert!(!is_ruled_out_with_clock_ahead(first_id, recovered, 30 * SECOND));
+        assert!(is_ruled_out_with_clock_ahead(first_id, first_id + 50_000, 30 * SECOND));
     }
 
     #[test]

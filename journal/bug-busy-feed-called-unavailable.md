@@ -10,6 +10,9 @@
 
 **Test.** The story `a_reader_of_the_feed_is_told_of_a_saturated_disk_as_a_load_and_of_a_partition_as_an_outage`, which failed without the fix.
 
-**Cost.** None. A leader's refusal names no reason, so one whose queue of 4,096 requests is full still causes `UNAVAILABLE`.
+**Cost.** None.
 
 On a busy machine, the three consumers of `slow_pages_never_reach_a_consumer.py` also saturated the disk in some runs, both before this fix and after it. Only the error has changed.
+
+**Review.** The answer was the same with up to six workers, since a command runs in its first stream's partition. [A full queue still caused `UNAVAILABLE`](bug-full-feed-queue-called-unavailable.md).
+A leader also refuses a page while its connection to the follower is congested. That has not been staged.

@@ -16,7 +16,7 @@ use liana_store::{FeedView, Reader, Store};
 use crate::damage::unless_damaged;
 use crate::timeouts::FEED_REQUEST_EXPIRY;
 
-/// Further requests are refused, and their followers ask again.
+/// Further requests are dropped, and their followers ask again. A follower would take a refusal for an outage.
 const MAX_QUEUED: usize = 4096;
 /// No read is started once the pages of this tick have this size. That is 20 MiB a second for each queue.
 const BYTES_PER_TICK: usize = 2 << 20;
@@ -81,7 +81,7 @@ impl FeedReads {
         {
             let reply = Message::FeedEnd { request: request.request, page: page.into(), earlier };
             request.send(&reply, connections);
-        } else if page.is_some() || queue.queued.len() >= MAX_QUEUED || request.max_bytes() > MAX_PAGE_BYTES {
+        } else if page.is_some() || request.max_bytes() > MAX_PAGE_BYTES {
             request.answer(page, connections);
         } else {
             queue.push(request, now);
@@ -127,9 +127,11 @@ impl Queue {
     /// A repeated request keeps its place, and is read once.
     fn push(&mut self, request: PageRequest, now: Now) {
         let id = |request: &PageRequest| (request.request, request.follower);
+        let has_room = self.queued.len() < MAX_QUEUED;
         match self.queued.iter_mut().find(|(queued, _)| id(queued) == id(&request)) {
             Some(earlier) => *earlier = (request, now.steady),
-            None => self.queued.push_back((request, now.steady)),
+            None if has_room => self.queued.push_back((request, now.steady)),
+            None => {}
         }
     }
 

@@ -420,6 +420,21 @@ fn a_reader_of_the_feed_is_told_of_a_saturated_disk_as_a_load_and_of_a_partition
     Ok(())
 }
 
+#[test]
+fn a_reader_of_the_feed_is_told_of_a_leaders_full_queue_as_a_load() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    put_many(&mut cluster, id, 0..3)?;
+    let latencies = Latencies { read: 60 * SECOND, ..cluster.world.setup().latencies };
+    cluster.world.set_latencies(HOME.leader, latencies);
+    cluster.clients.allow_failures();
+    for _ in 0..4500 {
+        let client = cluster.connect(HOME.follower);
+        cluster.send_feed_read(client, FeedRead::after(SHARD, FeedId::START));
+    }
+    assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "OVERLOADED");
+    Ok(())
+}
+
 /// A repeated request is answered twice, perhaps by a leader that has restarted, while its consumer has moved on.
 #[test]
 fn late_copies_of_a_slow_page_are_not_taken_for_later_pages() -> Checked {

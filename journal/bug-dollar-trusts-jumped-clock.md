@@ -12,3 +12,6 @@ and asks its leaders again only in its next round, up to 5 s later. [A corrected
 **Test.** The story `dollar_divides_the_changes_at_its_command_although_the_followers_clock_has_just_jumped_ahead`, which failed without the fix.
 
 **Cost.** If the shard's replica is behind or cut off, a consumer may be given changes from the last seconds that the replica has, if its follower had not heard of them when the command came.
+
+**Review.** In 256 stories, the follower's clock jumped by -60 s to 60 s, before the command, before the change or after it, or jumped and was put right. They covered formats 9 and 10, idle shards, and several partitions.
+The blocked read always got one change, and a read from `$` without `BLOCK` just before it got none.

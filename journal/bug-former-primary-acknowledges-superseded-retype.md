@@ -15,4 +15,7 @@ A deposed primary that does not know it may still do so, but every reply of its 
 **Test.** The story `a_former_primary_does_not_acknowledge_a_retype_while_its_link_lacks_a_side`, which failed without the fix.
 
 **Cost.** In the first 5 s of a primary, such a move holds up its outbox, so other links between those two shards can end in `UNKNOWN`. No message changes.
-The rule counts on the follower's timeout of a write, or the former primary's of a reply. It has not been tried with both of them paused across those 5 s.
+The rule counts on the follower's timeout of a write, or the former primary's of a reply.
+
+**Review.** Two more stories pause both across those 5 s, with their steady clocks running or stopped. The retype ends in `UNKNOWN`, since both drop their connections when they resume.
+A shorter pause of the follower alone is [an open suspicion](open-suspicions.md).

@@ -14,3 +14,5 @@
 
 **Review.** By reading, the retry of a block waits for the same kind of row and is covered, no retry can be confirmed before the move, and one that is applied later lies behind the row that replaced the data.
 But only the sender's own replies were given up, so [a former primary acknowledged such a retype](bug-former-primary-acknowledges-superseded-retype.md).
+
+**Further review.** In 80 stories, the retry of a retype or of its block came at each place among the other writes, with gaps of 1 to 45 ms. Six retries were acknowledged, and each time the link had both sides.

@@ -14,3 +14,5 @@ the meaning of `$`, and [that was wrong after any such jump](bug-dollar-trusts-j
 
 Nor could the follower know better. In one execution a reply took 2 s to come back, the clock is 10 s behind, and it is put right. In the other the request took those 2 s, the clock is 8 s behind, and the machine is stopped for 10 s.
 All readings are the same, and in the second only the later time keeps `MAXAGE` right.
+
+**Review** of that argument, by reading. It holds. A follower dates nothing by its own time: it only lowers a watermark's date to that time, and raises what a read requires.

@@ -388,6 +388,29 @@ fn the_retry_of_a_retype_is_not_acknowledged_while_its_link_lacks_a_side() -> Ch
 /// to. The successor is then cut off, before the other links' rows and the one that sets the link right have all arrived.
 #[test]
 fn a_former_primary_does_not_acknowledge_a_retype_while_its_link_lacks_a_side() -> Checked {
+    retype_across_a_handover(Pause::None)
+}
+
+#[test]
+fn a_former_primary_that_was_paused_with_its_follower_acknowledges_no_one_sided_retype() -> Checked {
+    retype_across_a_handover(Pause::Processes)
+}
+
+#[test]
+fn a_former_primary_that_was_suspended_with_its_follower_acknowledges_no_one_sided_retype() -> Checked {
+    retype_across_a_handover(Pause::Machines)
+}
+
+/// What stands still, of the former primary and the follower, until the successor has given the move's data up.
+#[derive(PartialEq)]
+enum Pause {
+    None,
+    Processes,
+    /// Their steady clocks stop too.
+    Machines,
+}
+
+fn retype_across_a_handover(pause: Pause) -> Checked {
     let setup = Setup::standard(2, Survive::Node);
     let (mut cluster, link) = lost_links_in(setup, 300)?;
     let topology = cluster.world.topology().clone();
@@ -419,12 +442,25 @@ fn a_former_primary_does_not_acknowledge_a_retype_while_its_link_lacks_a_side() 
         let replicas = leaders_in(1).into_iter().filter_map(|node| cluster.world.store(node)?.replica(1));
         replicas.map(|replica| replica.highest_outbox_cursor()).max()
     };
-    let end = cluster.world.now() + 3500 * MS;
+    let paused = if pause == Pause::None { vec![] } else { vec![former, follower] };
+    if pause != Pause::None {
+        cluster.run_for(1500 * MS)?;
+    }
+    paused.iter().for_each(|&node| cluster.world.pause(node));
+    let began = cluster.world.now();
+    let end = began + if pause == Pause::None { 3500 * MS } else { 10 * SECOND };
     while cursor(&cluster) < Some(sequence) && cluster.world.now() < end {
         cluster.run_for(MS)?;
     }
     cluster.world.block_packets(&leaders_in(0), &leaders_in(1));
     cluster.world.reconnect(&[former], &leaders_in(1));
+    for node in paused {
+        assert!(cursor(&cluster) >= Some(sequence));
+        if pause == Pause::Machines {
+            cluster.world.stop_steady_clock(node, cluster.world.now() - began);
+        }
+        cluster.world.resume(node);
+    }
     if cluster.reply(retype)?.code().is_none() {
         let Operation::Link { id2, .. } = add(0) else { unreachable!() };
         let inverse = Read { options: get_fresh(id2).options, ..Read::whole(Key::list(id2, LIKED_BY.id)) };

@@ -57,6 +57,9 @@ impl Applier<'_> {
             wall_us: payload.wall_us,
             age: before.age.saturating_add(payload.elapsed),
         };
+        if payload.wall_us > before.version {
+            self.lost_rows.end_shift(payload.wall_us);
+        }
         self.expire_once_keys(before.age);
     }
 

@@ -33,6 +33,8 @@ pub(super) struct LostRows {
     undecided: Effects,
     /// How many writes have been left out. Any that had been refused make later versions too high.
     skipped_versions: u64,
+    /// The versions that may be too high. Each range begins at a skipped version, and ends where the clock has overtaken it.
+    shifts: Vec<Range<Version>>,
     /// The outbox's next rows may not get the numbers that they first had.
     pub are_numbers_unknown: bool,
 }
@@ -86,8 +88,16 @@ impl LostRows {
 
     /// Whether an object that has the `present` version may first have had the `expected` one.
     pub fn may_be_shifted(&self, expected: Option<Version>, present: Version) -> bool {
-        let lowest = present.saturating_sub(self.skipped_versions * lanes::PERIOD).max(1);
+        let Some(shift) = self.shifts.iter().find(|shift| shift.contains(&present)) else { return false };
+        let lowest = present.saturating_sub(self.skipped_versions * lanes::PERIOD).max(shift.start);
         expected.is_some_and(|expected| (lowest..present).contains(&expected))
+    }
+
+    /// An entry takes this version from its clock, so it first had the same one.
+    pub fn end_shift(&mut self, version: Version) {
+        if let Some(shift) = self.shifts.last_mut() {
+            shift.end = shift.end.min(version);
+        }
     }
 
     /// A link of this id has been moved without its data.
@@ -151,8 +161,11 @@ impl Applier<'_> {
 
     /// Uses up the version of a write that is left out, but may have been made.
     pub fn skip_version(&mut self) {
-        self.next_version();
+        let version = self.next_version();
         self.lost_rows.skipped_versions += 1;
+        if self.lost_rows.shifts.last().is_none_or(|shift| shift.end <= version) {
+            self.lost_rows.shifts.push(version..Version::MAX);
+        }
     }
 
     /// Follows a write that has found nothing to change in the item.

@@ -500,3 +500,38 @@ fn a_retype_whose_data_is_gone_does_not_remove_the_link_that_it_replaces() -> Ch
     }
     cluster.audit()
 }
+
+/// The link that the retype has replaced outlives the move, so whatever has taken the data away must remove it.
+#[test]
+fn a_link_that_a_retype_without_its_data_has_replaced_does_not_stay() -> Checked {
+    for (edit, restarts) in [LinkEdit::Delete, LinkEdit::Retype(FRIEND)]
+        .into_iter()
+        .flat_map(|edit| [(edit.clone(), false), (edit, true)])
+    {
+        let (mut cluster, link) = lost_links(1)?;
+        save(
+            &mut cluster,
+            HOME.follower,
+            link(0, LIKES, LinkEdit::Add { time: None, data: "earlier".into() }),
+        )?;
+        cluster.clients.allow_failures();
+        cluster.world.block_packets(&[HOME.leader], &[NEAR.leader]);
+        for operation in [link(0, FRIEND, LinkEdit::Retype(LIKES)), link(0, LIKES, edit)] {
+            let client = cluster.connect(HOME.follower);
+            let write = cluster.model.registry.register(operation, true).unwrap();
+            cluster.send_write(client, write, None);
+            cluster.run_for(100 * MS)?;
+        }
+        if restarts {
+            cluster.world.kill(HOME.leader);
+            cluster.world.start(HOME.leader)?;
+        }
+        cluster.world.reconnect_all();
+        cluster.run_for(20 * SECOND)?;
+        let Operation::Link { id2, .. } = link(0, LIKES, LinkEdit::Delete) else { unreachable!() };
+        let inverse = Read { options: get_fresh(id2).options, ..Read::whole(Key::list(id2, LIKED_BY.id)) };
+        assert_eq!(cluster.read(NEAR.follower, inverse)?.parts()[2].parts().len(), 0);
+        cluster.audit()?;
+    }
+    Ok(())
+}

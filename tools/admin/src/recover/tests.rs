@@ -196,3 +196,13 @@ fn a_copy_whose_log_cannot_take_it_back_to_its_position_lacks_the_writes_up_to_t
     assert_eq!(far.missing_writes, Some(TimeSpan { from_us: Some(90 * SECOND), to_us: 500 * SECOND }));
     assert_eq!(ruin.missing_writes, Some(TimeSpan { from_us: None, to_us: 500 * SECOND }));
 }
+
+#[test]
+fn a_copy_that_lacks_items_is_said_to_lose_the_writes_that_it_cannot_decide() {
+    for (part, is_said) in [(Unreadable::Items { first: 1, last: 2 }, true), (Unreadable::Log, false)] {
+        let damaged =
+            CopyReport { state: CopyState::Damaged, unreadable: vec![part], ..copy(at(1, 10, 100)) };
+        let assessment = assess(Loss::Majority, vec![voter("a", damaged)]);
+        assert_eq!(super::text::listing(&assessment, "").contains("writes to other ids"), is_said);
+    }
+}

@@ -4,7 +4,7 @@ use liana_model::block::{Block, BlockWrite};
 use liana_model::catalog::Catalog;
 use liana_model::command::ObjectEdit;
 use liana_model::object::Object;
-use liana_model::purge::PurgeTarget;
+use liana_model::purge::{PurgeCursor, PurgeStep, PurgeTarget};
 
 use super::*;
 use crate::engine::{ReadableRows, Space};
@@ -326,4 +326,93 @@ fn a_merge_that_was_refused_for_a_lost_objects_cost_is_not_made() {
     let [at_first, in_copy] = merges_behind_lost_object(600_000);
     assert!(!at_first);
     assert!(!in_copy, "the defect: the refused merge is made");
+}
+
+/// Two clients compete for an object, just before or just after an entry whose write is left out.
+#[test]
+fn a_conflict_over_versions_that_no_skip_has_shifted_puts_nothing_in_doubt() {
+    let mut ids = ids_of_first_shard();
+    let (lost, intact) = (ids.next().unwrap(), ids.next().unwrap());
+    let update = BlockWrite::Object { id: lost, if_version: None, edit: ObjectEdit::Update(Bytes::new()) };
+    let write = |if_version| put(intact, if_version, "user", false).to_operation();
+    for is_skipped_first in [true, false] {
+        for mut shard in intact_and_salvaged(lost) {
+            if is_skipped_first {
+                shard.apply_writes(&[update.to_operation()], intact);
+            }
+            let (_, last) = shard.apply_writes(&[write(None), write(None)], intact);
+            if !is_skipped_first {
+                shard.apply_writes(&[update.to_operation()], intact);
+            }
+            assert_eq!(
+                shard.apply_writes(&[write(Some(last - 1)), write(Some(last))], intact).0,
+                [false, true]
+            );
+        }
+    }
+}
+
+/// While the versions are ahead of the clock, each entry continues from the last one's.
+#[test]
+fn a_shift_lasts_until_the_clock_has_passed_it() {
+    let mut ids = ids_of_first_shard();
+    let [lost, intact, taken] = [(); 3].map(|()| ids.next().unwrap());
+    let [mut original, mut recovered] = intact_and_salvaged(lost);
+    let [version, _] = [&mut original, &mut recovered].map(|shard| {
+        shard.apply_entry(EntryPayload { wall_us: 1 << 42, ..EntryPayload::default() });
+        shard.apply_writes(&[put(lost, Some(0), "user", false).to_operation()], intact);
+        shard.apply_writes(&[put(intact, None, "user", false).to_operation()], intact).1
+    });
+    let block = Block(vec![put(intact, Some(version), "user", false), put(taken, None, "first", false)]);
+    let entry = [Operation::Block(block), put(taken, Some(0), "second", false).to_operation()];
+    assert_eq!(original.apply_writes(&entry, taken).0, [true, false]);
+    assert_eq!(recovered.apply_writes(&entry, taken).0, [false, false]);
+}
+
+#[test]
+fn a_purge_s_step_uses_up_the_version_of_a_link_that_is_lost() {
+    let mut ids = ids_of_first_shard();
+    let (id, intact) = (ids.next().unwrap(), ids.next().unwrap());
+    let [original, recovered] = intact_and_salvaged(id).map(|mut shard| {
+        shard.apply_writes(&[Operation::Purge(PurgeTarget { id, kind: None })], intact);
+        let (purge, from) = (shard.state.watermark().version, PurgeCursor::default());
+        let step = PurgeStep { purge, id, from, next: None, links: vec![(LIKES, vec![7])], links_left: 0 };
+        let operation = put(intact, None, "user", false).to_operation();
+        let write = Command::Write(Write { operation, once: None, expires: Millis::MAX });
+        let commands = vec![Command::PurgeSteps(vec![step]), write];
+        shard.apply_entry(EntryPayload { commands, wall_us: 1 << 42, ..EntryPayload::default() });
+        shard.head(Key::object(intact))
+    });
+    assert_eq!(recovered, original);
+}
+
+/// An entry tries to create an object that the copy loses, and then puts another twice. The next entry has a condition on
+/// the version that the second put gets if the creation is refused. Returns whether it holds at first, and in the copy.
+fn condition_behind_a_lost_creation(is_refused: bool) -> [bool; 2] {
+    let mut ids = ids_of_first_shard();
+    let (lost, intact) = (ids.next().unwrap(), ids.next().unwrap());
+    let write = |id, if_version| put(id, if_version, "user", false).to_operation();
+    let mut shards = intact_and_salvaged(lost);
+    if !is_refused {
+        shards[0].is_accepted(Operation::Purge(PurgeTarget { id: lost, kind: None }));
+        shards[1].apply_entry(EntryPayload::default());
+    }
+    shards.map(|mut shard| {
+        shard.apply_entry(EntryPayload { wall_us: 1 << 42, ..EntryPayload::default() });
+        shard.apply_writes(&[write(lost, Some(0)), write(intact, None), write(intact, None)], intact);
+        shard.apply_writes(&[write(intact, Some((1 << 42) + 3))], intact).0[0]
+    })
+}
+
+#[test]
+fn a_condition_that_was_refused_behind_a_lost_write_stays_refused() {
+    assert_eq!(condition_behind_a_lost_creation(false), [false, false]);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_condition_that_held_behind_a_refused_write_to_a_lost_object_still_holds() {
+    let [at_first, in_copy] = condition_behind_a_lost_creation(true);
+    assert!(at_first);
+    assert!(in_copy, "the defect: an acknowledged write to an intact object is lost");
 }

@@ -35,6 +35,10 @@ pub fn losses(copy: &ShardCopy, max_parts: usize) -> String {
     if unreadable.len() > max_parts {
         parts.push(format!("{} more parts", unreadable.len() - max_parts));
     }
+    let hides_items = |part: &Unreadable| !matches!(part, Unreadable::Bookkeeping | Unreadable::Log);
+    if unreadable.iter().any(hides_items) {
+        parts.push("perhaps some of its newest writes to other ids, if it cannot decide them".into());
+    }
     if parts.is_empty() { "nothing that any node has seen".into() } else { parts.join("; ") }
 }
 

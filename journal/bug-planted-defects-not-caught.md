@@ -22,3 +22,5 @@ We did not wait to see whether the rest of the 2,000 seeds would catch the last 
 
 **Afterwards.** At 04fcf210, `make planted-defects` caught all 133 defects in eight minutes on a busy machine: 119 by a story, and 14 by a seed below 150.
 With the rule about hearing every leader switched off, 357 of 366 stories still passed. The other nine are about restored voters, so that rule hides no failure in the rest.
+
+**Review.** The script still tries the same seeds and stories, and a wrong name only costs time. The two mended stories fail with their defects. But they no longer ran with the rule that a server really follows, so each now runs both ways.

@@ -12,3 +12,6 @@ Its log and the runbook named `--trust-disk`, but with that flag the server did 
 **Test.** `a_standalone_server_that_has_kept_its_command_line_can_remove_a_mistyped_leader_after_a_crash`, which failed without the fix.
 
 **Cost.** None.
+
+**Review.** A standalone server was started on a deleted, a truncated and a corrupted write-ahead log, on deleted and corrupted tables, and on an old copy of its folder. Its answers were the same with the flag and without it.
+The flag is not stored and has no environment variable, and each start with it logs a warning.

@@ -12,3 +12,5 @@ Until that add reached the other shard, a `FRESH` read of the inverse list was e
 **Test.** The story `a_retype_whose_data_is_gone_does_not_remove_the_link_that_it_replaces`, which failed without the fix.
 
 **Cost.** None.
+
+**Review.** The link that stays must still go if its data was deleted or retyped again, also after the source has restarted. `a_link_that_a_retype_without_its_data_has_replaced_does_not_stay` shows that it does.

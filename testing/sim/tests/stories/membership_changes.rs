@@ -60,9 +60,12 @@ fn finish_move_and_expect(cluster: &mut Cluster, id: Id, data: &str) -> Checked 
 fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_campaign_in_the_old_group() -> Checked
 {
     // From format 10 on, a restarted voter also learns from its peers how far its log is committed.
-    for (restarts, format) in
-        [(false, Format::SAFEGUARDS), (true, Format::SAFEGUARDS), (true, Format::COMPACT_FEED)]
-    {
+    for (restarts, waives_outsiders, format) in [
+        (false, false, Format::SAFEGUARDS),
+        (true, false, Format::SAFEGUARDS),
+        (true, true, Format::SAFEGUARDS),
+        (true, true, Format::COMPACT_FEED),
+    ] {
         let mut setup = Setup::standard(2, Survive::Node);
         setup.spec.format = format;
         let (mut cluster, id) = start_cluster(setup)?;
@@ -88,9 +91,11 @@ fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_campaign
 
         cluster.world.isolate(&OLD);
         cluster.world.reconnect(&OLD, &OLD);
-        if restarts {
+        if waives_outsiders {
             // It would otherwise not campaign for lack of the other leaders, whatever its log says.
             cluster.world.waive_outsiders();
+        }
+        if restarts {
             cluster.world.kill(slow_voter);
             cluster.world.start(slow_voter)?;
         }

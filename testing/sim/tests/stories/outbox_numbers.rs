@@ -210,20 +210,25 @@ fn a_cursor_shows_the_loss_although_nothing_is_delivered_to_it() -> Checked {
 /// The follower reaches both shards, so it sends the links, which the source could number but not deliver.
 #[test]
 fn in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_checked() -> Checked {
-    let mut story = Story::new(Format::COMPACT_FEED)?;
-    story.roll_back(|story| {
-        story.save_links(story.destination, 2)?;
-        story.cluster.world.block_packets(&[story.source_leader], &[story.other_leader]);
-        story.cluster.world.waive_outsiders();
-        Ok(())
-    })?;
-    assert!(story.cluster.world.primary_of(story.source).is_some());
-    for _ in 0..3 {
-        assert!(!story.link_to(story.destination)?);
+    for waives_outsiders in [false, true] {
+        let mut story = Story::new(Format::COMPACT_FEED)?;
+        story.roll_back(|story| {
+            story.save_links(story.destination, 2)?;
+            story.cluster.world.block_packets(&[story.source_leader], &[story.other_leader]);
+            if waives_outsiders {
+                story.cluster.world.waive_outsiders();
+            }
+            Ok(())
+        })?;
+        assert!(!waives_outsiders || story.cluster.world.primary_of(story.source).is_some());
+        for _ in 0..3 {
+            assert!(!story.link_to(story.destination)?);
+        }
+        story.cluster.world.reconnect_all();
+        let id = story.id();
+        assert_refuses(&mut story.cluster, id)?;
     }
-    story.cluster.world.reconnect_all();
-    let id = story.id();
-    assert_refuses(&mut story.cluster, id)
+    Ok(())
 }
 
 /// The probe is answered between two writes to one link, while a refusal of the first would still be on its way back.

@@ -16,3 +16,6 @@ Nor could the follower know better. In one execution a reply took 2 s to come ba
 All readings are the same, and in the second only the later time keeps `MAXAGE` right.
 
 **Review** of that argument, by reading. It holds. A follower dates nothing by its own time: it only lowers a watermark's date to that time, and raises what a read requires.
+
+A second review tried 5,103 series of three stops, with clocks from 60 s behind to 10 s ahead. The time was over 1.1 s behind only for clocks that were 2 s or 10 s behind, and then by at most that much.
+In the worst cases the stops added up to the clock's error, so they passed for a correction. That is within the clock skew that `MAXAGE` allows.

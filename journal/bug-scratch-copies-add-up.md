@@ -11,3 +11,6 @@
 **Tests.** `a_replay_that_is_repeated_after_a_crash_takes_the_room_of_the_first` failed without the fix. `a_scratch_copy_stays_if_its_log_can_no_longer_be_replayed` guards the exception.
 
 **Cost.** A repeated attempt reads the whole log and the items while the workers are paused. No format changes: the source takes the place of a nonce that was 0.
+
+**Review.** No other copy can pass for a scratch copy, since an entry that sets a nonce also sets a version, and a rebuilt inventory forgets the mark. `a_scratch_copy_that_is_used_again_keeps_no_row_of_the_earlier_attempt` compares every row with those of a first attempt.
+A scratch copy can outlive its source, and a later copy of the same history that gets the source's number then uses it. In formats 8 and 9 the mark is stored too, in a position without a version, which shows no loss.

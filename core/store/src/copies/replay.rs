@@ -59,18 +59,26 @@ fn position_that_explains_rows(
     topology: &Topology,
 ) -> Result<Option<ShardPosition>> {
     let state = StateMachine::open(rows, prefix, topology)?;
+    let header = log::read_header(rows, prefix)?;
     // A salvage can bring back the entries of an earlier history, from before the start of this log.
-    if log::read_base(rows, prefix)? > 0 || state.has_had_earlier_history() {
+    if header.summary.base() > 0 || state.has_had_earlier_history() {
         return Ok(None);
     }
+    let ends_of_terms = state.ends_of_terms(rows)?;
     let positions = [state.position(), read_second_position(rows, prefix)?.unwrap_or_default()];
     let end = positions[0].entry.index.max(positions[1].entry.index);
     let (mut last, mut nonce, mut reached) = (LogPosition::default(), 0, None);
     let mut first_us = None;
     log::read_entries(rows, prefix, 1..end + 1, |entry| {
+        // The header and the rows of ended terms describe only applied entries, so they are true even if they are stale.
+        let recorded_terms = [header.summary.term(entry.index), ends_of_terms.get(&entry.index).copied()];
+        let has_recorded_term = recorded_terms.into_iter().flatten().all(|term| term == entry.term);
         // Every term opens with an entry that has no payload. The nonces do not show that such an entry has replaced a write.
         let follows = entry.index == last.index + 1
+            && has_recorded_term
             && match EntryPayload::decode(&entry.data) {
+                // A recovery from a copy without a position begins its log like this, and only the header tells the two apart.
+                Ok(None) if entry.index == 2 && header.term < entry.term => false,
                 Ok(None) => entry.term > last.term,
                 Ok(Some(payload)) => {
                     let previous_nonce = std::mem::replace(&mut nonce, payload.nonce);
@@ -78,7 +86,8 @@ fn position_that_explains_rows(
                     // No entry's version is below its time.
                     let at_least =
                         ShardPosition { nonce, version: payload.wall_us, ..ShardPosition::default() };
-                    let is_replaced = state.failover_log().has_ended_before(&at_least);
+                    let is_replaced = ends_of_terms.contains_key(&last.index)
+                        || state.failover_log().has_ended_before(&at_least);
                     entry.term == last.term && payload.previous_nonce == previous_nonce && !is_replaced
                 }
                 Err(_) => false,

@@ -34,11 +34,6 @@ pub fn read_term(engine: &dyn Read, prefix: CopyPrefix) -> Result<u64> {
     Ok(read_header(engine, prefix)?.term)
 }
 
-/// The index after which the log begins.
-pub fn read_base(engine: &dyn Read, prefix: CopyPrefix) -> Result<u64> {
-    Ok(read_header(engine, prefix)?.summary.base())
-}
-
 /// The entries after the index `applied`, up to the first that is missing.
 pub fn read_tail(engine: &dyn Read, prefix: CopyPrefix, applied: u64) -> Result<Vec<Entry>> {
     let mut tail = Vec::new();

@@ -265,35 +265,137 @@ fn objects_after_a_term_is_lost(spoil: impl FnOnce(&mut WriteBatch)) -> Vec<Id> 
     live_objects(&disk, &store)
 }
 
+fn lose_ended_terms(batch: &mut WriteBatch) {
+    batch.clear(Space::Graph, SALVAGED.ended_terms_from(0));
+}
+
+fn lose_failover_log(batch: &mut WriteBatch) {
+    batch.delete(Space::Graph, SALVAGED.failover_log());
+}
+
+fn lose_records_of_terms(batch: &mut WriteBatch) {
+    lose_ended_terms(batch);
+    lose_failover_log(batch);
+}
+
 #[test]
 fn an_entry_that_a_term_of_one_entry_has_replaced_is_not_replayed() {
-    assert_eq!(objects_after_a_term_is_lost(|_| ()), [1, 20]);
+    assert_eq!(objects_after_a_term_is_lost(lose_ended_terms), [1, 20]);
+}
+
+#[test]
+fn the_row_of_either_ended_term_exposes_a_replaced_entry() {
+    for lost_term in [1, 2] {
+        let objects = objects_after_a_term_is_lost(|batch| {
+            lose_failover_log(batch);
+            let state = StateMachine::open(&**batch.engine(), SALVAGED, &topology()).unwrap();
+            let version = state.failover_log().last_end_before(state.position().version).unwrap();
+            assert!(batch.get(SALVAGED.ended_term(version, lost_term)).unwrap().is_some());
+            batch.delete(Space::Graph, SALVAGED.ended_term(version, lost_term));
+        });
+        assert_eq!(objects, [1, 20]);
+    }
+}
+
+#[test]
+fn the_header_exposes_a_replaced_entry() {
+    let objects = objects_after_a_term_is_lost(|batch| {
+        lose_records_of_terms(batch);
+        let mut header = log::Header { term: 3, ..Default::default() };
+        [1, 1, 2].into_iter().for_each(|term| header.summary.push(term, 0));
+        batch.save(Space::Log, SALVAGED.log_header(), &header);
+    });
+    assert_eq!(objects, [1, 20]);
 }
 
 #[test]
 #[ignore = "a known issue, which testing/defects/stories shows"]
-fn a_replaced_entry_is_not_replayed_although_the_failover_log_is_lost() {
-    let objects = objects_after_a_term_is_lost(|batch| batch.delete(Space::Graph, SALVAGED.failover_log()));
-    assert_eq!(objects, [1, 20], "the defect");
+fn a_replaced_entry_is_not_replayed_although_every_record_of_its_term_is_lost() {
+    assert_eq!(objects_after_a_term_is_lost(lose_records_of_terms), [1, 20], "the defect");
 }
 
-/// An earlier recovery has kept the first object, and has begun this log at its second entry. The salvage has lost all
-/// that says so, and has brought back the first entry of the earlier history.
+/// The log is the same as with a replaced entry, but the write was committed, and the second term had no primary.
 #[test]
-fn a_log_that_begins_after_an_item_was_written_is_not_replayed() {
-    let entries = vec![(1, None), (1, put(1, 1, (0, 0))), (1, put(2, 1, (0, 1)))];
+fn a_log_that_skips_a_term_is_replayed_with_or_without_the_records_of_its_terms() {
+    for spoil in [lose_records_of_terms, |_: &mut WriteBatch| ()] {
+        let [first, second, third] = [put(1, 1, (0, 1)), put(9, 1, (1, 1)), put(20, 1, (1, 2))];
+        let disk = salvaged_disk(vec![(1, None), (1, first), (1, second), (3, None), (3, third)], |batch| {
+            batch.delete(Space::Graph, SALVAGED.item(Key::object(9)));
+            spoil(batch);
+        });
+        let mut store = open(&disk);
+        recover(&mut store);
+        assert_eq!(live_objects(&disk, &store), [1, 9, 20]);
+    }
+}
+
+/// An earlier recovery has kept the object `kept`, and has begun this log at its second entry. The salvage has lost all
+/// that says so, and has brought back the first entry of the earlier history. The ids are also the times of the writes.
+fn objects_after_the_start_of_a_log_is_lost(kept: Id, written: Id, header_term: u64) -> Vec<Id> {
+    let entries = vec![(1, None), (1, put(kept, 1, (0, 0))), (1, put(written, 1, (0, 1)))];
     let disk = salvaged_disk(entries, |_| ());
     let mut batch = WriteBatch::new(disk.clone());
     let position = StateMachine::open(&*disk, SALVAGED, &topology()).unwrap().position();
     log_entry(LogPosition { term: 2, index: 2 }, &None, &mut batch);
     let entry = LogPosition { term: 2, index: 3 };
-    log_entry(entry, &put(2, 1, (0, 1)), &mut batch);
+    log_entry(entry, &put(written, 1, (0, 1)), &mut batch);
     batch.save(Space::Log, SALVAGED.second_position(), &ShardPosition { entry, ..position });
+    batch.save(Space::Log, SALVAGED.log_header(), &log::Header { term: header_term, ..Default::default() });
     batch.delete(Space::Graph, SALVAGED.applied_state());
+    lose_records_of_terms(&mut batch);
     batch.write().unwrap();
     let mut store = open(&disk);
     recover(&mut store);
-    assert_eq!(live_objects(&disk, &store), [1, 2]);
+    live_objects(&disk, &store)
+}
+
+/// The header is that of the earlier history, which had reached a term that its recovery did not hear of.
+#[test]
+fn a_log_that_begins_after_an_item_was_written_is_not_replayed() {
+    assert_eq!(objects_after_the_start_of_a_log_is_lost(1, 2, 2), [1, 2]);
+}
+
+#[test]
+fn a_log_that_a_recovery_has_begun_is_not_replayed_although_its_items_were_ahead_of_the_clock() {
+    for header_term in [0, 1] {
+        assert_eq!(objects_after_the_start_of_a_log_is_lost(50, 2, header_term), [2, 50]);
+    }
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_log_that_a_recovery_has_begun_is_not_replayed_although_an_earlier_header_fits_it() {
+    assert_eq!(objects_after_the_start_of_a_log_is_lost(50, 2, 2), [2, 50], "the defect");
+}
+
+#[test]
+fn a_log_whose_first_primary_wrote_nothing_is_replayed() {
+    let disk = salvaged_disk(vec![(1, None), (2, None), (2, put(1, 1, (0, 1)))], |batch| {
+        batch.save(Space::Log, SALVAGED.log_header(), &log::Header { term: 2, ..Default::default() });
+        batch.delete(Space::Graph, SALVAGED.item(Key::object(1)));
+    });
+    let mut store = open(&disk);
+    recover(&mut store);
+    assert_eq!(live_objects(&disk, &store), [1]);
+}
+
+#[test]
+fn a_scratch_copy_that_is_used_again_keeps_no_row_of_the_earlier_attempt() {
+    let graph_after = |has_crashed: bool| {
+        let disk = disk_with_long_log();
+        if has_crashed {
+            let scratch = repair(&mut open(&disk)).scratch.unwrap();
+            let mut batch = WriteBatch::new(disk.clone());
+            let stray = Object { version: 1, kind: b"post", data: b"stray" }.encode();
+            batch.put(Space::Graph, scratch.item(Key::object(OBJECTS + 1)), stray);
+            batch.write().unwrap();
+        }
+        recover(&mut open(&disk));
+        let rows = |space| disk.0.keys(space).into_iter().map(move |key| (space, key));
+        let rows = [Space::Graph, Space::Feed].into_iter().flat_map(rows);
+        Vec::from_iter(rows.map(|(space, key)| (disk.get(space, &key).unwrap(), key)))
+    };
+    assert!(graph_after(true) == graph_after(false));
 }
 
 /// The older formats keep no second position.

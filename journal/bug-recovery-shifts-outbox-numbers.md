@@ -16,4 +16,8 @@ Fixed from format 10 on. Until then it is open, and the script is `stories/old_f
 
 **Review.** Every path that makes a row was compared with the padding, and copies were recovered without their `ONCE` keys, their outbox and their cursors. [A retried part took no number](bug-retried-part-takes-no-number.md), which is fixed.
 After that, 4,000 random logs of blocks, retries, relayed writes, purges and trims took the same numbers in an intact shard and in a copy without some items or keys.
-By the code, nothing bounds the outbox of an unreachable shard but the disk. Refused writes now add to it as made ones do, and a leader that stops waits for their rows too.
+Refused writes now add to the outbox of an unreachable shard as made ones do, and a leader that stops waits for their rows too.
+
+**Second review.** A primary logs no write whose destination has a backlog of over 50,000 rows, and the empty rows count. After that, a write that would have got `CONFLICT` gets `UNAVAILABLE`.
+A write that is refused for a nearly full disk is never logged, and takes no row. A refused delete does, but a smaller one than if it had been made. `refused_writes_towards_an_unreachable_shard_take_bounded_room_and_deletes_go_on` stages this, and failed without the limit.
+The limit is not checked for the rows that a delivered part or a relayed write makes on a second shard, whether it is made or refused there.

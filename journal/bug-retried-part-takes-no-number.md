@@ -6,4 +6,7 @@ Fixed from format 10 on. It was found in the review of [the padding](bug-recover
 - **Cause.** A retried link puts an empty row in the outbox, but only if its key is found. The padding covered refused commands, and not the writes of a part.
 - **Fix.** [Such a write](../core/store/src/state/blocks.rs) takes its number whether or not it finds its key.
 - **Test.** `a_retried_part_takes_its_numbers_even_if_its_keys_are_lost`, which failed without the fix.
-- **Cost.** One empty row for each such link. In format 10, the simulator can no longer tell from the numbers that a shard has forgotten a part's key too soon. It still can in the older formats, which expire keys by the same code.
+- **Cost.** One empty row for each such link.
+
+**Review.** The numbers no longer showed the simulator whether a shard has a part's key, which made it weaker. It now [looks each such key up](../testing/sim/src/history/replica_checker.rs) in the first replica that applies the retry.
+With keys that expire after a minute or two, `a_retried_part_that_is_delivered_minutes_late_finds_its_key` passed without that check, and fails with it.

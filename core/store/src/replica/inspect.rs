@@ -12,6 +12,7 @@ use liana_model::{Id, Key, ShardId, TypeId, Version};
 use super::Replica;
 use crate::engine::{Result, Space, keys};
 use crate::read::Reader;
+use crate::state::once_periods::periods_remembered;
 use crate::state::{EntryPayload, OutboxCursor};
 
 impl Replica {
@@ -89,6 +90,16 @@ impl Replica {
             true
         })?;
         Ok(digests)
+    }
+
+    /// Whether a retry would find this `ONCE` key.
+    pub fn remembers_once_key(&self, reader: &Reader, digest: &Digest) -> Result<bool> {
+        for period in periods_remembered(self.watermark().age) {
+            if reader.view.get(Space::Graph, &self.prefix().once(period, digest))?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// The id2 and the version of each of a list's links.

@@ -30,6 +30,7 @@ pub(super) struct Applier<'a> {
     pub applied: &'a mut AppliedState,
     pub members: &'a Members,
     pub backlogs: &'a mut BTreeMap<ShardId, OutboxBacklog>,
+    pub backlog_checksum: &'a mut u64,
     pub recent_destinations: &'a mut RecentDestinations,
     pub highest_type: &'a mut Option<TypeId>,
     pub watches_until: &'a mut Millis,

@@ -11,7 +11,7 @@
 //!
 //! If the end of a backlog or a cursor is lost, later rows of the outbox may get other numbers than they first had. One whose
 //! number is too high would be applied twice, over a healthy shard's newer data. So those rows are left empty, as if they had
-//! been lost too. Any whose write was acknowledged have arrived already.
+//! been lost too. Any whose write was acknowledged have arrived already, except for the deletes of a purge.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -22,8 +22,8 @@ use liana_model::command::{Digest, OutboxPayload, OutboxWrite};
 use liana_model::format::Format;
 use liana_model::{Id, Key, Version, lanes};
 
+use super::StateMachine;
 use super::applier::Applier;
-use super::{StateMachine, outbox_backlog};
 use crate::engine::{RawKey, Read, ReadableRows, Result, Space, keys};
 
 /// What the end of a log cannot rely on. It is empty outside a recovery.
@@ -141,7 +141,7 @@ impl StateMachine {
             lost.push(self.prefix.heads_of(&(Key::CATALOG..=Key::CATALOG)));
         }
         let are_numbers_unknown = if self.applied.format >= Format::SAFEGUARDS {
-            self.applied.backlog_checksum != outbox_backlog::checksum(&self.backlogs)
+            self.applied.backlog_checksum != self.backlog_checksum
         } else {
             !rows.skipped_in(Space::Graph, &self.prefix.outbox()).is_empty()
         };

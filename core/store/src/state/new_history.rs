@@ -14,7 +14,7 @@ use liana_model::format::Format;
 use liana_model::history::{FailoverLog, HistoryId};
 use liana_model::{NodeId, TypeId, Version, new_ids};
 
-use super::{Members, OutboxBacklog, StateMachine};
+use super::{Members, OutboxBacklog, StateMachine, outbox_backlog};
 use crate::engine::{Result, Space, WriteBatch};
 
 /// A replica that could not be reached may have a slightly higher outbox cursor than any that was reported.
@@ -104,6 +104,7 @@ impl StateMachine {
                 self.applied.last_sequence = self.applied.last_sequence.max(issued);
             }
         }
+        self.backlog_checksum = outbox_backlog::checksum(&self.backlogs);
         Ok(())
     }
 

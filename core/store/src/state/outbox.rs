@@ -113,7 +113,9 @@ impl Applier<'_> {
             self.recent_destinations.add(to, self.applied.last_sequence);
         }
         let backlog = self.backlogs.entry(to).or_insert(OutboxBacklog::empty_at(self.applied.last_sequence));
+        let others = self.backlog_checksum.wrapping_sub(backlog.hash_of_end(to));
         backlog.issued = backlog.issued.saturating_add(1);
+        *self.backlog_checksum = others.wrapping_add(backlog.hash_of_end(to));
         let sequence = backlog.issued;
         self.note_sequence_used(sequence);
         self.rows.save(self.prefix.outbox_write(to, sequence), &OutboxWrite::new(payload));
@@ -123,12 +125,14 @@ impl Applier<'_> {
     /// Deletes the inverse writes up to the number `through`, which the destination has confirmed.
     pub fn trim_outbox(&mut self, to: ShardId, through: u64) {
         let Some(backlog) = self.backlogs.get_mut(&to) else { return };
+        let others = self.backlog_checksum.wrapping_sub(backlog.hash_of_end(to));
         while backlog.settled < through.min(backlog.issued) {
             backlog.settled += 1;
             self.rows.delete(self.prefix.outbox_write(to, backlog.settled));
         }
         if backlog.count() == 0 {
             self.backlogs.remove(&to);
+            *self.backlog_checksum = others;
         }
     }
 

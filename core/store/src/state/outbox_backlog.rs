@@ -25,6 +25,11 @@ impl OutboxBacklog {
     pub fn count(&self) -> u64 {
         self.issued - self.settled
     }
+
+    /// What the backlog adds to the [`checksum`].
+    pub(super) fn hash_of_end(&self, to: ShardId) -> u64 {
+        if self.count() == 0 { 0 } else { xxh3_64_with_seed(&self.issued.to_le_bytes(), to.into()) }
+    }
 }
 
 /// Finds the backlogs by scanning the outbox, which is normally almost empty.
@@ -41,8 +46,5 @@ pub fn read_backlogs(engine: &dyn Read, prefix: CopyPrefix) -> Result<BTreeMap<S
 
 /// A checksum of where the backlogs end, which is all that the next rows' numbers depend on. It is 0 for an empty outbox.
 pub fn checksum(backlogs: &BTreeMap<ShardId, OutboxBacklog>) -> u64 {
-    let term = |(&to, backlog): (&ShardId, &OutboxBacklog)| {
-        xxh3_64_with_seed(&backlog.issued.to_le_bytes(), to.into())
-    };
-    backlogs.iter().map(term).fold(0, u64::wrapping_add)
+    backlogs.iter().map(|(&to, backlog)| backlog.hash_of_end(to)).fold(0, u64::wrapping_add)
 }

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use liana_model::block::{Block, BlockPart, digest_of_write};
-use liana_model::command::{ObjectEdit, Operation};
+use liana_model::command::{Digest, ObjectEdit, Operation};
 use liana_model::format::Format;
 use liana_model::{Id, Key, Millis, ShardId, Version};
 
@@ -63,27 +63,33 @@ impl Model {
         self.apply_part(shard, &writes, part.is_retry);
     }
 
-    /// A shard can lack the keys of a retried part in two ways. A recovery can lose the first attempt together with its
-    /// keys, and the keys can expire before the retry is delivered. Before format 10, a retry of those writes does nothing
-    /// at all, so they are removed from `writes`. From then on, it takes the same numbers as any other retry.
+    /// Before format 10, the retry of a write whose key is gone does nothing at all, so it is removed from `writes`. From
+    /// then on, it takes the same numbers as any other retry. Those then say nothing of the key, so the key is looked up.
     pub(super) fn track_once_keys(&mut self, shard: ShardId, part: &BlockPart, writes: &mut Vec<WriteId>) {
         let Some(once) = part.once else { return };
         let period = self.shards[usize::from(shard)].age / ONCE_KEY_PERIOD;
         let mut keys = part.writes.iter().map(|&(index, _)| digest_of_write(once, index));
-        if part.is_retry {
-            let is_lost =
-                |key| self.keys_since_recovery.get(&shard).is_some_and(|known| !known.contains(&key));
-            let is_expired =
-                |key| self.part_key_periods.get(&(shard, key)).is_some_and(|saved| period > saved + 1);
-            if self.shards[usize::from(shard)].format < Some(Format::SAFEGUARDS) {
-                writes.retain(|_| keys.next().is_none_or(|key| !is_lost(key) && !is_expired(key)));
-            }
+        if part.is_retry && self.shards[usize::from(shard)].format < Some(Format::SAFEGUARDS) {
+            writes.retain(|_| keys.next().is_none_or(|key| self.has_part_key(shard, key)));
+        } else if part.is_retry {
+            let with_inverses =
+                keys.zip(&part.writes).filter(|(_, it)| it.1.shards(&self.topology).1.is_some());
+            self.keys_to_look_up.extend(with_inverses.map(|(key, _)| key));
         } else {
             self.part_key_periods.extend(keys.clone().map(|key| ((shard, key), period)));
             if let Some(known) = self.keys_since_recovery.get_mut(&shard) {
                 known.extend(keys);
             }
         }
+    }
+
+    /// A shard can lack the key of a part's write in two ways. A recovery can lose the first attempt together with its
+    /// keys, and the keys can expire before the retry is delivered. The shard must know every other key.
+    pub(super) fn has_part_key(&self, shard: ShardId, key: Digest) -> bool {
+        let period = self.shards[usize::from(shard)].age / ONCE_KEY_PERIOD;
+        let is_lost = self.keys_since_recovery.get(&shard).is_some_and(|known| !known.contains(&key));
+        let is_expired = self.part_key_periods.get(&(shard, key)).is_some_and(|saved| period > saved + 1);
+        !is_lost && !is_expired
     }
 
     /// Each condition sees the block's earlier writes to its object.

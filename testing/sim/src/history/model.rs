@@ -67,6 +67,9 @@ pub struct Model {
     pub(super) keys_since_recovery: BTreeMap<ShardId, BTreeSet<Digest>>,
     /// For each `ONCE` key that a block's part has brought to a shard, the period of the shard's age in which it was saved.
     pub(super) part_key_periods: BTreeMap<(ShardId, Digest), u64>,
+    /// The keys of the retried parts in the entries that have just been executed. The replica that applied those must agree
+    /// on which of them it has.
+    pub(super) keys_to_look_up: Vec<Digest>,
     /// The runs of which a shard has turned a write away.
     pub(super) broken_runs: BTreeSet<(ShardId, u64)>,
     /// For each key of a block, or of a write with new ids, whether its key shard has sent it elsewhere.
@@ -96,6 +99,7 @@ impl Model {
             purges: Purges::default(),
             keys_since_recovery: BTreeMap::new(),
             part_key_periods: BTreeMap::new(),
+            keys_to_look_up: Vec::new(),
             broken_runs: BTreeSet::new(),
             is_placed: BTreeMap::new(),
             inverse_write_versions: BTreeSet::new(),

@@ -92,6 +92,7 @@ impl ReplicaChecker {
             }
             self.histories[usize::from(shard)] = history;
             self.check_log(node, replica, model, now)?;
+            check_part_keys(node, store, replica, model)?;
             if replica.is_primary()
                 && let Some(Primary { term, .. }) = replica.primary()
             {
@@ -225,6 +226,21 @@ impl ReplicaChecker {
         }
         store.replicas().try_for_each(|replica| model.audit_feed(node, &reader, replica))
     }
+}
+
+/// The replica has just extended the true log, so it is as far as the model.
+fn check_part_keys(node: NodeId, store: &Store, replica: &Replica, model: &mut Model) -> Checked {
+    let shard = replica.shard();
+    for key in std::mem::take(&mut model.keys_to_look_up) {
+        let expected = model.has_part_key(shard, key);
+        check!(
+            replica.remembers_once_key(&store.reader(), &key).ok() == Some(expected),
+            Promise::Once,
+            "shard {shard} should {} the key of a retried part, but not on {node}",
+            if expected { "have" } else { "lack" }
+        );
+    }
+    Ok(())
 }
 
 /// The nonce that the replica had after the entry at `index`, or `None` if its log no longer shows that. The empty

@@ -265,6 +265,28 @@ fn a_block_s_retry_does_not_write_again_on_a_shard_that_was_recovered_without_it
     cluster.audit()
 }
 
+/// The retry's client gets no result, so only the checker can see whether the part's shard still has the key.
+#[test]
+fn a_retried_part_that_is_delivered_minutes_late_finds_its_key() -> Checked {
+    let (mut cluster, home) = start_cluster(voter_and_learner())?;
+    cluster.clients.allow_failures();
+    let topology = cluster.world.topology().clone();
+    let edit = LinkEdit::Add { time: None, data: "friends".into() };
+    let link = |id1| Operation::Link { id1, kind: FRIEND, id2: home, edit: edit.clone() };
+    let is_ordered_there = |link: &Operation| topology.shards_for(link) == Some((1, Some(SHARD)));
+    let link = cluster.ids_on(1).map(link).find(is_ordered_there).unwrap();
+    let (write, first_attempt) = send_once(&mut cluster, block([put(home, "block"), link]));
+    assert_eq!(cluster.reply(first_attempt)?.code(), None);
+
+    cluster.world.isolate(&NEAR.nodes());
+    let retry = cluster.call(HOME.follower, |cluster, client| cluster.send_write(client, write, None))?;
+    assert_eq!(retry.code(), Some("UNKNOWN"));
+    cluster.run_for(130 * SECOND)?;
+    cluster.world.reconnect_all();
+    cluster.await_healthy()?;
+    cluster.audit()
+}
+
 /// The recovered shard has lost the link's data, so it must ask for that before the retype can be acknowledged.
 #[test]
 fn a_retype_whose_data_had_to_be_fetched_is_acknowledged() -> Checked {

@@ -8,6 +8,7 @@ use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, SECOND};
 use liana_store::engine::MemoryEngine;
 
+use crate::blocks::block;
 use crate::fixtures::*;
 
 /// In plain Raft, the two voters that lack the write would elect one of themselves, and overwrite it.
@@ -162,6 +163,45 @@ fn a_link_that_another_shard_orders_is_refused_while_its_inverse_has_no_room() -
     cluster.world.set_disk_is_nearly_full(HOME.leader, false);
     cluster.run_for(SECOND)?;
     save(&mut cluster, NEAR.follower, add("both have room again"))?;
+    cluster.audit()
+}
+
+/// A block that fails its condition leaves an empty row in the outbox for each of its links.
+#[test]
+fn refused_writes_towards_an_unreachable_shard_take_bounded_room_and_deletes_go_on() -> Checked {
+    let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Nothing))?;
+    cluster.clients.allow_failures();
+    let is_ordered_here = |&other: &u64| Topology::ordering_id_first(id, other).0 == id;
+    let others: Vec<_> = cluster.ids_on(SHARD + 1).filter(is_ordered_here).take(999).collect();
+    let refused_block = |version, edit: LinkEdit| {
+        let links =
+            others.iter().map(|&id2| Operation::Link { id1: id, kind: LIKES, id2, edit: edit.clone() });
+        block(links.chain([Operation::Object { id, if_version: Some(version), edit: ObjectEdit::Delete }]))
+    };
+    let rows = |cluster: &Cluster| {
+        let replica = cluster.world.store(HOME.leader).and_then(|store| store.replica(SHARD));
+        replica.expect("the leader is running").outbox_backlog(SHARD + 1).count()
+    };
+    save(&mut cluster, HOME.follower, put(id, "to be deleted"))?;
+    cluster.world.isolate(&NEAR.nodes());
+    cluster.world.set_disk_is_nearly_full(HOME.leader, true);
+
+    let add = refused_block(1, LinkEdit::Add { time: None, data: "no room".into() });
+    assert_eq!(cluster.write(HOME.follower, add)?.code(), Some("UNAVAILABLE"));
+    assert_eq!(rows(&cluster), 0);
+    for version in 1..=55 {
+        let reply = cluster.write(HOME.follower, refused_block(version, LinkEdit::Delete))?;
+        assert_eq!(
+            reply.code(),
+            Some(if version <= 51 { "CONFLICT" } else { "UNAVAILABLE" }),
+            "{version}: {reply:?}"
+        );
+    }
+    assert_eq!(rows(&cluster), 51 * 999);
+    save(&mut cluster, HOME.follower, Operation::Object { id, if_version: None, edit: ObjectEdit::Delete })?;
+
+    cluster.world.reconnect_all();
+    assert!(cluster.run_until(30 * SECOND, |cluster| rows(cluster) == 0)?);
     cluster.audit()
 }
 

@@ -99,6 +99,19 @@ fn entries_that_a_copy_has_not_applied_yet_are_not_counted_as_lost() {
 }
 
 #[test]
+fn the_plan_says_that_the_end_of_a_damaged_copys_log_puts_writes_to_other_ids_in_doubt() {
+    let warns = |unapplied, unreadable| {
+        let report = CopyReport { unapplied, unreadable, ..copy(at(1, 90, 90)) };
+        let assessment = assess(Loss::Majority, vec![voter("voter", report)]);
+        let steps = all().plan(&assessment).unwrap().unwrap();
+        super::text::steps(&steps, &assessment, false).contains("A write there, to any id")
+    };
+    let lost = vec![Unreadable::Items { first: 7, last: 7 }];
+    assert!(warns(1, lost.clone()));
+    assert!(!warns(0, lost) && !warns(1, Vec::new()));
+}
+
+#[test]
 fn after_a_rollback_the_branch_that_served_longer_is_recommended_though_its_versions_are_lower() {
     let mut restored = copy(at(2, 42, 500));
     restored.failovers.end_term(1, 40 * SECOND, Format::FIRST);

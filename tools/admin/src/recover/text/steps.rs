@@ -1,6 +1,7 @@
 //! Describes what a plan will do, and what the operator must do afterwards.
 
 use liana_health::name_shards;
+use liana_model::recovery::{CopyReport, Unreadable};
 
 use super::listing::without_primary;
 use super::phrases::{UNSEEN_WRITES_WARNING, losses, time, title};
@@ -21,11 +22,24 @@ pub fn steps(steps: &[Step], assessment: &Assessment, is_confirmed: bool) -> Str
         } else if copy.is_empty() {
             format!("  Start {shard} empty, on {}. This loses everything that it held.", copy.node)
         } else {
-            format!("  Recover {shard} from {source}. This loses {}.", losses(copy, usize::MAX))
+            let (losses, doubt) = (losses(copy, usize::MAX), doubt_about_log(&copy.report));
+            format!("  Recover {shard} from {source}. This loses {losses}.{doubt}")
         }
     };
     let heading = if is_confirmed { "Carrying out:" } else { "With --accept-loss, this command would:" };
     format!("{heading}\n{}", steps.iter().map(line).collect::<Vec<_>>().join("\n"))
+}
+
+/// The log holds commands and not their outcomes, so those that a copy has yet to apply are decided without its lost rows.
+fn doubt_about_log(report: &CopyReport) -> String {
+    if report.unapplied == 0 || report.unreadable.iter().all(|part| *part == Unreadable::Log) {
+        return String::new();
+    }
+    format!(
+        "\n    The end of its log (entries: {}) is applied without the lost rows. A write there, to any id, may be lost in whole or \
+         in part\n    although it was acknowledged, or be made although it was refused.",
+        report.unapplied
+    )
 }
 
 /// What the operator should know and do after the steps.

@@ -18,3 +18,4 @@ It was found by reading, as a sibling of [the undecided block's numbers](bug-rec
 **Review.** 20,000 random steps of links, trims, upgrades and recoveries raised no false alarm, and a replica that restarted after each had the same counters as one that never did (`an_intact_copy_knows_its_numbers_and_has_the_same_counters_as_any_other`).
 A snapshot copies the same rows that a restart reads, and was not staged. [The checksum's cost grew with the number of shards](bug-backlog-checksum-grows-with-shards.md), which is fixed.
 In the older formats, an unreadable range that held no row of the outbox still empties the later rows. Nothing in such a copy says what the range held, and the report lists it.
+[A real recovery saw neither such a range nor a lost cursor](bug-recovery-forgets-lost-ranges.md), which is fixed.

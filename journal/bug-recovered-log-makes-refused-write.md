@@ -11,3 +11,5 @@
 
 **Review.** An independent reviewer found that [such a block misled the writes after it](bug-undecided-block-misleads-recovery.md). The reviewer agrees that the copy's rows and log cannot tell a missing object from one that never existed.
 Its change feed may still name the object, so a scan of the feed could tell for a recent one, and is not made.
+
+**Second review.** The fix was idle in a real recovery, which [had forgotten the lost ranges](bug-recovery-forgets-lost-ranges.md). That is fixed.

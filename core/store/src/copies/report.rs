@@ -39,7 +39,7 @@ fn describe(
 ) -> Result<CopyReport> {
     let state = StateMachine::open(rows, prefix, topology)?;
     let position = read_position(rows, prefix, topology)?;
-    let (start, tail) = if position == state.position() {
+    let (start, tail) = if position == state.position() && position.version > 0 {
         (position.entry, unapplied_entries(rows, &state)?)
     } else if can_replay_whole_log(rows, (prefix, is_unverified), topology)? {
         (position.entry, log::read_tail(rows, prefix, position.entry.index)?)

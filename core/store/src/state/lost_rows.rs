@@ -140,12 +140,22 @@ impl StateMachine {
         if Catalog::decode(&catalog).version < self.applied.catalog_version {
             lost.push(self.prefix.heads_of(&(Key::CATALOG..=Key::CATALOG)));
         }
-        let are_numbers_unknown = if self.applied.format >= Format::SAFEGUARDS {
+        let are_numbers_unknown = self.has_lost_backlog_ends(&lost);
+        Ok(LostRows { ranges: lost, are_numbers_unknown, ..LostRows::default() })
+    }
+
+    /// Follows a [salvage](StateMachine::salvage), which cannot see the losses in ranges that have been made readable again.
+    pub fn note_lost_ranges(&mut self, lost: &[Range<RawKey>]) {
+        self.lost_rows.are_numbers_unknown |= self.has_lost_backlog_ends(lost);
+        self.lost_rows.ranges.extend_from_slice(lost);
+    }
+
+    fn has_lost_backlog_ends(&self, lost: &[Range<RawKey>]) -> bool {
+        if self.applied.format >= Format::SAFEGUARDS {
             self.applied.backlog_checksum != self.backlog_checksum
         } else {
-            !rows.skipped_in(Space::Graph, &self.prefix.outbox()).is_empty()
-        };
-        Ok(LostRows { ranges: lost, are_numbers_unknown, ..LostRows::default() })
+            lost.iter().any(|range| keys::overlap(range, &self.prefix.outbox()).is_some())
+        }
     }
 }
 

@@ -22,6 +22,9 @@ use crate::engine::{CopyPrefix, Engine, RawKey, ReadableRows, Result, Space, Wri
 use crate::raft::MAX_COUNTER;
 use crate::replica::Replica;
 
+/// The damage that remains, and the ranges that have been made readable again.
+type AcceptedDamage = (Vec<Unreadable>, Vec<Range<RawKey>>);
+
 /// A recovery that has begun. It must be given to [`Store::finish_recovery`], unless the store is dropped.
 pub struct PendingRecovery {
     order: Recovery,
@@ -34,6 +37,8 @@ pub struct PendingRecovery {
     scratch: Option<CopyPrefix>,
     /// The damage that the operator has accepted, and that the copy still has.
     accepted: Vec<Unreadable>,
+    /// The ranges that have been made readable again, with whatever was left of their rows.
+    reopened: Vec<Range<RawKey>>,
     /// The repaired copy, and the ranges of its graph that were unreadable at the time.
     repaired: Option<(RepairedCopy, Vec<Range<RawKey>>)>,
 }
@@ -62,6 +67,7 @@ impl PendingRecovery {
         RepairedCopy::new(
             (&self.engine, rows),
             (self.prefix, self.is_unverified),
+            &self.reopened,
             self.scratch,
             &self.order,
             &self.topology,
@@ -97,7 +103,7 @@ impl Store {
             return Ok(Err(declined));
         }
         self.batch.write()?;
-        let Some(accepted) = self.accept_damage(&order)? else {
+        let Some((accepted, reopened)) = self.accept_damage(&order)? else {
             return Ok(Err(Declined::MoreDamage));
         };
         let scratch = self.add_scratch_copy(&order)?;
@@ -112,6 +118,7 @@ impl Store {
             is_unverified: inventory.is_unverified(order.copy),
             scratch,
             accepted,
+            reopened,
             repaired: None,
         }))
     }
@@ -181,9 +188,9 @@ impl Store {
     }
 
     /// Makes the copy's objects, links and unfinished work readable again. The range of a lost table or block can span many rows that lie
-    /// in intact tables, and those must be kept. Returns the damage that remains, or `None` if the scrub has found more
+    /// in intact tables, and those must be kept. Returns `None` if the scrub has found more
     /// than the operator has accepted.
-    fn accept_damage(&mut self, order: &Recovery) -> Result<Option<Vec<Unreadable>>> {
+    fn accept_damage(&mut self, order: &Recovery) -> Result<Option<AcceptedDamage>> {
         let engine = self.batch.engine().clone();
         let inventory = self.replicas[&order.shard].inventory();
         let (prefix, is_unverified) = (inventory.prefix_of(order.copy), inventory.is_unverified(order.copy));
@@ -204,17 +211,17 @@ impl Store {
         self.quarantine_reported_damage()?;
         // The replay restores every row, so no stale one need be kept.
         if is_replayable {
-            return Ok(Some(damage));
+            return Ok(Some((damage, Vec::new())));
         }
         if !ranges.is_empty() {
             let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
             inventory.mark_unverified(order.copy);
             inventory.save(&mut self.batch);
             self.write_and_sync()?;
-            ranges.into_iter().try_for_each(|range| engine.accept_loss(Space::Graph, range))?;
+            ranges.iter().try_for_each(|range| engine.accept_loss(Space::Graph, range.clone()))?;
         }
         damage.retain(|part| !matches!(part, Unreadable::Items { .. } | Unreadable::Links { .. }));
-        Ok(Some(damage))
+        Ok(Some((damage, ranges)))
     }
 
     /// Returns `None` if the promotion's own reads find damage that has not been accepted.

@@ -3,8 +3,9 @@
 use std::sync::Mutex;
 
 use bytes::Bytes;
+use liana_model::block::{Block, BlockWrite};
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive};
-use liana_model::command::{Command, ObjectEdit, Operation, Write};
+use liana_model::command::{Command, ObjectEdit, Operation, OutboxPayload, Write};
 use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::object::Object;
@@ -106,8 +107,8 @@ fn open(disk: &Arc<Disk>) -> Store {
     Store::open(disk.clone(), topology().into(), (0, crate::ShardSet::all()), 1, Settings::default()).unwrap()
 }
 
-fn repair(store: &mut Store) -> PendingRecovery {
-    let order = Recovery {
+fn order() -> Recovery {
+    Recovery {
         shard: SALVAGED.shard,
         copy: SALVAGED.copy,
         above_history: HISTORY,
@@ -116,8 +117,11 @@ fn repair(store: &mut Store) -> PendingRecovery {
         above_cursor: 0,
         above_type: 0,
         accepted_damage: Unreadable::digest(&[]),
-    };
-    let mut recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
+    }
+}
+
+fn repair(store: &mut Store) -> PendingRecovery {
+    let mut recovery = store.begin_recovery(order(), Now::default()).unwrap().ok().unwrap();
     recovery.repair_copy(Now::default()).unwrap();
     recovery
 }
@@ -413,4 +417,68 @@ fn a_complete_log_of_an_older_format_is_replayed_although_the_position_is_stale(
     let mut store = open(&disk);
     recover(&mut store);
     assert_eq!(live_objects(&disk, &store), [1, 2], "the defect");
+}
+
+/// Recovers a copy that has applied `applied`, cannot read the `lost` rows or replay its log, and has yet to apply `last`.
+fn recover_with_loss(
+    topology: Topology,
+    applied: Option<EntryPayload>,
+    lost: Range<RawKey>,
+    last: Option<EntryPayload>,
+) -> (Arc<Disk>, Store) {
+    let disk = salvaged_disk(vec![(1, None), (1, applied)], |batch| {
+        batch.delete(Space::Log, SALVAGED.log_entry(1));
+        log_entry(LogPosition { term: 1, index: 3 }, &last, batch);
+    });
+    disk.0.damage(Space::Graph, lost);
+    disk.0.scrub();
+    let node = (0, crate::ShardSet::all());
+    let mut store = Store::open(disk.clone(), topology.into(), node, 1, Settings::default()).unwrap();
+    let report = store.copies().unwrap().into_iter().find(|it| (it.shard, it.number) == (0, SALVAGED.copy));
+    let order = Recovery { accepted_damage: Unreadable::digest(&report.unwrap().unreadable), ..order() };
+    let recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
+    assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Ok(()));
+    (disk, store)
+}
+
+/// The log's last entry puts the first object if it is absent, and then the second in any case.
+#[test]
+fn a_refused_write_is_not_made_although_its_objects_range_has_been_made_readable() {
+    let edit = ObjectEdit::Put { kind: "post".into(), data: Bytes::new(), keep_type: false };
+    let operation = Operation::Object { id: 1, if_version: Some(0), edit };
+    let mut last = put(2, 1, (1, 1)).unwrap();
+    last.commands.insert(0, Command::Write(Write { operation, once: None, expires: Millis::MAX }));
+    let lost = SALVAGED.heads_of(&(Key::object(1)..=Key::object(1)));
+    let (disk, store) = recover_with_loss(topology(), put(1, 1, (0, 1)), lost, Some(last));
+    assert_eq!(live_objects(&disk, &store), [2]);
+}
+
+/// The older formats have no checksum, so only the unreadable range shows that the row's number is unknown.
+#[test]
+fn a_row_behind_a_lost_outbox_is_left_empty_although_its_range_has_been_made_readable() {
+    let spec = ClusterSpec { shards: 2, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) };
+    let topology = Topology::new(spec).unwrap();
+    let ids = [0, 1].map(|shard| (0..).find(|&id| topology.shard_of(id) == shard).unwrap());
+    let deletes = ids.map(|id| BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Delete });
+    let operation = Operation::Block(Block(deletes.into()));
+    let commands = vec![Command::Write(Write { operation, once: None, expires: Millis::MAX })];
+    let applied = EntryPayload { format: Format::COMPACT_FEED, nonce: 1, ..Default::default() };
+    let last =
+        EntryPayload { format: applied.format, previous_nonce: 1, nonce: 1, commands, ..Default::default() };
+    let (_, store) = recover_with_loss(topology, Some(applied), SALVAGED.outbox(), Some(last));
+    let replica = store.replica(SALVAGED.shard).unwrap();
+    let row = store.outbox_write(replica, 1, replica.outbox_backlog(1).issued).unwrap();
+    assert!(matches!(row.payload, OutboxPayload::Inverse(_)), "{row:?}");
+}
+
+/// The older formats keep no second position.
+#[test]
+fn a_copy_without_any_position_is_listed_with_the_log_that_a_recovery_would_replay() {
+    let old = put(1, 1, (0, 1)).map(|it| EntryPayload { format: Format::COMPACT_FEED, ..it });
+    let disk = salvaged_disk(vec![(1, None), (1, old)], |_| ());
+    disk.0.damage(Space::Graph, SALVAGED.applied_state()..SALVAGED.members());
+    disk.0.scrub();
+    let inventory = Inventory::empty(SALVAGED.shard);
+    let reports = ReadableRows::with(&*disk, |rows| copies::report(rows, &inventory, &topology())).unwrap();
+    assert_eq!((reports[0].unapplied, reports[0].last_entry.index), (2, 2), "{reports:?}");
 }

@@ -136,7 +136,7 @@ impl FollowerProcess {
     }
 
     fn receive(&mut self, is_tick: bool, now: Now, transport: &mut Transport, environment: &mut Environment) {
-        transport.receive(self.dispatcher.mux.topology(), environment);
+        transport.receive(self.dispatcher.mux.topology(), &Vec::new, environment);
         if is_tick {
             transport.tick(self.dispatcher.mux.connections(), environment);
         }

@@ -132,7 +132,11 @@ impl LeaderProcess {
         disk: &MemoryEngine,
         environment: &mut Environment,
     ) -> Result<Vec<DiskWork>> {
-        transport.receive(self.dispatcher.mux.topology(), environment);
+        let lost = || {
+            let replicas = self.stores().replicas().filter(|replica| replica.loss(now).is_some());
+            replicas.map(|replica| replica.shard()).collect()
+        };
+        transport.receive(self.dispatcher.mux.topology(), &lost, environment);
         if is_tick {
             transport.tick(self.dispatcher.mux.connections(), environment);
             self.dispatcher.tick();

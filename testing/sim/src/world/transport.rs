@@ -6,9 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::{Format, Formats};
+use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::timing::{HANDSHAKE_TIMEOUT, PING_AFTER, REDIAL_AFTER, SILENCE_TIMEOUT};
 use liana_protocol::peer::{self, ConnectionEvent, Connections, Message, Visitor};
 
@@ -90,8 +90,14 @@ impl Transport {
         (0..).zip(&self.endpoints).filter_map(|(peer, endpoint)| Some((peer, endpoint.as_ref()?.connection)))
     }
 
-    /// Turns the packets in the inbox into events. A node that `topology` does not admit is only a visitor.
-    pub fn receive(&mut self, topology: &Topology, environment: &mut Environment) {
+    /// Turns the packets in the inbox into events. A node that `topology` does not admit is only a visitor, and
+    /// is told of the shards that `lost` lists.
+    pub fn receive(
+        &mut self,
+        topology: &Topology,
+        lost: &dyn Fn() -> Vec<ShardId>,
+        environment: &mut Environment,
+    ) {
         self.endpoints.resize_with(environment.topology.nodes().len(), || None);
         self.adopt_format(topology.format(), environment);
         self.close_visits(|visit| visit.epoch != topology.epoch(), environment);
@@ -103,7 +109,9 @@ impl Transport {
                 Payload::Hello(theirs) if !known => {
                     self.greet_visitor(&packet, theirs, topology, environment)
                 }
-                _ if self.visits.contains_key(&packet.connection) => self.hear_visitor(packet, topology),
+                _ if self.visits.contains_key(&packet.connection) => {
+                    self.hear_visitor(packet, topology, lost, environment)
+                }
                 _ => self.handle_packet(packet, environment),
             }
         }
@@ -132,7 +140,13 @@ impl Transport {
         self.visits.insert(connection, Visit { from, visitor, epoch: topology.epoch(), input: Vec::new() });
     }
 
-    fn hear_visitor(&mut self, packet: Packet, topology: &Topology) {
+    fn hear_visitor(
+        &mut self,
+        packet: Packet,
+        topology: &Topology,
+        lost: &dyn Fn() -> Vec<ShardId>,
+        environment: &mut Environment,
+    ) {
         let Payload::Data(bytes) = packet.payload else {
             self.visits.remove(&packet.connection);
             return;
@@ -140,12 +154,18 @@ impl Transport {
         let Visit { visitor, input, .. } = self.visits.get_mut(&packet.connection).expect("it is a visit");
         input.extend_from_slice(&bytes);
         let mut rest = &input[..];
+        let mut notices = Vec::new();
         while let Some(message) = peer::decode(&mut rest).expect("a node sends only what decodes") {
             if let Some(config) = visitor.later_config(&message, topology) {
                 self.later_config = Some(Arc::new(config));
+            } else if let Some(notice) = Visitor::notice_of_loss(&message, &lost()) {
+                peer::encode(&notice, &mut notices);
             }
         }
         input.drain(..input.len() - rest.len());
+        if !notices.is_empty() {
+            self.post(packet.connection, packet.from, Payload::Data(notices), environment);
+        }
     }
 
     fn close_visits(&mut self, is_over: impl Fn(&Visit) -> bool, environment: &mut Environment) {

@@ -895,3 +895,38 @@ fn a_departed_voter_shows_a_loss_again_whenever_the_holders_go_back_to_disks_fro
     }
     Ok(())
 }
+
+/// The config that adds the follower cannot cross the partition, but the follower itself reaches both sides.
+#[test]
+fn a_new_follower_refuses_a_lost_shard_although_only_leaders_that_do_not_know_it_have_the_evidence() -> Checked
+{
+    let (mut cluster, _) = start_cluster(Setup::standard(2, Survive::Node))?;
+    let topology = cluster.world.topology().clone();
+    let home_of = |shard| topology.region_of(topology.group(shard).voters[0]);
+    let catalog_home = home_of(topology.catalog_shard());
+    let shard = topology.shards().find(|&shard| home_of(shard) != catalog_home).unwrap();
+    let id = cluster.ids_on(shard).next().unwrap();
+    let inside = cluster.world.region(catalog_home);
+    let follower = cluster.world.tier(Role::Follower).into_iter().find(|it| inside.contains(it)).unwrap();
+    save(&mut cluster, follower, put(id, "old"))?;
+    cluster.run_for(SECOND)?;
+
+    cluster.clients.allow_failures();
+    cluster.world.isolate(&inside);
+    let next = topology.edited(&[add_node(&topology, home_of(shard), Role::Follower)]).unwrap().unwrap();
+    let client = cluster.connect(follower);
+    cluster.clients.admin_command(client, &[b"CONFIG.SET", &next.encode()], &mut cluster.world);
+    cluster.run_for(2 * SECOND)?;
+    let added = topology.nodes().len() as NodeId;
+    cluster.world.start(added)?;
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(data_or_error(cluster.read(added, get(id))?), "old");
+
+    let voters = &topology.group(shard).voters;
+    wipe(&mut cluster, &voters[1..])?;
+    cluster.run_for(10 * SECOND)?;
+    assert_eq!(cluster.lost_shards(voters), [shard]);
+    assert_eq!(cluster.world.config_at(voters[0]).unwrap().epoch(), topology.epoch());
+    assert_eq!(data_or_error(cluster.read(added, get(id))?), "UNAVAILABLE");
+    Ok(())
+}

@@ -15,4 +15,4 @@
 On a busy machine, the three consumers of `slow_pages_never_reach_a_consumer.py` also saturated the disk in some runs, both before this fix and after it. Only the error has changed.
 
 **Review.** The answer was the same with up to six workers, since a command runs in its first stream's partition. [A full queue still caused `UNAVAILABLE`](bug-full-feed-queue-called-unavailable.md).
-A leader also refuses a page while its connection to the follower is congested. That has not been staged.
+So did [a congested connection](bug-congested-feed-called-unavailable.md).

@@ -1,6 +1,6 @@
 # A former primary acknowledged a retype while its link lacked a side
 
-**It is fixed.**
+**It is fixed**, unless [two steady clocks stop briefly](bug-suspended-former-primary-acknowledges-retype.md).
 
 **How it showed.** A recovery had lost one side of a large link. It was retyped, and a `LINK.ADD` replaced its data. The primary could not reach the other shard, and handed its own over.
 When it reached that shard again, it acknowledged the retype, and a `FRESH` read of the new inverse list was empty.
@@ -18,4 +18,4 @@ A deposed primary that does not know it may still do so, but every reply of its 
 The rule counts on the follower's timeout of a write, or the former primary's of a reply.
 
 **Review.** Two more stories pause both across those 5 s, with their steady clocks running or stopped. The retype ends in `UNKNOWN`, since both drop their connections when they resume.
-A shorter pause of the follower alone is [an open suspicion](open-suspicions.md).
+Shorter suspensions of the follower alone [still showed it after a late apply](bug-late-apply-acknowledges-superseded-retype.md), which is fixed.

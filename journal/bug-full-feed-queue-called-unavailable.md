@@ -11,3 +11,5 @@
 **Test.** The story `a_reader_of_the_feed_is_told_of_a_leaders_full_queue_as_a_load`, which failed without the fix.
 
 **Cost.** A request that meets a full queue is repeated after 2 s, and no longer after 50 ms. No message changes.
+
+**Review.** A repeated request still renews its place in a full queue, and an expired one makes room. [A congested connection](bug-congested-feed-called-unavailable.md) had the same bug.

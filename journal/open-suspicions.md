@@ -2,10 +2,6 @@
 
 The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../README.md#known-issues) or a fix.
 
-## Wrong answers
-
-- A former primary might still acknowledge [a retype whose data was lost and replaced](bug-former-primary-acknowledges-superseded-retype.md), if it has applied the retype late, and its follower stands still from before the write's timeout until just after 5 s, too briefly to drop its connections.
-
 ## Refusals and delays
 
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.

@@ -24,7 +24,7 @@ use liana_store::{CommandResult, PendingBlock, ReplyAddress};
 
 use crate::block_progress::{BlockProgress, CollectionId, PartId};
 use crate::forwarding::Router;
-use crate::outbox::{OutboxSender, Waiter};
+use crate::outbox::{HeldSince, OutboxSender, Waiter};
 use crate::timeouts::OUTBOX_REPLY_EXPIRY;
 
 /// The blocks and parts of one worker whose replies are not complete.
@@ -65,7 +65,7 @@ impl BlockCollector {
         PendingBlock { writes, parts, reply }: PendingBlock,
         outbox: &mut OutboxSender,
         router: &mut Router,
-        now: Now,
+        since: HeldSince,
     ) {
         let id = self.next_id;
         self.next_id += 1;
@@ -75,13 +75,21 @@ impl BlockCollector {
         }
         let missing = writes.len() + parts.len();
         let receipt = BlockReceipt::default();
-        let collection =
-            Collection { shard, reply_to, part_sequence, receipt, reply, parts, missing, since: now.steady };
+        let collection = Collection {
+            shard,
+            reply_to,
+            part_sequence,
+            receipt,
+            reply,
+            parts,
+            missing,
+            since: since.applied,
+        };
         self.collections.insert(id, collection);
         for (index, result) in writes {
             match result {
                 CommandResult::AwaitsInverse(inverse) => {
-                    outbox.hold_reply(shard, Waiter::Block(id, index), inverse, now)
+                    outbox.hold_reply(shard, Waiter::Block(id, index), inverse, since)
                 }
                 CommandResult::Final(outcome) => self.note(BlockProgress::Write(id, index, outcome), router),
                 other => unreachable!("a single write cannot have the result {other:?}"),

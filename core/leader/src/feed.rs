@@ -147,7 +147,8 @@ impl Queue {
         {
             return None;
         }
-        while let Some((request, asked_at)) = self.queued.pop_front() {
+        for _ in 0..self.queued.len() {
+            let (request, asked_at) = self.queued.pop_front()?;
             // A slow disk would otherwise spend all its time on pages that nobody awaits.
             if now.since(asked_at) > FEED_REQUEST_EXPIRY {
                 continue;
@@ -158,7 +159,10 @@ impl Queue {
                     self.running_bytes += request.max_bytes();
                     return Some((request, feed));
                 }
-                _ => request.answer(None, connections),
+                // A follower would take a refusal for an outage. Its requests wait, but leave room for those of others.
+                Some(_) if self.queued.len() < MAX_QUEUED / 2 => self.queued.push_back((request, asked_at)),
+                Some(_) => {}
+                None => request.answer(None, connections),
             }
         }
         None

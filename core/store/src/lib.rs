@@ -76,4 +76,4 @@ pub use state::{
 };
 pub use store::UnsavedEvidence;
 pub use store::{DamageCount, NodeReadWaits, OperatorResult, PendingRecovery, ReadProbe, Store};
-pub use timeouts::TICK;
+pub use timeouts::{PREDECESSOR_ANSWERS_FOR, TICK};

@@ -6,7 +6,7 @@ use liana_model::{Now, ShardId};
 use liana_store::{CommandResult, Event, ReplyAddress};
 
 use super::Leader;
-use crate::outbox::Waiter;
+use crate::outbox::{HeldSince, Waiter};
 use crate::streams::SendContext;
 
 impl Leader {
@@ -39,11 +39,22 @@ impl Leader {
             Event::Lost { shard } => self.stop_serving(shard),
             Event::ReadViewOpened { shard, id, view } => self.scans.open(shard, id, view, now),
             Event::PrimaryChanged { shard } => self.announce_primary(shard),
-            Event::Decided { shard, reply_to, result } => self.reply_or_hold(shard, reply_to, result, now),
+            Event::Decided { shard, reply_to, result, appended_at } => self.reply_or_hold(
+                shard,
+                reply_to,
+                result,
+                HeldSince { appended: appended_at.unwrap_or(now.steady), applied: now.steady },
+            ),
         }
     }
 
-    fn reply_or_hold(&mut self, shard: ShardId, reply_to: ReplyAddress, result: CommandResult, now: Now) {
+    fn reply_or_hold(
+        &mut self,
+        shard: ShardId,
+        reply_to: ReplyAddress,
+        result: CommandResult,
+        since: HeldSince,
+    ) {
         match result {
             CommandResult::Final(outcome) => {
                 // A follower acknowledges a write only once its own watermark covers it. Sending that watermark
@@ -55,16 +66,16 @@ impl Leader {
                 self.router.reply(shard, reply_to, outcome);
             }
             CommandResult::AwaitsInverse(inverse) => {
-                self.outbox.hold_reply(shard, Waiter::Proposer(reply_to), inverse, now);
+                self.outbox.hold_reply(shard, Waiter::Proposer(reply_to), inverse, since);
             }
             CommandResult::AwaitsBlock(block) => {
-                self.blocks.begin((shard, reply_to), None, block, &mut self.outbox, &mut self.router, now);
+                self.blocks.begin((shard, reply_to), None, block, &mut self.outbox, &mut self.router, since);
             }
             CommandResult::AppliedParts(outcome, parts) => {
                 self.router.reply(shard, reply_to, outcome);
                 for (sequence, part) in parts {
                     let (outbox, router) = (&mut self.outbox, &mut self.router);
-                    self.blocks.begin((shard, reply_to), Some(sequence), part, outbox, router, now);
+                    self.blocks.begin((shard, reply_to), Some(sequence), part, outbox, router, since);
                 }
             }
         }

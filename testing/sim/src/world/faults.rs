@@ -226,6 +226,16 @@ impl World {
         }
     }
 
+    /// Tells a leader's workers whether its connection to the peer is congested, as its network thread would.
+    pub fn report_congestion(&mut self, node: NodeId, peer: NodeId, is_congested: bool) {
+        let change = format!("is told of congestion towards {peer}: {is_congested}");
+        if let Some(Process::Leader(process)) = &mut self.log_fault(node, &change).0.process {
+            for leader in process.leaders_mut() {
+                leader.connections().set_congested_downstream(peer, is_congested);
+            }
+        }
+    }
+
     /// Makes the node treat a connection as congested once more than `bytes` are queued on it. `None`
     /// restores the usual limit.
     pub fn congest(&mut self, node: NodeId, bytes: Option<usize>) {

@@ -423,6 +423,86 @@ fn a_former_primary_that_was_suspended_with_its_follower_acknowledges_no_one_sid
     retype_across_a_handover(Pause::Machines)
 }
 
+#[test]
+fn a_former_primary_that_applied_a_retype_late_does_not_acknowledge_it_to_a_suspended_follower() -> Checked {
+    retype_across_short_suspensions(false)
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_former_primary_that_was_briefly_suspended_with_its_follower_acknowledges_no_one_sided_retype() -> Checked
+{
+    retype_across_short_suspensions(true)
+}
+
+/// A slow disk makes the primary apply a retype only after its handover. The follower's steady clock then stops three
+/// times, too briefly for a connection to be dropped, so it still waits when the successor gives the move's data up.
+fn retype_across_short_suspensions(is_former_suspended: bool) -> Checked {
+    let (mut cluster, link) = lost_links_in(Setup::standard(2, Survive::Node), 300)?;
+    let topology = cluster.world.topology().clone();
+    let [sources, destinations] = [0, 1].map(|it| Vec::from_iter(topology.present_in(it, Role::Leader)));
+    let follower = topology.present_in(0, Role::Follower).next().unwrap();
+    let replica = |node| cluster.world.store(node).and_then(|store| store.replica(SHARD)).unwrap();
+    let (former, others): (Vec<_>, Vec<_>) = sources.iter().partition(|&&node| replica(node).is_primary());
+    let sequence = replica(former[0]).outbox_backlog(1).issued + 1;
+    let usual = cluster.world.setup().latencies;
+    cluster.clients.allow_failures();
+    cluster.world.block_packets(&former, &destinations);
+    cluster.world.set_latencies(former[0], Latencies { sync: 2600 * MS, ..usual });
+
+    let retype = send_write(&mut cluster, follower, link(0, FRIEND, LinkEdit::Retype(LIKES)));
+    cluster.run_for(20 * MS)?;
+    let add = |at| link(at, LIKES, LinkEdit::Add { time: None, data: format!("later {at}").into() });
+    send_write(&mut cluster, follower, block((1..300).map(|at| link(at, FRIEND, LinkEdit::Retype(LIKES)))));
+    cluster.run_for(10 * MS)?;
+    send_write(&mut cluster, follower, block((0..300).map(add)));
+    cluster.run_for(20 * MS)?;
+    cluster.world.begin_shutdown(former[0]);
+    cluster.run_for(2450 * MS)?;
+    cluster.world.set_latencies(former[0], usual);
+    cluster.world.reconnect(&former, &destinations);
+
+    let suspended = if is_former_suspended { vec![follower, former[0]] } else { vec![follower] };
+    for _ in 0..3 {
+        suspended.iter().for_each(|&node| cluster.world.pause(node));
+        cluster.run_for(SECOND)?;
+        for &node in &suspended {
+            cluster.world.stop_steady_clock(node, SECOND);
+            cluster.world.resume(node);
+        }
+        cluster.run_for(100 * MS)?;
+    }
+    let end = cluster.world.now() + 5 * SECOND;
+    while highest_cursor(&cluster, &destinations) < Some(sequence) {
+        assert!(cluster.world.now() < end, "the successor must give the move's data up");
+        cluster.run_for(MS)?;
+    }
+    cluster.world.block_packets(&others, &destinations);
+    if cluster.reply(retype)?.code().is_none() {
+        let Operation::Link { id2, .. } = add(0) else { unreachable!() };
+        let inverse = Read { options: get_fresh(id2).options, ..Read::whole(Key::list(id2, LIKED_BY.id)) };
+        let links = cluster.read(follower, inverse)?.parts()[2].parts().len();
+        assert_eq!(links, 1, "the defect: the acknowledged retype's link lacks a side");
+    }
+    cluster.world.reconnect_all();
+    cluster.world.kill(former[0]);
+    cluster.world.start(former[0])?;
+    cluster.run_for(20 * SECOND)?;
+    cluster.audit()
+}
+
+fn send_write(cluster: &mut Cluster, follower: NodeId, operation: Operation) -> CommandId {
+    let client = cluster.connect(follower);
+    let write = cluster.model.registry.register(operation, true).unwrap();
+    let command_id = cluster.send_write(client, write, None);
+    cluster.keep_reply(command_id)
+}
+
+fn highest_cursor(cluster: &Cluster, leaders: &[NodeId]) -> Option<u64> {
+    let replicas = leaders.iter().filter_map(|&node| cluster.world.store(node)?.replica(1));
+    replicas.map(|replica| replica.highest_outbox_cursor()).max()
+}
+
 /// What stands still, of the former primary and the follower, until the successor has given the move's data up.
 #[derive(PartialEq)]
 enum Pause {
@@ -442,12 +522,7 @@ fn retype_across_a_handover(pause: Pause) -> Checked {
         cluster.world.store(node).and_then(|store| store.replica(SHARD)).is_some_and(|it| it.is_primary())
     };
     let former = leaders_in(0).into_iter().find(is_primary).unwrap();
-    let send = |cluster: &mut Cluster, operation| {
-        let client = cluster.connect(follower);
-        let write = cluster.model.registry.register(operation, true).unwrap();
-        let command_id = cluster.send_write(client, write, None);
-        cluster.keep_reply(command_id)
-    };
+    let send = |cluster: &mut Cluster, operation| send_write(cluster, follower, operation);
     cluster.clients.allow_failures();
     cluster.world.block_packets(&[former], &leaders_in(1));
     let retype = send(&mut cluster, link(0, FRIEND, LinkEdit::Retype(LIKES)));
@@ -460,10 +535,7 @@ fn retype_across_a_handover(pause: Pause) -> Checked {
     send(&mut cluster, block((0..300).map(add)));
     cluster.run_for(20 * MS)?;
     cluster.world.begin_shutdown(former);
-    let cursor = |cluster: &Cluster| {
-        let replicas = leaders_in(1).into_iter().filter_map(|node| cluster.world.store(node)?.replica(1));
-        replicas.map(|replica| replica.highest_outbox_cursor()).max()
-    };
+    let cursor = |cluster: &Cluster| highest_cursor(cluster, &leaders_in(1));
     let paused = if pause == Pause::None { vec![] } else { vec![former, follower] };
     if pause != Pause::None {
         cluster.run_for(1500 * MS)?;

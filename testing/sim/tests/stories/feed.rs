@@ -435,6 +435,33 @@ fn a_reader_of_the_feed_is_told_of_a_leaders_full_queue_as_a_load() -> Checked {
     Ok(())
 }
 
+#[test]
+fn a_reader_of_the_feed_is_told_of_a_congested_connection_as_a_load() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    put_many(&mut cluster, id, 0..3)?;
+    cluster.clients.allow_failures();
+    cluster.world.report_congestion(HOME.leader, HOME.follower, true);
+    assert_eq!(read_after(&mut cluster, HOME.follower, FeedId::START)?, "OVERLOADED");
+    Ok(())
+}
+
+#[test]
+fn a_page_is_sent_as_soon_as_its_connection_is_no_longer_congested() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    put_many(&mut cluster, id, 0..3)?;
+    cluster.world.report_congestion(HOME.leader, HOME.follower, true);
+    let client = cluster.connect(HOME.follower);
+    let read = cluster.send_feed_read(client, FeedRead::after(SHARD, FeedId::START));
+    cluster.keep_reply(read);
+    cluster.run_for(300 * MS)?;
+
+    cluster.world.report_congestion(HOME.leader, HOME.follower, false);
+    let relieved_at = cluster.world.now();
+    assert_eq!(entries_in(&cluster.reply(read)?), 3);
+    assert!(cluster.world.now() - relieved_at < 200 * MS);
+    Ok(())
+}
+
 /// A repeated request is answered twice, perhaps by a leader that has restarted, while its consumer has moved on.
 #[test]
 fn late_copies_of_a_slow_page_are_not_taken_for_later_pages() -> Checked {

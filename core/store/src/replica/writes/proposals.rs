@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use liana_model::Millis;
 use liana_model::cluster::LogPosition;
 use liana_model::command::{Command, RETYPES_PER_BATCH};
 use liana_model::format::Format;
@@ -31,6 +32,7 @@ pub struct ProposalBatch {
     footprint: usize,
     retypes: usize,
     merges_in_blocks: usize,
+    pub appended_at: Option<Millis>,
 }
 
 impl ProposalBatch {
@@ -47,6 +49,8 @@ impl ProposalBatch {
 pub struct Decided {
     /// If this replica proposed the entry, the reply address of each of its commands.
     pub committed: Vec<Option<ReplyAddress>>,
+    /// When it did so.
+    pub appended_at: Option<Millis>,
     /// The reply addresses of commands whose entries can now never be committed.
     pub superseded: Vec<ReplyAddress>,
 }
@@ -124,6 +128,7 @@ impl Proposals {
             self.subtract_size(&batch);
             if position == committed {
                 decided.committed = batch.reply_addresses;
+                decided.appended_at = batch.appended_at;
             } else {
                 decided.superseded.extend(batch.reply_addresses.into_iter().flatten());
             }

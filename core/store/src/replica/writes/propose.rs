@@ -134,6 +134,7 @@ impl Replica {
         primary.last_entry_at = Some(now.steady);
         primary.is_entry_due = false;
         self.evidence.note_proposal(position);
+        batch.appended_at = Some(now.steady);
         self.proposals.note_appended(position, batch);
         Ok(())
     }
@@ -157,7 +158,12 @@ impl Replica {
         events: &mut Vec<Event>,
     ) {
         for reply_to in reply_addresses {
-            events.push(Event::Decided { shard: self.shard, reply_to, result: outcome.clone().into() });
+            events.push(Event::Decided {
+                shard: self.shard,
+                reply_to,
+                result: outcome.clone().into(),
+                appended_at: None,
+            });
         }
     }
 }

@@ -1,5 +1,6 @@
 //! Files that are corrupted or deleted. A standalone server refuses what it has lost, and a voter is rebuilt.
 
+use std::collections::HashSet;
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::FileExt;
@@ -8,8 +9,8 @@ use std::path::{Path, PathBuf};
 use rustix::process::Signal;
 
 use crate::harness::{
-    Client, DevCluster, Process, RecordedWrites, TestEnv, eventually, holds_graph, peak_mebibytes,
-    quarantine_folders, scrape,
+    Client, DevCluster, Process, RecordedWrites, TestEnv, eventually, holds_graph, incompressible,
+    lose_unsynced, peak_mebibytes, quarantine_folders, record_syncs, scrape,
 };
 
 /// Zeroes 4 KiB in the middle of each of the store's files with this extension, except for small ones.
@@ -257,6 +258,65 @@ fn recover_lost_table_from_log(has_unfinished_table: bool) {
     }
 
     recover_every_write(&env, &writes);
+}
+
+/// Makes the `last` write of a standalone server, and cuts the power before the store has synced its effect. One block of
+/// a table is damaged too. `last` is given an object in that block and an intact one, whose data after a recovery is returned.
+fn intact_object_after_recovery(last: impl FnOnce(&mut Client, u64, u64)) -> Option<String> {
+    let env = TestEnv::with_fault_injection();
+    let data = env.path("data");
+    fs::create_dir(&data).unwrap();
+    record_syncs(&data);
+    let mut server = env.serve("--raft-log-size 1KiB");
+    let mut db = Client::connect(&env.address());
+    let text = |n: u64| incompressible(n * 100..(n + 1) * 100);
+    let add = |n| db.write_with_retries(&format!("OBJ.ADD item {} NEAR 1", text(n))).0;
+    let ids: Vec<_> = (0..300).map(add).collect();
+    let (lost, intact) = (ids[100], ids[200]);
+    db.write_with_retries(&format!("OBJ.PUT {intact} item 1"));
+    server.stop(Signal::TERM);
+    let mut server = env.serve("--raft-log-size 1KiB");
+    last(&mut Client::connect(&env.address()), lost, intact);
+    server.stop(Signal::KILL);
+    lose_unsynced(&data);
+
+    // Compression may alter any one piece of the text.
+    let lost_text = text(100);
+    let pieces: HashSet<_> = lost_text.as_bytes().chunks(16).collect();
+    let find = |table| {
+        let offset = fs::read(&table).unwrap().windows(16).position(|it| pieces.contains(it))?;
+        Some((table, offset as u64))
+    };
+    let (table, offset) = graph_tables(&env).find_map(find).expect("a table holds the object");
+    fs::File::options().write(true).open(table).unwrap().write_all_at(&[0; 8], offset).unwrap();
+
+    let server = env.spawn(&format!("serve --data data --port {}", env.port));
+    eventually("the log names the remedy", || server.output().contains("liana recover"));
+    eventually("the shard serves", || {
+        env.spawn(&format!("recover --all --accept-loss --connect {}", env.address())).wait();
+        Client::connect(&env.address()).try_call::<redis::Value>(&format!("OBJ.GET {lost} FRESH")).is_ok()
+    });
+    env.run(&format!("check --connect {}", env.address()));
+    let mut db = Client::connect(&env.address());
+    assert_eq!(db.data(format!("{lost} FRESH")), None);
+    db.data(format!("{intact} FRESH"))
+}
+
+#[test]
+fn a_recovery_does_not_make_a_block_that_a_lost_object_had_refused() {
+    let data = intact_object_after_recovery(|db, lost, intact| {
+        let writes = [format!("OBJ.PUT {lost} item 2 IFVERSION 0"), format!("OBJ.PUT {intact} item 2")];
+        assert_eq!(db.block::<redis::Value>(writes).unwrap_err().code(), Some("CONFLICT"));
+    });
+    assert_eq!(data.as_deref(), Some("1"));
+}
+
+#[test]
+fn a_recovery_keeps_a_block_that_deletes_a_lost_object_and_merges_into_an_intact_one() {
+    let data = intact_object_after_recovery(|db, lost, intact| {
+        db.block::<redis::Value>([format!("OBJ.DEL {lost}"), format!("OBJ.MERGE {intact} 2")]).unwrap();
+    });
+    assert_eq!(data.as_deref(), Some("2"));
 }
 
 fn graph_tables(env: &TestEnv) -> impl Iterator<Item = PathBuf> {

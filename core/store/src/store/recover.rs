@@ -12,15 +12,17 @@ use std::sync::Arc;
 
 use liana_model::Now;
 use liana_model::cluster::Topology;
+use liana_model::format::Format;
 use liana_model::recovery::{Declined, Recovery, Unreadable};
 use liana_protocol::peer::Health;
 
 use super::operator::has_quarantined;
 use super::{OperatorResult, Store};
 use crate::copies::{self, Inventory, RepairedCopy};
-use crate::engine::{CopyPrefix, Engine, RawKey, ReadableRows, Result, Space, WriteBatch};
+use crate::engine::{CopyPrefix, Engine, RawKey, Read, ReadableRows, Result, Space, WriteBatch, decode};
 use crate::raft::MAX_COUNTER;
 use crate::replica::Replica;
+use crate::state::StateMachine;
 
 /// The damage that remains, and the ranges that have been made readable again.
 type AcceptedDamage = (Vec<Unreadable>, Vec<Range<RawKey>>);
@@ -194,6 +196,10 @@ impl Store {
         let engine = self.batch.engine().clone();
         let inventory = self.replicas[&order.shard].inventory();
         let (prefix, is_unverified) = (inventory.prefix_of(order.copy), inventory.is_unverified(order.copy));
+        let (format, mut reopened) = ReadableRows::with(&*engine, |rows| {
+            let format = StateMachine::open(rows, prefix, self.topology())?.format();
+            Ok((format, load_reopened_ranges(rows, prefix)?))
+        })?;
         let (mut damage, ranges, is_replayable) = ReadableRows::with(&*engine, |rows| {
             let ranges = prefix.kept_by_recovery().map(|kept| rows.skipped_in(Space::Graph, &kept)).concat();
             let is_replayable = !ranges.is_empty()
@@ -214,6 +220,10 @@ impl Store {
             return Ok(Some((damage, Vec::new())));
         }
         if !ranges.is_empty() {
+            reopened.extend_from_slice(&ranges);
+            if format >= Format::SAFEGUARDS {
+                save_reopened_ranges(&reopened, prefix, &mut self.batch);
+            }
             let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
             inventory.mark_unverified(order.copy);
             inventory.save(&mut self.batch);
@@ -221,7 +231,7 @@ impl Store {
             ranges.iter().try_for_each(|range| engine.accept_loss(Space::Graph, range.clone()))?;
         }
         damage.retain(|part| !matches!(part, Unreadable::Items { .. } | Unreadable::Links { .. }));
-        Ok(Some((damage, ranges)))
+        Ok(Some((damage, reopened)))
     }
 
     /// Returns `None` if the promotion's own reads find damage that has not been accepted.
@@ -263,4 +273,17 @@ impl Store {
             _ => Ok(()),
         }
     }
+}
+
+/// The engine forgets a range once it is readable, but the next attempt needs it if this one is interrupted. The row is
+/// deleted with the copy's log.
+fn save_reopened_ranges(ranges: &[Range<RawKey>], prefix: CopyPrefix, batch: &mut WriteBatch) {
+    let bounds: Vec<_> = ranges.iter().map(|range| (&range.start[..], &range.end[..])).collect();
+    batch.save(Space::Log, prefix.reopened_ranges(), &bounds);
+}
+
+fn load_reopened_ranges(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Vec<Range<RawKey>>> {
+    let Some(row) = rows.get(Space::Log, &prefix.reopened_ranges())? else { return Ok(Vec::new()) };
+    let bounds: Vec<(Vec<u8>, Vec<u8>)> = decode(&row)?;
+    Ok(bounds.into_iter().map(|(start, end)| start.into()..end.into()).collect())
 }

@@ -425,6 +425,7 @@ fn recover_with_loss(
     applied: Option<EntryPayload>,
     lost: Range<RawKey>,
     last: Option<EntryPayload>,
+    interruptions: usize,
 ) -> (Arc<Disk>, Store) {
     let disk = salvaged_disk(vec![(1, None), (1, applied)], |batch| {
         batch.delete(Space::Log, SALVAGED.log_entry(1));
@@ -433,24 +434,53 @@ fn recover_with_loss(
     disk.0.damage(Space::Graph, lost);
     disk.0.scrub();
     let node = (0, crate::ShardSet::all());
-    let mut store = Store::open(disk.clone(), topology.into(), node, 1, Settings::default()).unwrap();
-    let report = store.copies().unwrap().into_iter().find(|it| (it.shard, it.number) == (0, SALVAGED.copy));
-    let order = Recovery { accepted_damage: Unreadable::digest(&report.unwrap().unreadable), ..order() };
-    let recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
+    let topology = Arc::new(topology);
+    let begin = |_| {
+        let mut store =
+            Store::open(disk.clone(), topology.clone(), node.clone(), 1, Settings::default()).unwrap();
+        let report =
+            store.copies().unwrap().into_iter().find(|it| (it.shard, it.number) == (0, SALVAGED.copy));
+        let order = Recovery { accepted_damage: Unreadable::digest(&report.unwrap().unreadable), ..order() };
+        let recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
+        (store, recovery)
+    };
+    (0..interruptions).map(begin).for_each(drop);
+    let (mut store, recovery) = begin(interruptions);
     assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Ok(()));
     (disk, store)
 }
 
 /// The log's last entry puts the first object if it is absent, and then the second in any case.
-#[test]
-fn a_refused_write_is_not_made_although_its_objects_range_has_been_made_readable() {
+fn objects_after_a_condition_on_a_lost_one(format: Format, interruptions: usize) -> Vec<Id> {
     let edit = ObjectEdit::Put { kind: "post".into(), data: Bytes::new(), keep_type: false };
     let operation = Operation::Object { id: 1, if_version: Some(0), edit };
     let mut last = put(2, 1, (1, 1)).unwrap();
     last.commands.insert(0, Command::Write(Write { operation, once: None, expires: Millis::MAX }));
     let lost = SALVAGED.heads_of(&(Key::object(1)..=Key::object(1)));
-    let (disk, store) = recover_with_loss(topology(), put(1, 1, (0, 1)), lost, Some(last));
-    assert_eq!(live_objects(&disk, &store), [2]);
+    let [applied, last] = [put(1, 1, (0, 1)).unwrap(), last].map(|it| Some(EntryPayload { format, ..it }));
+    let (disk, store) = recover_with_loss(topology(), applied, lost, last, interruptions);
+    assert_eq!(disk.get(Space::Log, &SALVAGED.reopened_ranges()).unwrap(), None);
+    live_objects(&disk, &store)
+}
+
+#[test]
+fn a_refused_write_is_not_made_although_its_objects_range_has_been_made_readable() {
+    for format in [Format::COMPACT_FEED, Format::SAFEGUARDS] {
+        assert_eq!(objects_after_a_condition_on_a_lost_one(format, 0), [2]);
+    }
+}
+
+#[test]
+fn a_recovery_that_was_interrupted_still_knows_the_lost_ranges() {
+    for interruptions in [1, 2] {
+        assert_eq!(objects_after_a_condition_on_a_lost_one(Format::SAFEGUARDS, interruptions), [2]);
+    }
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn an_interrupted_recovery_of_an_older_format_still_knows_the_lost_ranges() {
+    assert_eq!(objects_after_a_condition_on_a_lost_one(Format::COMPACT_FEED, 1), [2], "the defect");
 }
 
 /// The older formats have no checksum, so only the unreadable range shows that the row's number is unknown.
@@ -465,7 +495,7 @@ fn a_row_behind_a_lost_outbox_is_left_empty_although_its_range_has_been_made_rea
     let applied = EntryPayload { format: Format::COMPACT_FEED, nonce: 1, ..Default::default() };
     let last =
         EntryPayload { format: applied.format, previous_nonce: 1, nonce: 1, commands, ..Default::default() };
-    let (_, store) = recover_with_loss(topology, Some(applied), SALVAGED.outbox(), Some(last));
+    let (_, store) = recover_with_loss(topology, Some(applied), SALVAGED.outbox(), Some(last), 0);
     let replica = store.replica(SALVAGED.shard).unwrap();
     let row = store.outbox_write(replica, 1, replica.outbox_backlog(1).issued).unwrap();
     assert!(matches!(row.payload, OutboxPayload::Inverse(_)), "{row:?}");

@@ -7,3 +7,5 @@ Fixed. It was found in the review of [the write that was refused for its cost](b
 - **Fix.** If a copy has lost rows and has entries to apply, [the plan](../tools/admin/src/recover/text/steps.rs) counts those entries, and says that their writes to any id may be lost, or be made although they were refused. It does not name the writes.
 - **Test.** `the_plan_says_that_the_end_of_a_damaged_copys_log_puts_writes_to_other_ids_in_doubt`, which looks for a sentence that the plan lacked.
 - **Cost.** None.
+
+**Review.** The test failed with the warning disabled. Real recoveries of damaged tables printed it.

@@ -30,6 +30,8 @@ use crate::engine::{RawKey, Read, ReadableRows, Result, Space, keys};
 #[derive(Default)]
 pub(super) struct LostRows {
     ranges: Vec<Range<RawKey>>,
+    /// The objects whose state does not depend on those ranges, even if they lie in one.
+    known: BTreeSet<Key>,
     undecided: Effects,
     /// How many writes have been left out. Any that had been refused make later versions too high.
     skipped_versions: u64,
@@ -123,6 +125,9 @@ impl LostRows {
     /// The object has been put or deleted, so it no longer matters what it was.
     pub fn note_replaced(&mut self, object: Id) {
         self.undecided.objects.remove(&object);
+        if !self.ranges.is_empty() {
+            self.known.insert(Key::object(object));
+        }
     }
 
     /// Whether a new object could get the id that a client was given for another.
@@ -137,11 +142,15 @@ impl StateMachine {
     pub(super) fn find_lost_rows(&self, rows: &ReadableRows) -> Result<LostRows> {
         let mut lost = rows.skipped_in(Space::Graph, &self.prefix.all());
         let catalog = rows.get(Space::Graph, &self.prefix.item(Key::CATALOG))?.unwrap_or_default();
-        if Catalog::decode(&catalog).version < self.applied.catalog_version {
+        let version = Catalog::decode(&catalog).version;
+        let mut known = BTreeSet::new();
+        if version < self.applied.catalog_version {
             lost.push(self.prefix.heads_of(&(Key::CATALOG..=Key::CATALOG)));
+        } else if version > 0 && version == self.applied.catalog_version {
+            known.insert(Key::CATALOG);
         }
         let are_numbers_unknown = self.has_lost_backlog_ends(&lost);
-        Ok(LostRows { ranges: lost, are_numbers_unknown, ..LostRows::default() })
+        Ok(LostRows { ranges: lost, known, are_numbers_unknown, ..LostRows::default() })
     }
 
     /// Follows a [salvage](StateMachine::salvage), which cannot see the losses in ranges that have been made readable again.
@@ -192,6 +201,6 @@ impl Applier<'_> {
                 ranges.extend(self.prefix.link_rows_of(&(item..=item)));
             }
             ranges.iter().any(|range| keys::overlap(lost, range).is_some())
-        })
+        }) && !self.lost_rows.known.contains(&item)
     }
 }

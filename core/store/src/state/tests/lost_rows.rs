@@ -43,6 +43,13 @@ impl Shard {
         ReadableRows::with(&**engine, |rows| state.salvage(rows, item.is_none(), 1 << 40, batch)).unwrap();
     }
 
+    /// The item's row is readable, but lies in the range of a lost table.
+    fn salvage_with_reopened(&mut self, item: Key) {
+        self.batch.write().unwrap();
+        self.salvage_after_damage_to(None);
+        self.state.note_lost_ranges(&[self.state.prefix.heads_of(&(item..=item))]);
+    }
+
     fn number_of(&self, name: &str) -> Option<u16> {
         Catalog::decode(&self.head(Key::CATALOG)).find(name.as_bytes()).map(|kind| kind.id)
     }
@@ -108,6 +115,52 @@ fn conditions_hold_again_once_the_log_has_written_a_lost_object() {
     shard.salvage_after_damage_to(Some(Key::object(id)));
     assert!(shard.is_accepted(put(id, None, "user", false).to_operation()));
     assert!(shard.is_accepted(put(id, None, "user", true).to_operation()));
+}
+
+#[test]
+fn conditions_hold_again_once_the_log_has_deleted_a_lost_object() {
+    let mut shard = Shard::new(0);
+    let id = shard.some_id();
+    shard.salvage_after_damage_to(Some(Key::object(id)));
+    shard.is_accepted(BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Delete }.to_operation());
+    assert!(shard.is_accepted(Operation::Block(Block(vec![put(id, Some(0), "user", false), add()]))));
+}
+
+#[test]
+fn a_type_in_the_log_is_defined_if_a_lost_range_only_spans_the_latest_catalog() {
+    let mut shard = Shard::of_catalog();
+    shard.is_accepted(define("likes"));
+    shard.salvage_with_reopened(Key::CATALOG);
+    shard.is_accepted(define("friend"));
+    assert_eq!(shard.number_of("friend"), Some(2));
+}
+
+/// A lost range spans an object, and the log ends with a condition that names the version of the row that is left.
+/// If that row `is_stale`, the condition had failed.
+fn is_condition_on_spanned_object_accepted(is_stale: bool) -> bool {
+    let mut shard = Shard::new(0);
+    let id = shard.some_id();
+    shard.is_accepted(put(id, None, "first", false).to_operation());
+    let row = shard.head(Key::object(id));
+    let conditional = put(id, Some(Object::decode(&row).unwrap().version), "last", false).to_operation();
+    if is_stale {
+        shard.is_accepted(put(id, None, "second", false).to_operation());
+        assert!(!shard.is_accepted(conditional.clone()));
+        shard.batch.put(Space::Graph, shard.state.prefix.item(Key::object(id)), row);
+    }
+    shard.salvage_with_reopened(Key::object(id));
+    shard.is_accepted(conditional)
+}
+
+#[test]
+fn a_condition_on_an_object_that_a_lost_range_only_spans_is_kept() {
+    assert!(is_condition_on_spanned_object_accepted(false));
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_refused_write_is_not_made_although_a_lost_table_uncovers_the_version_that_it_names() {
+    assert!(!is_condition_on_spanned_object_accepted(true), "the defect");
 }
 
 /// A shard that has lost an object, and whose log goes on with a block that had found the object and made `write`.

@@ -15,4 +15,4 @@ must also be behind the shard's last version less the backup's duration. No two 
 **Cost.** With right clocks, the bound is earlier by a few round trips. While a shard's versions are ahead of the clock, they rise more slowly, so the bound is earlier by up to the backup's duration.
 A whole backup of a restored or recovered cluster can then fail, if objects are added meanwhile.
 
-**Limit.** The tool is still misled if the clocks are ahead, are put right for the recovery, and jump ahead again, all during one backup.
+**Review.** The unit test fails without the bound, and the script held three times. The tool is [still misled if the clocks jump ahead again](bug-backup-overlooks-recovery-between-clock-jumps.md) during the same backup.

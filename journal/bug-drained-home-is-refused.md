@@ -21,3 +21,5 @@ with `survive = "node"`, the id's writes would be refused while the stand-in is 
 
 **Review.** The argument holds. It rests on what a drain means, and not on what a node can know, so no further message could help.
 An add without `HOME` is still acknowledged, although the contract's default is the follower's region. To refuse it [was tried](bug-add-through-region-without-shards.md), and stops every new post of a region that is promised to go on serving.
+
+**Review** of the refusal. The session and the placement of a retry use one rule, `WantedHome::lacks_shard`. `a_drained_region_is_refused_as_a_home_but_a_retry_gets_its_first_id` fails if it ignores `HOME`. Blocks were only read. Nothing was found.

@@ -15,7 +15,10 @@ A copy that has lost the first object applies both entries, and leaves the condi
 Once the row of `a` is unreadable, and its last change has left the log and the feed, the copies are the same. The feed cannot help, since its rows are written when an entry is applied, and these entries have not been.
 
 **Rejected.** To let the condition decide, by assuming whichever shift makes it hold, makes the refused write of the second execution.
-An entry could carry the version at which its predecessor ended, but a primary proposes entries before it has applied the earlier ones.
 
 **Why the earlier fix stays.** Without it, the recovery is wrong whenever the write to the lost item had been made, which is the usual case. It then loses acknowledged writes too, but also makes refused ones, and gives a version that a client knows to other data.
 `a_condition_that_was_refused_behind_a_lost_write_stays_refused` is the second execution, and fails without that fix.
+
+**Review.** The two executions hold for the log as it is: no rule of a recovery can tell them apart. They do not rule out a change to the log.
+An entry cannot carry its predecessor's outcome, since a primary proposes entries before it has applied the earlier ones. But a client names a version only after some replica has applied that write, and that is nearly always the primary.
+So each entry could carry the last version of the entries that the primary has applied since its previous proposal. That would be *v*+2 in the first execution, and *v*+3 in the second. This has not been built.

@@ -11,3 +11,5 @@
 **Tests.** `a_conflict_over_versions_that_no_skip_has_shifted_puts_nothing_in_doubt`, which failed without the fix. `a_shift_lasts_until_the_clock_has_passed_it` fails if every entry ends a shift.
 
 **Cost.** None.
+
+**Review.** A shift ends only when the clock has passed the copy's version, and so also the lower one that the entry first had. `a_second_shift_begins_after_the_first_has_ended` was added, and fails if only one shift is kept. Nothing was found.

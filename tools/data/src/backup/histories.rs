@@ -110,6 +110,16 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "a known issue, which testing/defects/tools shows"]
+    fn a_recovery_between_two_times_at_which_the_clock_is_ahead_is_not_ruled_out() {
+        let before = IdCounter { last_id: BEGAN - 100 * SECOND, version: BEGAN + 30 * SECOND };
+        let last_id = above_lost_history(before.last_id, BEGAN - 50 * SECOND, BEGAN + 10 * SECOND);
+        let after = IdCounter { last_id, version: BEGAN + 90 * SECOND };
+        let earliest = earliest_recovery(before, after, Duration::from_secs(60));
+        assert!(!ids_rule_out_recovery(before, after, earliest), "the defect: the recovery is overlooked");
+    }
+
+    #[test]
     fn ids_that_are_handed_out_well_behind_or_ahead_of_the_clock_rule_out_a_recovery() {
         for first_id in [FIRST_ID, BEGAN - SECOND, IMPORTED] {
             assert!(is_ruled_out(first_id, first_id) && is_ruled_out(first_id, first_id + 50_000));

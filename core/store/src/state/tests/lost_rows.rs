@@ -469,3 +469,21 @@ fn a_condition_that_held_behind_a_refused_write_to_a_lost_object_still_holds() {
     assert!(at_first);
     assert!(in_copy, "the defect: an acknowledged write to an intact object is lost");
 }
+
+/// Each of two entries skips a version, and an entry between them takes its version from the clock.
+#[test]
+fn a_second_shift_begins_after_the_first_has_ended() {
+    let mut ids = ids_of_first_shard();
+    let [lost, intact, taken] = [(); 3].map(|()| ids.next().unwrap());
+    let write = |id, if_version| put(id, if_version, "user", false).to_operation();
+    let [mut original, mut recovered] = intact_and_salvaged(lost);
+    let [version, _] = [&mut original, &mut recovered].map(|shard| {
+        shard.apply_writes(&[write(lost, Some(0))], intact);
+        shard.apply_entry(EntryPayload { wall_us: 1 << 42, ..EntryPayload::default() });
+        shard.apply_writes(&[write(lost, Some(0)), write(intact, None)], intact).1
+    });
+    let block = Block(vec![put(intact, Some(version), "user", false), put(taken, None, "first", false)]);
+    let entry = [Operation::Block(block), write(taken, Some(0))];
+    assert_eq!(original.apply_writes(&entry, taken).0, [true, false]);
+    assert_eq!(recovered.apply_writes(&entry, taken).0, [false, false]);
+}

@@ -21,6 +21,11 @@ impl Replica {
         self.raft.term()
     }
 
+    /// Whether a power cut would leave the replica in its present term.
+    pub fn has_synced_term(&self) -> bool {
+        self.synced_term >= self.raft.term()
+    }
+
     /// The indexes of the entries that the log still holds.
     pub fn log_span(&self) -> Range<u64> {
         self.raft.first_index()..self.raft.last_index() + 1

@@ -96,9 +96,13 @@ impl ReplicaChecker {
             if replica.is_primary()
                 && let Some(Primary { term, .. }) = replica.primary()
             {
-                // Old disks can let a term be won twice. The second winner is then the term's only rightful
-                // primary.
-                let first = self.primaries.insert((shard, history, term), node).unwrap_or(node);
+                let first = *self.primaries.get(&(shard, history, term)).unwrap_or(&node);
+                // A sole voter wins before its term is on disk, and does nothing as the primary until it is. If it loses
+                // power first, the term is unused. Old disks can also let a term be won twice, and the second winner is
+                // then its only rightful primary.
+                if replica.has_synced_term() || replica.members().all_voters().any(|voter| voter != node) {
+                    self.primaries.insert((shard, history, term), node);
+                }
                 check!(
                     first == node || model.data_loss.may_fork.contains(&shard),
                     Promise::OneLeader,

@@ -26,9 +26,20 @@ fn seeds_have_tickets_given_and_answered() -> Checked {
 
 #[test]
 fn seeds_that_once_failed_pass() -> Checked {
-    [21_429, 1_659_415, 1_689_798, 1_794_327, 1_924_598, 2_010_531, 2_975_227, 3_131_148, 3_238_447]
-        .into_iter()
-        .try_for_each(|seed| simulate(seed, false).map(drop))
+    [
+        21_429,
+        1_659_415,
+        1_689_798,
+        1_794_327,
+        1_924_598,
+        2_010_531,
+        2_975_227,
+        3_131_148,
+        3_238_447,
+        170_002_629,
+    ]
+    .into_iter()
+    .try_for_each(|seed| simulate(seed, false).map(drop))
 }
 
 #[test]

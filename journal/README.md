@@ -156,45 +156,89 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../README.md#known-issues) list what is still open, [another page](open-suspicions.md) what is only suspected, and
 [the list of promises](../testing/promises/PROMISES.md) says which promises are still broken.
 
-### Open, or fixed in part (28)
+### Promises that are still broken (34 of 100)
 
-- [A backup of a restored cluster overlooked a recovery](bug-backup-overlooks-second-recovery.md)
-- [A bulk load waits in its socket for longer than five seconds](bug-bulk-load-waits-in-socket.md)
-- [A region that is cut off refuses HTTP a list of which it missed a change](bug-cut-region-refuses-http-after-missed-change.md)
+- [The brief](../testing/promises/PROMISES.md#the-brief): B1, B2, B3, B6, B10, B11
+- [The nine promises](../testing/promises/PROMISES.md#the-nine-promises): P1, P2, P3, P4c, P6a, P6b, P7a, P9a, P9b
+- [Further guarantees](../testing/promises/PROMISES.md#further-guarantees): G1, G2, G4, G10, G11, G14, G15, G17, G22, G25, G26, G31, G32, G34, G35, G36, G37, G39
+- [Tools and clients](../testing/promises/PROMISES.md#tools-and-clients): T8
+
+### Open, or fixed in part (48)
+
+They are grouped by why they are open. Where an entry's first bug is fixed, the group is that of the case which it leaves.
+
+#### Shown to be impossible (11)
+
+- [Disks from before a change of voters elected a second primary](bug-former-voters-elect.md)
+- [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bug-two-processes-one-voter.md)
+- [A grown server that no peer reaches starts a second graph on an empty disk](bug-grown-server-unreached.md)
+- [Limits that broke a promise and had no script](bug-limits-without-a-script.md)
+- [A loss passed for a fork if its witness had been down](bug-loss-passes-for-fork.md)
+- [A purge that a salvage brings back deletes a later link whose old row is back too](bug-returned-purge-deletes-old-row.md)
+- [A follower that woke from a long freeze or a suspend made a `ONCE` write again](bug-frozen-follower-repeats-once-write.md)
+- [A lost position in the feed passed if a new change got its version](bug-lost-position-reused.md)
 - [`HOME` with a drained region is refused, with no fault](bug-drained-home-is-refused.md)
 - [Three kinds of fork stopped the present voters](bug-forks-stop-present-voters.md)
-- [Disks from before a change of voters elected a second primary](bug-former-voters-elect.md)
-- [A follower that woke from a long freeze or a suspend made a `ONCE` write again](bug-frozen-follower-repeats-once-write.md)
-- [Former voters do not wait for a leader that was joining when they were copied](bug-joining-leader-not-awaited.md)
-- [Limits that broke a promise and had no script](bug-limits-without-a-script.md)
-- [With slow disks, reads were shed for longer than promise 4 allows](bug-long-shedding-on-slow-disks.md)
-- [A loss passed for a fork if its witness had been down](bug-loss-passes-for-fork.md)
-- [A lost position in the feed passed if a new change got its version](bug-lost-position-reused.md)
-- [A move between distant regions refuses some blocks](bug-move-refuses-distant-blocks.md)
-- [Before format 10, two regions of a large cluster that are cut off together refuse reads](bug-old-format-holds-reads-for-scouts.md)
-- [After 256 terms, the only witness of a loss was ignored and overwritten](bug-old-witness-overwritten.md)
-- [A shard used its outbox numbers again, and links were acknowledged with one side missing](bug-outbox-numbers-used-again.md)
+- [A replaced history stops a recovered shard whose voter has restarted](bug-replaced-history-stops-restarted-shard.md)
+
+#### Tried, and not fixed (12)
+
+- [The replay of a salvaged log applied a write that had never been committed](bug-replay-applies-replaced-entry.md)
+- [The replay discarded a recovered shard's rows if its log had lost its header](bug-replay-trusts-log-without-header.md)
+- [A recovery decides the end of its log by a stale row](bug-recovery-trusts-uncovered-row.md)
+- [A recovery makes a write that was refused for its cost](bug-recovery-makes-costly-write.md)
+- [A recovery loses a conditional write that followed a refused write to a lost item](bug-recovery-loses-condition-behind-refused-write.md)
+- [A former primary that was suspended with its follower acknowledges a retype whose link lacks a side](bug-suspended-former-primary-acknowledges-retype.md)
+- [A move between very distant regions still fails some blocks](bug-move-fails-very-distant-blocks.md)
+- [A stopping leader's handover fails blocks between distant regions](bug-stopping-leader-fails-distant-blocks.md)
 - [Blocks that wait for new ids make other clients' links end in `UNKNOWN`](bug-paced-ids-stall-other-links.md)
-- [After an undecided block, a recovered shard's row passes for a duplicate](bug-recovery-shifts-outbox-numbers.md)
-- [A refused add that is retried follows its shard to another region](bug-refused-add-keeps-its-placement.md)
-- [On slow disks, writes and elections waited for more syncs than they need](bug-serial-syncs.md)
+- [A region that is cut off refuses HTTP a list of which it missed a change](bug-cut-region-refuses-http-after-missed-change.md)
+- [A bulk load waits in its socket for longer than five seconds](bug-bulk-load-waits-in-socket.md)
 - [On slow disks, changes reach a waiting consumer many seconds late](bug-slow-streams-are-left-out.md)
+
+#### No time to try (14)
+
+- [A copy that has lost rows of its outbox numbers the end of its log wrongly](bug-lost-outbox-rows-shift-numbers.md)
+- [A recovery that loses a key or a placement lets a retry be made again](bug-recovery-loses-once-keys.md)
+- [A recovery from an unverified copy makes a write that had been refused](bug-unverified-copy-makes-refused-write.md)
+- [A token's floor hides a lost write](bug-floor-hides-lost-write.md)
+- [A fork that a learner has followed stops the present voters if that learner has restarted](bug-fork-in-learner-stops-present-voters.md)
+- [On slow disks, writes and elections waited for more syncs than they need](bug-serial-syncs.md)
+- [Two regions that were cut off together refused a shard, if one had a newer replica that had restarted](bug-two-cut-regions-refuse.md). Its case without a working replica is impossible to fix.
 - [A stalled disk makes one of two regions that are cut off together refuse a shard](bug-stalled-disk-in-two-cut-regions.md)
-- [Many retypes whose data is gone from both shards hold up an outbox](bug-superseded-moves-stall-the-outbox.md)
-- [Two regions that were cut off together refused a shard, if one had a newer replica that had restarted](bug-two-cut-regions-refuse.md)
-- [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bug-two-processes-one-voter.md)
-- [After a crash during a compaction, a recovery ignored a complete log](bug-unverified-copy-ignores-complete-log.md)
+- [Writes that take turns were shed although they could have finished](bug-chain-shed-early.md)
+- [Small writes are refused after a connection's large merges](bug-throttle-outlasts-merges.md)
 - [Writes that are pipelined between reads from `$`, or of many streams, are refused](bug-wide-feed-reads-delay-writes.md)
-- [Writes and blocks that followed a block failed in a healthy cluster](bug-writes-behind-blocks-refused.md)
+- [A block behind the retry of a delegated block is refused between distant regions](bug-block-behind-relayed-retry.md)
+- [The retry of a block that its delegate has placed is refused between distant regions](bug-retry-of-placed-delegated-block-is-refused.md)
+- [An add for a region that is home to no shard is refused, with no fault](bug-region-without-shards-refuses-adds.md)
 
-### Fixed (255)
+#### Only before format 10 (10)
 
-Many of these fixes are in force only once format 10 is finalised.
+- [Before format 10, a shard on an old disk overlooks a cursor if it restarts again](bug-old-format-restart-forgets-numbers.md)
+- [Before format 10, a witness that is older than 256 terms and the feed is ignored](bug-old-format-forgets-terms.md)
+- [A stale position kept a salvaged copy from being rebuilt from its complete log](bug-stale-position-prevents-replay.md)
+- [After an undecided block, a recovered shard's row passed for a duplicate](bug-recovery-shifts-outbox-numbers.md)
+- [A recovery that was run again did not know which rows were lost](bug-interrupted-recovery-forgets-ranges.md)
+- [A backup in format 9 overlooks a recovery between two jumps of the clocks](bug-backup-overlooks-recovery-between-clock-jumps.md)
+- [Before format 10, two regions of a large cluster that are cut off together refuse reads](bug-old-format-holds-reads-for-scouts.md)
+- [Before format 10, two regions that are cut off together refuse a shard, if one has a newer replica that has restarted](bug-old-format-two-cut-regions-refuse.md)
+- [Before format 10, a move between distant regions fails some blocks](bug-old-format-move-fails-distant-blocks.md)
+- [Before format 10, a copy without a position is replayed in one batch](bug-old-format-replays-in-one-batch.md)
+
+#### Seen once, and not reproduced (1)
+
+- [With slow disks, reads were shed for longer than promise 4 allows](bug-long-shedding-on-slow-disks.md)
+
+### Fixed (300)
+
+Many of these fixes are in force only once format 10 is finalised. A few of the bugs were in the tests, and many came with an earlier fix.
 
 - [After a fallback, an object that a write had found absent was refused](bug-absent-object-refused-after-fallback.md)
 - [`liana reconfigure add-region` never returned for some round trips, and committed configs without end](bug-add-region-never-returns.md)
 - [An add through a region without shards was homed in another](bug-add-through-region-without-shards.md)
 - [A probe for which a write waited was sent ten times a second](bug-awaited-probes-not-paced.md)
+- [Every entry hashed all of its shard's backlogs](bug-backlog-checksum-grows-with-shards.md)
 - [Backlogs of the feed delayed a consumer that had caught up](bug-backlogs-delay-waiting-consumer.md)
 - [A backup left out the links whose inverse a recovery had lost](bug-backup-drops-one-sided-links.md)
 - [A backup dropped one-sided links that no recovery had caused](bug-backup-drops-other-one-sided-links.md)
@@ -204,13 +248,18 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A backup lacked a one-sided link that was repaired while it ran](bug-backup-lacks-repaired-link.md)
 - [A backup lacked a link that was retyped over a purged one](bug-backup-lacks-retyped-link.md)
 - [A backup of a restored cluster lacked a link type after a recovery](bug-backup-lacks-type-after-recovery.md)
+- [A backup in format 9 overlooked a recovery that began below the lost versions](bug-backup-overlooks-recovery-below-lost-versions.md)
+- [A backup of a restored cluster overlooked a recovery](bug-backup-overlooks-second-recovery.md)
 - [A replica that was damaged before its first entry obeyed a second request to bootstrap](bug-bootstrap-after-damage.md)
 - [`liana bootstrap` accepted the file of a reconfigured cluster, and wedged the cluster](bug-bootstrap-from-saved-file.md)
 - [Bulk writers got another client's writes refused](bug-bulk-writers-refuse-others.md)
-- [Writes that take turns were shed although they could have finished](bug-chain-shed-early.md)
+- [Readers of the feed on a saturated disk were told that the stream could not be reached](bug-busy-feed-called-unavailable.md)
 - [`liana changes` exited if Liana restarted during its snapshot](bug-changes-exits-in-snapshot.md)
 - [`liana changes` stayed in a region that was cut off, if that region's own shards were busy](bug-changes-stalls-beside-busy-shards.md)
 - [`liana changes` stalled silently in a region that was cut off](bug-changes-stalls-in-cut-off-region.md)
+- [The simulator took a replica that had been deleted for a survivor](bug-checker-counts-deleted-replica.md)
+- [The simulator counts a sole voter's term that never reached its disk](bug-checker-counts-unsynced-primary.md)
+- [The simulator blames a block that a fork has coordinated](bug-checker-misses-forked-coordinator.md)
 - [A client returned an older value after a `FRESH` read](bug-client-goes-back-after-fresh-read.md)
 - [A client could send a write again in another region, where it took effect twice](bug-client-writes-twice-in-another-region.md)
 - [Clients accepted a revoked certificate](bug-clients-accept-revoked-certificates.md)
@@ -219,6 +268,7 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A restarted primary compared its proposals only once with each peer](bug-compared-proposals-go-stale.md)
 - [A block's condition did not see the block's own `OBJ.ADD`](bug-condition-misses-added-object.md)
 - [A conditional block of 49 KB needed over 1 GiB on every replica, and again at each restart](bug-conditional-block-exhausts-leaders.md)
+- [Readers of the feed behind a congested connection were told that the stream could not be reached](bug-congested-feed-called-unavailable.md)
 - [The cookbook's search index skipped changes after an error](bug-cookbook-search-index-skips-changes.md)
 - [A damaged copy was deleted with a write that followed a leap of the versions](bug-copy-deleted-after-a-leap.md)
 - [The last copy of a write was deleted, if its position was unreadable and the clocks were behind](bug-copy-deleted-while-clocks-are-behind.md)
@@ -232,6 +282,7 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A connection was refused a list that it had never been shown](bug-cut-region-refuses-list-never-shown.md)
 - [A connection that had looked up many absent objects was refused whole shards](bug-cut-region-refuses-whole-shards.md)
 - [A region that was cut off refused unchanged lists, and refused HTTP all that its follower had written](bug-cut-region-refuses-written-items.md)
+- [The furthest copy was listed as the least advanced, if its position was unreadable](bug-damaged-copy-listed-without-position.md)
 - [A damaged copy showed no loss, and was deleted with a write that it had not applied](bug-damaged-copy-shows-no-loss.md)
 - [A learner's lost writes passed for a fork if its copy was damaged](bug-damaged-learner-passes-for-fork.md)
 - [Reads at deep offsets delayed the change feed by over ten seconds](bug-deep-offsets-starve-the-feed.md)
@@ -239,13 +290,17 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A deep pipeline gave up on a hold that was about to end](bug-deep-pipeline-gives-up-in-partition.md)
 - [A deep pipeline of writes waited in its socket, where no deadline runs](bug-deep-pipeline-of-writes-answered-late.md)
 - [A deep pipeline of plain reads failed in rounds if no replica could answer](bug-deep-pipeline-without-a-stream.md)
+- [A delegated block that was retried kept key shards that had left](bug-delegated-block-keeps-its-key-shards.md)
 - [The delete of a one-sided link answered 0, although it changed a list](bug-delete-of-one-sided-link-answers-0.md)
 - [`LINK.DEL` left a link that a recovery had left on one side](bug-delete-spares-one-sided-link.md)
 - [A former voter that no longer held the shard hid a loss](bug-departed-voter-hides-loss.md)
 - [A departed voter's fork stopped the shard when the clocks went back later](bug-departed-voter-shows-fork-for-ever.md)
+- [A departed voter stopped showing its copy before anyone could judge it](bug-departed-voter-stops-showing-too-soon.md)
 - [A distant replica never caught up with a busy leader](bug-distant-replica-never-catches-up.md)
 - [The container recipe lets a web page read the graph](bug-dns-rebinding-in-containers.md)
 - [`XREAD ... $` skipped changes that were made after the command](bug-dollar-skips-changes.md)
+- [`XREAD ... $` skipped a change after its follower's clock had jumped ahead](bug-dollar-trusts-jumped-clock.md)
+- [`HOME` with a drained region was acknowledged, and homed in another](bug-drained-home-was-acknowledged.md)
 - [A drained region's new objects went to a key shard that it had given away](bug-drained-region-adds-to-shard-given-away.md)
 - [A drained region to which no shard would return took adds](bug-drained-region-without-shards-takes-adds.md)
 - [Two bad bytes in one table made a leader repair its store for ever](bug-endless-repair.md)
@@ -279,10 +334,12 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A follower's key could install a cluster config](bug-followers-config.md)
 - [A cursor from a forgotten term blocked every link between two shards for good](bug-forgotten-term-blocks-outbox.md)
 - [A disk with lost writes hid them by forking](bug-fork-hides-earlier-loss.md)
+- [A former primary acknowledged a retype while its link lacked a side](bug-former-primary-acknowledges-superseded-retype.md)
 - [A follower that woke from a freeze closed its readers' connections too](bug-freeze-closes-readers.md)
 - [A disk that was full for a moment could stop a leader for good](bug-full-disk-deadlocks-stalled-write.md)
 - [A start on a full disk forgot a very large batch that it could not finish](bug-full-disk-forgets-large-batch.md)
 - [The tests of full disks passed without running](bug-full-disk-tests-skipped.md)
+- [Readers of the feed behind a leader's full queue were told that the stream could not be reached](bug-full-feed-queue-called-unavailable.md)
 - [A node took more than five seconds to exit after SIGTERM](bug-grace-period-leaves-no-time-to-exit.md)
 - [A grown server went on with a second graph if the certificates named no role](bug-grown-server-ignores-older-certificates.md)
 - [A server that had grown started a second graph on an empty disk](bug-grown-server-second-graph.md)
@@ -304,10 +361,13 @@ Many of these fixes are in force only once format 10 is finalised.
 - [`liana import` dropped quotes from text, and swallowed rows of a file with tabs](bug-import-drops-quotes.md)
 - [`liana import` refused a row whose first column began with a byte order mark](bug-import-refuses-byte-order-mark.md)
 - [A moving shard stayed without a primary, if its new voter was rebuilding and had the longer log](bug-incoming-voter-never-campaigns.md)
+- [Former voters did not wait for a leader that was joining when they were copied](bug-joining-leader-not-awaited.md)
+- [A fork that had been judged stopped the shard when a replica reconnected after the clocks had gone back](bug-judged-fork-is-shown-again.md)
 - [`OBJ.ADD ... HOME a ONCE` was homed in another region after a home had moved](bug-keyed-add-homed-elsewhere.md)
 - [A large read failed at once, although its region's leader had just come back](bug-large-read-gives-up-at-once.md)
 - [A leader copied the 64 MiB of a block of retypes once for each follower](bug-large-update-for-each-follower.md)
 - [A power cut could lose the last second of writes without anyone noticing](bug-last-second-lost-silently.md)
+- [A former primary that applied a retype late acknowledged it while its link lacked a side](bug-late-apply-acknowledges-superseded-retype.md)
 - [A late recovery order superseded a history that was already taking writes](bug-late-recovery-order.md)
 - [A later write, a fast clock or 256 restarts let the token of a lost write pass](bug-later-write-hides-lost-token.md)
 - [The only process of a leader stopped for good, because a predecessor had had a fast clock](bug-leader-falsely-replaced.md)
@@ -315,11 +375,14 @@ Many of these fixes are in force only once format 10 is finalised.
 - [The status counted a replica that was leaving in place of a missing one](bug-leaving-replica-hides-missing-one.md)
 - [A start loaded up to a gigabyte of MANIFEST into memory](bug-long-manifest-memory.md)
 - [A read error that passed after more than 30 seconds cost the rows](bug-long-read-error.md)
+- [A salvaged copy was not rebuilt from a complete log of over 4 MiB](bug-long-salvaged-log-not-replayed.md)
 - [A lost cursor of Liana's own clients passed if a new change got its id](bug-lost-cursor-passes.md)
 - [Misses whose source had just been cut off were told that it was too busy](bug-lost-source-called-busy.md)
 - [`MAXAGE` returned stale data after a busy follower was paused](bug-maxage-after-pause.md)
 - [`MAXAGE` returned stale data after a follower's machine was suspended](bug-maxage-after-suspend.md)
 - [Merges in blocks stalled every leader for up to half a minute](bug-merges-in-blocks-stall-leaders.md)
+- [A move out of a lost list cost a recovery the writes that were delivered behind it](bug-move-from-lost-list-drops-later-rows.md)
+- [A move between distant regions refused some blocks](bug-move-refuses-distant-blocks.md)
 - [A backup or an export whose folder was moved away wrote over its successor's files](bug-moved-folder-gets-two-backups.md)
 - [A returning leader deleted the last copy of a lost shard, because the shard had moved away](bug-moved-replica-was-last-copy.md)
 - [A moving shard with an intact voter was called lost](bug-moving-shard-called-lost.md)
@@ -334,11 +397,13 @@ Many of these fixes are in force only once format 10 is finalised.
 - [With many shards, a disk that was rolled back by up to 100 seconds passed for intact](bug-old-disk-passes-with-many-shards.md)
 - [Before format 10, one block of merges still stalled its worker](bug-old-format-merges-stall-worker.md)
 - [An old answer to a probe counted for a later round](bug-old-probe-answer-counts.md)
+- [After 256 terms, the only witness of a loss was ignored and overwritten](bug-old-witness-overwritten.md)
 - [Two different commands could share a `ONCE` digest, and the second was dropped](bug-once-digests-collide.md)
 - [A purge that waited for an unreachable shard stopped all other purges of its own shard](bug-one-stuck-purge-stops-the-others.md)
 - [One single write made all of a connection's later blocks wait for each other](bug-one-write-serializes-blocks.md)
 - [Other users of the machine can read the data, and run programs through `liana dev`](bug-open-file-modes.md)
 - [Links that another shard ordered filled a nearly full disk](bug-other-shards-fill-disk.md)
+- [A shard used its outbox numbers again, and links were acknowledged with one side missing](bug-outbox-numbers-used-again.md)
 - [A leader with an outdated config refused the leaders that were added since](bug-outdated-leader-refuses-peers.md)
 - [A partition could hold a keyed write for longer than its key lasts](bug-partition-delays-once-write.md)
 - [A read error that passed was taken for permanent damage](bug-passing-read-errors.md)
@@ -346,6 +411,7 @@ Many of these fixes are in force only once format 10 is finalised.
 - [Pipelined merges into a large object failed with no fault](bug-pipelined-merges-refused.md)
 - [A throttled connection's acknowledged writes took effect out of order](bug-pipelined-writes-reordered.md)
 - [The placement of a keyed add could expire before the key of the write that followed it](bug-placement-expires-before-its-key.md)
+- [Seven planted defects escaped the first seeds, and two stories had stopped testing their rules](bug-planted-defects-not-caught.md)
 - [The probes brought back the collapse of a cold start](bug-probes-collapse-cold-start.md)
 - [`liana recover` counted probes as changes when it ranked two branches](bug-probes-count-as-changes.md)
 - [A move ended a shard's probes](bug-promoted-learner-does-not-probe.md)
@@ -362,17 +428,24 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A reader's connections make a healthy node fail its liveness probe](bug-readers-fail-liveness-probe.md)
 - [A reader could get `/metrics` refused](bug-readers-get-metrics-refused.md)
 - [A reader's flood of requests delayed the liveness probe by five seconds](bug-readers-requests-delay-probes.md)
+- [`liana recover` did not say that it may lose writes to readable items](bug-recover-does-not-list-undecided-writes.md)
 - [After a rollback, `liana recover` could recommend the branch that had no writes](bug-recover-recommends-empty-branch.md)
 - [A recovery made a write that had been refused](bug-recovered-log-makes-refused-write.md)
 - [A recovery gave a new link type the number of a lost one](bug-recovered-log-reuses-type-number.md)
+- [A recovery left out writes that it could have decided](bug-recovery-doubts-known-objects.md)
 - [A recovery dropped the ONCE keys, purges and inverse writes of intact tables](bug-recovery-drops-intact-bookkeeping.md)
 - [A recovery deleted the rows of intact tables](bug-recovery-drops-intact-rows.md)
+- [A real recovery did not know which rows were lost](bug-recovery-forgets-lost-ranges.md)
 - [Keeping the rows of intact tables made a recovery ignore a complete log](bug-recovery-ignores-complete-log.md)
+- [A recovery made a merge that had been refused](bug-recovery-makes-refused-merge.md)
 - [A recovery of a salvaged copy needed twenty times the shard's size in memory](bug-recovery-memory.md)
 - [A recovery stopped all of a leader's workers for as long as it read its shard](bug-recovery-pauses-workers.md)
+- [A recovery's plan did not say that it may lose writes to intact items](bug-recovery-plan-omits-logs-end.md)
+- [A recovery gave the last writes of a log other versions, which changed the outcomes of `IFVERSION`](bug-recovery-shifts-versions.md)
 - [A recovery made a block on one shard without its new object](bug-recovery-splits-local-block.md)
 - [A recovery misreported what its log could restore, and trusted a log that was damaged meanwhile](bug-recovery-trusts-damaged-log.md)
 - [With a `rediss://` URL, the tools also send the password in the clear](bug-rediss-password-in-clear.md)
+- [A refused add that was retried followed its shard to another region](bug-refused-add-keeps-its-placement.md)
 - [A follower's key made a restarted replica apply an uncommitted entry](bug-reminder-commits-entry.md)
 - [A follower that knew of its removal answered with old data while it stopped](bug-removed-follower-answers-while-stopping.md)
 - [A removed leader's key could install a cluster config](bug-removed-leader-posts-config.md)
@@ -381,12 +454,14 @@ Many of these fixes are in force only once format 10 is finalised.
 - [`liana check --repair` saved a link from a purge](bug-repair-saves-purged-link.md)
 - [A replaced history with a higher id stopped a recovered shard](bug-replaced-history-stops-shard.md)
 - [The replay of a salvaged copy's log discarded readable rows, and undid a deletion](bug-replay-discards-salvaged-rows.md)
+- [A copy that its log could restore was listed as empty](bug-replayable-copy-listed-as-empty.md)
 - [When many followers came back at once, their replays made the leader close connections](bug-replays-overflow-connections.md)
 - [A restarted voter that remembered a dead primary never dialled the other leaders](bug-restarted-voter-seeks-no-outsider.md)
 - [A restored cluster handed out the old cluster's ids](bug-restore-reissues-ids.md)
 - [A backup with 10,000 link types could not be restored](bug-restore-with-many-link-types.md)
 - [A resumed primary kept its own entry beside a voter that had the committed one](bug-resumed-primary-passes-third-voter.md)
 - [A primary that was resumed from a snapshot gave two entries one term and index](bug-resumed-primary-reuses-log-position.md)
+- [A retried part whose keys were lost shifted the outbox's numbers](bug-retried-part-takes-no-number.md)
 - [The retry of a large retype was acknowledged before its other side was saved](bug-retried-retype-acknowledged-early.md)
 - [The retry of a retype was acknowledged while its link lacked a side](bug-retry-of-superseded-retype-acknowledged.md)
 - [After a recovery, a finished purge could delete a later link](bug-returned-purge-deletes-link.md)
@@ -396,9 +471,14 @@ Many of these fixes are in force only once format 10 is finalised.
 - [Blocks of retypes whose inverses lie on other shards can pass a leader's margin of memory](bug-retypes-across-shards-exceed-margin.md)
 - [Blocks of large retypes held up other clients' links](bug-retypes-block-the-outbox.md)
 - [A crash and a salvage left half of a very large block](bug-salvage-splits-large-batch.md)
+- [Each failed attempt at a long replay left another scratch copy on the disk](bug-scratch-copies-add-up.md)
 - [A second backup into the folder of a running one ruined it, and the first exited with 0](bug-second-backup-corrupts-first.md)
 - [A link type's number was used again after a second recovery, or before format 10](bug-second-loss-reuses-type-number.md)
 - [A second reconfiguration deleted a region's only replica before the new one had any data](bug-second-reconfigure-deletes-replica.md)
+- [After a second recovery, rows that had never arrived passed for duplicates](bug-second-recovery-skips-renumbered-rows.md)
+- [The simulator emptied the disks of two of a moving shard's three outgoing voters](bug-simulator-empties-outgoing-majority.md)
+- [The simulator's leaders did not tell an unknown follower of a loss](bug-simulator-omits-notice-of-loss.md)
+- [After one skipped version, a recovery lost writes that followed an ordinary conflict](bug-skipped-version-doubts-plain-conflicts.md)
 - [A cut-off follower went back to its slow clock, and answered `MAXAGE` with stale data](bug-slow-clock-defeats-maxage.md)
 - [A follower with a slow clock missed the second stop of its machine](bug-slow-clock-hides-second-stop.md)
 - [A follower whose slow clock was outvoted missed that its machine had been stopped](bug-slow-clock-hides-stop.md)
@@ -417,15 +497,20 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A follower stayed stale while a voter was opening its store](bug-stale-while-a-voter-opens.md)
 - [Sixteen stalled followers took a leader to a gigabyte](bug-stalled-followers-exhaust-leader.md)
 - [A region that stood in for a drained one lost its own new objects to that region](bug-stand-in-adds-to-shards-that-leave.md)
+- [A standalone server that waited for a mistyped leader refused the remedy](bug-standalone-refuses-trust-disk.md)
 - [A follower's thread that got no CPU left its cache serving stale hits](bug-starved-thread-leaves-stale-hits.md)
 - [The status did not say which leader restarted voters were waiting for](bug-status-hides-awaited-leader.md)
 - [`liana status` passes although two leaders cannot connect to each other](bug-status-misses-unconnected-leaders.md)
 - [A stranger's chain of certificates freezes a node, or takes it to gigabytes](bug-stranger-certificate-chains.md)
 - [Unfinished handshakes hold memory that no budget counts](bug-stranger-partial-handshakes.md)
 - [Strangers get logged-in clients disconnected](bug-strangers-disconnect-clients.md)
+- [A leader that was waiting for its disk did not stop on SIGTERM](bug-stuck-leader-ignores-sigterm.md)
 - [A write ended in `UNKNOWN` after a handover, with no fault](bug-successor-takes-results.md)
+- [A retype whose data was gone removed, for a moment, the link that it replaced](bug-superseded-move-removes-replaced-link.md)
+- [Many retypes whose data is gone from both shards hold up an outbox](bug-superseded-moves-stall-the-outbox.md)
 - [The systemd unit gave up on a node after five seconds](bug-systemd-gives-up.md)
 - [A miss that had waited through a fault was told that its leader was too busy](bug-timed-out-miss-says-overloaded.md)
+- [A write that timed out made the follower shed later writes to healthy shards](bug-timed-out-turn-sheds-later-writes.md)
 - [The token of a write that was rolled back got the older value](bug-token-of-lost-write.md)
 - [`check --repair` and `import --keep-existing` could overwrite a client's write](bug-tools-overwrite-a-clients-link.md)
 - [`liana backup` and `liana reconfigure` believed a follower that was cut off](bug-tools-trust-cut-off-follower.md)
@@ -433,6 +518,7 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A stopping follower answered HTTP reads with UNKNOWN](bug-unanswered-http-read-is-unknown.md)
 - [A recovery refused conditions that an undecided block could not have affected](bug-undecided-block-drops-too-much.md)
 - [A block that a recovery could not decide changed the outcomes of later writes](bug-undecided-block-misleads-recovery.md)
+- [A recovery took the retry of an undecided block for a first attempt](bug-undecided-blocks-retry-made-again.md)
 - [One link of an undefined type stops a shard's feed and all backups](bug-undefined-link-type-stops-feed.md)
 - [A region refused adds as its drain ended](bug-undrain-refuses-adds.md)
 - [The first pages of large answers took a follower to 750 MiB](bug-unfinished-pages-exceed-follower-memory.md)
@@ -440,9 +526,11 @@ Many of these fixes are in force only once format 10 is finalised.
 - [A file of evidence that could not be read counted as empty](bug-unreadable-evidence-counts-as-none.md)
 - [A block was refused with no fault, because of a write to another item](bug-unrelated-write-overtakes-block.md)
 - [A version counted as seen while its reply was still waiting](bug-unsent-reply-counts-as-seen.md)
+- [After a crash during a compaction, a recovery ignored a complete log](bug-unverified-copy-ignores-complete-log.md)
 - [A leader whose disk took no write at all forgot the evidence of a loss](bug-unwritable-disk-forgets-evidence.md)
 - [A block's update let its condition on a lost object pass](bug-update-hides-lost-object.md)
 - [A valid token was refused after a lagging replica had sent its terms](bug-valid-token-refused-after-lagging-terms.md)
 - [A removed follower's key fills a leader's memory](bug-visitors-exhaust-leader.md)
 - [A waiting `LINK.GET` was counted without its ids, and took a follower to gigabytes](bug-waiting-link-gets-exhaust-follower.md)
+- [Writes and blocks that followed a block failed in a healthy cluster](bug-writes-behind-blocks-refused.md)
 - [A node whose clock is past the certificates' expiry can make no new connection](bug-wrong-clock-stops-new-connections.md)

@@ -19,4 +19,4 @@ The longest case is a retry after the key shard has returned and the placed shar
 With 250 ms some no longer fit their deadline, and get `OVERLOADED`. The story has 200 ms, and the same one at 280 ms is [an expected failure](bug-retry-of-placed-delegated-block-is-refused.md).
 
 **Review.** Delegated and relayed blocks were in each attack on [the chain of placements](bug-refused-add-keeps-its-placement.md), and none was made twice. With the delegate's check of its placement disabled, two stories fail, one of them in the simulator's model.
-By reading only: a relayed placement takes one number in the outbox whatever its answer, and a block that is turned away for a placement is padded. A recovery that loses a placement has lost a `ONCE` key, so two attempts can then both be made.
+By reading only: a relayed placement takes one number in the outbox whatever its answer, and a block that is turned away for a placement is padded. [A recovery that loses a placement](bug-recovery-loses-once-keys.md) has lost a `ONCE` key, so two attempts can then both be made.

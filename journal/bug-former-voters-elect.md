@@ -1,5 +1,7 @@
 # Disks from before a change of voters elected a second primary
 
+**Status: fixed, except [where every leader is as outdated](#every-leader-must-be-heard)**, which no node can detect. The script of that case is `stories/restored_first_leaders_serve_a_fork.py`.
+
 **How it showed.** A region, a former sole voter, or two voters of five came back on old disks. They were all the voters that those disks knew of, so they elected a primary unanimously, gave stale `FRESH` reads,
 acknowledged writes that were lost, and stopped the intact majority. The scripts are `restored_region_*`, `old_disk_of_former_sole_voter`, `old_disk_of_grown_server_loses_writes`,
 `one_old_disk_stops_healthy_majority` and `two_old_disks_of_five_outvote_majority`.

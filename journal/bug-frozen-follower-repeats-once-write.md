@@ -1,5 +1,7 @@
 # A follower that woke from a long freeze or a suspend made a `ONCE` write again
 
+**Status: fixed, except [for a stock client's write that a proxy has held](#what-no-follower-can-tell).**
+
 **How it showed.** A follower was stopped for longer than a key lasts, with writes in its sockets or in its queue. The clients retried elsewhere, and wrote newer values. The follower woke, and made the old writes over them
 (`frozen_follower_applies_once_write_twice.py` and `suspended_follower_applies_once_write_twice.py` in `testing/defects`).
 

@@ -14,7 +14,7 @@ as soon as another cluster's node dials it by its name. With `--peer-port`, it w
 
 **Without `--peer-port`.** The default port for peers derived from the cluster's id, so nobody dialled the new graph (`grown_server_without_peer_port_starts_second_graph`). It now follows from the port for clients, and every
 new server waits the 1.5 s, unless that port is 0. For a cluster that grew with the old default, the catalog's primary checks the server's HTTP address twice a second, and posts its config, which stops the server too.
-The test is `a_grown_server_is_stopped_by_its_peers_even_if_it_was_given_no_port_for_them`. A server that no peer reaches within that time has the inputs of a first start, which the contract says must bootstrap, so it serves until one does.
+The test is `a_grown_server_is_stopped_by_its_peers_even_if_it_was_given_no_port_for_them`. A server that no peer reaches within that time has the inputs of a first start, which the contract says must bootstrap, so it [serves until one does](bug-grown-server-unreached.md).
 
 **Review.** With keys, too few certificates stopped the server.
 

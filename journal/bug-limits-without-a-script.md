@@ -1,13 +1,13 @@
 # Limits that broke a promise and had no script
 
-**They are open.** The documents listed most of these as limits. Each contradicts a promise, so each now has a script and a row in [the known issues](../README.md#known-issues).
+**Status: three are impossible to fix, and the refusal over HTTP [has been fixed](bug-cut-region-refuses-items-of-blocks.md).** The documents listed most of these as limits. Each contradicts a promise, so each was given a script and a row in [the known issues](../README.md#known-issues).
 
 | Script | How it shows | The cause |
 |---|---|---|
 | `position_between_changes_is_trimmed_after_restart.py` | After a plain restart of a server, two of three positions between its changes got `TRIMMED`. | Voters that have restarted together may be on old disks, and [such a position may be a lost one](bug-lost-position-reused.md). |
 | `cut_region_refuses_http_after_others_blocks.py` | New HTTP connections were refused 40 of 40 lists that a new Redis connection could read. | An HTTP read must see all that its follower has acknowledged, and the follower keeps no changes of a block. Promise 7 does not yield to that. |
 
-No fix has been tried for those. For the next two, a node sees the same in both executions.
+The first has [an argument of its own](bug-lost-position-reused.md#a-position-that-no-change-has-had). For the next two, a node sees the same in both executions.
 
 **`lone_wrong_clock_dates_links.py`.** A standalone server starts, and its clock says Tuesday. In one execution it is Monday, and in the other it is Tuesday. It has no other source of time, and in the second it must date a link Tuesday.
 

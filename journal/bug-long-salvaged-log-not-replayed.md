@@ -21,4 +21,4 @@ If a salvaged copy also has unreadable ranges, or has lost its position, its who
 and the partial copies were listed behind their source, with the writes that they lack. But [they added up](bug-scratch-copies-add-up.md). A replay that fills the disk makes the leader reopen its store, and the command fails until there is room.
 Damage that was first found during a recovery still led to a replay in one batch. That recovery is now declined, and the next one has a scratch copy: `damage_that_is_found_during_a_recovery_does_not_make_it_replay_a_long_log_in_one_batch` failed without that.
 
-**What remains.** Before format 10, a verified copy whose position is unreadable does not show which entries were committed, so its log is still replayed in one batch.
+**What remains.** Before format 10, a verified copy whose position is unreadable does not show which entries were committed, so its log is [still replayed in one batch](bug-old-format-replays-in-one-batch.md).

@@ -9,7 +9,7 @@ Fixed for a learner. A former voter's own disk can still pass, if a fast clock h
   the branch has committed in the 10 s before the learner hears of the change, by its steady clock. Otherwise it keeps the copy, refuses, and shows its position to the other replicas, which refuse too.
   It need not rebuild for that, or still hold the shard. A voter that only its own branch has promoted counts as a learner.
 - **Tests.** `a_loss_before_a_move_is_not_taken_for_a_fork_however_long_its_witness_was_down`, which also recovers the write, `a_learner_that_has_followed_a_fork_does_not_stop_the_present_voters`, and the planted defect *absent-learner-taken-for-fork*.
-- **Cost.** A real fork stops the present voters if a learner has followed it, and it has committed nothing in the 10 s before the heal, or the learner has restarted since. A learner that was down throughout the move cannot tell that from the loss.
+- **Cost.** A real fork [stops the present voters](bug-fork-in-learner-stops-present-voters.md) if a learner has followed it, and it has committed nothing in the 10 s before the heal, or the learner has restarted since. A learner that was down throughout the move cannot tell that from the loss.
   One that took part in the move could be excused if the config said so, and is not. In format 10, a leader may now send `SeenInEarlierEra`.
 - **Failed attempts.** We first dated the learner's last commit by its wall clock. A learner that is cut off keeps its fast clock, so it excused itself.
   Nor does it help to record the exact position at which each era ended. A lost branch and a fork both leave the present history before that position, and either may be longer or shorter than it.

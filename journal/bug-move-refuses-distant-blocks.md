@@ -21,8 +21,8 @@ In the simulator, none of about 7,000 blocks failed at each of 280, 330, 350, 37
 **Limits.** A handover still pauses writes for about three and a half round trips, and a block may meet one in each of its shards.
 Two kinds of handover still wait for their outboxes, for up to a second:
 
-- Before format 10, the successor may be of a release that passes no results back.
-- A stopping leader has little time left in which to answer. In the simulator at 350 ms, the short handover cut its refusals from 112 to 16 of 3,504 blocks, but raised `UNKNOWN` from 136 to 186. A restart counts as the loss of a node.
+- [Before format 10](bug-old-format-move-fails-distant-blocks.md), the successor may be of a release that passes no results back.
+- [A stopping leader](bug-stopping-leader-fails-distant-blocks.md) has little time left in which to answer. In the simulator at 350 ms, the short handover cut its refusals from 112 to 16 of 3,504 blocks, but raised `UNKNOWN` from 136 to 186. A restart counts as the loss of a node.
 
 | Attempt | Result |
 |---|---|

@@ -1,5 +1,7 @@
 # After 256 terms, the only witness of a loss was ignored and overwritten
 
+**Status: fixed from format 10 on.** [One case](bug-old-format-forgets-terms.md) is open before that.
+
 **How it showed.** A sole voter went back to an old disk while its learner was down, and restarted 260 times. The learner returned, and installed a snapshot over the only copy of the later writes
 (`old_witness_is_ignored_after_256_terms`).
 

@@ -1,5 +1,7 @@
 # A shard used its outbox numbers again, and links were acknowledged with one side missing
 
+**Status: fixed from format 10 on.** [One case](bug-old-format-restart-forgets-numbers.md) is open before that.
+
 - **Symptom.** After all of a shard's voters went back to old disks, 55 of 100 new links had only one side. So had 45 of 100 after a second recovery that could not reach a cursor from a first one with a fast clock. `liana status` passed.
 - **Cause.** A destination knew a delivery only by its numbers, and skipped those below its cursor as duplicates. The source then cut the impossible confirmation down to its own last number, and acknowledged the write.
 - **Fix.** From format 10 on, a delivery carries its *lineage*: the source's position and its last four terms. The cursor keeps that position, and applies a delivery only if it follows from it.

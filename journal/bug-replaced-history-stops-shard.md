@@ -7,5 +7,5 @@ It was found after [an earlier fix](bug-outbox-numbers-used-again.md).
   a history now delivers nothing before most of its voters have joined it, so a later one cannot exist without their knowledge.
 - **Test.** `a_replaced_history_does_not_stop_the_shard_once_the_clock_has_passed_its_id`.
 - **Cost.** A recovered shard delivers the rows that it has inherited only once its voters are back.
-- **What remains is a refusal.** Suppose that the cursor returns only after the clock has passed its id, and that replica has restarted or is not the primary. In one execution, history A begins at 12:00 with a clock that says 12:30, delivers, and is replaced from an empty disk by B at 12:10.
+- **What remains is [a refusal](bug-replaced-history-stops-restarted-shard.md).** Suppose that the cursor returns only after the clock has passed its id, and that replica has restarted or is not the primary. In one execution, history A begins at 12:00 with a clock that says 12:30, delivers, and is replaced from an empty disk by B at 12:10.
   In the other, B begins at 12:10, is replaced from an empty disk by A at 12:30, which delivers, and then B's disk is put back. In both, the voter has B, and the cursor has A with the id 12:30. The second has lost writes, so the shard stops, and one more recovery ends that.

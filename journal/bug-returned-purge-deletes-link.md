@@ -5,7 +5,7 @@
 - **Fix.** Such a link gets the recovery's version, which is above that of every purge in the copy.
 - **Test.** `a_finished_purge_that_damage_has_brought_back_spares_a_later_link_whose_version_is_lost`.
 - **Cost.** A purge that really is unfinished also spares the links whose versions were lost, and must be sent again.
-- **What remains.** A link that was added again with its old time, and whose new time row is lost while its old one comes back, has gone back to its old version, which the purge deletes. That is within the ranges that the operator has accepted.
+- **What remains.** A link that was added again with its old time, and whose new time row is lost while its old one comes back, has gone back to its old version, which [the purge deletes](bug-returned-purge-deletes-old-row.md). That is within the ranges that the operator has accepted.
   In one execution the link was added, purged and added again. In the other it was added once, the purge has not reached it, and the lost table had other rows. The surviving rows of the link and the purge are the same.
 
 **Review.** The two executions were checked, and they hold once the feed and the log have dropped those writes. Writes to other links can make the list's head the same in both. One needs the link kept, and the other needs it deleted.

@@ -2,7 +2,31 @@
 
 The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../README.md#known-issues) or a fix.
 
+## Lost data and wrong answers
+
+- A follower whose clocks are all stopped [dates a write's expiry only when it first sends it](bug-frozen-follower-repeats-once-write.md), if that shard has no stream yet. The write could then outlive its `ONCE` key.
+- A shard on old disks serves until its probe reaches the only cursor that shows the loss, which [takes minutes in a large cluster](bug-probes-collapse-cold-start.md). If the cursor's shard has gone back too, [that waits for a delivery or a restart](bug-cursor-consulted-only-by-delivery.md).
+- A cursor's [stamp is not checked](bug-lost-cursor-passes.md) once 256 failovers have followed it, so it can then pass by chance, as a stock client's position can.
+- A purge that a salvage brings back [deletes a later link whose link time alone is lost](bug-stale-rows-outweigh-head.md).
+- In an unverified copy, [a stale cursor is not noticed](bug-lost-outbox-rows-shift-numbers.md), and [a delivery stops at a move out of a missing list](bug-move-from-lost-list-drops-later-rows.md).
+- After one real recovery, [the inverse of a removed link stayed](bug-recovery-forgets-lost-ranges.md), which was not traced. `liana check` finds such a link.
+- A node that has not yet heard of one operator's recovery [obeys another's late order](bug-late-recovery-order.md).
+- After a fallback, a client [can return an object that it had only ever seen absent](bug-client-goes-back-after-fresh-read.md). A review saw that, and [the page on hedging](../docs/hedging.md#monotonic-reads-across-followers) states it.
+
 ## Refusals and delays
 
+- A leader that has forked and left a shard [shows its fork again when it restarts](bug-judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.
+  Five stories with clocks that went back did not show it. The voters also date a fork by their own watermark, which may be why.
+- In one run of `throttle_outlasts_large_merges.py`, 33 merges got `UNAVAILABLE` instead of `OVERLOADED`. That did not recur in 24 rounds.
+- For 2.3 s after a stream opens, reads that time out on a busy leader [get `UNAVAILABLE`](bug-timed-out-miss-says-overloaded.md), and not `OVERLOADED`.
+- A region that is cut off refuses some items that it could answer, once [a connection has seen millions](bug-cut-region-refuses-after-many-reads.md), once [its kept writes exceed 16 MiB](bug-cut-region-refuses-evicted-objects.md), or if [a list is hot or its answer takes several pages](bug-cut-region-refuses-inverse-lists.md).
+- A keyed add [whose shards have moved between many retries](bug-refused-add-keeps-its-placement.md) can need more round trips than its deadline allows.
+- In a primary's first 5 s, [a retype whose data is gone from both shards](bug-former-primary-acknowledges-superseded-retype.md) holds up the other links between them.
+- A conditional block on 1,000 large objects [reads a gigabyte on its worker's thread](bug-conditional-block-exhausts-leaders.md), and [a recovery renumbers its outbox](bug-recovery-pauses-workers.md) while the workers are paused. Other shards wait for both.
+- A flood of large merges or ranges [made up to 0.5% of another client's reads late](../docs/benchmarks.md#overload-and-greedy-neighbours).
+- On a slow disk, a leader [needs 7 s to open 255 shards](bug-slow-opening.md), and longer after a rollback or a salvage.
+- If a cache below the page cache answers [the disk's probe](bug-hung-reads-fail-idle-node.md), the first write to a leader whose reads hang still fails.
+- Reads were once [shed for 39 s](bug-long-shedding-on-slow-disks.md) on a shared, slow disk. Three attempts did not reproduce that.
+- The limit on an outbox's backlog is [not checked for the rows that a delivered part makes](bug-recovery-shifts-outbox-numbers.md).
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. The script now prints the logs if it does.

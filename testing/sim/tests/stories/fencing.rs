@@ -310,3 +310,22 @@ fn a_primary_that_is_resumed_from_a_snapshot_and_then_restarted_keeps_no_entry_i
     }
     Ok(())
 }
+
+/// [`FAR`]'s leader has had no news of the machine since the snapshot, so it cannot tell this from a pause.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_voter_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_was_cut_off() -> Checked {
+    let snapshot = hang(&mut start_cluster(three_regions())?.0, NEAR.leader)?;
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.world.isolate(&FAR.nodes());
+    cluster.run_for(10 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "on two disks"))?;
+
+    [HOME.leader, HOME.follower, NEAR.follower].into_iter().for_each(|node| cluster.world.cut_power(node));
+    cluster.world.exchange_machine(snapshot);
+    cluster.world.reconnect_all();
+    let is_elected = |cluster: &Cluster| cluster.world.primary_of(SHARD).is_some();
+    let outcome = cluster.run_until(20 * SECOND, is_elected);
+    assert!(matches!(outcome, Ok(false)), "the defect: a primary lacks a committed entry: {outcome:?}");
+    Ok(())
+}

@@ -1,9 +1,10 @@
 //! A move pauses a shard's writes so briefly that even blocks with links keep their time.
 
-use liana_model::Id;
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::command::{LinkEdit, Operation};
-use liana_sim::clients::FRIEND;
+use liana_model::format::Format;
+use liana_model::{Id, NodeId};
+use liana_sim::clients::{CommandId, FRIEND};
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, Operator, SECOND};
 
@@ -21,19 +22,43 @@ fn triangle(first: Id) -> Operation {
 /// Such a block needs six round trips, so it cannot also wait a second for a primary whose log never comes to rest.
 #[test]
 fn no_block_fails_while_busy_shards_move_between_distant_regions() -> Checked {
-    move_homes_under_blocks(regions_apart(350.0)?)
+    move_homes_under_blocks(regions_apart(350.0, Format::SAFEGUARDS)?)
 }
 
 #[test]
 #[ignore = "a known issue, which testing/defects/stories shows"]
 fn no_block_fails_while_shards_move_between_regions_that_are_half_a_second_apart() -> Checked {
-    let mut cluster = regions_apart(500.0)?;
+    let mut cluster = regions_apart(500.0, Format::SAFEGUARDS)?;
     cluster.clients.allow_failures();
     move_homes_under_blocks(cluster)
 }
 
-fn regions_apart(round_trip_ms: f64) -> Checked<Cluster> {
-    let mut spec = ClusterSpec { shards: 8, ..ClusterSpec::uniform(3, 1, 1, Survive::Region) };
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn no_block_fails_while_shards_of_an_older_format_move_between_distant_regions() -> Checked {
+    let mut cluster = regions_apart(350.0, Format::COMPACT_FEED)?;
+    cluster.clients.allow_failures();
+    move_homes_under_blocks(cluster)
+}
+
+/// The blocks go through a region whose leader stays, and the stopping leader is never killed.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn no_block_fails_while_a_distant_leader_stops() -> Checked {
+    let mut cluster = regions_apart(350.0, Format::SAFEGUARDS)?;
+    cluster.clients.allow_failures();
+    let mut sent = Vec::new();
+    for round in 0..300 {
+        if round == 150 {
+            cluster.world.begin_shutdown(HOME.leader);
+        }
+        sent.push(send_triangle(&mut cluster, FAR.follower, 1 + 3 * round)?);
+    }
+    assert_all_succeed(&mut cluster, sent)
+}
+
+fn regions_apart(round_trip_ms: f64, format: Format) -> Checked<Cluster> {
+    let mut spec = ClusterSpec { shards: 8, format, ..ClusterSpec::uniform(3, 1, 1, Survive::Region) };
     spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = round_trip_ms);
     Cluster::ready(Setup { spec, ..three_regions() })
 }
@@ -49,13 +74,23 @@ fn move_homes_under_blocks(mut cluster: Cluster) -> Checked {
             assert!(cluster.world.now() < began + 60 * SECOND, "the move never ends");
             operator.act(&mut cluster)?;
             let (follower, first) = senders.next().expect("ids do not run out");
-            let write = cluster.model.registry.register(triangle(first), false).expect("the ids are new");
-            let client = cluster.connect(follower);
-            let command_id = cluster.send_write(client, write, None);
-            sent.push(cluster.keep_reply(command_id));
-            cluster.run_for(20 * MS)?;
+            sent.push(send_triangle(&mut cluster, follower, first)?);
         }
     }
+    assert_all_succeed(&mut cluster, sent)
+}
+
+/// Sends a block, and lets 20 ms pass.
+fn send_triangle(cluster: &mut Cluster, follower: NodeId, first: Id) -> Checked<CommandId> {
+    let write = cluster.model.registry.register(triangle(first), false).expect("the ids are new");
+    let client = cluster.connect(follower);
+    let command_id = cluster.send_write(client, write, None);
+    cluster.keep_reply(command_id);
+    cluster.run_for(20 * MS)?;
+    Ok(command_id)
+}
+
+fn assert_all_succeed(cluster: &mut Cluster, sent: Vec<CommandId>) -> Checked {
     for command_id in sent {
         let reply = cluster.reply(command_id)?;
         assert_eq!(reply.code(), None, "the defect: {reply:?}");

@@ -180,3 +180,26 @@ fn a_recovery_trims_every_lost_position_and_locks_no_user_out_although_the_clock
     assert!(!is_refused(&mut cluster, id, &last_token)?);
     Ok(())
 }
+
+/// A write to another shard, over a minute later, folds the token's entry into a floor.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn the_token_of_a_lost_write_is_refused_although_it_had_become_a_floor() -> Checked {
+    let mut setup = single_server();
+    setup.spec.shards = 2;
+    let (mut cluster, id) = start_cluster(setup)?;
+    let other = cluster.ids_on(SHARD + 1).next().expect("ids do not run out");
+    write(&mut cluster, id, "kept", "")?;
+    cluster.run_for(SECOND)?;
+    let old_disks = back_up(&cluster, &[HOME.leader]);
+    let (_, token) = write(&mut cluster, id, "lost", "")?;
+    cluster.run_for(100 * SECOND)?;
+    let (_, token) = write(&mut cluster, other, "later", &token)?;
+    cluster.world.kill(HOME.follower);
+    restore_old_disks(&mut cluster, old_disks)?;
+    cluster.world.start(HOME.follower)?;
+    cluster.run_for(5 * SECOND)?;
+    assert!(is_refused(&mut cluster, other, &token)?);
+    assert!(is_refused(&mut cluster, id, &token)?, "the defect: the session gets the older value");
+    Ok(())
+}

@@ -625,19 +625,25 @@ fn a_recovery_that_could_not_reach_a_cursor_from_the_future_still_delivers_its_l
     story.save_links(story.destination, 3)
 }
 
+/// Recovers the source with a fast clock, and again with a right one while the leader of its cursor is down.
+fn replace_history_that_was_ahead() -> Checked<Story> {
+    let mut story = Story::new(Format::SAFEGUARDS)?;
+    set_all_clocks(&mut story.cluster, 200 * SECOND as i64)?;
+    story.wipe_and_recover(&[story.source_leader, story.other_leader])?;
+    story.save_links(story.destination, 3)?;
+    set_all_clocks(&mut story.cluster, 0)?;
+
+    story.cluster.world.kill(story.other_leader);
+    story.wipe_and_recover(&[story.source_leader])?;
+    Ok(story)
+}
+
 /// The cursor's leader returns either before the clock has passed the replaced history's id, or afterwards. Only in the
 /// first case may the source restart meanwhile.
 #[test]
 fn a_replaced_history_does_not_stop_the_shard_once_the_clock_has_passed_its_id() -> Checked {
     for returns_early in [true, false] {
-        let mut story = Story::new(Format::SAFEGUARDS)?;
-        set_all_clocks(&mut story.cluster, 200 * SECOND as i64)?;
-        story.wipe_and_recover(&[story.source_leader, story.other_leader])?;
-        story.save_links(story.destination, 3)?;
-        set_all_clocks(&mut story.cluster, 0)?;
-
-        story.cluster.world.kill(story.other_leader);
-        story.wipe_and_recover(&[story.source_leader])?;
+        let mut story = replace_history_that_was_ahead()?;
         if returns_early {
             story.cluster.world.kill(story.source_leader);
             story.cluster.world.start(story.source_leader)?;
@@ -765,5 +771,20 @@ fn five_voters_that_fail_over_and_move_finish_their_probes_and_show_no_loss() ->
         }
         groups.cluster.audit()?;
     }
+    Ok(())
+}
+
+/// The cursor returns only after the clock has passed its history's id, and the shard's voter has restarted meanwhile.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_replaced_history_does_not_stop_a_restarted_shard_once_the_clock_has_passed_its_id() -> Checked {
+    let mut story = replace_history_that_was_ahead()?;
+    story.cluster.run_for(200 * SECOND)?;
+    story.cluster.world.kill(story.source_leader);
+    story.cluster.world.start(story.source_leader)?;
+    story.cluster.world.start(story.other_leader)?;
+    story.cluster.run_for(20 * SECOND)?;
+    let lost = story.cluster.lost_shards(&story.cluster.world.nodes());
+    assert!(!lost.contains(&story.source), "the defect: the recovered shard refuses");
     Ok(())
 }

@@ -695,8 +695,8 @@ fn a_former_voters_disk_that_is_put_back_shows_a_loss_that_a_fast_clock_had_date
     Ok(())
 }
 
-#[test]
-fn a_learner_that_has_followed_a_fork_does_not_stop_the_present_voters() -> Checked {
+/// Returns a cluster whose first region is cut off and has forked, and the learner that has followed the fork.
+fn fork_with_learner() -> Checked<(Cluster, NodeId)> {
     let mut setup = one_region(Survive::Nothing);
     let spec = ClusterSpec::uniform(1, 2, 1, Survive::Nothing);
     setup.spec = ClusterSpec { shards: 3, planned_regions: Some(3), copies: 2, ..spec };
@@ -715,6 +715,12 @@ fn a_learner_that_has_followed_a_fork_does_not_stop_the_present_voters() -> Chec
     cluster.world.start(inside)?;
     cluster.run_for(5 * SECOND)?;
     save(&mut cluster, inside, put(id, "on a fork"))?;
+    Ok((cluster, learner))
+}
+
+#[test]
+fn a_learner_that_has_followed_a_fork_does_not_stop_the_present_voters() -> Checked {
+    let (mut cluster, learner) = fork_with_learner()?;
     for _ in 0..2 {
         cluster.world.heal()?;
         cluster.await_healthy()?;
@@ -928,5 +934,29 @@ fn a_new_follower_refuses_a_lost_shard_although_only_leaders_that_do_not_know_it
     assert_eq!(cluster.lost_shards(voters), [shard]);
     assert_eq!(cluster.world.config_at(voters[0]).unwrap().epoch(), topology.epoch());
     assert_eq!(data_or_error(cluster.read(added, get(id))?), "UNAVAILABLE");
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_write_that_the_first_leaders_acknowledge_while_they_are_restored_and_cut_off_is_kept() -> Checked {
+    let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
+    fork_first_region(&mut cluster, old_disks, id, 0)?;
+    cluster.world.heal()?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on a fork", "the defect");
+    Ok(())
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_learner_that_has_followed_a_fork_and_restarted_does_not_stop_the_present_voters() -> Checked {
+    let (mut cluster, learner) = fork_with_learner()?;
+    cluster.world.region(0).into_iter().for_each(|node| cluster.world.kill(node));
+    cluster.run_for(20 * SECOND)?;
+    cluster.world.reconnect_all();
+    cluster.world.start(learner)?;
+    cluster.run_for(20 * SECOND)?;
+    assert!(!cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the voters refuse");
     Ok(())
 }

@@ -140,3 +140,24 @@ fn a_pause_holds_purges_back_until_it_runs_out_and_the_count_then_shows_that_the
     assert_eq!(shard.link_versions(Key::list(id, LIKES.id)).len(), 1);
     assert_ne!(count(&mut shard, 0), before);
 }
+
+/// The lost table had the deletion of the purge's row, and the link's new row. Its old row comes back.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_finished_purge_that_damage_has_brought_back_spares_a_later_link_whose_old_row_is_back() {
+    let mut shard = Shard::new(0);
+    let (list, prefix) = (Key::list(shard.some_id(), LIKES.id), shard.state.prefix);
+    let add_links = |shard: &mut Shard| (0..200).for_each(|id2| _ = shard.add_link(list.id, LIKES, id2, id2));
+    add_links(&mut shard);
+    let old_row = shard.batch.get(prefix.link_time(list, 5)).unwrap().unwrap();
+    shard.purge(list.id);
+    let (&version, &purge) = shard.state.purges.unfinished.first_key_value().unwrap();
+    while shard.step_purge(30) {}
+    add_links(&mut shard);
+
+    shard.batch.save(Space::Graph, prefix.purge(version), &purge);
+    shard.batch.put(Space::Graph, prefix.link_time(list, 5), old_row);
+    shard.salvage_without_counters();
+    while shard.step_purge(30) {}
+    assert_eq!(shard.link_versions(list).len(), 200, "the defect");
+}

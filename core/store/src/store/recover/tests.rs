@@ -512,3 +512,52 @@ fn a_copy_without_any_position_is_listed_with_the_log_that_a_recovery_would_repl
     let reports = ReadableRows::with(&*disk, |rows| copies::report(rows, &inventory, &topology())).unwrap();
     assert_eq!((reports[0].unapplied, reports[0].last_entry.index), (2, 2), "{reports:?}");
 }
+
+/// The log's last entry puts the first object if it is absent. No range is unreadable, since a whole table is missing.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object() {
+    let edit = ObjectEdit::Put { kind: "post".into(), data: Bytes::new(), keep_type: false };
+    let operation = Operation::Object { id: 1, if_version: Some(0), edit };
+    let mut last = put(2, 1, (1, 1)).unwrap();
+    last.commands.insert(0, Command::Write(Write { operation, once: None, expires: Millis::MAX }));
+    let disk = salvaged_disk(vec![(1, None), (1, put(1, 1, (0, 1)))], |batch| {
+        batch.delete(Space::Log, SALVAGED.log_entry(1));
+        batch.delete(Space::Graph, SALVAGED.item(Key::object(1)));
+        log_entry(LogPosition { term: 1, index: 3 }, &Some(last), batch);
+    });
+    let mut store = open(&disk);
+    recover(&mut store);
+    assert_eq!(live_objects(&disk, &store), [2], "the defect");
+}
+
+/// The older formats keep no second position, so nothing shows which entries were committed.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_long_log_of_an_older_format_is_replayed_in_small_batches_although_the_position_is_unreadable() {
+    let old = |id| {
+        put(id, OBJECT_BYTES, (u32::from(id > 1), 1))
+            .map(|it| EntryPayload { format: Format::COMPACT_FEED, ..it })
+    };
+    let entries = [(1, None)].into_iter().chain((1..=OBJECTS).map(|id| (1, old(id)))).collect();
+    let disk = salvaged_disk(entries, |_| ());
+    let mut batch = WriteBatch::new(disk.clone());
+    let (space, key) = StoreDamage::Salvaged.row();
+    batch.delete(space, key);
+    let mut inventory = Inventory::empty(SALVAGED.shard);
+    inventory.history = HISTORY;
+    inventory.quarantine_live_copy(None).unwrap();
+    inventory.save(&mut batch);
+    batch.write().unwrap();
+    disk.0.damage(Space::Graph, SALVAGED.applied_state()..SALVAGED.members());
+    disk.0.scrub();
+    let mut store = open(&disk);
+    let report = store.copies().unwrap().into_iter().find(|it| (it.shard, it.number) == (0, SALVAGED.copy));
+    let order = Recovery { accepted_damage: Unreadable::digest(&report.unwrap().unreadable), ..order() };
+    let mut recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
+    recovery.repair_copy(Now::default()).unwrap();
+    assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Ok(()));
+    assert_eq!(live_objects(&disk, &store), Vec::from_iter(1..=OBJECTS));
+    let largest = *disk.1.lock().unwrap();
+    assert!(largest < 6 << 20, "the defect: one batch has {largest} bytes");
+}

@@ -1,6 +1,6 @@
 # On slow disks, changes reach a waiting consumer many seconds late
 
-**Status: partly fixed.** Changes are now late by less than a second, but more than 1% still are.
+**Status: partly fixed.** Changes now take up to 1.6 s, and more than 1% still take over a second.
 
 **How it showed.** In [the check of the promises](../testing/promises/PROMISES.md), profile `slow`, seed 969308, 3,352 of 14,533 changes came over a second late, during two backups that followed a restart of every node.
 In `backup_on_slow_disks_delays_the_feed.py`, with reads of 50 ms and leaders of 1 MiB, 94% came late, and the last after 40 s. At 640513e4 it was the same.

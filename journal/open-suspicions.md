@@ -11,6 +11,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - In an unverified copy, [a stale cursor is not noticed](bug-lost-outbox-rows-shift-numbers.md), and [a delivery stops at a move out of a missing list](bug-move-from-lost-list-drops-later-rows.md).
 - After one real recovery, [the inverse of a removed link stayed](bug-recovery-forgets-lost-ranges.md), which was not traced. `liana check` finds such a link.
 - A node that has not yet heard of one operator's recovery [obeys another's late order](bug-late-recovery-order.md).
+- Remote leaders that are silent for 2.4 s for lack of CPU [look like a partition](../docs/promises.md#in-a-network-partition), so a follower whose replica is behind serves stale data.
 - After a fallback, a client [can return an object that it had only ever seen absent](bug-client-goes-back-after-fresh-read.md). A review saw that, and [the page on hedging](../docs/hedging.md#monotonic-reads-across-followers) states it.
 
 ## Refusals and delays

@@ -7,7 +7,7 @@ Fixed. It was found in the review of [the lost rows of an outbox](bug-lost-outbo
   So every rule that depends on such a range was idle. Their tests call the salvage directly.
 - **Fix.** [The recovery](../core/store/src/store/recover.rs) keeps the ranges that it has made readable, and gives them to the state machine before it applies the end of the log.
 - **Tests.** `a_refused_write_is_not_made_although_its_objects_range_has_been_made_readable` and `a_row_behind_a_lost_outbox_is_left_empty_although_its_range_has_been_made_readable` go through the store. Both failed without the fix.
-- **Cost.** The costs of those rules now arise: a write that cannot be decided is left out, which [the plan says](bug-recovery-plan-omits-logs-end.md).
+- **Cost.** The costs of those rules now arise: [an acknowledged write that cannot be decided is lost](bug-recovery-drops-undecided-writes.md), which [the plan says](bug-recovery-plan-omits-logs-end.md).
 - **What is left.** [An interrupted recovery forgot the ranges](bug-interrupted-recovery-forgets-ranges.md), which is fixed from format 10 on. [A stale row in such a range is trusted](bug-recovery-trusts-uncovered-row.md).
 
 **Review.** Standalone servers and clusters of three voters took 150 or 250 plain, conditional, merging, link, block and purge writes. Their effects were then taken out of RocksDB's write-ahead log, so that the Raft log had yet to apply them,
@@ -21,3 +21,4 @@ The replicas agreed, and `liana check` passed after `--repair`. With 12 places, 
 
 The fix stays. The old build kept those writes by guessing that no condition had failed on a lost row, and when it guesses wrong it stores refused data without listing it.
 `a_recovery_does_not_make_a_block_that_a_lost_object_had_refused` shows that on a real server after a power cut, and failed without the fix.
+That test and its sibling passed without showing anything if an idle sync came just before the cut. They now repeat their set-up, at most ten times, until the plan says that the log has entries to apply, and otherwise fail.

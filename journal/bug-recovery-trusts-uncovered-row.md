@@ -8,3 +8,6 @@ Open. The script is `stories/recovery_trusts_uncovered_row.py`. It was found by 
   The recovery then drops acknowledged conditions and merges on intact objects, with their blocks and the new objects behind those. `a_condition_on_an_object_that_a_lost_range_only_spans_is_kept` guards against it.
 - **The two executions.** In one, the lost table held a newer version of the object, and the condition failed. In the other it held only its neighbours, and the condition passed. The readable rows and the end of the log are the same once that write has left the log and the feed.
   [The plan](bug-recovery-plan-omits-logs-end.md) lists the range, and warns that a refused write may be made.
+
+**Review.** We agree with the two executions. If the lost write has the same version and size in both, the counters are equal too, and no readable row says which object it changed.
+The argument covers only a write that has left the log and the feed. While either still has it, a recovery could see that the row is stale, which was not attempted.

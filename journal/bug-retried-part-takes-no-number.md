@@ -10,3 +10,6 @@ Fixed from format 10 on. It was found in the review of [the padding](bug-recover
 
 **Review.** The numbers no longer showed the simulator whether a shard has a part's key, which made it weaker. It now [looks each such key up](../testing/sim/src/history/replica_checker.rs) in the first replica that applies the retry.
 With keys that expire after a minute or two, `a_retried_part_that_is_delivered_minutes_late_finds_its_key` passed without that check, and fails with it.
+
+**Review of the checker.** It is as strict as at d587dc31. The older formats are checked as before. A missing key showed only through the outbox row of a write with an inverse on another shard, and in format 10 exactly those keys are looked up, both for presence and for absence.
+With keys that expire early, the story failed in that lookup.

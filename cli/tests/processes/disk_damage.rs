@@ -260,9 +260,16 @@ fn recover_lost_table_from_log(has_unfinished_table: bool) {
     recover_every_write(&env, &writes);
 }
 
+/// The store syncs every two seconds while it is idle. If it does so just before the power is cut, the log has nothing left
+/// to apply and the case has not arisen, so it is set up again.
+fn intact_object_after_recovery(last: impl Fn(&mut Client, u64, u64)) -> Option<String> {
+    (0..10).find_map(|_| recover_end_of_log(&last)).expect("the last write's effect was always synced")
+}
+
 /// Makes the `last` write of a standalone server, and cuts the power before the store has synced its effect. One block of
 /// a table is damaged too. `last` is given an object in that block and an intact one, whose data after a recovery is returned.
-fn intact_object_after_recovery(last: impl FnOnce(&mut Client, u64, u64)) -> Option<String> {
+/// Returns `None` unless it was the recovery that applied the write.
+fn recover_end_of_log(last: impl FnOnce(&mut Client, u64, u64)) -> Option<Option<String>> {
     let env = TestEnv::with_fault_injection();
     let data = env.path("data");
     fs::create_dir(&data).unwrap();
@@ -292,14 +299,17 @@ fn intact_object_after_recovery(last: impl FnOnce(&mut Client, u64, u64)) -> Opt
 
     let server = env.spawn(&format!("serve --data data --port {}", env.port));
     eventually("the log names the remedy", || server.output().contains("liana recover"));
+    let mut plans = String::new();
     eventually("the shard serves", || {
-        env.spawn(&format!("recover --all --accept-loss --connect {}", env.address())).wait();
+        let mut recover = env.spawn(&format!("recover --all --accept-loss --connect {}", env.address()));
+        recover.wait();
+        plans += &recover.output();
         Client::connect(&env.address()).try_call::<redis::Value>(&format!("OBJ.GET {lost} FRESH")).is_ok()
     });
     env.run(&format!("check --connect {}", env.address()));
     let mut db = Client::connect(&env.address());
     assert_eq!(db.data(format!("{lost} FRESH")), None);
-    db.data(format!("{intact} FRESH"))
+    plans.contains("The end of its log").then(|| db.data(format!("{intact} FRESH")))
 }
 
 #[test]

@@ -283,6 +283,64 @@ fn intact_and_salvaged(lost: Id) -> [Shard; 2] {
     shards
 }
 
+/// None of these writes had been refused, but the copy cannot know that.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn acknowledged_writes_are_kept_although_a_lost_range_might_have_refused_one() {
+    let mut ids = ids_of_first_shard();
+    let [lost, new] = [(); 2].map(|()| ids.next().unwrap());
+    let block = Operation::Block(Block(vec![put(lost, None, "user", true), add()]));
+    let writes = [put(new, Some(0), "user", false).to_operation(), block, add().to_operation()];
+    let [original, recovered] = [false, true].map(|is_damaged| {
+        let mut shard = Shard::new(0);
+        shard.is_accepted(put(lost, None, "user", false).to_operation());
+        if is_damaged {
+            let heads = shard.state.prefix.heads_of(&(Key::object(lost)..=Key::object(new)));
+            shard.engine.damage(Space::Graph, heads);
+            shard.salvage_after_damage_to(Some(Key::object(lost)));
+        }
+        writes.clone().map(|write| {
+            let changes = shard.state.feed_info().entries_added;
+            shard.is_accepted(write);
+            shard.state.feed_info().entries_added > changes
+        })
+    });
+    assert_eq!(original, [true; 3]);
+    assert_eq!(recovered, original, "the defect");
+}
+
+/// Tries every sequence of four writes to a lost object, each in an entry of its own.
+#[test]
+fn no_write_is_made_that_had_been_refused_after_the_log_has_replaced_a_lost_object() {
+    let lost = ids_of_first_shard().next().unwrap();
+    let edit = |if_version, edit| BlockWrite::Object { id: lost, if_version, edit };
+    let (delete, create) = (edit(None, ObjectEdit::Delete), put(lost, Some(0), "post", false));
+    let blocks = [
+        vec![delete.clone()],
+        vec![create.clone()],
+        vec![put(lost, None, "user", false)],
+        vec![put(lost, None, "post", true)],
+        vec![edit(None, ObjectEdit::Update(Bytes::new()))],
+        vec![put(lost, None, "user", true), delete.clone(), add()],
+        vec![create.clone(), delete.clone()],
+        vec![delete, create, add()],
+    ];
+    let choices = blocks.map(|writes| match &writes[..] {
+        [write] => write.to_operation(),
+        _ => Operation::Block(Block(writes)),
+    });
+    for number in 0..choices.len().pow(4) {
+        let writes = [0, 1, 2, 3].map(|place| &choices[number / choices.len().pow(place) % choices.len()]);
+        let [mut original, mut recovered] = intact_and_salvaged(lost);
+        for write in writes {
+            let changes = recovered.state.feed_info().entries_added;
+            recovered.is_accepted(write.clone());
+            let is_made = recovered.state.feed_info().entries_added > changes;
+            assert!(original.is_accepted(write.clone()) || !is_made, "{writes:?}");
+        }
+    }
+}
+
 /// Otherwise a later write of that entry gets a version that a client was given for an earlier one.
 #[test]
 fn a_write_that_a_recovery_leaves_out_does_not_change_the_versions_of_later_ones() {

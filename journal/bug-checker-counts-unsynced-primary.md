@@ -12,3 +12,6 @@ It had sent no Raft message and committed nothing in it, since a primary does ne
 **Test.** The seed is in `seeds_that_once_failed_pass`, and fails without the change.
 
 **Cost.** None.
+
+**Review.** By reading, the check is as strict for every term in which anything is sent or committed. A follower may hear of the unsynced primary, but its route names the node as well as the term, and it concludes nothing from a term about a write's fate.
+A write that it sent there is lost with the power, and ends in `UNKNOWN`.

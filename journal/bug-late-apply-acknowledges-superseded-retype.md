@@ -13,3 +13,6 @@ A pause in which the follower's clock ran did not show it in 35 timings.
 **Test.** The story `a_former_primary_that_applied_a_retype_late_does_not_acknowledge_it_to_a_suspended_follower`, which failed without the fix.
 
 **Cost.** None, since a follower whose clock runs has answered `UNKNOWN` by then. No message changes.
+
+**Review.** Nothing was found. A retype and a block with one were each sent five times with `ONCE`, in formats 8 to 10, with round trips up to 600 ms and syncs up to 1.4 s, across a handover, a failover, a partition and a pause.
+The new rule applied 26 times, and all 1,800 replies had the same codes as without it. It adds one time to each batch and held reply, and no map. The story failed without the fix.

@@ -15,7 +15,7 @@ and so demanded 1.4 s for each of them, although the third block and the link we
 
 **Undone.** The simulator's check had been changed to allow the 1.4 s to every write in such a queue. A review restored it: `OVERLOADED` means too much load, and the protocol refuses only a write that could not finish, so the check was right.
 
-**What remains.** A turn that is slow and succeeds still counts for the next two, since a failover and a slow disk look alike. That is [the margin](bug-chain-shed-early.md) of a known issue.
+**What remains.** A turn that is slow and succeeds still counts for the next two, since a failover and a slow disk look alike. That is [a known issue](bug-slow-turn-sheds-writes-that-could-finish.md).
 
 **Review.** The change affects only whether a released write is sent or refused, and not when it is released. On real processes, eight connections pipelined overlapping blocks and single writes while leaders were paused six times, for 3.5 to 9 s.
 None of 6,025 acknowledged writes was out of order, and the slowest of 11,797 replies took 4.55 s. The unit test failed without the fix.

@@ -103,6 +103,8 @@ pub struct Environment {
     /// senders.
     pub withheld_configs: BTreeMap<NodeId, Vec<(NodeId, ConnectionEvent)>>,
     pub reports: ReportedWatermarks,
+    /// By sender and receiver: the extra delay of the next packet.
+    pub next_delays: BTreeMap<(NodeId, NodeId), Micros>,
     connections: Vec<TcpConnection>,
     /// The senders and receivers between which a network partition holds packets.
     blocked_paths: BTreeSet<(NodeId, NodeId)>,
@@ -123,6 +125,7 @@ impl Environment {
             captured: None,
             withheld_configs: BTreeMap::new(),
             reports: ReportedWatermarks::default(),
+            next_delays: BTreeMap::new(),
             connections: Vec::new(),
             blocked_paths: BTreeSet::new(),
             held: BTreeMap::new(),
@@ -191,7 +194,8 @@ impl Environment {
         if self.blocked_paths.contains(&path) {
             self.held.entry(path).or_default().push((self.queue.now(), packet));
         } else {
-            self.transmit(packet, 0);
+            let delay = self.next_delays.remove(&path).unwrap_or(0);
+            self.transmit(packet, delay);
         }
     }
 

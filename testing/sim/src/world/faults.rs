@@ -161,6 +161,12 @@ impl World {
         }
     }
 
+    /// Delays the sender's next packet to the receiver, and the later ones of that connection, as a repeated loss would.
+    pub fn delay_next_packet(&mut self, from: NodeId, to: NodeId, delay: crate::Micros) {
+        self.trace(from, format_args!("has its next packet to {to} delayed by {delay} µs"));
+        self.environment.next_delays.insert((from, to), delay);
+    }
+
     /// Ends every network partition.
     pub fn reconnect_all(&mut self) {
         self.environment.reconnect_where(|_, _| true);

@@ -332,3 +332,25 @@ fn a_block_behind_the_retry_of_a_delegated_block_is_not_refused() -> Checked {
     assert_eq!(codes(&mut cluster, behind_a_retry)?, ["ok"; 2], "the defect: the last block is refused");
     Ok(())
 }
+
+/// One turn takes a second longer, as in a shard's move. The turns after it would be as fast as ever.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn writes_that_could_finish_are_not_shed_because_one_earlier_turn_was_slow() -> Checked {
+    let (mut cluster, _) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    let operations = turns(&cluster, 100);
+    let writes = register(&mut cluster, operations, false);
+    let sent_at = cluster.world.now();
+    let commands = send(&mut cluster, FAR.follower, &writes);
+    cluster.run_for(2200 * MS)?;
+    cluster.world.pause(NEAR.leader);
+    cluster.run_for(900 * MS)?;
+    cluster.world.resume(NEAR.leader);
+    for command in commands {
+        let reply = cluster.reply(command)?;
+        let waited = cluster.world.now() - sent_at;
+        assert!(reply.code().is_none() || waited > 3700 * MS, "the defect: {reply:?} after {waited} µs");
+    }
+    Ok(())
+}

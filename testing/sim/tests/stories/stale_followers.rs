@@ -5,7 +5,7 @@ use liana_model::cluster::{Role, Survive};
 use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
-use liana_sim::clients::CommandId;
+use liana_sim::clients::{CommandId, Read};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND};
 use liana_store::engine::MemoryEngine;
@@ -421,5 +421,33 @@ fn a_follower_that_returns_to_its_regions_replica_shows_no_older_version() -> Ch
         shown.push(data_or_error(cluster.read(FAR.follower, get(id))?).parse::<u64>().ok());
     }
     assert!(shown.is_sorted() && shown[999] > Some(900), "{shown:?}");
+    Ok(())
+}
+
+/// Packets that were lost just before the cut hold up the local replica's stream for three seconds. The first of them arrives
+/// in between, so the connection is not dropped.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_region_that_is_cut_off_answers_a_wide_read_once_its_own_late_stream_has_arrived() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    cluster.clients.allow_failures();
+    cluster.run_for(SECOND)?;
+    for delay in [1500 * MS, 3000 * MS] {
+        cluster.world.delay_next_packet(FAR.leader, FAR.follower, delay);
+        cluster.run_for(270 * MS)?;
+    }
+    save(&mut cluster, HOME.follower, put(id, "new"))?;
+    cluster.run_for(100 * MS)?;
+    cluster.world.isolate(&FAR.nodes());
+
+    let items = cluster.ids_on(SHARD).take(40).flat_map(|id| get(id).items).collect();
+    let reply = cluster.read(FAR.follower, Read { items, ..get(id) })?;
+    assert_eq!(reply.parts().len(), 40);
+    assert_eq!(
+        reply.parts().iter().find(|item| item.code().is_some()),
+        None,
+        "the defect: an item is refused"
+    );
     Ok(())
 }

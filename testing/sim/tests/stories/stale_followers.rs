@@ -451,3 +451,26 @@ fn a_region_that_is_cut_off_answers_a_wide_read_once_its_own_late_stream_has_arr
     );
     Ok(())
 }
+
+/// All voters restart, so the first commit needs the far one, which needs a snapshot. Its answers to the chunks must be among
+/// the packets that are delayed, so several moments are tried.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_restarted_shard_resumes_soon_after_a_snapshots_receiver_was_briefly_unheard() -> Checked {
+    for moment in (0..20).map(|step| step * 50 * MS) {
+        let mut setup = three_regions();
+        (setup.leader.store.log_entries, setup.leader.store.log_age) = (2, 1000);
+        let (mut cluster, id) = start_cluster(setup)?;
+        cluster.world.kill(FAR.leader);
+        (0..40).try_for_each(|number| save(&mut cluster, HOME.follower, put(id, number)))?;
+        cluster.run_for(5 * SECOND)?;
+        cluster.clients.allow_failures();
+        restart(&mut cluster, &[HOME.leader, NEAR.leader])?;
+        cluster.world.start(FAR.leader)?;
+        cluster.run_for(moment)?;
+        cluster.world.delay_next_packet(FAR.leader, HOME.leader, 1700 * MS);
+        cluster.run_for(6700 * MS)?;
+        assert!(cluster.health_problem().is_none(), "the defect: stalled after {moment} µs");
+    }
+    Ok(())
+}

@@ -4,7 +4,7 @@
 
 **Cause.** An order was not tied to the history for which it was planned.
 
-**Fix.** A node declines an order whose `above_history` is below its replica's history. A node that has not yet heard of the other recovery cannot tell.
+**Fix.** A node declines an order whose `above_history` is below its replica's history. A node that has not yet heard of the other recovery [still obeys](bug-late-order-reaches-uninformed-node.md).
 
 **Test.** `an_order_is_declined_if_the_node_has_heard_of_a_later_history_since_the_copy_was_listed`.
 

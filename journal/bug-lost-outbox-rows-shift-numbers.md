@@ -13,7 +13,7 @@ It was found by reading, as a sibling of [the undecided block's numbers](bug-rec
 - **Cost.** Up to eleven bytes in each entry's row of counters, and two hashes for each row. An emptied row that had not arrived is lost, even if its wrong number would have done no harm. Its write was not acknowledged, unless it is a purge.
   The report lists such writes, or says that the copy is unverified, and `liana check --repair` mends the links.
 - **What is left.** The checksum cannot give the numbers back. That needs every backlog's end in each entry's batch, which is up to thousands of numbers, and it would not help after a lost cursor. It was not built.
-  Without its cursor, a shard cannot tell a duplicate from a new row: the source sends the same delivery whether its first one was lost, or only the answer to it. The part is then made again, which the report now says. An unverified copy may have a stale cursor, which is not noticed.
+  Without its cursor, a shard cannot tell a duplicate from a new row: the source sends the same delivery whether its first one was lost, or only the answer to it. The part is then made again, which the report now says. An unverified copy may have a stale cursor, which [is not noticed](bug-stale-cursor-in-unverified-copy.md).
 
 **Review.** 20,000 random steps of links, trims, upgrades and recoveries raised no false alarm, and a replica that restarted after each had the same counters as one that never did (`an_intact_copy_knows_its_numbers_and_has_the_same_counters_as_any_other`).
 A snapshot copies the same rows that a restart reads, and was not staged. [The checksum's cost grew with the number of shards](bug-backlog-checksum-grows-with-shards.md), which is fixed.

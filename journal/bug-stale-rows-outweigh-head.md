@@ -7,6 +7,6 @@
 - **Fix.** A link in the head replaces the rows that have a lower version.
 - **Test.** `a_link_in_an_intact_head_outweighs_its_stale_rows`.
 - **Cost.** One more lookup for each link in the head of a list that is mended. No format changes.
-- **What remains.** A link that is not in its head, and whose link time alone is lost, has no version, so a purge that comes back deletes it. That is known only from reading the code.
+- **What remained.** A link that is not in its head, and whose link time alone is lost, had no version, so a purge that came back deleted it. [That has been fixed too](bug-returned-purge-deletes-link.md).
 
 **Review.** An independent reviewer read the change, and found no fault: a row is dropped only for a link that the head holds at a higher version, and the same batch writes it again.

@@ -5,13 +5,9 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 ## Lost data and wrong answers
 
 - A follower whose clocks are all stopped [dates a write's expiry only when it first sends it](bug-frozen-follower-repeats-once-write.md), if that shard has no stream yet. The write could then outlive its `ONCE` key.
-- A shard on old disks serves until its probe reaches the only cursor that shows the loss, which [takes minutes in a large cluster](bug-probes-collapse-cold-start.md). If the cursor's shard has gone back too, [that waits for a delivery or a restart](bug-cursor-consulted-only-by-delivery.md).
+- If the only cursor that shows a loss is on a shard whose voters have gone back too, and which is later recovered from a learner, [it is judged only at a delivery or a restart](bug-cursor-consulted-only-by-delivery.md).
 - A cursor's [stamp is not checked](bug-lost-cursor-passes.md) once 256 failovers have followed it, so it can then pass by chance, as a stock client's position can.
-- A purge that a salvage brings back [deletes a later link whose link time alone is lost](bug-stale-rows-outweigh-head.md).
-- In an unverified copy, [a stale cursor is not noticed](bug-lost-outbox-rows-shift-numbers.md), and [a delivery stops at a move out of a missing list](bug-move-from-lost-list-drops-later-rows.md).
 - After one real recovery, [the inverse of a removed link stayed](bug-recovery-forgets-lost-ranges.md), which was not traced. `liana check` finds such a link.
-- A node that has not yet heard of one operator's recovery [obeys another's late order](bug-late-recovery-order.md).
-- Remote leaders that are silent for 2.4 s for lack of CPU [look like a partition](../docs/promises.md#in-a-network-partition), so a follower whose replica is behind serves stale data.
 - After a fallback, a client [can return an object that it had only ever seen absent](bug-client-goes-back-after-fresh-read.md). A review saw that, and [the page on hedging](../docs/hedging.md#monotonic-reads-across-followers) states it.
 
 ## Refusals and delays

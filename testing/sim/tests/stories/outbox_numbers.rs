@@ -33,7 +33,11 @@ struct Story {
 
 impl Story {
     fn new(format: Format) -> Checked<Story> {
-        let spec = ClusterSpec { format, shards: 5, ..ClusterSpec::uniform(1, 2, 1, Survive::Nothing) };
+        Story::with_shards(format, 5)
+    }
+
+    fn with_shards(format: Format, shards: ShardId) -> Checked<Story> {
+        let spec = ClusterSpec { format, shards, ..ClusterSpec::uniform(1, 2, 1, Survive::Nothing) };
         let cluster = Cluster::ready(Setup { spec, ..single_server() })?;
         let topology = cluster.world.topology().clone();
         let other_leader = topology.group(topology.catalog_shard()).voters[0];
@@ -786,5 +790,25 @@ fn a_replaced_history_does_not_stop_a_restarted_shard_once_the_clock_has_passed_
     story.cluster.run_for(20 * SECOND)?;
     let lost = story.cluster.lost_shards(&story.cluster.world.nodes());
     assert!(!lost.contains(&story.source), "the defect: the recovered shard refuses");
+    Ok(())
+}
+
+/// The source's leader has over a hundred shards, each of which must probe as many. The cursor's shard comes last.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits_for_its_turn() -> Checked {
+    let mut story = Story::with_shards(Format::SAFEGUARDS, 255)?;
+    let (id, topology) = (story.id(), story.cluster.world.topology().clone());
+    let is_far = |&shard: &ShardId| topology.group(shard).voters == [story.other_leader];
+    let last = topology.shards().filter(|&shard| shard != topology.catalog_shard()).rfind(is_far);
+    save(&mut story.cluster, FOLLOWER, put(id, "old"))?;
+    story.roll_back(|story| {
+        save(&mut story.cluster, FOLLOWER, put(id, "new"))?;
+        story.save_links(last.expect("the other leader has shards"), 3)
+    })?;
+    let early = data_or_error(story.cluster.read(FOLLOWER, get_fresh(id))?);
+    story.cluster.run_for(30 * SECOND)?;
+    assert_refuses(&mut story.cluster, id)?;
+    assert_ne!(early, "old", "the defect: the shard serves, although the cursor can be reached");
     Ok(())
 }

@@ -322,3 +322,28 @@ fn a_disk_from_the_middle_of_a_recovery_does_not_start_the_history_again() -> Ch
     assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "in the new history");
     cluster.audit()
 }
+
+/// Two operators have listed the same copies, and chosen different ones. The far leader is cut off before it hears of the
+/// first recovery. The slower operator's order knows no more than that leader does.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_late_order_does_not_supersede_a_recovery_that_has_acknowledged_writes() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    cluster.run_for(SECOND)?;
+    VOTERS.into_iter().for_each(|node| flip_bit_in_object(&mut cluster, node, id));
+    assert_refuses(&mut cluster, id)?;
+    let [first, second] = [HOME.leader, FAR.leader]
+        .map(|node| (node, find_copy(&cluster, node, SHARD, CopyState::Damaged).expect("it is kept")));
+
+    cluster.world.isolate(&FAR.nodes());
+    cluster.recover(SHARD, first, &cluster.world.nodes())?;
+    cluster.run_for(10 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "new"))?;
+    cluster.recover(SHARD, second, &FAR.nodes())?;
+    cluster.world.reconnect_all();
+    cluster.run_for(10 * SECOND)?;
+    let data = data_or_error(cluster.read(HOME.follower, get_fresh(id))?);
+    assert_ne!(data, "old", "the defect: an acknowledged write is gone");
+    Ok(())
+}

@@ -474,3 +474,15 @@ fn a_restarted_shard_resumes_soon_after_a_snapshots_receiver_was_briefly_unheard
     }
     Ok(())
 }
+
+/// The network heals while the remote leaders get no CPU. Their regions' followers run, so the far region is not cut off.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_follower_does_not_serve_its_stale_copy_after_a_heal_while_remote_leaders_get_no_cpu() -> Checked {
+    let (mut cluster, id) = far_region_behind(three_regions())?;
+    [HOME.leader, NEAR.leader].into_iter().for_each(|node| cluster.world.pause(node));
+    cluster.world.reconnect_all();
+    cluster.run_for(6 * SECOND)?;
+    assert_ne!(data_or_error(cluster.read(FAR.follower, get(id))?), "old", "the defect");
+    Ok(())
+}

@@ -267,6 +267,34 @@ fn a_copy_that_has_lost_a_cursor_makes_no_part_twice() {
     assert!(times.is_empty(), "the defect: the deleted link is back");
 }
 
+/// The lost table had the cursor's last row, and has left no unreadable range.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn no_row_that_follows_a_delivery_to_a_stale_cursor_is_applied_twice() {
+    let mut recovery = Recovery::new();
+    recovery.receive_part(1, false);
+    let cursor = recovery.copy.state.prefix.outbox_cursor(recovery.destination.number());
+    let stale = recovery.copy.batch.get(cursor.clone()).unwrap().unwrap();
+    recovery.receive_part(2, false);
+    recovery.copy.batch.put(Space::Graph, cursor, stale);
+    recovery.copy.batch.write().unwrap();
+    recovery.copy.salvage_after_damage_to(None);
+    recovery.receive_part(2, false);
+    let writes = vec![put(recovery.alice, None, "user", false), recovery.new_object()];
+    recovery.write(Operation::Block(Block(writes)));
+    recovery.source.deliver_all(&mut recovery.destination);
+    assert_eq!(recovery.finish(), 0, "the defect: a healthy shard makes a part twice");
+}
+
+#[test]
+fn the_rows_that_follow_a_delivery_to_an_unverified_copys_intact_cursor_are_delivered() {
+    let mut recovery = Recovery::new();
+    recovery.receive_part(1, false);
+    recovery.copy.salvage_after_damage_to(None);
+    recovery.receive_part(2, false);
+    recovery.assert_only_the_undelivered_row_is_applied();
+}
+
 #[test]
 fn a_retried_part_takes_its_numbers_even_if_its_keys_are_lost() {
     let mut recovery = Recovery::new();
@@ -292,14 +320,14 @@ fn the_retry_of_an_undecided_block_is_not_made_as_a_first_attempt() {
     assert_eq!(recovery.finish(), 0);
 }
 
-#[test]
-fn moves_out_of_a_lost_list_do_not_cost_the_rows_that_were_delivered_behind_them() {
+/// The destination loses a list, and its log ends with two moves out of it and a block's part.
+fn is_part_behind_moves_made(lose: impl Fn(&mut Shard, Key)) -> bool {
     let mut recovery = Recovery::new();
     recovery.link(LinkEdit::Add { time: Some(1), data: vec![7; 1000].into() });
     let new_object = recovery.new_object();
     let Recovery { mut source, mut destination, alice, bob, .. } = recovery;
     source.deliver_all(&mut destination);
-    destination.salvage_after_damage_to(Some(Key::list(bob, FOLLOWED_BY)));
+    lose(&mut destination, Key::list(bob, FOLLOWED_BY));
 
     let confirmed = source.state.last_sequence();
     let [mutes, blocks] = [3, 5].map(|id| LinkType { id, inverse: Some(id + 1) });
@@ -315,7 +343,50 @@ fn moves_out_of_a_lost_list_do_not_cost_the_rows_that_were_delivered_behind_them
         first: confirmed + 1,
         writes,
     });
-    assert!(!destination.head(Key::object(destination.state.last_id())).is_empty());
+    !destination.head(Key::object(destination.state.last_id())).is_empty()
+}
+
+#[test]
+fn moves_out_of_a_lost_list_do_not_cost_the_rows_that_were_delivered_behind_them() {
+    assert!(is_part_behind_moves_made(|shard, list| shard.salvage_after_damage_to(Some(list))));
+}
+
+fn drop_list_and_salvage(shard: &mut Shard, list: Key) {
+    shard.batch.delete(Space::Graph, shard.state.prefix.item(list));
+    shard.batch.write().unwrap();
+    shard.salvage_after_damage_to(None);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn moves_out_of_a_list_that_an_unverified_copy_lacks_do_not_cost_the_rows_behind_them() {
+    assert!(is_part_behind_moves_made(drop_list_and_salvage), "the defect: the block's object is lost");
+}
+
+/// The move may have stopped at first too, so that its data follows in the log.
+#[test]
+fn a_move_that_is_sent_again_with_its_data_gives_an_unverified_copy_the_link() {
+    let mut recovery = Recovery::new();
+    recovery.link(LinkEdit::Add { time: Some(1), data: vec![7; 1000].into() });
+    let Recovery { mut source, mut destination, alice, bob, .. } = recovery;
+    source.deliver_all(&mut destination);
+    drop_list_and_salvage(&mut destination, Key::list(bob, FOLLOWED_BY));
+
+    let (from, confirmed) = (source.number(), source.state.last_sequence());
+    source.edit_link(alice, FOLLOWS, bob, LinkEdit::Retype(LinkType { id: 3, inverse: Some(4) }));
+    let row = source.state.prefix.outbox_write(destination.number(), confirmed + 1);
+    let bare: OutboxWrite = source.batch.load(row).unwrap().unwrap();
+    let OutboxPayload::Move { mut inverse, .. } = bare.payload.clone() else { panic!("{bare:?}") };
+    inverse.assignments[1].value = Some((1, vec![7; 1000].into()));
+    for write in [bare, OutboxWrite::new(OutboxPayload::Inverse(inverse))] {
+        destination.apply(Command::OutboxWrites {
+            from,
+            confirmed,
+            first: confirmed + 1,
+            writes: vec![write],
+        });
+    }
+    assert_eq!(destination.link_times(Key::list(bob, 4)).len(), 1);
 }
 
 /// One replica restarts after every step, and the other never does. The steps include the upgrade and further recoveries.

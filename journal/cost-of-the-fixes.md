@@ -1,7 +1,7 @@
 # What the fixes to a2adec98 cost in speed
 
-By medians, [the latest measurement](#the-third-measurement), of af25e512, gives 4% fewer renders for each core at the feed benchmark's highest rate, which is within the noise. A standalone server's single write takes 45% longer, and its pipelined writes are 20% fewer a second.
-For the first two of those, d9dbce82 gave 10% and 29%, and 080d0f8e gave 9% and 40%. Each measurement has only three runs of each commit, so the sizes are rough. We kept the fixes, and have not profiled them.
+By medians, [the latest measurement](#the-fourth-measurement), of f0f05efa, gives 5% fewer renders for each core at the feed benchmark's highest rate, which is within the noise. A standalone server's single write takes 37% longer, and its pipelined writes are 17% fewer a second. Loading is 11% slower.
+For the first two of those, d9dbce82 gave 10% and 29%, 080d0f8e gave 9% and 40%, and af25e512 gave 4% and 45%. Each measurement has only three runs of each commit, so the sizes are rough. We kept the fixes, and have not profiled them.
 
 ## Conditions
 
@@ -95,3 +95,25 @@ At the highest rate and at the fixed rate, every run was 100.000% on time and ga
 - All three ranges for renders overlap. The same a2adec98 gave 13% fewer renders for each core than in the second measurement, so the change from 9% to 4% is no evidence of a gain.
 - Loading and a standalone server's writes were slower in every pair, including the last, in which the run with the fixes was the quieter.
 - Pipelined writes lost 20%, against 11% and 12% before. The changes after 080d0f8e may have cost that, but the two commits were not compared with each other.
+
+## The fourth measurement
+
+We repeated it with f0f05efa as *after*. The commands, the order, *before* and the kind of machine were the same, and no run was discarded.
+
+| | Before | After | Ratio of medians | Ranges overlap |
+|---|---|---|---|---|
+| Five regions: renders/s/core at the highest rate | **38,591**, 37,452, 40,851 | **36,624**, 37,994, 35,041 | 0.95 | yes |
+| The highest rate, renders/s | 518,419, **539,239**, 552,784 | **535,005**, 543,455, 490,501 | 0.99 | yes |
+| Servers' CPU for a render at 200,000 renders/s, µs | 41.8, 46.4, **42.8** | 45.8, **44.4**, 42.1 | 1.04 | yes |
+| Loading, links/s | 76,270, **76,648**, 77,335 | 69,896, **68,366**, 67,432 | 0.89 | no |
+| Standalone: one client's write, p50, ms | 0.471, **0.455**, 0.447 | **0.623**, 0.615, 0.631 | 1.37 | no |
+| The same, p99, ms | 0.703, **0.679**, 0.671 | **0.895**, 0.863, 0.919 | 1.32 | no |
+| The same, writes/s | 2,045, **2,103**, 2,140 | **1,558**, 1,577, 1,534 | 0.74 | no |
+| One client with pipelines of 100, writes/s | **47,114**, 47,767, 44,683 | **38,979**, 39,769, 38,521 | 0.83 | no |
+| Noise: seconds that the cores waited for the host's, summed over a run of about 115 s | 0.35, **0.51**, 0.57 | **0.57**, 0.36, 0.79 | | |
+
+At the highest rate and at the fixed rate, every run was 100.000% on time, except that the second run of *before* had 99.985% at its highest rate. No run gave a wrong answer. A write in five regions took 395 to 422 ms at the median with either commit.
+
+- This was the quietest of the four measurements, for both commits. Loading and a standalone server's writes were slower in every pair, so noise does not explain those costs.
+- All three ranges for renders overlap. But all four measurements gave fewer renders for each core, by 4% to 10%, so a small cost is likely.
+- The ratios are close to those of the third measurement. They show no further cost of the changes after af25e512, and no gain, but the two commits were not compared with each other.

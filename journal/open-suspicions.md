@@ -4,11 +4,8 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data and wrong answers
 
-- A follower whose clocks are all stopped [dates a write's expiry only when it first sends it](bug-frozen-follower-repeats-once-write.md), if that shard has no stream yet. The write could then outlive its `ONCE` key.
 - If the only cursor that shows a loss is on a shard whose voters have gone back too, and which is later recovered from a learner, [it is judged only at a delivery or a restart](bug-cursor-consulted-only-by-delivery.md).
-- A cursor's [stamp is not checked](bug-lost-cursor-passes.md) once 256 failovers have followed it, so it can then pass by chance, as a stock client's position can.
 - After one real recovery, [the inverse of a removed link stayed](bug-recovery-forgets-lost-ranges.md), which was not traced. `liana check` finds such a link.
-- After a fallback, a client [can return an object that it had only ever seen absent](bug-client-goes-back-after-fresh-read.md). A review saw that, and [the page on hedging](../docs/hedging.md#monotonic-reads-across-followers) states it.
 
 ## Refusals and delays
 

@@ -203,3 +203,72 @@ fn the_token_of_a_lost_write_is_refused_although_it_had_become_a_floor() -> Chec
     assert!(is_refused(&mut cluster, id, &token)?, "the defect: the session gets the older value");
     Ok(())
 }
+
+/// The token has no room for so many exact entries, so it folds the oldest into a floor.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn the_token_of_a_lost_write_is_refused_although_the_session_has_written_to_many_shards() -> Checked {
+    let mut setup = single_server();
+    setup.spec.shards = 32;
+    let (mut cluster, id) = start_cluster(setup)?;
+    write(&mut cluster, id, "kept", "")?;
+    cluster.run_for(SECOND)?;
+    let old_disks = back_up(&cluster, &[HOME.leader]);
+    let (_, mut token) = write(&mut cluster, id, "lost", "")?;
+    let mut last = id;
+    for shard in 1..32 {
+        last = cluster.ids_on(shard).next().expect("ids do not run out");
+        (_, token) = write(&mut cluster, last, "later", &token)?;
+    }
+    cluster.world.kill(HOME.follower);
+    restore_old_disks(&mut cluster, old_disks)?;
+    cluster.world.start(HOME.follower)?;
+    cluster.run_for(5 * SECOND)?;
+    assert!(is_refused(&mut cluster, last, &token)?);
+    assert!(is_refused(&mut cluster, id, &token)?, "the defect: the session gets the older value");
+    Ok(())
+}
+
+/// The position joins a new change's id to a lost change's stamp, as if a fast clock had given both the same version.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_stamp_shows_that_a_position_is_lost_after_hundreds_of_failovers() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    let change = |cluster: &mut Cluster, data: &str| -> Checked<String> {
+        let (version, _) = write(cluster, id, data, "")?;
+        Ok(text(&send(cluster, &format!("XINFO POSITION changes:{SHARD} {version}"))?))
+    };
+    let is_trimmed = |cluster: &mut Cluster, position: &str| -> Checked<bool> {
+        let reply = send(cluster, &format!("XREAD STAMPED COUNT 1 STREAMS changes:{SHARD} {position}"))?;
+        assert!(matches!(reply.code(), None | Some("TRIMMED")), "{reply:?}");
+        Ok(reply.code().is_some())
+    };
+    let fail_over = |cluster: &mut Cluster, terms: u64| -> Checked {
+        let first = term(cluster).expect("the shard has a primary");
+        for _ in 0..terms {
+            cluster.world.isolate(&[HOME.leader]);
+            cluster.run_for(4 * SECOND)?;
+            cluster.world.reconnect_all();
+            cluster.run_for(6 * SECOND)?;
+        }
+        assert!(term(cluster) >= Some(first + terms));
+        Ok(())
+    };
+    let old_disks = back_up(&cluster, &[HOME.leader, NEAR.leader, FAR.leader]);
+    let lost = change(&mut cluster, "lost")?;
+    [HOME, NEAR, FAR].iter().for_each(|region| cluster.world.kill(region.follower));
+    restore_old_disks(&mut cluster, old_disks)?;
+    restart_followers(&mut cluster)?;
+    cluster.run_for(10 * SECOND)?;
+    fail_over(&mut cluster, 1)?;
+    let valid = change(&mut cluster, "new")?;
+    let [(position, _), (_, stamp)] =
+        [&valid, &lost].map(|text| text.rsplit_once('-').expect("it has a stamp"));
+    let lost = format!("{position}-{stamp}");
+    assert!(is_trimmed(&mut cluster, &lost)?);
+
+    fail_over(&mut cluster, 260)?;
+    assert!(!is_trimmed(&mut cluster, &valid)?);
+    assert!(is_trimmed(&mut cluster, &lost)?, "the defect: the lost position passes");
+    Ok(())
+}

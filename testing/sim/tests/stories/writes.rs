@@ -1,10 +1,12 @@
 //! Writes take effect once and in order, through retries, failovers and overload.
 
-use liana_follower::ClientId;
+use liana_follower::{ClientId, StreamPolicy};
+use liana_model::cluster::{ClusterSpec, Survive};
 use liana_model::command::{LinkEdit, ObjectEdit, Operation, Outcome, Refusal};
 use liana_model::{Id, NodeId};
 use liana_protocol::peer::Message;
 use liana_sim::clients::{CommandId, FRIEND};
+use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, MS, SECOND};
 
 use crate::blocks::{block, ids_in_each_region};
@@ -122,6 +124,41 @@ fn a_write_does_not_outlive_its_key_in_a_follower_whose_clocks_were_stopped() ->
     cluster.world.resume(NEAR.follower);
 
     assert_eq!(data_or_error(cluster.reply(waiting)?), "UNAVAILABLE");
+    Ok(())
+}
+
+/// The follower has no stream of the shard, so it knows nothing of the shard's age when the write arrives.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_no_stream() -> Checked {
+    const STOP: u64 = 1200 * SECOND;
+    let mut setup = Setup::standard(1, Survive::Nothing);
+    setup.spec = ClusterSpec::uniform(1, 1, 2, Survive::Nothing);
+    setup.stream_policy = StreamPolicy::OnDemand { linger: 10_000 };
+    let (mut cluster, id) = start_cluster(setup)?;
+    let [stopped, other] = [1, 2];
+    cluster.clients.allow_failures();
+    cluster.world.kill(stopped);
+    cluster.world.start(stopped)?;
+    cluster.run_for(3 * SECOND)?;
+    let write = cluster.model.registry.register(put(id, "first"), true).expect("the write is new");
+    cluster.world.isolate(&[stopped]);
+    let client = cluster.connect(stopped);
+    cluster.send_write(client, write, None);
+    cluster.run_for(10 * MS)?;
+    cluster.world.pause(stopped);
+    cluster.world.break_all_connections(stopped);
+    cluster.world.reconnect_all();
+
+    let retry = cluster.call(other, |cluster, client| cluster.send_write(client, write, None))?;
+    assert_eq!(retry.code(), None);
+    save(&mut cluster, other, put(id, "newer"))?;
+    cluster.run_for(STOP)?;
+    cluster.world.stop_steady_clock(stopped, STOP);
+    cluster.world.set_clock(stopped, -(STOP as i64));
+    cluster.world.resume(stopped);
+    let outcome = cluster.run_for(6 * SECOND);
+    assert!(outcome.is_ok(), "the defect: the write is made again, which the model reports as {outcome:?}");
     Ok(())
 }
 

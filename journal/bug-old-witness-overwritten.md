@@ -26,3 +26,6 @@ Where the items have not been written again, a comparison of the two copies coul
 
 **Review.** A second reviewer looked for a healthy copy whose last change is missing from the feed, after trims, a retention of 0, recoveries and salvages, by reading, and found none. The script still shows the remainder.
 The argument holds only where the items have been written again, so the remainder is open, and not impossible.
+
+**The script.** Since restarted voters [wait for every leader](bug-former-voters-elect.md#every-leader-must-be-heard), its set-up timed out, because the voter refused while the learner was down.
+It now passes `--trust-disk` to reach the same state. With that, it still says `DEFECT` at a2adec98, and says `held` now.

@@ -14,6 +14,10 @@ It was found by reading, as a sibling of [the undecided block's numbers](bug-rec
   The report lists such writes, or says that the copy is unverified, and `liana check --repair` mends the links.
 - **What is left.** The checksum cannot give the numbers back. That needs every backlog's end in each entry's batch, which is up to thousands of numbers, and it would not help after a lost cursor. It was not built.
   Without its cursor, a shard cannot tell a duplicate from a new row: the source sends the same delivery whether its first one was lost, or only the answer to it. The part is then made again, which the report now says. An unverified copy may have a stale cursor, which [is not noticed](bug-stale-cursor-in-unverified-copy.md).
+- **Failed attempt for lost rows.** We kept the links and the purges' deletes among the rows whose numbers are unknown, and had the new history deliver them as new. The script's link then had both sides.
+  But a link that had been deleted after the copy's log ended came back on the healthy shard, and `no_row_that_follows_a_delivery_to_a_lost_cursor_is_applied_twice` failed. It was not kept.
+- **Failed attempt for lost cursors.** We left out the parts of blocks in the first delivery to a lost cursor. The script's part was then made once. But a part that had arrived for the first time was lost, although its block could have been acknowledged.
+  New parts are far more common than repeated ones, so it was not kept. The attempt showed that [a lost cursor can already drop a part](bug-lost-cursor-drops-next-delivery.md).
 
 **Review.** 20,000 random steps of links, trims, upgrades and recoveries raised no false alarm, and a replica that restarted after each had the same counters as one that never did (`an_intact_copy_knows_its_numbers_and_has_the_same_counters_as_any_other`).
 A snapshot copies the same rows that a restart reads, and was not staged. [The checksum's cost grew with the number of shards](bug-backlog-checksum-grows-with-shards.md), which is fixed.

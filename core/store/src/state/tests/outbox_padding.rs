@@ -295,6 +295,20 @@ fn the_rows_that_follow_a_delivery_to_an_unverified_copys_intact_cursor_are_deli
     recovery.assert_only_the_undelivered_row_is_applied();
 }
 
+/// The source sent its second row before it had heard that the first had arrived.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_copy_that_has_lost_a_cursor_keeps_the_next_part() {
+    let mut recovery = Recovery::new();
+    recovery.receive_part(1, false);
+    recovery.link(LinkEdit::Delete);
+    recovery.lose(cursors);
+    recovery.receive_part(2, false);
+    let list = Key::list(recovery.alice, FOLLOWS.id);
+    assert!(!recovery.source.link_times(list).is_empty());
+    assert!(!recovery.copy.link_times(list).is_empty(), "the defect: the part is lost");
+}
+
 #[test]
 fn a_retried_part_takes_its_numbers_even_if_its_keys_are_lost() {
     let mut recovery = Recovery::new();

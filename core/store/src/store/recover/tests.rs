@@ -420,6 +420,7 @@ fn a_complete_log_of_an_older_format_is_replayed_although_the_position_is_stale(
 }
 
 /// Recovers a copy that has applied `applied`, cannot read the `lost` rows or replay its log, and has yet to apply `last`.
+/// It has no feed to restore those rows from.
 fn recover_with_loss(
     topology: Topology,
     applied: Option<EntryPayload>,
@@ -429,6 +430,7 @@ fn recover_with_loss(
 ) -> (Arc<Disk>, Store) {
     let disk = salvaged_disk(vec![(1, None), (1, applied)], |batch| {
         batch.delete(Space::Log, SALVAGED.log_entry(1));
+        batch.clear(Space::Feed, SALVAGED.all());
         log_entry(LogPosition { term: 1, index: 3 }, &last, batch);
     });
     disk.0.damage(Space::Graph, lost);
@@ -513,22 +515,78 @@ fn a_copy_without_any_position_is_listed_with_the_log_that_a_recovery_would_repl
     assert_eq!((reports[0].unapplied, reports[0].last_entry.index), (2, 2), "{reports:?}");
 }
 
-/// The log's last entry puts the first object if it is absent. No range is unreadable, since a whole table is missing.
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object() {
-    let edit = ObjectEdit::Put { kind: "post".into(), data: Bytes::new(), keep_type: false };
-    let operation = Operation::Object { id: 1, if_version: Some(0), edit };
-    let mut last = put(2, 1, (1, 1)).unwrap();
-    last.commands.insert(0, Command::Write(Write { operation, once: None, expires: Millis::MAX }));
-    let disk = salvaged_disk(vec![(1, None), (1, put(1, 1, (0, 1)))], |batch| {
+/// The copy has applied these entries, and then lacks the first object. No range is unreadable, since a whole table is
+/// missing. The log's last entry puts that object if it is absent. Returns the object's data after a recovery.
+fn data_after_a_condition_on_a_missing_object(
+    applied: Vec<Option<EntryPayload>>,
+    spoil: impl FnOnce(&mut WriteBatch),
+) -> Option<Vec<u8>> {
+    let edit = ObjectEdit::Put { kind: "post".into(), data: "new".into(), keep_type: false };
+    let last = edit_first_object(Some(0), edit);
+    let entries = Vec::from_iter([None].into_iter().chain(applied).map(|entry| (1, entry)));
+    let index = entries.len() as u64 + 1;
+    let disk = salvaged_disk(entries, |batch| {
         batch.delete(Space::Log, SALVAGED.log_entry(1));
         batch.delete(Space::Graph, SALVAGED.item(Key::object(1)));
-        log_entry(LogPosition { term: 1, index: 3 }, &Some(last), batch);
+        log_entry(LogPosition { term: 1, index }, &last, batch);
+        spoil(batch);
     });
     let mut store = open(&disk);
     recover(&mut store);
-    assert_eq!(live_objects(&disk, &store), [2], "the defect");
+    let key = store.replica(SALVAGED.shard).unwrap().prefix().item(Key::object(1));
+    Some(Object::decode(&disk.get(Space::Graph, &key).unwrap()?)?.data.to_vec())
+}
+
+fn edit_first_object(if_version: Option<u64>, edit: ObjectEdit) -> Option<EntryPayload> {
+    let operation = Operation::Object { id: 1, if_version, edit };
+    let commands = vec![Command::Write(Write { operation, once: None, expires: Millis::MAX })];
+    put(1, 1, (1, 1)).map(|entry| EntryPayload { commands, ..entry })
+}
+
+#[test]
+fn a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object() {
+    let applied = vec![put(1, 1, (0, 1)), put(1, 2, (1, 1))];
+    assert_eq!(data_after_a_condition_on_a_missing_object(applied, |_| ()).unwrap(), b"xx");
+}
+
+#[test]
+fn the_feed_replaces_an_older_row_that_a_missing_table_has_uncovered() {
+    let uncover = |batch: &mut WriteBatch| {
+        let stale = Object { version: 1, kind: b"post", data: b"x" }.encode();
+        batch.put(Space::Graph, SALVAGED.item(Key::object(1)), stale);
+    };
+    let applied = vec![put(1, 1, (0, 1)), put(1, 2, (1, 1))];
+    assert_eq!(data_after_a_condition_on_a_missing_object(applied, uncover).unwrap(), b"xx");
+}
+
+/// The object was deleted, so the condition had held. The feed may lack any one of its three rows.
+#[test]
+fn the_feed_does_not_restore_a_deleted_object() {
+    for lost in [None, Some(0), Some(1), Some(2)] {
+        let applied = vec![put(1, 1, (0, 1)), edit_first_object(None, ObjectEdit::Delete), put(2, 1, (1, 1))];
+        let data = data_after_a_condition_on_a_missing_object(applied, |batch| {
+            let mut rows = Vec::new();
+            let all = SALVAGED.all();
+            let mut visit = |key: &[u8], _: &[u8]| {
+                rows.push(RawKey::from_slice(key));
+                true
+            };
+            batch.engine().scan(Space::Feed, &all.start[..]..&all.end[..], &mut visit).unwrap();
+            assert_eq!(rows.len(), 3);
+            if let Some(lost) = lost {
+                batch.delete(Space::Feed, rows.swap_remove(lost));
+            }
+        });
+        assert_eq!(data.unwrap(), b"new", "{lost:?}");
+    }
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object_and_its_feed() {
+    let lose_feed = |batch: &mut WriteBatch| batch.clear(Space::Feed, SALVAGED.all());
+    let data = data_after_a_condition_on_a_missing_object(vec![put(1, 1, (0, 1))], lose_feed);
+    assert_ne!(data.as_deref(), Some(&b"new"[..]), "the defect");
 }
 
 /// The older formats keep no second position, so nothing shows which entries were committed.

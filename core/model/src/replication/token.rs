@@ -11,10 +11,10 @@
 //!
 //! # Floors
 //!
-//! A session may write to thousands of shards, and a token must stay within 1 KiB. So old entries are *folded*: they
+//! A session may write to thousands of shards, and a token must stay within 1 KiB. So the oldest are *folded*: they
 //! are removed, and replaced by one *floor* for each region. The floor is the highest folded version, and it applies to
 //! every shard whose *first home*, its home when the cluster was created, is that region. Here three shards have the
-//! same home, and their versions are shown as times:
+//! same home, there is room for one, and their versions are shown as times:
 //!
 //! ```text
 //!  shard 3: 10:00:00     fold     floor:   10:00:20
@@ -53,10 +53,6 @@ const MAX_TEXT: usize = 1024;
 const MAX_JOINED: usize = 16 << 10;
 /// The most exact entries. With a floor for each of 32 regions as well, a token stays within [`MAX_TEXT`].
 const MAX_EXACT: usize = 24;
-/// An entry is folded if it is this much older than the token's newest entry of the same home. Entries of different
-/// homes are not compared: another home's clock may be minutes ahead, and a fresh write that became a floor would send
-/// its reads to another region.
-const FOLD_AFTER_US: u64 = 60_000_000;
 const SIGNATURE_BYTES: usize = size_of::<Signature>();
 /// Added to a region's number to make the key of its floor. Shards are numbered far below it.
 const FLOOR: u16 = 0x8000;
@@ -208,14 +204,9 @@ impl Token {
         exact.sort_unstable_by_key(|&(entry, fate)| std::cmp::Reverse((fate == Fate::Lost, entry.version)));
         let floors = FLOOR..FLOOR + topology.planned_regions() as u16;
         self.entries.retain(|entry| floors.contains(&entry.key));
-        for (rank, &(entry, fate)) in exact.iter().enumerate() {
+        for (rank, &(entry, _)) in exact.iter().enumerate() {
             let home = topology.first_home(entry.key);
-            let newest_of_home = exact
-                .iter()
-                .find(|(other, fate)| *fate != Fate::Lost && topology.first_home(other.key) == home);
-            let is_old = fate != Fate::Lost
-                && newest_of_home.is_some_and(|(newest, _)| newest.version - entry.version > FOLD_AFTER_US);
-            if !is_old && rank < MAX_EXACT {
+            if rank < MAX_EXACT {
                 self.raise(entry);
             } else if self.exact(entry.key) < entry.version {
                 self.raise(Entry { key: FLOOR + u16::from(home), stamp: None, ..entry });
@@ -302,9 +293,9 @@ mod tests {
         for (first, kept) in [(5, 2), (3, 1)] {
             let mut token = Token::default();
             token.raise(Entry { key: 3, stamp: Some(Stamp { history: 0, nonce: 1 }), version: first });
-            token.cover(3, 5 * FOLD_AFTER_US);
+            token.cover(3, 300_000_000);
             let token = parse(&token.encode(topology, two_terms, KEY)).unwrap();
-            assert_eq!((token.entries_of(3).len(), token.exact(3)), (kept, 5 * FOLD_AFTER_US));
+            assert_eq!((token.entries_of(3).len(), token.exact(3)), (kept, 300_000_000));
             assert_eq!(token.highest_floor(), 0);
         }
     }
@@ -339,7 +330,7 @@ mod tests {
         let topology = &cluster("ours");
         let mut token = Token::default();
         let homed = |home| (0..4096).filter(move |&shard| topology.first_home(shard) == home);
-        homed(0).take(3).for_each(|shard| token.cover(shard, 5 * FOLD_AFTER_US));
+        homed(0).take(3).for_each(|shard| token.cover(shard, 300_000_000));
         homed(1).take(3).for_each(|shard| token.cover(shard, 7));
         assert_eq!(parse(&token.encode(topology, two_terms, KEY)).unwrap().floor(1), 0);
     }

@@ -183,7 +183,6 @@ fn a_recovery_trims_every_lost_position_and_locks_no_user_out_although_the_clock
 
 /// A write to another shard, over a minute later, folds the token's entry into a floor.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn the_token_of_a_lost_write_is_refused_although_it_had_become_a_floor() -> Checked {
     let mut setup = single_server();
     setup.spec.shards = 2;

@@ -129,7 +129,6 @@ fn a_write_does_not_outlive_its_key_in_a_follower_whose_clocks_were_stopped() ->
 
 /// The follower has no stream of the shard, so it knows nothing of the shard's age when the write arrives.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_no_stream() -> Checked {
     const STOP: u64 = 1200 * SECOND;
     let mut setup = Setup::standard(1, Survive::Nothing);

@@ -1,6 +1,6 @@
 # A follower that woke from a long freeze or a suspend made a `ONCE` write again
 
-**Status: fixed, except [for a stock client's write that a proxy has held](#what-no-follower-can-tell), and [for a shard that has no stream](bug-stopped-follower-without-stream-repeats-write.md).**
+**Status: fixed, except [for a stock client's write that a proxy has held](#what-no-follower-can-tell), and [for a follower that has just started with a fast clock](bug-stopped-follower-without-stream-repeats-write.md#what-is-left).**
 
 **How it showed.** A follower was stopped for longer than a key lasts, with writes in its sockets or in its queue. The clients retried elsewhere, and wrote newer values. The follower woke, and made the old writes over them
 (`frozen_follower_applies_once_write_twice.py` and `suspended_follower_applies_once_write_twice.py` in `testing/defects`).
@@ -13,7 +13,7 @@
 - In the follower: the steady clock is `CLOCK_BOOTTIME`, and a write that is past its deadline is never sent.
 - Anywhere after that: the expiry is fixed by the shard's age when the write arrives, and is never extended. This holds even if a hypervisor stops all of the machine's clocks.
 
-**What is left.** If all clocks are stopped, a write whose shard has no stream yet [gets its expiry when it is first sent](bug-stopped-follower-without-stream-repeats-write.md). And no follower can tell [how long a proxy has held a stock client's command](#what-no-follower-can-tell).
+**What is left.** If all clocks are stopped, a write whose shard has no stream yet [is dated by the follower's wall clock](bug-stopped-follower-without-stream-repeats-write.md), which may be fast. And no follower can tell [how long a proxy has held a stock client's command](#what-no-follower-can-tell).
 
 **Tests.** `freezes::a_follower_makes_no_write_that_has_waited_in_a_socket_or_a_backlog_through_a_long_suspend`, and the story `a_write_does_not_outlive_its_key_in_a_follower_whose_clocks_were_stopped` with the planted defect `expiry-extended`.
 

@@ -29,3 +29,4 @@ The argument holds only where the items have been written again, so the remainde
 
 **The script.** Since restarted voters [wait for every leader](bug-former-voters-elect.md#every-leader-must-be-heard), its set-up timed out, because the voter refused while the learner was down.
 It now passes `--trust-disk` to reach the same state. With that, it still says `DEFECT` at a2adec98, and says `held` now.
+A reviewer found it as strict as before. Its verdict, restarts and timing are unchanged, and the option only removes a defence that would hide the bug.

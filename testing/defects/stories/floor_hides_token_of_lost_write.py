@@ -3,6 +3,6 @@
 from ignored_story import *
 
 judge(
-    "lost_writes::the_token_of_a_lost_write_is_refused_although_it_had_become_a_floor",
+    "lost_writes::the_token_of_a_lost_write_is_refused_although_the_session_wrote_elsewhere_much_later",
     "a read with the token gets the value from before the first write",
 )

@@ -3,7 +3,7 @@
 //! A session that writes to many shards at once gets a token with a recent [floor](liana_model::token). An idle shard's
 //! version rises only every 20 seconds. Until then, the session's first read of that shard would wait for a barrier, which
 //! may cross regions, and would fail in a region that is cut off. So the follower that signed the token sends the barriers
-//! itself. Most floors are a minute old, and busy shards pass any floor by themselves, so this is seldom needed.
+//! itself. Most floors are old, and busy shards pass any floor by themselves, so this is seldom needed.
 
 use std::sync::atomic::Ordering::Relaxed;
 

@@ -181,9 +181,9 @@ fn a_recovery_trims_every_lost_position_and_locks_no_user_out_although_the_clock
     Ok(())
 }
 
-/// A write to another shard, over a minute later, folds the token's entry into a floor.
+/// A write to another shard, over a minute later, must not fold the token's entry into a floor.
 #[test]
-fn the_token_of_a_lost_write_is_refused_although_it_had_become_a_floor() -> Checked {
+fn the_token_of_a_lost_write_is_refused_although_the_session_wrote_elsewhere_much_later() -> Checked {
     let mut setup = single_server();
     setup.spec.shards = 2;
     let (mut cluster, id) = start_cluster(setup)?;
@@ -269,5 +269,51 @@ fn a_stamp_shows_that_a_position_is_lost_after_hundreds_of_failovers() -> Checke
     fail_over(&mut cluster, 260)?;
     assert!(!is_trimmed(&mut cluster, &valid)?);
     assert!(is_trimmed(&mut cluster, &lost)?, "the defect: the lost position passes");
+    Ok(())
+}
+
+/// Old entries stay exact, so they are checked against every later term and history.
+#[test]
+fn an_old_entry_refuses_no_read_after_failovers_in_a_cut_off_region_or_after_a_recovery() -> Checked {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    cluster.clients.allow_failures();
+    let other = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
+    let (_, mut token) = write(&mut cluster, id, "old", "")?;
+    let first = token.clone();
+    for round in 0..270 {
+        let leader = [HOME.leader, NEAR.leader, FAR.leader][round % 3];
+        cluster.world.kill(leader);
+        cluster.run_for(4 * SECOND)?;
+        cluster.world.start(leader)?;
+        cluster.run_for(4 * SECOND)?;
+        if round % 10 == 0 {
+            let elsewhere = cluster.ids_on(SHARD + 1).next().expect("ids do not run out");
+            (_, token) = write(&mut cluster, elsewhere, round, &token)?;
+            assert!(!is_refused(&mut cluster, id, &token)? && token.len() <= 1024);
+        }
+    }
+    (_, token) = write(&mut cluster, other, "new", &format!("{token}.{first}"))?;
+    cluster.run_for(SECOND)?;
+    cluster.world.isolate(&[HOME.leader, HOME.follower]);
+    cluster.run_for(10 * SECOND)?;
+    assert!(!is_refused(&mut cluster, id, &token)?);
+
+    let mut setup = single_server();
+    setup.spec.shards = 2;
+    let (mut cluster, id) = start_cluster(setup)?;
+    let other = cluster.ids_on(SHARD + 1).next().expect("ids do not run out");
+    write(&mut cluster, id, "kept", "")?;
+    let old_disk = cluster.world.back_up(HOME.leader);
+    let (_, token) = write(&mut cluster, id, "lost", "")?;
+    cluster.run_for(100 * SECOND)?;
+    let (_, token) = write(&mut cluster, other, "later", &token)?;
+    cluster.world.lose_writes(HOME.leader, old_disk);
+    cluster.world.start(HOME.leader)?;
+    restart_followers(&mut cluster)?;
+    assert_refuses(&mut cluster, id)?;
+    recover_all(&mut cluster, HOME.leader, CopyState::Rebuilding)?;
+    assert!(!is_refused(&mut cluster, id, &token)?);
+    let (_, token) = write(&mut cluster, other, "after", &token)?;
+    assert!(!is_refused(&mut cluster, id, &token)? && !is_refused(&mut cluster, other, &token)?);
     Ok(())
 }

@@ -50,3 +50,4 @@ mod stale_followers;
 mod subscriptions;
 mod upgrades;
 mod writes;
+mod wrong_clock_writes;

@@ -130,7 +130,19 @@ fn a_write_does_not_outlive_its_key_in_a_follower_whose_clocks_were_stopped() ->
 /// The follower has no stream of the shard, so it knows nothing of the shard's age when the write arrives.
 #[test]
 fn a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_no_stream() -> Checked {
+    stop_follower_without_stream(false)
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_just_started_with_a_fast_clock() -> Checked
+{
+    stop_follower_without_stream(true)
+}
+
+fn stop_follower_without_stream(has_fast_clock: bool) -> Checked {
     const STOP: u64 = 1200 * SECOND;
+    let skew = if has_fast_clock { STOP as i64 } else { 0 };
     let mut setup = Setup::standard(1, Survive::Nothing);
     setup.spec = ClusterSpec::uniform(1, 1, 2, Survive::Nothing);
     setup.stream_policy = StreamPolicy::OnDemand { linger: 10_000 };
@@ -138,8 +150,12 @@ fn a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_no_stream() -
     let [stopped, other] = [1, 2];
     cluster.clients.allow_failures();
     cluster.world.kill(stopped);
+    if has_fast_clock {
+        cluster.world.isolate(&[stopped]);
+        cluster.world.set_clock(stopped, skew);
+    }
     cluster.world.start(stopped)?;
-    cluster.run_for(3 * SECOND)?;
+    cluster.run_for(if has_fast_clock { 10 * MS } else { 3 * SECOND })?;
     let write = cluster.model.registry.register(put(id, "first"), true).expect("the write is new");
     cluster.world.isolate(&[stopped]);
     let client = cluster.connect(stopped);
@@ -154,7 +170,7 @@ fn a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_no_stream() -
     save(&mut cluster, other, put(id, "newer"))?;
     cluster.run_for(STOP)?;
     cluster.world.stop_steady_clock(stopped, STOP);
-    cluster.world.set_clock(stopped, -(STOP as i64));
+    cluster.world.set_clock(stopped, skew - STOP as i64);
     cluster.world.resume(stopped);
     let outcome = cluster.run_for(6 * SECOND);
     assert!(outcome.is_ok(), "the defect: the write is made again, which the model reports as {outcome:?}");

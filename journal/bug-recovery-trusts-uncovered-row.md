@@ -10,4 +10,4 @@ Open. The script is `stories/recovery_trusts_uncovered_row.py`. It was found by 
   [The plan](bug-recovery-plan-omits-logs-end.md) lists the range, and warns that a refused write may be made.
 
 **Review.** We agree with the two executions. If the lost write has the same version and size in both, the counters are equal too, and no readable row says which object it changed.
-The argument covers only a write that has left the log and the feed. While a complete feed still has it, the recovery now [restores the object](bug-unverified-copy-makes-refused-write.md) (`the_feed_replaces_an_older_row_that_a_missing_table_has_uncovered`). The applied part of the log is not used.
+The argument covers only a write that has left the log and the feed. While a complete feed still has it, the recovery now [restores the object](bug-unverified-copy-makes-refused-write.md) (`the_feed_replaces_an_older_row_that_a_missing_table_has_uncovered`). The applied part of the log is not used, and an uncovered object that the feed shows as deleted is not deleted again.

@@ -1,6 +1,6 @@
 # A recovery from an unverified copy makes a write that had been refused
 
-**Status: partly fixed.** It remains if the feed no longer has the object, or is itself incomplete. The script is `stories/unverified_copy_makes_refused_write.py`.
+**Status: partly fixed.** It remains if the feed no longer has the object, or is itself incomplete or stale. The script is `stories/unverified_copy_makes_refused_write.py`.
 
 **How it shows.** The end of a log holds a put with `IFVERSION 0`, which was refused. A salvage has lost the table with that object, and the recovery makes the put.
 
@@ -18,3 +18,6 @@ That is the usual outcome of such a put, so acknowledged writes would be lost fr
 
 **The two executions.** In one, the missing table held the object, and the put was refused. In the other, the earlier write had gone to another id of that table, and the put was made. Once that write has left the log and the feed, the readable rows are the same.
 That does not cover a write that is still in the applied part of the log, or in an incomplete feed. Neither is used.
+
+**Review.** [A stale feed restored a deleted object](bug-stale-feed-restores-deleted-object.md), so the fix was narrowed. `the_feed_restores_an_object_of_an_unreadable_range_in_every_format` restores an updated object byte for byte, in formats 9 and 10.
+By reading: one function writes every object, and gives the feed its whole type and data. A retention of 0 leaves nothing to restore. The objects in memory are bounded by the feed's size. New damage in the feed was not staged.

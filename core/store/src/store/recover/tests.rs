@@ -581,6 +581,101 @@ fn the_feed_does_not_restore_a_deleted_object() {
     }
 }
 
+/// The copy has put the first two objects, and has applied `later`, which deletes the first. Missing tables then take its
+/// counters and its feed back to before `later`. Returns the objects after a recovery.
+fn objects_after_stale_counters(
+    later: Vec<Option<EntryPayload>>,
+    spoil: impl FnOnce(&StateMachine, &mut WriteBatch),
+) -> Vec<Id> {
+    let earlier = || vec![(1, None), (1, put(1, 1, (0, 1))), (1, put(2, 1, (1, 1)))];
+    let before = salvaged_disk(earlier(), |_| ());
+    let entries = earlier().into_iter().chain(later.into_iter().map(|entry| (1, entry))).collect();
+    let disk = salvaged_disk(entries, |batch| {
+        let state = StateMachine::open(&**batch.engine(), SALVAGED, &topology()).unwrap();
+        let counters = before.get(Space::Graph, &SALVAGED.applied_state()).unwrap().unwrap();
+        batch.put(Space::Graph, SALVAGED.applied_state(), counters);
+        batch.delete(Space::Log, SALVAGED.log_entry(1));
+        let feed_end = StateMachine::open(&*before, SALVAGED, &topology()).unwrap().feed_info().last;
+        batch.clear(Space::Feed, SALVAGED.feed_rows(feed_end, liana_model::feed::FeedId::END));
+        spoil(&state, batch);
+    });
+    assert_eq!(objects(&disk, SALVAGED), [2]);
+    let mut store = open(&disk);
+    recover(&mut store);
+    live_objects(&disk, &store)
+}
+
+/// The block is applied again, and then its condition fails, because the second object already has its new version.
+#[test]
+fn a_stale_feed_does_not_restore_an_object_that_a_block_has_deleted() {
+    let writes = vec![
+        BlockWrite::Object { id: 1, if_version: None, edit: ObjectEdit::Delete },
+        BlockWrite::Object { id: 2, if_version: Some(version_of_second_object()), edit: update() },
+    ];
+    let operation = Operation::Block(Block(writes));
+    let commands = vec![Command::Write(Write { operation, once: None, expires: Millis::MAX })];
+    let block = put(3, 1, (1, 1)).map(|entry| EntryPayload { commands, ..entry });
+    assert_eq!(objects_after_stale_counters(vec![block], |_, _| ()), [2]);
+}
+
+fn version_of_second_object() -> u64 {
+    let disk = salvaged_disk(vec![(1, None), (1, put(1, 1, (0, 1))), (1, put(2, 1, (1, 1)))], |_| ());
+    StateMachine::open(&*disk, SALVAGED, &topology()).unwrap().watermark().version
+}
+
+fn update() -> ObjectEdit {
+    ObjectEdit::Update("new".into())
+}
+
+/// The log still has an update of the first object, but not its deletion.
+fn objects_after_a_lost_deletion(has_second_position: bool) -> Vec<Id> {
+    let later = vec![edit_first_object(None, update()), edit_first_object(None, ObjectEdit::Delete)];
+    objects_after_stale_counters(later, |state, batch| {
+        batch.delete(Space::Log, SALVAGED.log_entry(5));
+        if has_second_position {
+            copies::save_second_position(state, batch);
+        }
+    })
+}
+
+#[test]
+fn a_stale_feed_does_not_restore_an_object_whose_deletion_has_left_the_log() {
+    assert_eq!(objects_after_a_lost_deletion(true), [2]);
+}
+
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_stale_feed_does_not_restore_a_deleted_object_although_nothing_shows_that_it_is_stale() {
+    assert_eq!(objects_after_a_lost_deletion(false), [2], "the defect");
+}
+
+/// The recovery makes the object's range readable, and the feed has the object.
+#[test]
+fn the_feed_restores_an_object_of_an_unreadable_range_in_every_format() {
+    for format in [Format::COMPACT_FEED, Format::SAFEGUARDS] {
+        let in_format = |entry: Option<_>| entry.map(|it| EntryPayload { format, ..it });
+        let edit = ObjectEdit::Put { kind: "other".into(), data: "newer".into(), keep_type: false };
+        let applied = [None, put(1, 1, (0, 1)), edit_first_object(None, update())];
+        let disk = salvaged_disk(applied.map(|entry| (1, in_format(entry))).into(), |batch| {
+            batch.delete(Space::Log, SALVAGED.log_entry(1));
+            log_entry(LogPosition { term: 1, index: 4 }, &in_format(edit_first_object(Some(0), edit)), batch);
+        });
+        let key = SALVAGED.item(Key::object(1));
+        let row = disk.get(Space::Graph, &key).unwrap();
+        disk.0.damage(Space::Graph, SALVAGED.heads_of(&(Key::object(1)..=Key::object(1))));
+        disk.0.scrub();
+        let mut store = open(&disk);
+        let report =
+            store.copies().unwrap().into_iter().find(|it| (it.shard, it.number) == (0, SALVAGED.copy));
+        let mut unreadable = report.unwrap().unreadable;
+        unreadable.retain(|part| *part != Unreadable::Unverified);
+        let order = Recovery { accepted_damage: Unreadable::digest(&unreadable), ..order() };
+        let recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
+        assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Ok(()));
+        assert_eq!(disk.get(Space::Graph, &key).unwrap(), row, "{format:?}");
+    }
+}
+
 #[test]
 #[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object_and_its_feed() {

@@ -156,14 +156,14 @@ The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *
 Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../README.md#known-issues) list what is still open, [another page](open-suspicions.md) what is only suspected, and
 [the list of promises](../testing/promises/PROMISES.md) says which promises are still broken.
 
-### Promises that are still broken (34 of 100)
+### Promises that are still broken (38 of 100)
 
-- [The brief](../testing/promises/PROMISES.md#the-brief): B1, B2, B3, B6, B10, B11
-- [The nine promises](../testing/promises/PROMISES.md#the-nine-promises): P1, P2, P3, P4c, P6a, P6b, P7a, P9a, P9b
+- [The brief](../testing/promises/PROMISES.md#the-brief): B1, B2, B3, B4, B6, B10, B11
+- [The nine promises](../testing/promises/PROMISES.md#the-nine-promises): P1, P2, P3, P4b, P4c, P6a, P6b, P7a, P9a, P9b
 - [Further guarantees](../testing/promises/PROMISES.md#further-guarantees): G1, G2, G4, G10, G11, G14, G15, G17, G22, G25, G26, G31, G32, G34, G35, G36, G37, G39
-- [Tools and clients](../testing/promises/PROMISES.md#tools-and-clients): T8
+- [Tools and clients](../testing/promises/PROMISES.md#tools-and-clients): T8, T17, T18
 
-### Open, or fixed in part (48)
+### Open, or fixed in part (63)
 
 They are grouped by why they are open. Where an entry's first bug is fixed, the group is that of the case which it leaves.
 
@@ -181,7 +181,7 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [Three kinds of fork stopped the present voters](bug-forks-stop-present-voters.md)
 - [A replaced history stops a recovered shard whose voter has restarted](bug-replaced-history-stops-restarted-shard.md)
 
-#### Tried, and not fixed (12)
+#### Tried, and not fixed (26)
 
 - [The replay of a salvaged log applied a write that had never been committed](bug-replay-applies-replaced-entry.md)
 - [The replay discarded a recovered shard's rows if its log had lost its header](bug-replay-trusts-log-without-header.md)
@@ -189,6 +189,20 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [A recovery makes a write that was refused for its cost](bug-recovery-makes-costly-write.md)
 - [A recovery loses a conditional write that followed a refused write to a lost item](bug-recovery-loses-condition-behind-refused-write.md)
 - [A former primary that was suspended with its follower acknowledges a retype whose link lacks a side](bug-suspended-former-primary-acknowledges-retype.md)
+- [A copy that has lost rows of its outbox numbers the end of its log wrongly](bug-lost-outbox-rows-shift-numbers.md)
+- [A recovery that loses a key or a placement lets a retry be made again](bug-recovery-loses-once-keys.md)
+- [A recovery from an unverified copy makes a write that had been refused](bug-unverified-copy-makes-refused-write.md)
+- [A token's floor hides a lost write](bug-floor-hides-lost-write.md)
+- [A recovery leaves out acknowledged writes that it cannot decide](bug-recovery-drops-undecided-writes.md)
+- [A copy that has lost a cursor takes the next delivery for one behind a gap](bug-lost-cursor-drops-next-delivery.md)
+- [A recovery restores a deleted object from a stale feed](bug-stale-feed-restores-deleted-object.md)
+- [A stale cursor in an unverified copy makes a healthy shard repeat a row](bug-stale-cursor-in-unverified-copy.md)
+- [In an unverified copy, a delivery stops at a move out of a missing list](bug-unverified-copy-stops-at-move.md)
+- [A late recovery order reaches a node that has not heard of the other recovery](bug-late-order-reaches-uninformed-node.md)
+- [A shard on old disks serves until its probe has had its turn](bug-old-disk-serves-until-probe.md)
+- [A follower whose clocks were stopped repeats a write whose shard had no stream](bug-stopped-follower-without-stream-repeats-write.md)
+- [A lost cursor passes once 256 failovers have followed its version](bug-lost-cursor-passes-after-many-failovers.md)
+- [A client returns a deleted object that it had only ever seen absent](bug-client-forgets-absence.md)
 - [A move between very distant regions still fails some blocks](bug-move-fails-very-distant-blocks.md)
 - [A stopping leader's handover fails blocks between distant regions](bug-stopping-leader-fails-distant-blocks.md)
 - [Blocks that wait for new ids make other clients' links end in `UNKNOWN`](bug-paced-ids-stall-other-links.md)
@@ -196,12 +210,13 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [A bulk load waits in its socket for longer than five seconds](bug-bulk-load-waits-in-socket.md)
 - [On slow disks, changes reach a waiting consumer many seconds late](bug-slow-streams-are-left-out.md)
 
-#### No time to try (14)
+#### No time to try (15)
 
-- [A copy that has lost rows of its outbox numbers the end of its log wrongly](bug-lost-outbox-rows-shift-numbers.md)
-- [A recovery that loses a key or a placement lets a retry be made again](bug-recovery-loses-once-keys.md)
-- [A recovery from an unverified copy makes a write that had been refused](bug-unverified-copy-makes-refused-write.md)
-- [A token's floor hides a lost write](bug-floor-hides-lost-write.md)
+- [Remote leaders that get no CPU look like a partition](bug-starved-leaders-look-like-partition.md)
+- [A snapshot stalls for ten seconds if its receiver was briefly unheard](bug-dropped-chunk-answers-stall-snapshot.md)
+- [A late stream from the local leader makes a region that is cut off hold its reads](bug-late-local-stream-holds-reads.md)
+- [One slow turn makes the follower shed writes that could have finished](bug-slow-turn-sheds-writes-that-could-finish.md)
+- [A new connection makes a primary lose the election that begins its era](bug-new-connection-delays-new-era.md)
 - [A fork that a learner has followed stops the present voters if that learner has restarted](bug-fork-in-learner-stops-present-voters.md)
 - [On slow disks, writes and elections waited for more syncs than they need](bug-serial-syncs.md)
 - [Two regions that were cut off together refused a shard, if one had a newer replica that had restarted](bug-two-cut-regions-refuse.md). Its case without a working replica is impossible to fix.

@@ -1,0 +1,34 @@
+# The seeds that were run after the fixes
+
+These seeds of [the simulator](simulator.md) were new, and ran as the last fixes landed. A seed can give another run on another commit.
+None showed lost data, a wrong answer or a crash of the server. Those that still fail are refusals, and each is a [known issue](../README.md#known-issues).
+
+The table has only the batches that had finished when this was written. A run of 100,000 seeds on one commit was begun three times, and none is complete: the code changed, and the machine was busy.
+
+| Seeds | Count | Commit | Failures |
+|---|---|---|---|
+| From 160000000 | 18,000 | six, from 01f7a86d to cf3a40f2 | 2 |
+| From 161000000, with `--damage` | 18,000 | the same six | 3 |
+| Further seeds with `--damage` | 21,000 | 04d5cdd7 | none |
+| 170000000..170010000 | 10,000 | cb3d605d | 5 |
+| 171000000..171040000 | 40,000 | d235bcb6 | 9 |
+| 172000000..172005000 | 5,000 | 0bda35e1 | 2 |
+
+The code of `liana recover` changed after 04d5cdd7, last at c1588989, so these damage seeds do not cover its final state.
+
+## The failures
+
+| Seeds | Cause | Status |
+|---|---|---|
+| 160002147, 160004562, 170005574, 171003278, 171014794, 171021824, 171028192, 172002907 | [Two regions are cut off together, and one has a newer replica that has restarted.](bug-old-format-two-cut-regions-refuse.md) | Open before format 10 |
+| 170000432, 171037023, 172003480 | [A follower holds reads until each remote leader has been asked.](bug-old-format-holds-reads-for-scouts.md) | Open before format 10 |
+| 170004556 | [A late local stream holds the reads of a region that is cut off.](bug-late-local-stream-holds-reads.md) | Open |
+| 170008049, 171029309 | [One slow turn sheds writes that could have finished.](bug-slow-turn-sheds-writes-that-could-finish.md) | Open |
+| 171017803 | [A chain of writes that must take turns is shed.](bug-writes-behind-blocks-refused.md) | Open |
+| 171017350 | [A snapshot stalls after its receiver's answers were dropped.](bug-dropped-chunk-answers-stall-snapshot.md) | Open |
+| 171020518 | [A new connection delays the election that begins an era.](bug-new-connection-delays-new-era.md) | Open |
+| 161005882, 161015178 | [A copy that its log could restore was listed as empty.](bug-replayable-copy-listed-as-empty.md) The second was only seen to fail alike, and to pass with the same commit. | Fixed at 04d5cdd7 |
+| 161016129 | [The simulated leaders did not tell an unknown follower of a loss](bug-simulator-omits-notice-of-loss.md), as the real ones do. | Fixed in the simulator |
+| 170002629 | [The checker counted a sole voter's term that never reached its disk.](bug-checker-counts-unsynced-primary.md) | Fixed in the checker |
+
+The first two rows give the same error. A trace cuts each message at 400 characters, which can hide the heartbeat that tells them apart, so raise that limit in `world/environment.rs` to read one.

@@ -216,6 +216,7 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [Remote leaders that get no CPU look like a partition](bug-starved-leaders-look-like-partition.md)
 - [A snapshot stalls for ten seconds if its receiver was briefly unheard](bug-dropped-chunk-answers-stall-snapshot.md)
 - [A late stream from the local leader makes a region that is cut off hold its reads](bug-late-local-stream-holds-reads.md)
+- [A follower that has just started holds its reads again when its first stream opens](bug-first-stream-leaves-reads-held.md)
 - [One slow turn makes the follower shed writes that could have finished](bug-slow-turn-sheds-writes-that-could-finish.md)
 - [A new connection makes a primary lose the election that begins its era](bug-new-connection-delays-new-era.md)
 - [A fork that a learner has followed stops the present voters if that learner has restarted](bug-fork-in-learner-stops-present-voters.md)

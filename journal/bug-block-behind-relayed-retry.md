@@ -3,6 +3,7 @@
 **Status: open.**
 
 **How it showed.** At d587dc31, damage seed 151006176 broke promise 6. With round trips of 226 to 279 ms, a block got `OVERLOADED` behind a single earlier block, long after the last fault.
+In damage seed 173019795, at c1588989, a single write to the retried block's link was refused in the same way, before any fault.
 
 **Cause.** The earlier block was the retry of one that had been [delegated](../core/model/src/replication/pipeline.rs). Its own coordinator names the delegate, and turns the rest of its run away. The follower waits for those refusals, and then relays the retry through the same coordinator.
 The parts of a relayed block keep no order with its chain, so the next block waits for its answer. In the seed that came after 2.5 s, which left the next block too little time for its own round trips.

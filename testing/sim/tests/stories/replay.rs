@@ -76,3 +76,11 @@ fn a_new_connection_does_not_make_a_primary_lose_the_election_that_begins_its_er
     let result = simulate(171_020_518, false).map(drop);
     assert!(result.is_ok(), "the defect: {result:?}");
 }
+
+/// This has no story yet. If this seed's run shifts, the bug needs another, and is not thereby fixed.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn a_follower_that_has_just_started_does_not_hold_reads_after_its_first_stream_has_caught_up() {
+    let result = simulate(174_002_916, false).map(drop);
+    assert!(result.is_ok(), "the defect: {result:?}");
+}

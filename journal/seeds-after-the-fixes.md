@@ -14,7 +14,7 @@ The table has only the batches that had finished when this was written. No run o
 | 171000000..171040000 | 40,000 | d235bcb6 | 9 |
 | 172000000..172005000 | 5,000 | 0bda35e1 | 2 |
 | 173000000..173030000, with `--damage` | 30,000 | c1588989 | 2 |
-| 174000000..174010000 | 10,000 | c1588989 | 1 |
+| 174000000..174025000 | 25,000 | c1588989 | 4 |
 
 Commit c1588989 is the last change to the server.
 
@@ -22,13 +22,13 @@ Commit c1588989 is the last change to the server.
 
 | Seeds | Cause | Status |
 |---|---|---|
-| 160002147, 160004562, 170005574, 171003278, 171014794, 171021824, 171028192, 172002907 | [Two regions are cut off together, and one has a newer replica that has restarted.](bug-old-format-two-cut-regions-refuse.md) | Open before format 10 |
+| 160002147, 160004562, 170005574, 171003278, 171014794, 171021824, 171028192, 172002907, 174013482, 174024163 | [Two regions are cut off together, and one has a newer replica that has restarted.](bug-old-format-two-cut-regions-refuse.md) | Open before format 10 |
 | 170000432, 171037023, 172003480 | [A follower holds reads until each remote leader has been asked.](bug-old-format-holds-reads-for-scouts.md) | Open before format 10 |
 | 170004556 | [A late local stream holds the reads of a region that is cut off.](bug-late-local-stream-holds-reads.md) | Open |
 | 174002916 | [A follower that has just started holds its reads twice.](bug-first-stream-leaves-reads-held.md) | Open |
 | 170008049, 171029309 | [One slow turn sheds writes that could have finished.](bug-slow-turn-sheds-writes-that-could-finish.md) | Open |
 | 171017803 | [A chain of writes that must take turns is shed.](bug-writes-behind-blocks-refused.md) | Open |
-| 171017350, 173005136 | [A snapshot stalls after its receiver's answers were dropped.](bug-dropped-chunk-answers-stall-snapshot.md) | Open |
+| 171017350, 173005136, 174013975 | [A snapshot stalls after its receiver's answers were dropped.](bug-dropped-chunk-answers-stall-snapshot.md) | Open |
 | 173019795 | [A write waits behind the retry of a delegated block.](bug-block-behind-relayed-retry.md) | Open |
 | 171020518 | [A new connection delays the election that begins an era.](bug-new-connection-delays-new-era.md) | Open |
 | 161005882, 161015178 | [A copy that its log could restore was listed as empty.](bug-replayable-copy-listed-as-empty.md) The second was only seen to fail alike, and to pass with the same commit. | Fixed at 04d5cdd7 |

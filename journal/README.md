@@ -164,7 +164,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [Further guarantees](../testing/promises/PROMISES.md#further-guarantees): G1, G2, G4, G10, G11, G14, G15, G17, G22, G25, G26, G31, G32, G34, G35, G36, G37, G39
 - [Tools and clients](../testing/promises/PROMISES.md#tools-and-clients): T8, T17, T18
 
-### Open, or fixed in part (63)
+### Open, or fixed in part (64)
 
 They are grouped by why they are open. Where an entry's first bug is fixed, the group is that of the case which it leaves.
 
@@ -211,7 +211,7 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [A bulk load waits in its socket for longer than five seconds](bug-bulk-load-waits-in-socket.md)
 - [On slow disks, changes reach a waiting consumer many seconds late](bug-slow-streams-are-left-out.md)
 
-#### No time to try (15)
+#### No time to try (16)
 
 - [Remote leaders that get no CPU look like a partition](bug-starved-leaders-look-like-partition.md)
 - [A snapshot stalls for ten seconds if its receiver was briefly unheard](bug-dropped-chunk-answers-stall-snapshot.md)
@@ -247,7 +247,7 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 
 - [With slow disks, reads were shed for longer than promise 4 allows](bug-long-shedding-on-slow-disks.md)
 
-### Fixed (300)
+### Fixed (301)
 
 Many of these fixes are in force only once format 10 is finalised. A few of the bugs were in the tests, and many came with an earlier fix.
 
@@ -276,6 +276,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [`liana changes` stalled silently in a region that was cut off](bug-changes-stalls-in-cut-off-region.md)
 - [The simulator took a replica that had been deleted for a survivor](bug-checker-counts-deleted-replica.md)
 - [The simulator counts a sole voter's term that never reached its disk](bug-checker-counts-unsynced-primary.md)
+- [The check of the promises credits a deletion to the wrong write](bug-checker-credits-deletion-to-wrong-write.md)
 - [The simulator blames a block that a fork has coordinated](bug-checker-misses-forked-coordinator.md)
 - [A client returned an older value after a `FRESH` read](bug-client-goes-back-after-fresh-read.md)
 - [A client could send a write again in another region, where it took effect twice](bug-client-writes-twice-in-another-region.md)

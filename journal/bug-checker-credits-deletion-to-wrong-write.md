@@ -8,8 +8,11 @@
 The first was the conditional block. Its retry got `CONFLICT`, and its tagged put is not in the feed.
 The second was a block without a condition. The deletion is dated 0.12 s after that block was sent, and its tagged link is in the feed 48 ms later.
 
-**Fix.** [The checker](../testing/promises/judge.py) prefers the earliest such write whose condition held. If there is none, it takes the earliest as before, and reports the violation.
+**Fix.** [The checker](../testing/promises/judge.py) prefers the earliest such write whose condition held, and that had been sent by a second after the deletion's date. If there is none, it takes the earliest as before, and reports the violation.
 
 **Test.** The same history now passes. When the second block is changed to delete another object, the violation is reported again. Both were run by hand, since CI does not run this checker.
 
 **Cost.** None.
+
+**Review.** A reviewer confirmed from the history that the server was right, but found that the first fix was looser than the old checker: a delete that was sent long afterwards could take the credit, and hide a violation.
+The condition on the time of sending closes that. The 30 runs at 0bda35e1 and c1588989 that came first were judged without it.

@@ -164,7 +164,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [Further guarantees](../testing/promises/PROMISES.md#further-guarantees): G1, G2, G4, G10, G11, G14, G15, G17, G22, G25, G26, G31, G32, G34, G35, G36, G37, G39
 - [Tools and clients](../testing/promises/PROMISES.md#tools-and-clients): T8, T17, T18
 
-### Open, or fixed in part (64)
+### Open, or fixed in part (65)
 
 They are grouped by why they are open. Where an entry's first bug is fixed, the group is that of the case which it leaves.
 
@@ -243,11 +243,15 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [Before format 10, a move between distant regions fails some blocks](bug-old-format-move-fails-distant-blocks.md)
 - [Before format 10, a copy without a position is replayed in one batch](bug-old-format-replays-in-one-batch.md)
 
+#### A false alarm of a checker (1)
+
+- [The check of the promises credits a deletion to the wrong write](bug-checker-credits-deletion-to-wrong-write.md)
+
 #### Seen once, and not reproduced (1)
 
 - [With slow disks, reads were shed for longer than promise 4 allows](bug-long-shedding-on-slow-disks.md)
 
-### Fixed (301)
+### Fixed (300)
 
 Many of these fixes are in force only once format 10 is finalised. A few of the bugs were in the tests, and many came with an earlier fix.
 
@@ -276,7 +280,6 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [`liana changes` stalled silently in a region that was cut off](bug-changes-stalls-in-cut-off-region.md)
 - [The simulator took a replica that had been deleted for a survivor](bug-checker-counts-deleted-replica.md)
 - [The simulator counts a sole voter's term that never reached its disk](bug-checker-counts-unsynced-primary.md)
-- [The check of the promises credits a deletion to the wrong write](bug-checker-credits-deletion-to-wrong-write.md)
 - [The simulator blames a block that a fork has coordinated](bug-checker-misses-forked-coordinator.md)
 - [A client returned an older value after a `FRESH` read](bug-client-goes-back-after-fresh-read.md)
 - [A client could send a write again in another region, where it took effect twice](bug-client-writes-twice-in-another-region.md)

@@ -1,7 +1,7 @@
 # The seeds that were run after the fixes
 
 These seeds of [the simulator](simulator.md) were new, and ran as the last fixes landed. A seed can give another run on another commit.
-None showed lost data, a wrong answer or a crash of the server. Those that still fail are refusals, and each is a [known issue](../README.md#known-issues).
+None showed lost data, a wrong answer or a crash of the server. Those that still fail are refusals, and each is a [known issue](../README.md#known-issues) unless its row says that it is a suspicion or was not traced.
 
 The table has only the batches that had finished when this was written. No run of 100,000 seeds on one commit is complete: three were stopped because the code changed, and the last was still running.
 
@@ -14,7 +14,7 @@ The table has only the batches that had finished when this was written. No run o
 | 171000000..171040000 | 40,000 | d235bcb6 | 9 |
 | 172000000..172005000 | 5,000 | 0bda35e1 | 2 |
 | 173000000..173030000, with `--damage` | 30,000 | c1588989 | 2 |
-| 174000000..174025000 | 25,000 | c1588989 | 4 |
+| 174000000..174070000 | 70,000 | c1588989 | 9 |
 
 Commit c1588989 is the last change to the server.
 
@@ -29,8 +29,12 @@ Commit c1588989 is the last change to the server.
 | 170008049, 171029309 | [One slow turn sheds writes that could have finished.](bug-slow-turn-sheds-writes-that-could-finish.md) | Open |
 | 171017803 | [A chain of writes that must take turns is shed.](bug-writes-behind-blocks-refused.md) | Open |
 | 171017350, 173005136, 174013975 | [A snapshot stalls after its receiver's answers were dropped.](bug-dropped-chunk-answers-stall-snapshot.md) | Open |
-| 173019795 | [A write waits behind the retry of a delegated block.](bug-block-behind-relayed-retry.md) | Open |
+| 173019795, 174036315 | [A write waits behind the retry of a delegated block.](bug-block-behind-relayed-retry.md) | Open |
 | 171020518 | [A new connection delays the election that begins an era.](bug-new-connection-delays-new-era.md) | Open |
+| 174047616 | A region that was cut off refused a list that the connection had just written. Its follower's stream had not carried that change. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
+| 174050253 | A write was shed behind a keyed block and its retry, while the cluster config was changing. Why it was shed was not traced. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
+| 174067904 | After the faults had healed, a command got `UNAVAILABLE` because its link type was unknown. It was not traced. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
+| 174069797 | A read during a partition got `OVERLOADED this follower is catching up`. It was not traced. | Open |
 | 161005882, 161015178 | [A copy that its log could restore was listed as empty.](bug-replayable-copy-listed-as-empty.md) The second was only seen to fail alike, and to pass with the same commit. | Fixed at 04d5cdd7 |
 | 161016129 | [The simulated leaders did not tell an unknown follower of a loss](bug-simulator-omits-notice-of-loss.md), as the real ones do. | Fixed in the simulator |
 | 170002629 | [The checker counted a sole voter's term that never reached its disk.](bug-checker-counts-unsynced-primary.md) | Fixed in the checker |

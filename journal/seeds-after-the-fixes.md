@@ -22,7 +22,7 @@ Commit c1588989 is the last change to the server.
 
 | Seeds | Cause | Status |
 |---|---|---|
-| 160002147, 160004562, 170005574, 171003278, 171014794, 171021824, 171028192, 172002907, 174013482, 174024163 | [Two regions are cut off together, and one has a newer replica that has restarted.](bug-old-format-two-cut-regions-refuse.md) | Open before format 10 |
+| 160002147, 160004562, 170005574, 171003278, 171014794, 171021824, 171028192, 172002907, 174013482, 174024163, 174069797 | [Two regions are cut off together, and one has a newer replica that has restarted.](bug-old-format-two-cut-regions-refuse.md) | Open before format 10 |
 | 170000432, 171037023, 172003480 | [A follower holds reads until each remote leader has been asked.](bug-old-format-holds-reads-for-scouts.md) | Open before format 10 |
 | 170004556 | [A late local stream holds the reads of a region that is cut off.](bug-late-local-stream-holds-reads.md) | Open |
 | 174002916 | [A follower that has just started holds its reads twice.](bug-first-stream-leaves-reads-held.md) | Open |
@@ -34,7 +34,6 @@ Commit c1588989 is the last change to the server.
 | 174047616 | A region that was cut off refused a list that the connection had just written. Its follower's stream had not carried that change. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
 | 174050253 | A write was shed behind a keyed block and its retry, while the cluster config was changing. Why it was shed was not traced. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
 | 174067904 | After the faults had healed, a command got `UNAVAILABLE` because its link type was unknown. It was not traced. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
-| 174069797 | A read during a partition got `OVERLOADED this follower is catching up`. It was not traced. | Open |
 | 161005882, 161015178 | [A copy that its log could restore was listed as empty.](bug-replayable-copy-listed-as-empty.md) The second was only seen to fail alike, and to pass with the same commit. | Fixed at 04d5cdd7 |
 | 161016129 | [The simulated leaders did not tell an unknown follower of a loss](bug-simulator-omits-notice-of-loss.md), as the real ones do. | Fixed in the simulator |
 | 170002629 | [The checker counted a sole voter's term that never reached its disk.](bug-checker-counts-unsynced-primary.md) | Fixed in the checker |

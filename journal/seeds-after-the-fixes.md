@@ -3,7 +3,7 @@
 These seeds of [the simulator](simulator.md) were new, and ran as the last fixes landed. A seed can give another run on another commit.
 None showed lost data, a wrong answer or a crash of the server. Those that still fail are refusals, and each is a [known issue](../README.md#known-issues) unless its row says that it is a suspicion or was not traced.
 
-The table has only the batches that had finished when this was written. No run of 100,000 seeds on one commit is complete: three were stopped because the code changed, and the last was still running.
+Three runs were stopped because the code changed. The last two rows are complete, and 19 of their 130,000 seeds failed.
 
 | Seeds | Count | Commit | Failures |
 |---|---|---|---|
@@ -14,7 +14,7 @@ The table has only the batches that had finished when this was written. No run o
 | 171000000..171040000 | 40,000 | d235bcb6 | 9 |
 | 172000000..172005000 | 5,000 | 0bda35e1 | 2 |
 | 173000000..173030000, with `--damage` | 30,000 | c1588989 | 2 |
-| 174000000..174070000 | 70,000 | c1588989 | 9 |
+| 174000000..174100000 | 100,000 | c1588989 | 17 |
 
 Commit c1588989 is the last change to the server.
 
@@ -34,8 +34,12 @@ Commit c1588989 is the last change to the server.
 | 174047616 | A region that was cut off refused a list that the connection had just written. Its follower's stream had not carried that change. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
 | 174050253 | A write was shed behind a keyed block and its retry, while the cluster config was changing. Why it was shed was not traced. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
 | 174067904 | After the faults had healed, a command got `UNAVAILABLE` because its link type was unknown. It was not traced. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
+| 174071084, 174074304, 174091964 | A region that was cut off refused a read. The first and the last are in format 9. They were not traced. | Open |
+| 174085269, 174088890, 174091675 | After the faults had healed, no copy of a shard had caught up. They were not traced. | Open |
+| 174077213, 174097971 | A write got `OVERLOADED`. They were not traced. | Open |
 | 161005882, 161015178 | [A copy that its log could restore was listed as empty.](bug-replayable-copy-listed-as-empty.md) The second was only seen to fail alike, and to pass with the same commit. | Fixed at 04d5cdd7 |
 | 161016129 | [The simulated leaders did not tell an unknown follower of a loss](bug-simulator-omits-notice-of-loss.md), as the real ones do. | Fixed in the simulator |
 | 170002629 | [The checker counted a sole voter's term that never reached its disk.](bug-checker-counts-unsynced-primary.md) | Fixed in the checker |
 
 The first two rows give the same error. A trace cuts each message at 400 characters, which can hide the heartbeat that tells them apart, so raise that limit in `world/environment.rs` to read one.
+The expected failure `rare_seeds_refuse_without_cause.py` replays the three seeds that are listed as suspicions, until one fails.

@@ -84,3 +84,13 @@ fn a_follower_that_has_just_started_does_not_hold_reads_after_its_first_stream_h
     let result = simulate(174_002_916, false).map(drop);
     assert!(result.is_ok(), "the defect: {result:?}");
 }
+
+/// These have no stories yet. If their runs shift, the bugs are not thereby fixed.
+#[test]
+#[ignore = "a known issue, which testing/defects/stories shows"]
+fn seeds_whose_refusals_have_not_been_traced_pass() {
+    for seed in [174_047_616, 174_050_253, 174_067_904] {
+        let result = simulate(seed, false).map(drop);
+        assert!(result.is_ok(), "the defect, in seed {seed}: {result:?}");
+    }
+}

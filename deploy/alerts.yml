@@ -1,5 +1,5 @@
 # Alert rules for Prometheus. They assume that every node's HTTP address is a target of the job `liana`.
-# docs/monitoring.md explains the metrics, and docs/troubleshooting.md says more about what to do.
+# docs/operate/monitoring.md explains the metrics, and docs/operate/troubleshooting.md says more about what to do.
 groups:
   - name: liana
     rules:
@@ -175,14 +175,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          action: Run `liana keys renew`, and apply it as docs/rotating-keys.md says.
+          action: Run `liana keys renew`, and apply it as docs/operate/rotating-keys.md says.
 
       - alert: LianaAuthorityExpiring
         expr: (liana_ca_expiry_timestamp_seconds > 0) - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "The CA of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-          action: Rotate the CA, as docs/rotating-keys.md says.
+          action: Rotate the CA, as docs/operate/rotating-keys.md says.
 
       - alert: LianaKeysAboutToExpire
         expr: |
@@ -191,7 +191,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Nobody will be able to connect to {{ $labels.instance }} in {{ $value | humanizeDuration }}."
-          action: Renew its certificate, or rotate the CA if that is what expires. See docs/rotating-keys.md.
+          action: Renew its certificate, or rotate the CA if that is what expires. See docs/operate/rotating-keys.md.
 
       - alert: LianaKeysReloadFailed
         expr: liana_keys_reload_failed == 1

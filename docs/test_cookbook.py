@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 from test_examples import ROOT, examples, output_of
 
-INTRODUCTION, *SECTIONS = re.split(r"^## ", (ROOT / "docs/cookbook.md").read_text(), flags=re.M)
+INTRODUCTION, *SECTIONS = re.split(r"^## ", (ROOT / "docs/use/cookbook.md").read_text(), flags=re.M)
 RECIPES = {section.splitlines()[0]: section for section in SECTIONS}
 FIXTURE_RECIPE = RECIPES.pop("A throw-away server for your tests")
 

@@ -59,11 +59,11 @@ def test_the_examples_run_one_after_another_on_one_server():
 
     assert run_python("README.md") == '{"text": "Hello"} 1\n'
 
-    person, followers = run_redis_commands("docs/protocol.md", server)[-1]
+    person, followers = run_redis_commands("docs/reference/protocol.md", server)[-1]
     assert person[1:] == ["person", '{"name":"Ada"}']
     assert [id2 for id2, _time, _data in followers[2]] == [7]
 
-    *_, read_response, block_response = run_shell("docs/http.md").splitlines()
+    *_, read_response, block_response = run_shell("docs/reference/http.md").splitlines()
     assert '"data":"Hello"' in read_response and '"count":1' in read_response
     assert block_response.count('"result":"1"') == 2
 

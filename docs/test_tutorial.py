@@ -59,7 +59,7 @@ def terminal(tmp_path):
 
 
 def steps():
-    text = (DOCS / "tutorial.md").read_text()
+    text = (DOCS / "use/tutorial.md").read_text()
     for old, new in {
         "liana dev ": f"liana dev --port {PORT} ",
         "liana import --": f"liana import --connect 127.0.0.1:{PORT} --",

@@ -5,8 +5,8 @@ what failed, and why we chose as we did. We have left in our wrong guesses and t
 
 An entry's figures and settings are those of its time, and an entry whose mechanism has been replaced says so at the top. [The documents](../README.md#documents) describe Liana as it is now.
 
-The entries use the terms of [the glossary](../docs/glossary.md). As in TAO, a *leader* and a *follower* are kinds of node, and what Raft calls the leader is the *primary*. "Promise 4" and the like refer to
-[the numbered promises](../docs/promises.md). The *feed benchmark* is `make bench`, in which a *render* is ten graph reads that must finish within 100 ms. Its result is renders a second for each server core.
+The entries use the terms of [the glossary](../docs/reference/glossary.md). As in TAO, a *leader* and a *follower* are kinds of node, and what Raft calls the leader is the *primary*. "Promise 4" and the like refer to
+[the numbered promises](../docs/reference/promises.md). The *feed benchmark* is `make bench`, in which a *render* is ten graph reads that must finish within 100 ms. Its result is renders a second for each server core.
 
 ## The ten decisions that matter most
 
@@ -170,388 +170,388 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 
 #### Shown to be impossible (11)
 
-- [Disks from before a change of voters elected a second primary](bug-former-voters-elect.md)
-- [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bug-two-processes-one-voter.md)
-- [A grown server that no peer reaches starts a second graph on an empty disk](bug-grown-server-unreached.md)
-- [Limits that broke a promise and had no script](bug-limits-without-a-script.md)
-- [A loss passed for a fork if its witness had been down](bug-loss-passes-for-fork.md)
-- [A purge that a salvage brings back deletes a later link whose old row is back too](bug-returned-purge-deletes-old-row.md)
-- [A follower that woke from a long freeze or a suspend made a `ONCE` write again](bug-frozen-follower-repeats-once-write.md)
-- [A lost position in the feed passed if a new change got its version](bug-lost-position-reused.md)
-- [`HOME` with a drained region is refused, with no fault](bug-drained-home-is-refused.md)
-- [Three kinds of fork stopped the present voters](bug-forks-stop-present-voters.md)
-- [A replaced history stops a recovered shard whose voter has restarted](bug-replaced-history-stops-restarted-shard.md)
+- [Disks from before a change of voters elected a second primary](bugs/former-voters-elect.md)
+- [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bugs/two-processes-one-voter.md)
+- [A grown server that no peer reaches starts a second graph on an empty disk](bugs/grown-server-unreached.md)
+- [Limits that broke a promise and had no script](bugs/limits-without-a-script.md)
+- [A loss passed for a fork if its witness had been down](bugs/loss-passes-for-fork.md)
+- [A purge that a salvage brings back deletes a later link whose old row is back too](bugs/returned-purge-deletes-old-row.md)
+- [A follower that woke from a long freeze or a suspend made a `ONCE` write again](bugs/frozen-follower-repeats-once-write.md)
+- [A lost position in the feed passed if a new change got its version](bugs/lost-position-reused.md)
+- [`HOME` with a drained region is refused, with no fault](bugs/drained-home-is-refused.md)
+- [Three kinds of fork stopped the present voters](bugs/forks-stop-present-voters.md)
+- [A replaced history stops a recovered shard whose voter has restarted](bugs/replaced-history-stops-restarted-shard.md)
 
 #### Tried, and not fixed (26)
 
-- [The replay of a salvaged log applied a write that had never been committed](bug-replay-applies-replaced-entry.md)
-- [The replay discarded a recovered shard's rows if its log had lost its header](bug-replay-trusts-log-without-header.md)
-- [A recovery decides the end of its log by a stale row](bug-recovery-trusts-uncovered-row.md)
-- [A recovery makes a write that was refused for its cost](bug-recovery-makes-costly-write.md)
-- [A recovery loses a conditional write that followed a refused write to a lost item](bug-recovery-loses-condition-behind-refused-write.md)
-- [A former primary that was suspended with its follower acknowledges a retype whose link lacks a side](bug-suspended-former-primary-acknowledges-retype.md)
-- [A copy that has lost rows of its outbox numbers the end of its log wrongly](bug-lost-outbox-rows-shift-numbers.md)
-- [A recovery that loses a key or a placement lets a retry be made again](bug-recovery-loses-once-keys.md)
-- [A recovery from an unverified copy makes a write that had been refused](bug-unverified-copy-makes-refused-write.md)
-- [A token's floor hides a lost write](bug-floor-hides-lost-write.md)
-- [A recovery leaves out acknowledged writes that it cannot decide](bug-recovery-drops-undecided-writes.md)
-- [A copy that has lost a cursor takes the next delivery for one behind a gap](bug-lost-cursor-drops-next-delivery.md)
-- [A recovery restores a deleted object from a stale feed](bug-stale-feed-restores-deleted-object.md)
-- [A stale cursor in an unverified copy makes a healthy shard repeat a row](bug-stale-cursor-in-unverified-copy.md)
-- [In an unverified copy, a delivery stops at a move out of a missing list](bug-unverified-copy-stops-at-move.md)
-- [A late recovery order reaches a node that has not heard of the other recovery](bug-late-order-reaches-uninformed-node.md)
-- [A shard on old disks serves until its probe has had its turn](bug-old-disk-serves-until-probe.md)
-- [A follower whose clocks were stopped repeats a write whose shard had no stream](bug-stopped-follower-without-stream-repeats-write.md)
-- [A lost cursor passes once 256 failovers have followed its version](bug-lost-cursor-passes-after-many-failovers.md)
-- [A client returns a deleted object that it had only ever seen absent](bug-client-forgets-absence.md)
-- [A move between very distant regions still fails some blocks](bug-move-fails-very-distant-blocks.md)
-- [A stopping leader's handover fails blocks between distant regions](bug-stopping-leader-fails-distant-blocks.md)
-- [Blocks that wait for new ids make other clients' links end in `UNKNOWN`](bug-paced-ids-stall-other-links.md)
-- [A region that is cut off refuses HTTP a list of which it missed a change](bug-cut-region-refuses-http-after-missed-change.md)
-- [A bulk load waits in its socket for longer than five seconds](bug-bulk-load-waits-in-socket.md)
-- [On slow disks, changes reach a waiting consumer many seconds late](bug-slow-streams-are-left-out.md)
+- [The replay of a salvaged log applied a write that had never been committed](bugs/replay-applies-replaced-entry.md)
+- [The replay discarded a recovered shard's rows if its log had lost its header](bugs/replay-trusts-log-without-header.md)
+- [A recovery decides the end of its log by a stale row](bugs/recovery-trusts-uncovered-row.md)
+- [A recovery makes a write that was refused for its cost](bugs/recovery-makes-costly-write.md)
+- [A recovery loses a conditional write that followed a refused write to a lost item](bugs/recovery-loses-condition-behind-refused-write.md)
+- [A former primary that was suspended with its follower acknowledges a retype whose link lacks a side](bugs/suspended-former-primary-acknowledges-retype.md)
+- [A copy that has lost rows of its outbox numbers the end of its log wrongly](bugs/lost-outbox-rows-shift-numbers.md)
+- [A recovery that loses a key or a placement lets a retry be made again](bugs/recovery-loses-once-keys.md)
+- [A recovery from an unverified copy makes a write that had been refused](bugs/unverified-copy-makes-refused-write.md)
+- [A token's floor hides a lost write](bugs/floor-hides-lost-write.md)
+- [A recovery leaves out acknowledged writes that it cannot decide](bugs/recovery-drops-undecided-writes.md)
+- [A copy that has lost a cursor takes the next delivery for one behind a gap](bugs/lost-cursor-drops-next-delivery.md)
+- [A recovery restores a deleted object from a stale feed](bugs/stale-feed-restores-deleted-object.md)
+- [A stale cursor in an unverified copy makes a healthy shard repeat a row](bugs/stale-cursor-in-unverified-copy.md)
+- [In an unverified copy, a delivery stops at a move out of a missing list](bugs/unverified-copy-stops-at-move.md)
+- [A late recovery order reaches a node that has not heard of the other recovery](bugs/late-order-reaches-uninformed-node.md)
+- [A shard on old disks serves until its probe has had its turn](bugs/old-disk-serves-until-probe.md)
+- [A follower whose clocks were stopped repeats a write whose shard had no stream](bugs/stopped-follower-without-stream-repeats-write.md)
+- [A lost cursor passes once 256 failovers have followed its version](bugs/lost-cursor-passes-after-many-failovers.md)
+- [A client returns a deleted object that it had only ever seen absent](bugs/client-forgets-absence.md)
+- [A move between very distant regions still fails some blocks](bugs/move-fails-very-distant-blocks.md)
+- [A stopping leader's handover fails blocks between distant regions](bugs/stopping-leader-fails-distant-blocks.md)
+- [Blocks that wait for new ids make other clients' links end in `UNKNOWN`](bugs/paced-ids-stall-other-links.md)
+- [A region that is cut off refuses HTTP a list of which it missed a change](bugs/cut-region-refuses-http-after-missed-change.md)
+- [A bulk load waits in its socket for longer than five seconds](bugs/bulk-load-waits-in-socket.md)
+- [On slow disks, changes reach a waiting consumer many seconds late](bugs/slow-streams-are-left-out.md)
 
 #### No time to try (16)
 
-- [Remote leaders that get no CPU look like a partition](bug-starved-leaders-look-like-partition.md)
-- [A snapshot stalls for ten seconds if its receiver was briefly unheard](bug-dropped-chunk-answers-stall-snapshot.md)
-- [A late stream from the local leader makes a region that is cut off hold its reads](bug-late-local-stream-holds-reads.md)
-- [A follower that has just started holds its reads again when its first stream opens](bug-first-stream-leaves-reads-held.md)
-- [One slow turn makes the follower shed writes that could have finished](bug-slow-turn-sheds-writes-that-could-finish.md)
-- [A new connection makes a primary lose the election that begins its era](bug-new-connection-delays-new-era.md)
-- [A fork that a learner has followed stops the present voters if that learner has restarted](bug-fork-in-learner-stops-present-voters.md)
-- [On slow disks, writes and elections waited for more syncs than they need](bug-serial-syncs.md)
-- [Two regions that were cut off together refused a shard, if one had a newer replica that had restarted](bug-two-cut-regions-refuse.md). Its case without a working replica is impossible to fix.
-- [A stalled disk makes one of two regions that are cut off together refuse a shard](bug-stalled-disk-in-two-cut-regions.md)
-- [Writes that take turns were shed although they could have finished](bug-chain-shed-early.md)
-- [Small writes are refused after a connection's large merges](bug-throttle-outlasts-merges.md)
-- [Writes that are pipelined between reads from `$`, or of many streams, are refused](bug-wide-feed-reads-delay-writes.md)
-- [A block behind the retry of a delegated block is refused between distant regions](bug-block-behind-relayed-retry.md)
-- [The retry of a block that its delegate has placed is refused between distant regions](bug-retry-of-placed-delegated-block-is-refused.md)
-- [An add for a region that is home to no shard is refused, with no fault](bug-region-without-shards-refuses-adds.md)
+- [Remote leaders that get no CPU look like a partition](bugs/starved-leaders-look-like-partition.md)
+- [A snapshot stalls for ten seconds if its receiver was briefly unheard](bugs/dropped-chunk-answers-stall-snapshot.md)
+- [A late stream from the local leader makes a region that is cut off hold its reads](bugs/late-local-stream-holds-reads.md)
+- [A follower that has just started holds its reads again when its first stream opens](bugs/first-stream-leaves-reads-held.md)
+- [One slow turn makes the follower shed writes that could have finished](bugs/slow-turn-sheds-writes-that-could-finish.md)
+- [A new connection makes a primary lose the election that begins its era](bugs/new-connection-delays-new-era.md)
+- [A fork that a learner has followed stops the present voters if that learner has restarted](bugs/fork-in-learner-stops-present-voters.md)
+- [On slow disks, writes and elections waited for more syncs than they need](bugs/serial-syncs.md)
+- [Two regions that were cut off together refused a shard, if one had a newer replica that had restarted](bugs/two-cut-regions-refuse.md). Its case without a working replica is impossible to fix.
+- [A stalled disk makes one of two regions that are cut off together refuse a shard](bugs/stalled-disk-in-two-cut-regions.md)
+- [Writes that take turns were shed although they could have finished](bugs/chain-shed-early.md)
+- [Small writes are refused after a connection's large merges](bugs/throttle-outlasts-merges.md)
+- [Writes that are pipelined between reads from `$`, or of many streams, are refused](bugs/wide-feed-reads-delay-writes.md)
+- [A block behind the retry of a delegated block is refused between distant regions](bugs/block-behind-relayed-retry.md)
+- [The retry of a block that its delegate has placed is refused between distant regions](bugs/retry-of-placed-delegated-block-is-refused.md)
+- [An add for a region that is home to no shard is refused, with no fault](bugs/region-without-shards-refuses-adds.md)
 
 #### Only before format 10 (10)
 
-- [Before format 10, a shard on an old disk overlooks a cursor if it restarts again](bug-old-format-restart-forgets-numbers.md)
-- [Before format 10, a witness that is older than 256 terms and the feed is ignored](bug-old-format-forgets-terms.md)
-- [A stale position kept a salvaged copy from being rebuilt from its complete log](bug-stale-position-prevents-replay.md)
-- [After an undecided block, a recovered shard's row passed for a duplicate](bug-recovery-shifts-outbox-numbers.md)
-- [A recovery that was run again did not know which rows were lost](bug-interrupted-recovery-forgets-ranges.md)
-- [A backup in format 9 overlooks a recovery between two jumps of the clocks](bug-backup-overlooks-recovery-between-clock-jumps.md)
-- [Before format 10, two regions of a large cluster that are cut off together refuse reads](bug-old-format-holds-reads-for-scouts.md)
-- [Before format 10, two regions that are cut off together refuse a shard, if one has a newer replica that has restarted](bug-old-format-two-cut-regions-refuse.md)
-- [Before format 10, a move between distant regions fails some blocks](bug-old-format-move-fails-distant-blocks.md)
-- [Before format 10, a copy without a position is replayed in one batch](bug-old-format-replays-in-one-batch.md)
+- [Before format 10, a shard on an old disk overlooks a cursor if it restarts again](bugs/old-format-restart-forgets-numbers.md)
+- [Before format 10, a witness that is older than 256 terms and the feed is ignored](bugs/old-format-forgets-terms.md)
+- [A stale position kept a salvaged copy from being rebuilt from its complete log](bugs/stale-position-prevents-replay.md)
+- [After an undecided block, a recovered shard's row passed for a duplicate](bugs/recovery-shifts-outbox-numbers.md)
+- [A recovery that was run again did not know which rows were lost](bugs/interrupted-recovery-forgets-ranges.md)
+- [A backup in format 9 overlooks a recovery between two jumps of the clocks](bugs/backup-overlooks-recovery-between-clock-jumps.md)
+- [Before format 10, two regions of a large cluster that are cut off together refuse reads](bugs/old-format-holds-reads-for-scouts.md)
+- [Before format 10, two regions that are cut off together refuse a shard, if one has a newer replica that has restarted](bugs/old-format-two-cut-regions-refuse.md)
+- [Before format 10, a move between distant regions fails some blocks](bugs/old-format-move-fails-distant-blocks.md)
+- [Before format 10, a copy without a position is replayed in one batch](bugs/old-format-replays-in-one-batch.md)
 
 #### A false alarm of a checker (1)
 
-- [The check of the promises credits a deletion to the wrong write](bug-checker-credits-deletion-to-wrong-write.md)
+- [The check of the promises credits a deletion to the wrong write](bugs/checker-credits-deletion-to-wrong-write.md)
 
 #### Seen once, and not reproduced (1)
 
-- [With slow disks, reads were shed for longer than promise 4 allows](bug-long-shedding-on-slow-disks.md)
+- [With slow disks, reads were shed for longer than promise 4 allows](bugs/long-shedding-on-slow-disks.md)
 
 ### Fixed (300)
 
 Many of these fixes are in force only once format 10 is finalised. A few of the bugs were in the tests, and many came with an earlier fix.
 
-- [After a fallback, an object that a write had found absent was refused](bug-absent-object-refused-after-fallback.md)
-- [`liana reconfigure add-region` never returned for some round trips, and committed configs without end](bug-add-region-never-returns.md)
-- [An add through a region without shards was homed in another](bug-add-through-region-without-shards.md)
-- [A probe for which a write waited was sent ten times a second](bug-awaited-probes-not-paced.md)
-- [Every entry hashed all of its shard's backlogs](bug-backlog-checksum-grows-with-shards.md)
-- [Backlogs of the feed delayed a consumer that had caught up](bug-backlogs-delay-waiting-consumer.md)
-- [A backup left out the links whose inverse a recovery had lost](bug-backup-drops-one-sided-links.md)
-- [A backup dropped one-sided links that no recovery had caused](bug-backup-drops-other-one-sided-links.md)
-- [A backup made blocks fail](bug-backup-fails-blocks.md)
-- [In format 10, a backup still paused blocks as its last resort](bug-backup-falls-back-to-pause.md)
-- [A backup kept a link that had been purged](bug-backup-keeps-purged-link.md)
-- [A backup lacked a one-sided link that was repaired while it ran](bug-backup-lacks-repaired-link.md)
-- [A backup lacked a link that was retyped over a purged one](bug-backup-lacks-retyped-link.md)
-- [A backup of a restored cluster lacked a link type after a recovery](bug-backup-lacks-type-after-recovery.md)
-- [A backup in format 9 overlooked a recovery that began below the lost versions](bug-backup-overlooks-recovery-below-lost-versions.md)
-- [A backup of a restored cluster overlooked a recovery](bug-backup-overlooks-second-recovery.md)
-- [A replica that was damaged before its first entry obeyed a second request to bootstrap](bug-bootstrap-after-damage.md)
-- [`liana bootstrap` accepted the file of a reconfigured cluster, and wedged the cluster](bug-bootstrap-from-saved-file.md)
-- [Bulk writers got another client's writes refused](bug-bulk-writers-refuse-others.md)
-- [Readers of the feed on a saturated disk were told that the stream could not be reached](bug-busy-feed-called-unavailable.md)
-- [`liana changes` exited if Liana restarted during its snapshot](bug-changes-exits-in-snapshot.md)
-- [`liana changes` stayed in a region that was cut off, if that region's own shards were busy](bug-changes-stalls-beside-busy-shards.md)
-- [`liana changes` stalled silently in a region that was cut off](bug-changes-stalls-in-cut-off-region.md)
-- [The simulator took a replica that had been deleted for a survivor](bug-checker-counts-deleted-replica.md)
-- [The simulator counts a sole voter's term that never reached its disk](bug-checker-counts-unsynced-primary.md)
-- [The simulator blames a block that a fork has coordinated](bug-checker-misses-forked-coordinator.md)
-- [A client returned an older value after a `FRESH` read](bug-client-goes-back-after-fresh-read.md)
-- [A client could send a write again in another region, where it took effect twice](bug-client-writes-twice-in-another-region.md)
-- [Clients accepted a revoked certificate](bug-clients-accept-revoked-certificates.md)
-- [A reading of a leader's clock from before a stop set a follower's time back](bug-clock-reply-from-before-stop.md)
-- [The loss of a region, or a cold start, collapsed a large cluster](bug-collapse-at-scale.md)
-- [A restarted primary compared its proposals only once with each peer](bug-compared-proposals-go-stale.md)
-- [A block's condition did not see the block's own `OBJ.ADD`](bug-condition-misses-added-object.md)
-- [A conditional block of 49 KB needed over 1 GiB on every replica, and again at each restart](bug-conditional-block-exhausts-leaders.md)
-- [Readers of the feed behind a congested connection were told that the stream could not be reached](bug-congested-feed-called-unavailable.md)
-- [The cookbook's search index skipped changes after an error](bug-cookbook-search-index-skips-changes.md)
-- [A damaged copy was deleted with a write that followed a leap of the versions](bug-copy-deleted-after-a-leap.md)
-- [The last copy of a write was deleted, if its position was unreadable and the clocks were behind](bug-copy-deleted-while-clocks-are-behind.md)
-- [A damaged copy whose position was unreadable was deleted, although it could be the last](bug-copy-without-position-deleted.md)
-- [A fork served on until its first delivery](bug-cursor-consulted-only-by-delivery.md)
-- [A node that missed its removal, or the replacement of its leaders, served old data for ever](bug-cut-off-node-never-told.md)
-- [A region that was cut off refused items to a connection that had read 700,000 others](bug-cut-region-refuses-after-many-reads.md)
-- [A region that was cut off refused written objects that it had evicted](bug-cut-region-refuses-evicted-objects.md)
-- [A region that was cut off refused inverse lists and deep pages](bug-cut-region-refuses-inverse-lists.md)
-- [A region that was cut off refused the items of its clients' blocks](bug-cut-region-refuses-items-of-blocks.md)
-- [A connection was refused a list that it had never been shown](bug-cut-region-refuses-list-never-shown.md)
-- [A connection that had looked up many absent objects was refused whole shards](bug-cut-region-refuses-whole-shards.md)
-- [A region that was cut off refused unchanged lists, and refused HTTP all that its follower had written](bug-cut-region-refuses-written-items.md)
-- [The furthest copy was listed as the least advanced, if its position was unreadable](bug-damaged-copy-listed-without-position.md)
-- [A damaged copy showed no loss, and was deleted with a write that it had not applied](bug-damaged-copy-shows-no-loss.md)
-- [A learner's lost writes passed for a fork if its copy was damaged](bug-damaged-learner-passes-for-fork.md)
-- [Reads at deep offsets delayed the change feed by over ten seconds](bug-deep-offsets-starve-the-feed.md)
-- [A deep pipeline of `FRESH` reads in a cut-off region was answered after more than 5 s](bug-deep-pipeline-fails-in-rounds.md)
-- [A deep pipeline gave up on a hold that was about to end](bug-deep-pipeline-gives-up-in-partition.md)
-- [A deep pipeline of writes waited in its socket, where no deadline runs](bug-deep-pipeline-of-writes-answered-late.md)
-- [A deep pipeline of plain reads failed in rounds if no replica could answer](bug-deep-pipeline-without-a-stream.md)
-- [A delegated block that was retried kept key shards that had left](bug-delegated-block-keeps-its-key-shards.md)
-- [The delete of a one-sided link answered 0, although it changed a list](bug-delete-of-one-sided-link-answers-0.md)
-- [`LINK.DEL` left a link that a recovery had left on one side](bug-delete-spares-one-sided-link.md)
-- [A former voter that no longer held the shard hid a loss](bug-departed-voter-hides-loss.md)
-- [A departed voter's fork stopped the shard when the clocks went back later](bug-departed-voter-shows-fork-for-ever.md)
-- [A departed voter stopped showing its copy before anyone could judge it](bug-departed-voter-stops-showing-too-soon.md)
-- [A distant replica never caught up with a busy leader](bug-distant-replica-never-catches-up.md)
-- [The container recipe lets a web page read the graph](bug-dns-rebinding-in-containers.md)
-- [`XREAD ... $` skipped changes that were made after the command](bug-dollar-skips-changes.md)
-- [`XREAD ... $` skipped a change after its follower's clock had jumped ahead](bug-dollar-trusts-jumped-clock.md)
-- [`HOME` with a drained region was acknowledged, and homed in another](bug-drained-home-was-acknowledged.md)
-- [A drained region's new objects went to a key shard that it had given away](bug-drained-region-adds-to-shard-given-away.md)
-- [A drained region to which no shard would return took adds](bug-drained-region-without-shards-takes-adds.md)
-- [Two bad bytes in one table made a leader repair its store for ever](bug-endless-repair.md)
-- [The metric that proves that deleted bytes are gone moved with no compaction](bug-erased-through-moves.md)
-- [One failed sync of the MANIFEST deleted acknowledged data](bug-failed-manifest-sync.md)
-- [A faulty leader could crash a primary, or mislead a follower](bug-faulty-leader-crashes-primary.md)
-- [Consumers of the feed crossed into a restored cluster, with a gap and no `TRIMMED`](bug-feed-crosses-into-restored-cluster.md)
-- [Reads of the feed between writes made a small pipeline take 13 s](bug-feed-reads-delay-writes.md)
-- [Of five voters, the primary's successor did not take over its probes](bug-fifth-voter-does-not-probe.md)
-- [One `READ` of 30 KB made a leader build an answer of 240 MB](bug-filtered-reads-have-no-budget.md)
-- [`liana follow` kept another column's values after two columns had exchanged their names for a while](bug-follow-columns-swapped-back.md)
-- [The fence of `liana follow` fell behind after a clock had been fast](bug-follow-fence-lags-fast-clock.md)
-- [A year of five digits stopped `liana follow`](bug-follow-five-digit-year.md)
-- [`liana follow` lost the changes that were made while a table was out of the publication](bug-follow-gap-in-publication.md)
-- [`liana follow` ignored the rows of child tables](bug-follow-inherited-rows.md)
-- [A delayed write of `liana follow` overtook a new copy](bug-follow-late-write.md)
-- [`liana follow` exited if Liana restarted during its scan](bug-follow-lost-read-view.md)
-- [`liana follow` missed that PostgreSQL had gone back to before its last copy](bug-follow-misses-restore-before-copy.md)
-- [`liana follow` missed a partition's rows while its parent was published](bug-follow-partition-sent-as-parent.md)
-- [`liana follow` skipped new transactions after PostgreSQL went back to a snapshot](bug-follow-postgresql-restored.md)
-- [`liana follow` failed for a user who may read only the mapped columns](bug-follow-refuses-column-privileges.md)
-- [`liana follow` kept the values of a column that another had replaced](bug-follow-replaced-column.md)
-- [`liana follow` copied a table as empty if it was rewritten during the copy](bug-follow-rewritten-table.md)
-- [`liana follow` missed values that `ALTER COLUMN ... TYPE` or a renamed label had changed](bug-follow-rewritten-values.md)
-- [`liana follow` deleted another table's object in a shared id space](bug-follow-shared-id-space.md)
-- [`liana follow` missed rows of a table that was unlogged, or a partition, for a while](bug-follow-table-leaves-without-trace.md)
-- [A follower that lagged its own stream served stale hits](bug-follower-lags-its-own-stream.md)
-- [A follower's key makes a shard lost for good](bug-follower-makes-shard-unrecoverable.md)
-- [One message of a follower takes a leader to gigabytes](bug-follower-message-exhausts-leader.md)
-- [Leaders do not check the values in a follower's writes](bug-follower-writes-unchecked.md)
-- [A follower's key could install a cluster config](bug-followers-config.md)
-- [A cursor from a forgotten term blocked every link between two shards for good](bug-forgotten-term-blocks-outbox.md)
-- [A disk with lost writes hid them by forking](bug-fork-hides-earlier-loss.md)
-- [A former primary acknowledged a retype while its link lacked a side](bug-former-primary-acknowledges-superseded-retype.md)
-- [A follower that woke from a freeze closed its readers' connections too](bug-freeze-closes-readers.md)
-- [A disk that was full for a moment could stop a leader for good](bug-full-disk-deadlocks-stalled-write.md)
-- [A start on a full disk forgot a very large batch that it could not finish](bug-full-disk-forgets-large-batch.md)
-- [The tests of full disks passed without running](bug-full-disk-tests-skipped.md)
-- [Readers of the feed behind a leader's full queue were told that the stream could not be reached](bug-full-feed-queue-called-unavailable.md)
-- [A node took more than five seconds to exit after SIGTERM](bug-grace-period-leaves-no-time-to-exit.md)
-- [A grown server went on with a second graph if the certificates named no role](bug-grown-server-ignores-older-certificates.md)
-- [A server that had grown started a second graph on an empty disk](bug-grown-server-second-graph.md)
-- [Two handovers in a row failed a write during a move of voters](bug-handovers-back-to-back.md)
-- [Writes that waited behind a block were not counted, and took a follower to gigabytes](bug-held-writes-exhaust-follower.md)
-- [`HOME` for a region without shards was homed in another](bug-home-without-shards.md)
-- [An HTTP error quotes the whole request, outside any budget](bug-http-error-echo.md)
-- [The HTTP API refused some large whole numbers that had a decimal point](bug-http-large-whole-number.md)
-- [A position in the feed that was too long got the wrong HTTP status](bug-http-long-position-gets-400.md)
-- [A parsed HTTP body takes fifteen times what the budget counted](bug-http-parsed-bodies.md)
-- [HTTP requests failed at a follower's start, and at the end of a connection's lifetime](bug-http-request-at-start-or-end.md)
-- [A slow HTTP client keeps the memory for large requests for minutes](bug-http-slow-bodies.md)
-- [HTTP responses under 256 KiB are charged to no budget](bug-http-small-responses.md)
-- [An HTTP request passed the limit on strings with the value `data`](bug-http-value-taken-for-field.md)
-- [A leader whose disk hung kept its primaries, so their shards took no writes](bug-hung-disk-keeps-primaries.md)
-- [An idle node did not know that its reads hung, and slow disks moved idle primaries back and forth](bug-hung-reads-fail-idle-node.md)
-- [The first write to each idle shard failed if its primary's reads hung](bug-hung-reads-fail-idle-shard.md)
-- [A restored cluster's ids outran the clock, and the next restore handed them out again](bug-ids-outrun-the-clock.md)
-- [`liana import` dropped quotes from text, and swallowed rows of a file with tabs](bug-import-drops-quotes.md)
-- [`liana import` refused a row whose first column began with a byte order mark](bug-import-refuses-byte-order-mark.md)
-- [A moving shard stayed without a primary, if its new voter was rebuilding and had the longer log](bug-incoming-voter-never-campaigns.md)
-- [Former voters did not wait for a leader that was joining when they were copied](bug-joining-leader-not-awaited.md)
-- [A fork that had been judged stopped the shard when a replica reconnected after the clocks had gone back](bug-judged-fork-is-shown-again.md)
-- [`OBJ.ADD ... HOME a ONCE` was homed in another region after a home had moved](bug-keyed-add-homed-elsewhere.md)
-- [A large read failed at once, although its region's leader had just come back](bug-large-read-gives-up-at-once.md)
-- [A leader copied the 64 MiB of a block of retypes once for each follower](bug-large-update-for-each-follower.md)
-- [A power cut could lose the last second of writes without anyone noticing](bug-last-second-lost-silently.md)
-- [A former primary that applied a retype late acknowledged it while its link lacked a side](bug-late-apply-acknowledges-superseded-retype.md)
-- [A late recovery order superseded a history that was already taking writes](bug-late-recovery-order.md)
-- [A later write, a fast clock or 256 restarts let the token of a lost write pass](bug-later-write-hides-lost-token.md)
-- [The only process of a leader stopped for good, because a predecessor had had a fast clock](bug-leader-falsely-replaced.md)
-- [Two leaders that stopped together handed nothing over](bug-leaders-stop-together.md)
-- [The status counted a replica that was leaving in place of a missing one](bug-leaving-replica-hides-missing-one.md)
-- [A start loaded up to a gigabyte of MANIFEST into memory](bug-long-manifest-memory.md)
-- [A read error that passed after more than 30 seconds cost the rows](bug-long-read-error.md)
-- [A salvaged copy was not rebuilt from a complete log of over 4 MiB](bug-long-salvaged-log-not-replayed.md)
-- [A lost cursor of Liana's own clients passed if a new change got its id](bug-lost-cursor-passes.md)
-- [Misses whose source had just been cut off were told that it was too busy](bug-lost-source-called-busy.md)
-- [`MAXAGE` returned stale data after a busy follower was paused](bug-maxage-after-pause.md)
-- [`MAXAGE` returned stale data after a follower's machine was suspended](bug-maxage-after-suspend.md)
-- [Merges in blocks stalled every leader for up to half a minute](bug-merges-in-blocks-stall-leaders.md)
-- [A move out of a lost list cost a recovery the writes that were delivered behind it](bug-move-from-lost-list-drops-later-rows.md)
-- [A move between distant regions refused some blocks](bug-move-refuses-distant-blocks.md)
-- [A backup or an export whose folder was moved away wrote over its successor's files](bug-moved-folder-gets-two-backups.md)
-- [A returning leader deleted the last copy of a lost shard, because the shard had moved away](bug-moved-replica-was-last-copy.md)
-- [A moving shard with an intact voter was called lost](bug-moving-shard-called-lost.md)
-- [A connection was shed for a backlog that had ended before the overload began](bug-neighbour-shed-for-old-backlog.md)
-- [A consumer that had seen no change crossed into a restored cluster](bug-new-consumer-crosses-into-restored-cluster.md)
-- [After a recovery of the catalog, a new link type listed a lost type's links](bug-new-link-type-inherits-lost-links.md)
-- [An intact store was taken for damaged after RocksDB had begun a new MANIFEST](bug-new-manifest-looks-damaged.md)
-- [After a restore, a client's new reader of the feed silently missed the additional shards](bug-new-reader-has-old-shards.md)
-- [A new server was stopped by a cluster that had retired its address, and called its shards lost](bug-new-server-stopped-by-retired-address.md)
-- [A node would refuse a cluster file that named a format which the cluster had left](bug-old-cluster-file-format.md)
-- [A damaged copy could show a false loss after 1,024 terms](bug-old-damaged-copy-shows-false-loss.md)
-- [With many shards, a disk that was rolled back by up to 100 seconds passed for intact](bug-old-disk-passes-with-many-shards.md)
-- [Before format 10, one block of merges still stalled its worker](bug-old-format-merges-stall-worker.md)
-- [An old answer to a probe counted for a later round](bug-old-probe-answer-counts.md)
-- [After 256 terms, the only witness of a loss was ignored and overwritten](bug-old-witness-overwritten.md)
-- [Two different commands could share a `ONCE` digest, and the second was dropped](bug-once-digests-collide.md)
-- [A purge that waited for an unreachable shard stopped all other purges of its own shard](bug-one-stuck-purge-stops-the-others.md)
-- [One single write made all of a connection's later blocks wait for each other](bug-one-write-serializes-blocks.md)
-- [Other users of the machine can read the data, and run programs through `liana dev`](bug-open-file-modes.md)
-- [Links that another shard ordered filled a nearly full disk](bug-other-shards-fill-disk.md)
-- [A shard used its outbox numbers again, and links were acknowledged with one side missing](bug-outbox-numbers-used-again.md)
-- [A leader with an outdated config refused the leaders that were added since](bug-outdated-leader-refuses-peers.md)
-- [A partition could hold a keyed write for longer than its key lasts](bug-partition-delays-once-write.md)
-- [A read error that passed was taken for permanent damage](bug-passing-read-errors.md)
-- [After a heal, a patched answer could lack its reader's own write](bug-patched-answer-lacks-own-write.md)
-- [Pipelined merges into a large object failed with no fault](bug-pipelined-merges-refused.md)
-- [A throttled connection's acknowledged writes took effect out of order](bug-pipelined-writes-reordered.md)
-- [The placement of a keyed add could expire before the key of the write that followed it](bug-placement-expires-before-its-key.md)
-- [Seven planted defects escaped the first seeds, and two stories had stopped testing their rules](bug-planted-defects-not-caught.md)
-- [The probes brought back the collapse of a cold start](bug-probes-collapse-cold-start.md)
-- [`liana recover` counted probes as changes when it ranked two branches](bug-probes-count-as-changes.md)
-- [A move ended a shard's probes](bug-promoted-learner-does-not-probe.md)
-- [A proxy held a write of Liana's own client past its key, and it was made twice](bug-proxy-delays-clients-write.md)
-- [Pipelined purges behind links took cubic time](bug-purges-take-cubic-time.md)
-- [A Python batch raised `InvalidCommand` after 1,000 of its writes had taken effect](bug-python-batch-raises-after-writing.md)
-- [After a fork, a Python child hung on a session that its parent had been using](bug-python-child-inherits-session-lock.md)
-- [The Python client crashed on a very long number, and garbled a strided `memoryview`](bug-python-client-garbles-odd-values.md)
-- [After a fork, the Python client gave one process another's reply](bug-python-fork-shares-socket.md)
-- [A fork while the asyncio client was connecting put the parent's replies out of step](bug-python-fork-while-connecting.md)
-- [A quiet server needed two more gigabytes after a week](bug-quiet-server-memory.md)
-- [Read errors gave a standalone server the id of a new cluster](bug-read-errors-replace-identity.md)
-- [A read-only leader forgot the evidence of a loss when it restarted](bug-read-only-leader-forgets-evidence.md)
-- [A reader's connections make a healthy node fail its liveness probe](bug-readers-fail-liveness-probe.md)
-- [A reader could get `/metrics` refused](bug-readers-get-metrics-refused.md)
-- [A reader's flood of requests delayed the liveness probe by five seconds](bug-readers-requests-delay-probes.md)
-- [`liana recover` did not say that it may lose writes to readable items](bug-recover-does-not-list-undecided-writes.md)
-- [After a rollback, `liana recover` could recommend the branch that had no writes](bug-recover-recommends-empty-branch.md)
-- [A recovery made a write that had been refused](bug-recovered-log-makes-refused-write.md)
-- [A recovery gave a new link type the number of a lost one](bug-recovered-log-reuses-type-number.md)
-- [A recovery left out writes that it could have decided](bug-recovery-doubts-known-objects.md)
-- [A recovery dropped the ONCE keys, purges and inverse writes of intact tables](bug-recovery-drops-intact-bookkeeping.md)
-- [A recovery deleted the rows of intact tables](bug-recovery-drops-intact-rows.md)
-- [A real recovery did not know which rows were lost](bug-recovery-forgets-lost-ranges.md)
-- [Keeping the rows of intact tables made a recovery ignore a complete log](bug-recovery-ignores-complete-log.md)
-- [A recovery made a merge that had been refused](bug-recovery-makes-refused-merge.md)
-- [A recovery of a salvaged copy needed twenty times the shard's size in memory](bug-recovery-memory.md)
-- [A recovery stopped all of a leader's workers for as long as it read its shard](bug-recovery-pauses-workers.md)
-- [A recovery's plan did not say that it may lose writes to intact items](bug-recovery-plan-omits-logs-end.md)
-- [A recovery gave the last writes of a log other versions, which changed the outcomes of `IFVERSION`](bug-recovery-shifts-versions.md)
-- [A recovery made a block on one shard without its new object](bug-recovery-splits-local-block.md)
-- [A recovery misreported what its log could restore, and trusted a log that was damaged meanwhile](bug-recovery-trusts-damaged-log.md)
-- [With a `rediss://` URL, the tools also send the password in the clear](bug-rediss-password-in-clear.md)
-- [A refused add that was retried followed its shard to another region](bug-refused-add-keeps-its-placement.md)
-- [A follower's key made a restarted replica apply an uncommitted entry](bug-reminder-commits-entry.md)
-- [A follower that knew of its removal answered with old data while it stopped](bug-removed-follower-answers-while-stopping.md)
-- [A removed leader's key could install a cluster config](bug-removed-leader-posts-config.md)
-- [A removed user can still write over HTTP](bug-removed-password-writes-over-http.md)
-- [`liana check --repair` could bring back a link that a client had deleted](bug-repair-brings-back-deleted-link.md)
-- [`liana check --repair` saved a link from a purge](bug-repair-saves-purged-link.md)
-- [A replaced history with a higher id stopped a recovered shard](bug-replaced-history-stops-shard.md)
-- [The replay of a salvaged copy's log discarded readable rows, and undid a deletion](bug-replay-discards-salvaged-rows.md)
-- [A copy that its log could restore was listed as empty](bug-replayable-copy-listed-as-empty.md)
-- [When many followers came back at once, their replays made the leader close connections](bug-replays-overflow-connections.md)
-- [A restarted voter that remembered a dead primary never dialled the other leaders](bug-restarted-voter-seeks-no-outsider.md)
-- [A restored cluster handed out the old cluster's ids](bug-restore-reissues-ids.md)
-- [A backup with 10,000 link types could not be restored](bug-restore-with-many-link-types.md)
-- [A resumed primary kept its own entry beside a voter that had the committed one](bug-resumed-primary-passes-third-voter.md)
-- [A primary that was resumed from a snapshot gave two entries one term and index](bug-resumed-primary-reuses-log-position.md)
-- [A retried part whose keys were lost shifted the outbox's numbers](bug-retried-part-takes-no-number.md)
-- [The retry of a large retype was acknowledged before its other side was saved](bug-retried-retype-acknowledged-early.md)
-- [The retry of a retype was acknowledged while its link lacked a side](bug-retry-of-superseded-retype-acknowledged.md)
-- [After a recovery, a finished purge could delete a later link](bug-returned-purge-deletes-link.md)
-- [After a recovery, a retype of a large link ended in `UNKNOWN`](bug-retype-after-loss-ends-unknown.md)
-- [A block of retypes took a leader past its margin of memory](bug-retype-blocks-exceed-margin.md)
-- [Four blocks of retypes took a leader to 1.5 GiB, and again at each start](bug-retype-blocks-exhaust-leader.md)
-- [Blocks of retypes whose inverses lie on other shards can pass a leader's margin of memory](bug-retypes-across-shards-exceed-margin.md)
-- [Blocks of large retypes held up other clients' links](bug-retypes-block-the-outbox.md)
-- [A crash and a salvage left half of a very large block](bug-salvage-splits-large-batch.md)
-- [Each failed attempt at a long replay left another scratch copy on the disk](bug-scratch-copies-add-up.md)
-- [A second backup into the folder of a running one ruined it, and the first exited with 0](bug-second-backup-corrupts-first.md)
-- [A link type's number was used again after a second recovery, or before format 10](bug-second-loss-reuses-type-number.md)
-- [A second reconfiguration deleted a region's only replica before the new one had any data](bug-second-reconfigure-deletes-replica.md)
-- [After a second recovery, rows that had never arrived passed for duplicates](bug-second-recovery-skips-renumbered-rows.md)
-- [The simulator emptied the disks of two of a moving shard's three outgoing voters](bug-simulator-empties-outgoing-majority.md)
-- [The simulator's leaders did not tell an unknown follower of a loss](bug-simulator-omits-notice-of-loss.md)
-- [After one skipped version, a recovery lost writes that followed an ordinary conflict](bug-skipped-version-doubts-plain-conflicts.md)
-- [A cut-off follower went back to its slow clock, and answered `MAXAGE` with stale data](bug-slow-clock-defeats-maxage.md)
-- [A follower with a slow clock missed the second stop of its machine](bug-slow-clock-hides-second-stop.md)
-- [A follower whose slow clock was outvoted missed that its machine had been stopped](bug-slow-clock-hides-stop.md)
-- [One slow `CONFLICT` shed the rest of a deep pipeline](bug-slow-conflict-sheds-pipeline.md)
-- [A leader with a slow disk shed reads that its disk could have served](bug-slow-disk-sheds-reads-in-partition.md)
-- [The test of a miss on a slow disk sometimes read from a cache](bug-slow-disk-test-read-from-cache.md)
-- [On a slow disk, no page of the feed reached its consumer](bug-slow-feed-pages-never-arrive.md)
-- [One slow host name blocks every lookup of a node](bug-slow-name-blocks-lookups.md)
-- [A leader with many shards took minutes to start on a slow disk](bug-slow-opening.md)
-- [`liana check` failed on a slow disk](bug-slow-page-fails-scan.md)
-- [A thread that ran once a second finished no handshake, and its follower served stale hits](bug-slow-thread-finishes-no-handshake.md)
-- [A follower of a large cluster served old values after a short partition](bug-stale-after-short-partition.md)
-- [A follower served stale data although a recovering replica had shown it a newer position](bug-stale-beside-a-recovering-replica.md)
-- [A recovery preferred a list's stale rows to its intact head, and a finished purge then deleted later links](bug-stale-rows-outweigh-head.md)
-- [In a large cluster, shards stayed stale until a scout came, if none had a primary](bug-stale-until-a-scout-comes.md)
-- [A follower stayed stale while a voter was opening its store](bug-stale-while-a-voter-opens.md)
-- [Sixteen stalled followers took a leader to a gigabyte](bug-stalled-followers-exhaust-leader.md)
-- [A region that stood in for a drained one lost its own new objects to that region](bug-stand-in-adds-to-shards-that-leave.md)
-- [A standalone server that waited for a mistyped leader refused the remedy](bug-standalone-refuses-trust-disk.md)
-- [A follower's thread that got no CPU left its cache serving stale hits](bug-starved-thread-leaves-stale-hits.md)
-- [The status did not say which leader restarted voters were waiting for](bug-status-hides-awaited-leader.md)
-- [`liana status` passes although two leaders cannot connect to each other](bug-status-misses-unconnected-leaders.md)
-- [A stranger's chain of certificates freezes a node, or takes it to gigabytes](bug-stranger-certificate-chains.md)
-- [Unfinished handshakes hold memory that no budget counts](bug-stranger-partial-handshakes.md)
-- [Strangers get logged-in clients disconnected](bug-strangers-disconnect-clients.md)
-- [A leader that was waiting for its disk did not stop on SIGTERM](bug-stuck-leader-ignores-sigterm.md)
-- [A write ended in `UNKNOWN` after a handover, with no fault](bug-successor-takes-results.md)
-- [A retype whose data was gone removed, for a moment, the link that it replaced](bug-superseded-move-removes-replaced-link.md)
-- [Many retypes whose data is gone from both shards hold up an outbox](bug-superseded-moves-stall-the-outbox.md)
-- [The systemd unit gave up on a node after five seconds](bug-systemd-gives-up.md)
-- [A miss that had waited through a fault was told that its leader was too busy](bug-timed-out-miss-says-overloaded.md)
-- [A write that timed out made the follower shed later writes to healthy shards](bug-timed-out-turn-sheds-later-writes.md)
-- [The token of a write that was rolled back got the older value](bug-token-of-lost-write.md)
-- [`check --repair` and `import --keep-existing` could overwrite a client's write](bug-tools-overwrite-a-clients-link.md)
-- [`liana backup` and `liana reconfigure` believed a follower that was cut off](bug-tools-trust-cut-off-follower.md)
-- [A large batch ended the TypeScript application's process](bug-typescript-large-batch-ends-process.md)
-- [A stopping follower answered HTTP reads with UNKNOWN](bug-unanswered-http-read-is-unknown.md)
-- [A recovery refused conditions that an undecided block could not have affected](bug-undecided-block-drops-too-much.md)
-- [A block that a recovery could not decide changed the outcomes of later writes](bug-undecided-block-misleads-recovery.md)
-- [A recovery took the retry of an undecided block for a first attempt](bug-undecided-blocks-retry-made-again.md)
-- [One link of an undefined type stops a shard's feed and all backups](bug-undefined-link-type-stops-feed.md)
-- [A region refused adds as its drain ended](bug-undrain-refuses-adds.md)
-- [The first pages of large answers took a follower to 750 MiB](bug-unfinished-pages-exceed-follower-memory.md)
-- [A command that its caller had stopped polling held up the Rust client's other commands](bug-unpolled-command-holds-up-others.md)
-- [A file of evidence that could not be read counted as empty](bug-unreadable-evidence-counts-as-none.md)
-- [A block was refused with no fault, because of a write to another item](bug-unrelated-write-overtakes-block.md)
-- [A version counted as seen while its reply was still waiting](bug-unsent-reply-counts-as-seen.md)
-- [After a crash during a compaction, a recovery ignored a complete log](bug-unverified-copy-ignores-complete-log.md)
-- [A leader whose disk took no write at all forgot the evidence of a loss](bug-unwritable-disk-forgets-evidence.md)
-- [A block's update let its condition on a lost object pass](bug-update-hides-lost-object.md)
-- [A valid token was refused after a lagging replica had sent its terms](bug-valid-token-refused-after-lagging-terms.md)
-- [A removed follower's key fills a leader's memory](bug-visitors-exhaust-leader.md)
-- [A waiting `LINK.GET` was counted without its ids, and took a follower to gigabytes](bug-waiting-link-gets-exhaust-follower.md)
-- [Writes and blocks that followed a block failed in a healthy cluster](bug-writes-behind-blocks-refused.md)
-- [A node whose clock is past the certificates' expiry can make no new connection](bug-wrong-clock-stops-new-connections.md)
+- [After a fallback, an object that a write had found absent was refused](bugs/absent-object-refused-after-fallback.md)
+- [`liana reconfigure add-region` never returned for some round trips, and committed configs without end](bugs/add-region-never-returns.md)
+- [An add through a region without shards was homed in another](bugs/add-through-region-without-shards.md)
+- [A probe for which a write waited was sent ten times a second](bugs/awaited-probes-not-paced.md)
+- [Every entry hashed all of its shard's backlogs](bugs/backlog-checksum-grows-with-shards.md)
+- [Backlogs of the feed delayed a consumer that had caught up](bugs/backlogs-delay-waiting-consumer.md)
+- [A backup left out the links whose inverse a recovery had lost](bugs/backup-drops-one-sided-links.md)
+- [A backup dropped one-sided links that no recovery had caused](bugs/backup-drops-other-one-sided-links.md)
+- [A backup made blocks fail](bugs/backup-fails-blocks.md)
+- [In format 10, a backup still paused blocks as its last resort](bugs/backup-falls-back-to-pause.md)
+- [A backup kept a link that had been purged](bugs/backup-keeps-purged-link.md)
+- [A backup lacked a one-sided link that was repaired while it ran](bugs/backup-lacks-repaired-link.md)
+- [A backup lacked a link that was retyped over a purged one](bugs/backup-lacks-retyped-link.md)
+- [A backup of a restored cluster lacked a link type after a recovery](bugs/backup-lacks-type-after-recovery.md)
+- [A backup in format 9 overlooked a recovery that began below the lost versions](bugs/backup-overlooks-recovery-below-lost-versions.md)
+- [A backup of a restored cluster overlooked a recovery](bugs/backup-overlooks-second-recovery.md)
+- [A replica that was damaged before its first entry obeyed a second request to bootstrap](bugs/bootstrap-after-damage.md)
+- [`liana bootstrap` accepted the file of a reconfigured cluster, and wedged the cluster](bugs/bootstrap-from-saved-file.md)
+- [Bulk writers got another client's writes refused](bugs/bulk-writers-refuse-others.md)
+- [Readers of the feed on a saturated disk were told that the stream could not be reached](bugs/busy-feed-called-unavailable.md)
+- [`liana changes` exited if Liana restarted during its snapshot](bugs/changes-exits-in-snapshot.md)
+- [`liana changes` stayed in a region that was cut off, if that region's own shards were busy](bugs/changes-stalls-beside-busy-shards.md)
+- [`liana changes` stalled silently in a region that was cut off](bugs/changes-stalls-in-cut-off-region.md)
+- [The simulator took a replica that had been deleted for a survivor](bugs/checker-counts-deleted-replica.md)
+- [The simulator counts a sole voter's term that never reached its disk](bugs/checker-counts-unsynced-primary.md)
+- [The simulator blames a block that a fork has coordinated](bugs/checker-misses-forked-coordinator.md)
+- [A client returned an older value after a `FRESH` read](bugs/client-goes-back-after-fresh-read.md)
+- [A client could send a write again in another region, where it took effect twice](bugs/client-writes-twice-in-another-region.md)
+- [Clients accepted a revoked certificate](bugs/clients-accept-revoked-certificates.md)
+- [A reading of a leader's clock from before a stop set a follower's time back](bugs/clock-reply-from-before-stop.md)
+- [The loss of a region, or a cold start, collapsed a large cluster](bugs/collapse-at-scale.md)
+- [A restarted primary compared its proposals only once with each peer](bugs/compared-proposals-go-stale.md)
+- [A block's condition did not see the block's own `OBJ.ADD`](bugs/condition-misses-added-object.md)
+- [A conditional block of 49 KB needed over 1 GiB on every replica, and again at each restart](bugs/conditional-block-exhausts-leaders.md)
+- [Readers of the feed behind a congested connection were told that the stream could not be reached](bugs/congested-feed-called-unavailable.md)
+- [The cookbook's search index skipped changes after an error](bugs/cookbook-search-index-skips-changes.md)
+- [A damaged copy was deleted with a write that followed a leap of the versions](bugs/copy-deleted-after-a-leap.md)
+- [The last copy of a write was deleted, if its position was unreadable and the clocks were behind](bugs/copy-deleted-while-clocks-are-behind.md)
+- [A damaged copy whose position was unreadable was deleted, although it could be the last](bugs/copy-without-position-deleted.md)
+- [A fork served on until its first delivery](bugs/cursor-consulted-only-by-delivery.md)
+- [A node that missed its removal, or the replacement of its leaders, served old data for ever](bugs/cut-off-node-never-told.md)
+- [A region that was cut off refused items to a connection that had read 700,000 others](bugs/cut-region-refuses-after-many-reads.md)
+- [A region that was cut off refused written objects that it had evicted](bugs/cut-region-refuses-evicted-objects.md)
+- [A region that was cut off refused inverse lists and deep pages](bugs/cut-region-refuses-inverse-lists.md)
+- [A region that was cut off refused the items of its clients' blocks](bugs/cut-region-refuses-items-of-blocks.md)
+- [A connection was refused a list that it had never been shown](bugs/cut-region-refuses-list-never-shown.md)
+- [A connection that had looked up many absent objects was refused whole shards](bugs/cut-region-refuses-whole-shards.md)
+- [A region that was cut off refused unchanged lists, and refused HTTP all that its follower had written](bugs/cut-region-refuses-written-items.md)
+- [The furthest copy was listed as the least advanced, if its position was unreadable](bugs/damaged-copy-listed-without-position.md)
+- [A damaged copy showed no loss, and was deleted with a write that it had not applied](bugs/damaged-copy-shows-no-loss.md)
+- [A learner's lost writes passed for a fork if its copy was damaged](bugs/damaged-learner-passes-for-fork.md)
+- [Reads at deep offsets delayed the change feed by over ten seconds](bugs/deep-offsets-starve-the-feed.md)
+- [A deep pipeline of `FRESH` reads in a cut-off region was answered after more than 5 s](bugs/deep-pipeline-fails-in-rounds.md)
+- [A deep pipeline gave up on a hold that was about to end](bugs/deep-pipeline-gives-up-in-partition.md)
+- [A deep pipeline of writes waited in its socket, where no deadline runs](bugs/deep-pipeline-of-writes-answered-late.md)
+- [A deep pipeline of plain reads failed in rounds if no replica could answer](bugs/deep-pipeline-without-a-stream.md)
+- [A delegated block that was retried kept key shards that had left](bugs/delegated-block-keeps-its-key-shards.md)
+- [The delete of a one-sided link answered 0, although it changed a list](bugs/delete-of-one-sided-link-answers-0.md)
+- [`LINK.DEL` left a link that a recovery had left on one side](bugs/delete-spares-one-sided-link.md)
+- [A former voter that no longer held the shard hid a loss](bugs/departed-voter-hides-loss.md)
+- [A departed voter's fork stopped the shard when the clocks went back later](bugs/departed-voter-shows-fork-for-ever.md)
+- [A departed voter stopped showing its copy before anyone could judge it](bugs/departed-voter-stops-showing-too-soon.md)
+- [A distant replica never caught up with a busy leader](bugs/distant-replica-never-catches-up.md)
+- [The container recipe lets a web page read the graph](bugs/dns-rebinding-in-containers.md)
+- [`XREAD ... $` skipped changes that were made after the command](bugs/dollar-skips-changes.md)
+- [`XREAD ... $` skipped a change after its follower's clock had jumped ahead](bugs/dollar-trusts-jumped-clock.md)
+- [`HOME` with a drained region was acknowledged, and homed in another](bugs/drained-home-was-acknowledged.md)
+- [A drained region's new objects went to a key shard that it had given away](bugs/drained-region-adds-to-shard-given-away.md)
+- [A drained region to which no shard would return took adds](bugs/drained-region-without-shards-takes-adds.md)
+- [Two bad bytes in one table made a leader repair its store for ever](bugs/endless-repair.md)
+- [The metric that proves that deleted bytes are gone moved with no compaction](bugs/erased-through-moves.md)
+- [One failed sync of the MANIFEST deleted acknowledged data](bugs/failed-manifest-sync.md)
+- [A faulty leader could crash a primary, or mislead a follower](bugs/faulty-leader-crashes-primary.md)
+- [Consumers of the feed crossed into a restored cluster, with a gap and no `TRIMMED`](bugs/feed-crosses-into-restored-cluster.md)
+- [Reads of the feed between writes made a small pipeline take 13 s](bugs/feed-reads-delay-writes.md)
+- [Of five voters, the primary's successor did not take over its probes](bugs/fifth-voter-does-not-probe.md)
+- [One `READ` of 30 KB made a leader build an answer of 240 MB](bugs/filtered-reads-have-no-budget.md)
+- [`liana follow` kept another column's values after two columns had exchanged their names for a while](bugs/follow-columns-swapped-back.md)
+- [The fence of `liana follow` fell behind after a clock had been fast](bugs/follow-fence-lags-fast-clock.md)
+- [A year of five digits stopped `liana follow`](bugs/follow-five-digit-year.md)
+- [`liana follow` lost the changes that were made while a table was out of the publication](bugs/follow-gap-in-publication.md)
+- [`liana follow` ignored the rows of child tables](bugs/follow-inherited-rows.md)
+- [A delayed write of `liana follow` overtook a new copy](bugs/follow-late-write.md)
+- [`liana follow` exited if Liana restarted during its scan](bugs/follow-lost-read-view.md)
+- [`liana follow` missed that PostgreSQL had gone back to before its last copy](bugs/follow-misses-restore-before-copy.md)
+- [`liana follow` missed a partition's rows while its parent was published](bugs/follow-partition-sent-as-parent.md)
+- [`liana follow` skipped new transactions after PostgreSQL went back to a snapshot](bugs/follow-postgresql-restored.md)
+- [`liana follow` failed for a user who may read only the mapped columns](bugs/follow-refuses-column-privileges.md)
+- [`liana follow` kept the values of a column that another had replaced](bugs/follow-replaced-column.md)
+- [`liana follow` copied a table as empty if it was rewritten during the copy](bugs/follow-rewritten-table.md)
+- [`liana follow` missed values that `ALTER COLUMN ... TYPE` or a renamed label had changed](bugs/follow-rewritten-values.md)
+- [`liana follow` deleted another table's object in a shared id space](bugs/follow-shared-id-space.md)
+- [`liana follow` missed rows of a table that was unlogged, or a partition, for a while](bugs/follow-table-leaves-without-trace.md)
+- [A follower that lagged its own stream served stale hits](bugs/follower-lags-its-own-stream.md)
+- [A follower's key makes a shard lost for good](bugs/follower-makes-shard-unrecoverable.md)
+- [One message of a follower takes a leader to gigabytes](bugs/follower-message-exhausts-leader.md)
+- [Leaders do not check the values in a follower's writes](bugs/follower-writes-unchecked.md)
+- [A follower's key could install a cluster config](bugs/followers-config.md)
+- [A cursor from a forgotten term blocked every link between two shards for good](bugs/forgotten-term-blocks-outbox.md)
+- [A disk with lost writes hid them by forking](bugs/fork-hides-earlier-loss.md)
+- [A former primary acknowledged a retype while its link lacked a side](bugs/former-primary-acknowledges-superseded-retype.md)
+- [A follower that woke from a freeze closed its readers' connections too](bugs/freeze-closes-readers.md)
+- [A disk that was full for a moment could stop a leader for good](bugs/full-disk-deadlocks-stalled-write.md)
+- [A start on a full disk forgot a very large batch that it could not finish](bugs/full-disk-forgets-large-batch.md)
+- [The tests of full disks passed without running](bugs/full-disk-tests-skipped.md)
+- [Readers of the feed behind a leader's full queue were told that the stream could not be reached](bugs/full-feed-queue-called-unavailable.md)
+- [A node took more than five seconds to exit after SIGTERM](bugs/grace-period-leaves-no-time-to-exit.md)
+- [A grown server went on with a second graph if the certificates named no role](bugs/grown-server-ignores-older-certificates.md)
+- [A server that had grown started a second graph on an empty disk](bugs/grown-server-second-graph.md)
+- [Two handovers in a row failed a write during a move of voters](bugs/handovers-back-to-back.md)
+- [Writes that waited behind a block were not counted, and took a follower to gigabytes](bugs/held-writes-exhaust-follower.md)
+- [`HOME` for a region without shards was homed in another](bugs/home-without-shards.md)
+- [An HTTP error quotes the whole request, outside any budget](bugs/http-error-echo.md)
+- [The HTTP API refused some large whole numbers that had a decimal point](bugs/http-large-whole-number.md)
+- [A position in the feed that was too long got the wrong HTTP status](bugs/http-long-position-gets-400.md)
+- [A parsed HTTP body takes fifteen times what the budget counted](bugs/http-parsed-bodies.md)
+- [HTTP requests failed at a follower's start, and at the end of a connection's lifetime](bugs/http-request-at-start-or-end.md)
+- [A slow HTTP client keeps the memory for large requests for minutes](bugs/http-slow-bodies.md)
+- [HTTP responses under 256 KiB are charged to no budget](bugs/http-small-responses.md)
+- [An HTTP request passed the limit on strings with the value `data`](bugs/http-value-taken-for-field.md)
+- [A leader whose disk hung kept its primaries, so their shards took no writes](bugs/hung-disk-keeps-primaries.md)
+- [An idle node did not know that its reads hung, and slow disks moved idle primaries back and forth](bugs/hung-reads-fail-idle-node.md)
+- [The first write to each idle shard failed if its primary's reads hung](bugs/hung-reads-fail-idle-shard.md)
+- [A restored cluster's ids outran the clock, and the next restore handed them out again](bugs/ids-outrun-the-clock.md)
+- [`liana import` dropped quotes from text, and swallowed rows of a file with tabs](bugs/import-drops-quotes.md)
+- [`liana import` refused a row whose first column began with a byte order mark](bugs/import-refuses-byte-order-mark.md)
+- [A moving shard stayed without a primary, if its new voter was rebuilding and had the longer log](bugs/incoming-voter-never-campaigns.md)
+- [Former voters did not wait for a leader that was joining when they were copied](bugs/joining-leader-not-awaited.md)
+- [A fork that had been judged stopped the shard when a replica reconnected after the clocks had gone back](bugs/judged-fork-is-shown-again.md)
+- [`OBJ.ADD ... HOME a ONCE` was homed in another region after a home had moved](bugs/keyed-add-homed-elsewhere.md)
+- [A large read failed at once, although its region's leader had just come back](bugs/large-read-gives-up-at-once.md)
+- [A leader copied the 64 MiB of a block of retypes once for each follower](bugs/large-update-for-each-follower.md)
+- [A power cut could lose the last second of writes without anyone noticing](bugs/last-second-lost-silently.md)
+- [A former primary that applied a retype late acknowledged it while its link lacked a side](bugs/late-apply-acknowledges-superseded-retype.md)
+- [A late recovery order superseded a history that was already taking writes](bugs/late-recovery-order.md)
+- [A later write, a fast clock or 256 restarts let the token of a lost write pass](bugs/later-write-hides-lost-token.md)
+- [The only process of a leader stopped for good, because a predecessor had had a fast clock](bugs/leader-falsely-replaced.md)
+- [Two leaders that stopped together handed nothing over](bugs/leaders-stop-together.md)
+- [The status counted a replica that was leaving in place of a missing one](bugs/leaving-replica-hides-missing-one.md)
+- [A start loaded up to a gigabyte of MANIFEST into memory](bugs/long-manifest-memory.md)
+- [A read error that passed after more than 30 seconds cost the rows](bugs/long-read-error.md)
+- [A salvaged copy was not rebuilt from a complete log of over 4 MiB](bugs/long-salvaged-log-not-replayed.md)
+- [A lost cursor of Liana's own clients passed if a new change got its id](bugs/lost-cursor-passes.md)
+- [Misses whose source had just been cut off were told that it was too busy](bugs/lost-source-called-busy.md)
+- [`MAXAGE` returned stale data after a busy follower was paused](bugs/maxage-after-pause.md)
+- [`MAXAGE` returned stale data after a follower's machine was suspended](bugs/maxage-after-suspend.md)
+- [Merges in blocks stalled every leader for up to half a minute](bugs/merges-in-blocks-stall-leaders.md)
+- [A move out of a lost list cost a recovery the writes that were delivered behind it](bugs/move-from-lost-list-drops-later-rows.md)
+- [A move between distant regions refused some blocks](bugs/move-refuses-distant-blocks.md)
+- [A backup or an export whose folder was moved away wrote over its successor's files](bugs/moved-folder-gets-two-backups.md)
+- [A returning leader deleted the last copy of a lost shard, because the shard had moved away](bugs/moved-replica-was-last-copy.md)
+- [A moving shard with an intact voter was called lost](bugs/moving-shard-called-lost.md)
+- [A connection was shed for a backlog that had ended before the overload began](bugs/neighbour-shed-for-old-backlog.md)
+- [A consumer that had seen no change crossed into a restored cluster](bugs/new-consumer-crosses-into-restored-cluster.md)
+- [After a recovery of the catalog, a new link type listed a lost type's links](bugs/new-link-type-inherits-lost-links.md)
+- [An intact store was taken for damaged after RocksDB had begun a new MANIFEST](bugs/new-manifest-looks-damaged.md)
+- [After a restore, a client's new reader of the feed silently missed the additional shards](bugs/new-reader-has-old-shards.md)
+- [A new server was stopped by a cluster that had retired its address, and called its shards lost](bugs/new-server-stopped-by-retired-address.md)
+- [A node would refuse a cluster file that named a format which the cluster had left](bugs/old-cluster-file-format.md)
+- [A damaged copy could show a false loss after 1,024 terms](bugs/old-damaged-copy-shows-false-loss.md)
+- [With many shards, a disk that was rolled back by up to 100 seconds passed for intact](bugs/old-disk-passes-with-many-shards.md)
+- [Before format 10, one block of merges still stalled its worker](bugs/old-format-merges-stall-worker.md)
+- [An old answer to a probe counted for a later round](bugs/old-probe-answer-counts.md)
+- [After 256 terms, the only witness of a loss was ignored and overwritten](bugs/old-witness-overwritten.md)
+- [Two different commands could share a `ONCE` digest, and the second was dropped](bugs/once-digests-collide.md)
+- [A purge that waited for an unreachable shard stopped all other purges of its own shard](bugs/one-stuck-purge-stops-the-others.md)
+- [One single write made all of a connection's later blocks wait for each other](bugs/one-write-serializes-blocks.md)
+- [Other users of the machine can read the data, and run programs through `liana dev`](bugs/open-file-modes.md)
+- [Links that another shard ordered filled a nearly full disk](bugs/other-shards-fill-disk.md)
+- [A shard used its outbox numbers again, and links were acknowledged with one side missing](bugs/outbox-numbers-used-again.md)
+- [A leader with an outdated config refused the leaders that were added since](bugs/outdated-leader-refuses-peers.md)
+- [A partition could hold a keyed write for longer than its key lasts](bugs/partition-delays-once-write.md)
+- [A read error that passed was taken for permanent damage](bugs/passing-read-errors.md)
+- [After a heal, a patched answer could lack its reader's own write](bugs/patched-answer-lacks-own-write.md)
+- [Pipelined merges into a large object failed with no fault](bugs/pipelined-merges-refused.md)
+- [A throttled connection's acknowledged writes took effect out of order](bugs/pipelined-writes-reordered.md)
+- [The placement of a keyed add could expire before the key of the write that followed it](bugs/placement-expires-before-its-key.md)
+- [Seven planted defects escaped the first seeds, and two stories had stopped testing their rules](bugs/planted-defects-not-caught.md)
+- [The probes brought back the collapse of a cold start](bugs/probes-collapse-cold-start.md)
+- [`liana recover` counted probes as changes when it ranked two branches](bugs/probes-count-as-changes.md)
+- [A move ended a shard's probes](bugs/promoted-learner-does-not-probe.md)
+- [A proxy held a write of Liana's own client past its key, and it was made twice](bugs/proxy-delays-clients-write.md)
+- [Pipelined purges behind links took cubic time](bugs/purges-take-cubic-time.md)
+- [A Python batch raised `InvalidCommand` after 1,000 of its writes had taken effect](bugs/python-batch-raises-after-writing.md)
+- [After a fork, a Python child hung on a session that its parent had been using](bugs/python-child-inherits-session-lock.md)
+- [The Python client crashed on a very long number, and garbled a strided `memoryview`](bugs/python-client-garbles-odd-values.md)
+- [After a fork, the Python client gave one process another's reply](bugs/python-fork-shares-socket.md)
+- [A fork while the asyncio client was connecting put the parent's replies out of step](bugs/python-fork-while-connecting.md)
+- [A quiet server needed two more gigabytes after a week](bugs/quiet-server-memory.md)
+- [Read errors gave a standalone server the id of a new cluster](bugs/read-errors-replace-identity.md)
+- [A read-only leader forgot the evidence of a loss when it restarted](bugs/read-only-leader-forgets-evidence.md)
+- [A reader's connections make a healthy node fail its liveness probe](bugs/readers-fail-liveness-probe.md)
+- [A reader could get `/metrics` refused](bugs/readers-get-metrics-refused.md)
+- [A reader's flood of requests delayed the liveness probe by five seconds](bugs/readers-requests-delay-probes.md)
+- [`liana recover` did not say that it may lose writes to readable items](bugs/recover-does-not-list-undecided-writes.md)
+- [After a rollback, `liana recover` could recommend the branch that had no writes](bugs/recover-recommends-empty-branch.md)
+- [A recovery made a write that had been refused](bugs/recovered-log-makes-refused-write.md)
+- [A recovery gave a new link type the number of a lost one](bugs/recovered-log-reuses-type-number.md)
+- [A recovery left out writes that it could have decided](bugs/recovery-doubts-known-objects.md)
+- [A recovery dropped the ONCE keys, purges and inverse writes of intact tables](bugs/recovery-drops-intact-bookkeeping.md)
+- [A recovery deleted the rows of intact tables](bugs/recovery-drops-intact-rows.md)
+- [A real recovery did not know which rows were lost](bugs/recovery-forgets-lost-ranges.md)
+- [Keeping the rows of intact tables made a recovery ignore a complete log](bugs/recovery-ignores-complete-log.md)
+- [A recovery made a merge that had been refused](bugs/recovery-makes-refused-merge.md)
+- [A recovery of a salvaged copy needed twenty times the shard's size in memory](bugs/recovery-memory.md)
+- [A recovery stopped all of a leader's workers for as long as it read its shard](bugs/recovery-pauses-workers.md)
+- [A recovery's plan did not say that it may lose writes to intact items](bugs/recovery-plan-omits-logs-end.md)
+- [A recovery gave the last writes of a log other versions, which changed the outcomes of `IFVERSION`](bugs/recovery-shifts-versions.md)
+- [A recovery made a block on one shard without its new object](bugs/recovery-splits-local-block.md)
+- [A recovery misreported what its log could restore, and trusted a log that was damaged meanwhile](bugs/recovery-trusts-damaged-log.md)
+- [With a `rediss://` URL, the tools also send the password in the clear](bugs/rediss-password-in-clear.md)
+- [A refused add that was retried followed its shard to another region](bugs/refused-add-keeps-its-placement.md)
+- [A follower's key made a restarted replica apply an uncommitted entry](bugs/reminder-commits-entry.md)
+- [A follower that knew of its removal answered with old data while it stopped](bugs/removed-follower-answers-while-stopping.md)
+- [A removed leader's key could install a cluster config](bugs/removed-leader-posts-config.md)
+- [A removed user can still write over HTTP](bugs/removed-password-writes-over-http.md)
+- [`liana check --repair` could bring back a link that a client had deleted](bugs/repair-brings-back-deleted-link.md)
+- [`liana check --repair` saved a link from a purge](bugs/repair-saves-purged-link.md)
+- [A replaced history with a higher id stopped a recovered shard](bugs/replaced-history-stops-shard.md)
+- [The replay of a salvaged copy's log discarded readable rows, and undid a deletion](bugs/replay-discards-salvaged-rows.md)
+- [A copy that its log could restore was listed as empty](bugs/replayable-copy-listed-as-empty.md)
+- [When many followers came back at once, their replays made the leader close connections](bugs/replays-overflow-connections.md)
+- [A restarted voter that remembered a dead primary never dialled the other leaders](bugs/restarted-voter-seeks-no-outsider.md)
+- [A restored cluster handed out the old cluster's ids](bugs/restore-reissues-ids.md)
+- [A backup with 10,000 link types could not be restored](bugs/restore-with-many-link-types.md)
+- [A resumed primary kept its own entry beside a voter that had the committed one](bugs/resumed-primary-passes-third-voter.md)
+- [A primary that was resumed from a snapshot gave two entries one term and index](bugs/resumed-primary-reuses-log-position.md)
+- [A retried part whose keys were lost shifted the outbox's numbers](bugs/retried-part-takes-no-number.md)
+- [The retry of a large retype was acknowledged before its other side was saved](bugs/retried-retype-acknowledged-early.md)
+- [The retry of a retype was acknowledged while its link lacked a side](bugs/retry-of-superseded-retype-acknowledged.md)
+- [After a recovery, a finished purge could delete a later link](bugs/returned-purge-deletes-link.md)
+- [After a recovery, a retype of a large link ended in `UNKNOWN`](bugs/retype-after-loss-ends-unknown.md)
+- [A block of retypes took a leader past its margin of memory](bugs/retype-blocks-exceed-margin.md)
+- [Four blocks of retypes took a leader to 1.5 GiB, and again at each start](bugs/retype-blocks-exhaust-leader.md)
+- [Blocks of retypes whose inverses lie on other shards can pass a leader's margin of memory](bugs/retypes-across-shards-exceed-margin.md)
+- [Blocks of large retypes held up other clients' links](bugs/retypes-block-the-outbox.md)
+- [A crash and a salvage left half of a very large block](bugs/salvage-splits-large-batch.md)
+- [Each failed attempt at a long replay left another scratch copy on the disk](bugs/scratch-copies-add-up.md)
+- [A second backup into the folder of a running one ruined it, and the first exited with 0](bugs/second-backup-corrupts-first.md)
+- [A link type's number was used again after a second recovery, or before format 10](bugs/second-loss-reuses-type-number.md)
+- [A second reconfiguration deleted a region's only replica before the new one had any data](bugs/second-reconfigure-deletes-replica.md)
+- [After a second recovery, rows that had never arrived passed for duplicates](bugs/second-recovery-skips-renumbered-rows.md)
+- [The simulator emptied the disks of two of a moving shard's three outgoing voters](bugs/simulator-empties-outgoing-majority.md)
+- [The simulator's leaders did not tell an unknown follower of a loss](bugs/simulator-omits-notice-of-loss.md)
+- [After one skipped version, a recovery lost writes that followed an ordinary conflict](bugs/skipped-version-doubts-plain-conflicts.md)
+- [A cut-off follower went back to its slow clock, and answered `MAXAGE` with stale data](bugs/slow-clock-defeats-maxage.md)
+- [A follower with a slow clock missed the second stop of its machine](bugs/slow-clock-hides-second-stop.md)
+- [A follower whose slow clock was outvoted missed that its machine had been stopped](bugs/slow-clock-hides-stop.md)
+- [One slow `CONFLICT` shed the rest of a deep pipeline](bugs/slow-conflict-sheds-pipeline.md)
+- [A leader with a slow disk shed reads that its disk could have served](bugs/slow-disk-sheds-reads-in-partition.md)
+- [The test of a miss on a slow disk sometimes read from a cache](bugs/slow-disk-test-read-from-cache.md)
+- [On a slow disk, no page of the feed reached its consumer](bugs/slow-feed-pages-never-arrive.md)
+- [One slow host name blocks every lookup of a node](bugs/slow-name-blocks-lookups.md)
+- [A leader with many shards took minutes to start on a slow disk](bugs/slow-opening.md)
+- [`liana check` failed on a slow disk](bugs/slow-page-fails-scan.md)
+- [A thread that ran once a second finished no handshake, and its follower served stale hits](bugs/slow-thread-finishes-no-handshake.md)
+- [A follower of a large cluster served old values after a short partition](bugs/stale-after-short-partition.md)
+- [A follower served stale data although a recovering replica had shown it a newer position](bugs/stale-beside-a-recovering-replica.md)
+- [A recovery preferred a list's stale rows to its intact head, and a finished purge then deleted later links](bugs/stale-rows-outweigh-head.md)
+- [In a large cluster, shards stayed stale until a scout came, if none had a primary](bugs/stale-until-a-scout-comes.md)
+- [A follower stayed stale while a voter was opening its store](bugs/stale-while-a-voter-opens.md)
+- [Sixteen stalled followers took a leader to a gigabyte](bugs/stalled-followers-exhaust-leader.md)
+- [A region that stood in for a drained one lost its own new objects to that region](bugs/stand-in-adds-to-shards-that-leave.md)
+- [A standalone server that waited for a mistyped leader refused the remedy](bugs/standalone-refuses-trust-disk.md)
+- [A follower's thread that got no CPU left its cache serving stale hits](bugs/starved-thread-leaves-stale-hits.md)
+- [The status did not say which leader restarted voters were waiting for](bugs/status-hides-awaited-leader.md)
+- [`liana status` passes although two leaders cannot connect to each other](bugs/status-misses-unconnected-leaders.md)
+- [A stranger's chain of certificates freezes a node, or takes it to gigabytes](bugs/stranger-certificate-chains.md)
+- [Unfinished handshakes hold memory that no budget counts](bugs/stranger-partial-handshakes.md)
+- [Strangers get logged-in clients disconnected](bugs/strangers-disconnect-clients.md)
+- [A leader that was waiting for its disk did not stop on SIGTERM](bugs/stuck-leader-ignores-sigterm.md)
+- [A write ended in `UNKNOWN` after a handover, with no fault](bugs/successor-takes-results.md)
+- [A retype whose data was gone removed, for a moment, the link that it replaced](bugs/superseded-move-removes-replaced-link.md)
+- [Many retypes whose data is gone from both shards hold up an outbox](bugs/superseded-moves-stall-the-outbox.md)
+- [The systemd unit gave up on a node after five seconds](bugs/systemd-gives-up.md)
+- [A miss that had waited through a fault was told that its leader was too busy](bugs/timed-out-miss-says-overloaded.md)
+- [A write that timed out made the follower shed later writes to healthy shards](bugs/timed-out-turn-sheds-later-writes.md)
+- [The token of a write that was rolled back got the older value](bugs/token-of-lost-write.md)
+- [`check --repair` and `import --keep-existing` could overwrite a client's write](bugs/tools-overwrite-a-clients-link.md)
+- [`liana backup` and `liana reconfigure` believed a follower that was cut off](bugs/tools-trust-cut-off-follower.md)
+- [A large batch ended the TypeScript application's process](bugs/typescript-large-batch-ends-process.md)
+- [A stopping follower answered HTTP reads with UNKNOWN](bugs/unanswered-http-read-is-unknown.md)
+- [A recovery refused conditions that an undecided block could not have affected](bugs/undecided-block-drops-too-much.md)
+- [A block that a recovery could not decide changed the outcomes of later writes](bugs/undecided-block-misleads-recovery.md)
+- [A recovery took the retry of an undecided block for a first attempt](bugs/undecided-blocks-retry-made-again.md)
+- [One link of an undefined type stops a shard's feed and all backups](bugs/undefined-link-type-stops-feed.md)
+- [A region refused adds as its drain ended](bugs/undrain-refuses-adds.md)
+- [The first pages of large answers took a follower to 750 MiB](bugs/unfinished-pages-exceed-follower-memory.md)
+- [A command that its caller had stopped polling held up the Rust client's other commands](bugs/unpolled-command-holds-up-others.md)
+- [A file of evidence that could not be read counted as empty](bugs/unreadable-evidence-counts-as-none.md)
+- [A block was refused with no fault, because of a write to another item](bugs/unrelated-write-overtakes-block.md)
+- [A version counted as seen while its reply was still waiting](bugs/unsent-reply-counts-as-seen.md)
+- [After a crash during a compaction, a recovery ignored a complete log](bugs/unverified-copy-ignores-complete-log.md)
+- [A leader whose disk took no write at all forgot the evidence of a loss](bugs/unwritable-disk-forgets-evidence.md)
+- [A block's update let its condition on a lost object pass](bugs/update-hides-lost-object.md)
+- [A valid token was refused after a lagging replica had sent its terms](bugs/valid-token-refused-after-lagging-terms.md)
+- [A removed follower's key fills a leader's memory](bugs/visitors-exhaust-leader.md)
+- [A waiting `LINK.GET` was counted without its ids, and took a follower to gigabytes](bugs/waiting-link-gets-exhaust-follower.md)
+- [Writes and blocks that followed a block failed in a healthy cluster](bugs/writes-behind-blocks-refused.md)
+- [A node whose clock is past the certificates' expiry can make no new connection](bugs/wrong-clock-stops-new-connections.md)

@@ -7,7 +7,7 @@ a *checker* then compares that record with the promises. A *far* replica is in a
 
 ## The first audit
 
-`liana verify` passed, but it [tolerates some things](../docs/verify.md#what-the-checker-tolerates), and it had run on few cluster configs. So an auditor listed the promises afresh from the specification and `docs/`, and attacked them with throwaway Python clients. Those clients recorded what they
+`liana verify` passed, but it [tolerates some things](../docs/operate/verify.md#what-the-checker-tolerates), and it had run on few cluster configs. So an auditor listed the promises afresh from the specification and `docs/`, and attacked them with throwaway Python clients. Those clients recorded what they
 sent and received, and tolerated nothing: 5 s meant 5 s. The auditor read the server's code only after something had failed. We did not keep the scripts, but each bug left a test.
 
 The first pass began at c15bcd2, and found [three bugs](bugs-found.md#bugs-that-the-audit-found). The figures here are from the repeat at fb4cd6e, after the fixes.
@@ -72,7 +72,7 @@ Some things were checked only in the first pass. SIGTERM, adding and removing a 
 - Of 200 pipelined cold reads of 1 MiB, 78 got `OVERLOADED` at the limit of `--max-replies`, though the client was reading its replies.
 - Of 100 pipelined reads by offset into a list of a million links, 22 got `OVERLOADED`. So did most of 70,000 pipelined `LINK.DEFINE`s.
 - Links beyond a long list's cached head are read from the store each time.
-- A `READ` is not a snapshot. With a 1 KiB cache, the auditor read both lists of a `LINK.RETYPE` together. In 1 of 12,400 such reads the link was in both lists, because they were read at different moments. The promises allow that, and `docs/protocol.md` now says so.
+- A `READ` is not a snapshot. With a 1 KiB cache, the auditor read both lists of a `LINK.RETYPE` together. In 1 of 12,400 such reads the link was in both lists, because they were read at different moments. The promises allow that, and `docs/reference/protocol.md` now says so.
 
 One alarm was caused by the audit itself. It saw answers of 5.1 s, while its recorder stalled for 0.9 s. A second process beside it saw 4.67 s at most, and with the recorder's garbage collector off, the same run had no late answer.
 
@@ -100,7 +100,7 @@ The auditor recorded separately what `liana verify` does not cover, at 1af35a0. 
 | The lowest priorities go first * | The share refused in each quarter of the range of priorities | 163,000 in each of two runs | kept: 52, 47, 39 and 21%; routed, 65, 64, 63 and 44% |
 | 99% of writes are visible in 1 s, also in that flood * | `liana verify` | 7 runs in all | **broken in one**; see below |
 | A long pipeline is served completely * | 100,000 writes, or cold reads, plain or `FRESH`, also with the region's leader down | 600,000 | kept |
-| | 100,000 `READ`s of ten cold items | | **47% were shed**; `docs/protocol.md` now says so |
+| | 100,000 `READ`s of ten cold items | | **47% were shed**; `docs/reference/protocol.md` now says so |
 | A connection's writes keep their order | Bursts of 25 to one item, through kills, SIGTERMs, pauses, partitions and isolations, in both `--survive` modes | 1,681,000 pairs | kept |
 | A node stops within 5 s of SIGTERM | Under 3,000 writes a second from each region | | kept: 2.0 s at most. Up to 50 writes ended `UNKNOWN`, and none was refused |
 | 4 and 8, where followers unsubscribe from items * | 7 or 16 routed followers a region, with 64 KiB each, that die and return; also 54 nodes and 300 shards | 1.7 million reads a run | kept: stale for 1.4 s at most |
@@ -206,7 +206,7 @@ With false records planted in one reply of 500, the checker reported fifteen kin
 | 7 over HTTP, in a partition that follows a stream from a far replica; each refusal takes 4.65 s | 27 of 75 refused in one partition, and 6 of 10 in the worst | 26 of 73, and 7 of 9 |
 | 7 with two copies, when the copy that still runs is the older one | **287 first reads refused** | not run |
 | HTTP readers see their follower's writes | kept in a million, but **not once the follower restarts** in a partition | the same; the document now says so |
-| An answer in 5 s | **5.4 s**, in a partition, behind 16 MiB of unanswered writes; `docs/promises.md` lists that as an exception | not run |
+| An answer in 5 s | **5.4 s**, in a partition, behind 16 MiB of unanswered writes; `docs/reference/promises.md` lists that as an exception | not run |
 | `--client-memory 32MiB`, with 2,000 stalled HTTP bodies of 250 KiB | **836 MiB** | 188 MiB |
 
 **Tests that changed since 5fd6bf8.** None was weakened. The test of unfinished HTTP bodies now sends its two bodies one after the other, and requires both statuses. The test of a follower's lag no longer passes on `None`.
@@ -228,7 +228,7 @@ eleven of them ran again at 430e1e8. None lost a write, and no read was wrong or
 | Pairs of regions, two of them with 30% packet loss between them | **1,062 of 161,677** | **409 of 162,438** | **449 of 159,215** |
 | The leader comes back with an old or empty disk, in half of the partitions | not run | **1,434 of 25,532** | not run |
 
-The fall in the fourth row overstates the gain, because refusals now come later, and those that come after the heal are not judged. Older connections and HTTP were still refused, [as the documents describe](../docs/promises.md#known-limits).
+The fall in the fourth row overstates the gain, because refusals now come later, and those that come after the heal are not judged. Older connections and HTTP were still refused, [as the documents describe](../docs/reference/promises.md#known-limits).
 
 `liana verify --require-all` ran for 390 s at 430e1e8, beside 1,000 renders a second. Every check was kept, and no render was wrong.
 
@@ -556,7 +556,7 @@ and the story that is named after it passes with the defect too. One attempt to 
 | It makes the catalog count as diverged, one leader loses its disk, and an operator recovers the catalog | No leader trusts it, in the one order of events that a test now runs. We found no way to provoke the trust. |
 | One of three voters loses its disk while the others are down | No trust, by reading: a voter that is not heard counts as intact. |
 | It sends a forged config before `liana bootstrap` | **It worked, on real processes.** The command now checks the leaders' epochs before and after it starts the history, and fails. |
-| It waits until the catalog's voters have really lost their disks | **It works, and remains.** One disk is enough for a sole voter, or for a leader whose cluster file still says that it is one. [The documents](../docs/security.md#what-this-does-not-do) now say so. |
+| It waits until the catalog's voters have really lost their disks | **It works, and remains.** One disk is enough for a sole voter, or for a leader whose cluster file still says that it is one. [The documents](../docs/operate/security.md#what-this-does-not-do) now say so. |
 
 We did not require two followers to agree, because only one may have the last config. Signed configs would close the gap, and need a new format.
 

@@ -523,7 +523,7 @@ These were the only failures in the 40,000 damage seeds from 610000. In each, th
 - **Cause.** Every leader of the first config had lost its disk, and gone back to its cluster file. Such leaders refuse the nodes that were added since. They used to learn the present config from the older followers, but [we had just stopped that](followers-and-strangers.md), in case a follower's key is stolen. So the cluster stayed split in two. The new nodes took themselves to be cut off, and a recovery on one side never reached the other.
 - **Fix.** A leader takes a follower's config if its own copy of the catalog has been rebuilding since the process started, and too few other voters are intact. "The catalog is lost" would not have done as a condition: a follower's false report can make the catalog count as diverged, and the recovery that follows empties the other voters.
 - **Not chosen.** Leaders could sign each config with their certificates, which would need no exception. But a config can be older than any valid certificate, and the formats would change. To admit new leaders as strangers does not help if only followers have the config. To ask the operator for new cluster files leaves a new follower serving a lost shard until then.
-- **Left.** Leaders that all return on old but undamaged disks from before a config, or whose catalog is recovered before any follower reaches them, still need [a fresh cluster file](../docs/runbook.md).
+- **Left.** Leaders that all return on old but undamaged disks from before a config, or whose catalog is recovered before any follower reaches them, still need [a fresh cluster file](../docs/operate/runbook.md).
 
 ## A recovered shard answered `TRIMMED` to a true position
 
@@ -588,7 +588,7 @@ Its check of a shard that was never recovered is unchanged.
 
 ## Two damage seeds that still fail
 
-Both break `WritesResume`, and neither reported a wrong answer or a lost write. They are not fixed, and both are among [the known limits](../docs/promises.md#after-a-restart-or-a-recovery).
+Both break `WritesResume`, and neither reported a wrong answer or a lost write. They are not fixed, and both are among [the known limits](../docs/reference/promises.md#after-a-restart-or-a-recovery).
 Replay one with `liana-sim --damage --trace --seeds SEED`. The causes below are read from the traces, and no story confirms them yet.
 
 **Seed 40703266: neither voter of a joint consensus can be elected.** Shard 2 was moving its only vote from node 1 to node 0, when node 0's store was rolled back, so that it was rebuilding.

@@ -1,7 +1,7 @@
 # The cookbook, and the example's use of blocks, the feed and purges
 
 A trial as a new user found a merged home feed, unique handles, UUID keys, expiry and search awkward or impossible. We answered each with
-[a recipe](../docs/cookbook.md) instead of a new command. The recipes run as tests, so they cannot go out of date unnoticed.
+[a recipe](../docs/use/cookbook.md) instead of a new command. The recipes run as tests, so they cannot go out of date unnoticed.
 
 ## A home feed needs no merge command
 

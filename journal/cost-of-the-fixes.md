@@ -47,7 +47,7 @@ At the highest rate and at the fixed rate, every run was 100.000% on time and ga
 
 - **Only the first pair of runs was equally quiet.** In it, the fixes gave 12% fewer renders for each core, a highest rate 3% lower, and the same CPU for a render at the fixed rate. Loading and pipelined writes were 4% slower, and a single write took 16% longer.
 - Every pair favours *before* in every measure of speed, so some cost is likely. Three runs cannot settle its size.
-- A single write is expected to be slower, because [a sole voter now syncs twice for each commit](bug-last-second-lost-silently.md). We did not measure that fix apart from the others.
+- A single write is expected to be slower, because [a sole voter now syncs twice for each commit](bugs/last-second-lost-silently.md). We did not measure that fix apart from the others.
   This disk syncs quickly. On a disk whose syncs dominate a write, expect about twice the latency.
 - The graph four times the memory, and the runs with stalls, were not repeated.
 

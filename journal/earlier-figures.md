@@ -161,7 +161,7 @@ leader is down sends its misses to the next, and the renders that have one are o
 the worst region, against a target of 99.9%. The other regions had 99.70% to 99.89%, and 0.08% of renders were shed. Most of the late ones came in a dozen periods of
 up to 20 s. In most of those, reads of the store were waiting for the one disk that all five regions share; in others, a load generator's thread was using its whole core.
 
-**Memory** stayed flat in that run. [memory.md](../docs/memory.md) says how much to allow beyond a node's setting.
+**Memory** stayed flat in that run. [memory.md](../docs/operate/memory.md) says how much to allow beyond a node's setting.
 
 ## Overload and greedy neighbours
 

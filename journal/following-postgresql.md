@@ -3,7 +3,7 @@
 ## The problem
 
 A team that tried Liana imported two `bigserial` tables, and the second overwrote the first. Every CSV value became a string, timestamps were refused, and a backfill replaced newer
-data. An import also needs the writes to stop. `liana follow` replaces all of that with a copy and a stream. [The guide](../docs/migration.md) says how to use it, and
+data. An import also needs the writes to stop. `liana follow` replaces all of that with a copy and a stream. [The guide](../docs/use/migration.md) says how to use it, and
 [the crate's introduction](../tools/postgres/src/lib.rs) how it works.
 
 ## The library

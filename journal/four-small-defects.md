@@ -6,7 +6,7 @@ A review found four ways in which ordinary use went wrong. Each fix involved a c
 
 By default, redis-py's `pipeline()` sends `MULTI`, the commands and `EXEC` before it reads any reply. Liana did not know the commands `MULTI` and `EXEC`, so the caller got an exception, although every write between them had taken effect.
 
-Liana had no transactions then; [blocks](../docs/protocol.md#several-writes-at-once) have since replaced this fix. The follower now opened the transaction as Redis does, dropped each command without parsing it, and failed `EXEC` with `EXECABORT`. We considered answering each command with an error instead of `QUEUED`. But a client that sends one command at a time might then
+Liana had no transactions then; [blocks](../docs/reference/protocol.md#several-writes-at-once) have since replaced this fix. The follower now opened the transaction as Redis does, dropped each command without parsing it, and failed `EXEC` with `EXECABORT`. We considered answering each command with an error instead of `QUEUED`. But a client that sends one command at a time might then
 give up without `DISCARD`, and return to its pool a connection on which every command is dropped. With redis-py 8.2.1, `pipeline().execute()` now raises `ExecAbortError`, and the object is absent.
 
 ## An import replaced the objects of another type

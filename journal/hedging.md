@@ -17,7 +17,7 @@ We added the faults `stall`, `starve`, `slow-disk` and `replay` to `liana fault`
 
 ## The policy
 
-[The rules](../docs/hedging.md) are on their own page. We built only the chosen design, and rejected the others by arithmetic.
+[The rules](../docs/use/hedging.md) are on their own page. We built only the chosen design, and rejected the others by arithmetic.
 
 | Option | Result |
 |---|---|

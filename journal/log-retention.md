@@ -35,5 +35,5 @@ for ten minutes, and restarts both of the other leaders meanwhile.
 ## What was left
 
 - The primary reads the old entries on its worker's thread, and each read seeks in every table of the log.
-- A peer is sent 9 MiB in each round trip. So with a round trip of 300 ms, it does not catch up while one leader's writes exceed 30 MB/s. [The window now grows](bug-distant-replica-never-catches-up.md).
+- A peer is sent 9 MiB in each round trip. So with a round trip of 300 ms, it does not catch up while one leader's writes exceed 30 MB/s. [The window now grows](bugs/distant-replica-never-catches-up.md).
 - After the peer has caught up, the deleted entries stay on disk until later writes cause a compaction of the log.

@@ -33,7 +33,7 @@ more memory and gained nothing on the disk benchmark. Followers [now use huge pa
 ## Bounding the queues
 
 In a bulk load, writes in flight still took a leader about 280 MiB over its setting, and a follower up to 170 MiB. Those queues were bounded, but their bounds did not depend on the setting. That killed the leader in one of seven loads of `make bench-disk`. We first capped the benchmark's loader, which helped no other client.
-Now [every queue](../docs/memory.md) has a bound, and the bounds for clients' commands, writes and proposals follow the setting. While listing the queues, we found three that had no bound at all:
+Now [every queue](../docs/operate/memory.md) has a bound, and the bounds for clients' commands, writes and proposals follow the setting. While listing the queues, we found three that had no bound at all:
 
 - A connection kept up to 2 MiB of empty buffers after one large reply, and the budget counted only the bytes that were in use.
 - An HTTP answer was counted only after it had been copied twice.

@@ -4,27 +4,27 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data and wrong answers
 
-- If the only cursor that shows a loss is on a shard whose voters have gone back too, and which is later recovered from a learner, [it is judged only at a delivery or a restart](bug-cursor-consulted-only-by-delivery.md).
-- After one real recovery, [the inverse of a removed link stayed](bug-recovery-forgets-lost-ranges.md), which was not traced. `liana check` finds such a link.
+- If the only cursor that shows a loss is on a shard whose voters have gone back too, and which is later recovered from a learner, [it is judged only at a delivery or a restart](bugs/cursor-consulted-only-by-delivery.md).
+- After one real recovery, [the inverse of a removed link stayed](bugs/recovery-forgets-lost-ranges.md), which was not traced. `liana check` finds such a link.
 
 ## Refusals and delays
 
-- A leader that has forked and left a shard [shows its fork again when it restarts](bug-judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.
+- A leader that has forked and left a shard [shows its fork again when it restarts](bugs/judged-fork-is-shown-again.md). If the clocks are then earlier than the fork's writes, the shard could refuse.
   Five stories with clocks that went back did not show it. The voters also date a fork by their own watermark, which may be why.
 - In one run of `throttle_outlasts_large_merges.py`, 33 merges got `UNAVAILABLE` instead of `OVERLOADED`. That did not recur in 24 rounds.
-- For 2.3 s after a stream opens, reads that time out on a busy leader [get `UNAVAILABLE`](bug-timed-out-miss-says-overloaded.md), and not `OVERLOADED`.
-- A region that is cut off refuses some items that it could answer, once [a connection has seen millions](bug-cut-region-refuses-after-many-reads.md), once [its kept writes exceed 16 MiB](bug-cut-region-refuses-evicted-objects.md), or if [a list is hot or its answer takes several pages](bug-cut-region-refuses-inverse-lists.md).
-- In seed 174047616, at c1588989 and in format 10, a region that was cut off refused a list that the connection had written just before, which breaks promise 7. The local replica lacked the write, and [the follower had missed its change](bug-cut-region-refuses-inverse-lists.md).
+- For 2.3 s after a stream opens, reads that time out on a busy leader [get `UNAVAILABLE`](bugs/timed-out-miss-says-overloaded.md), and not `OVERLOADED`.
+- A region that is cut off refuses some items that it could answer, once [a connection has seen millions](bugs/cut-region-refuses-after-many-reads.md), once [its kept writes exceed 16 MiB](bugs/cut-region-refuses-evicted-objects.md), or if [a list is hot or its answer takes several pages](bugs/cut-region-refuses-inverse-lists.md).
+- In seed 174047616, at c1588989 and in format 10, a region that was cut off refused a list that the connection had written just before, which breaks promise 7. The local replica lacked the write, and [the follower had missed its change](bugs/cut-region-refuses-inverse-lists.md).
   The follower had dropped a subscription while the write was in flight, which is probably why.
-- In seed 174050253, at c1588989 and in format 10, a write got `OVERLOADED` after 3.4 s behind a keyed block and its retry, while the cluster config was changing. That breaks promise 6. It resembles [the shedding after a slow turn](bug-slow-turn-sheds-writes-that-could-finish.md), but was not traced to it.
+- In seed 174050253, at c1588989 and in format 10, a write got `OVERLOADED` after 3.4 s behind a keyed block and its retry, while the cluster config was changing. That breaks promise 6. It resembles [the shedding after a slow turn](bugs/slow-turn-sheds-writes-that-could-finish.md), but was not traced to it.
 - In seed 174067904, at c1588989, a command got `UNAVAILABLE` after the faults had healed, because its link type was unknown and no fresh copy of the catalog could be reached. It was not traced.
-- A keyed add [whose shards have moved between many retries](bug-refused-add-keeps-its-placement.md) can need more round trips than its deadline allows.
-- In a primary's first 5 s, [a retype whose data is gone from both shards](bug-former-primary-acknowledges-superseded-retype.md) holds up the other links between them.
-- A conditional block on 1,000 large objects [reads a gigabyte on its worker's thread](bug-conditional-block-exhausts-leaders.md), and [a recovery renumbers its outbox](bug-recovery-pauses-workers.md) while the workers are paused. Other shards wait for both.
+- A keyed add [whose shards have moved between many retries](bugs/refused-add-keeps-its-placement.md) can need more round trips than its deadline allows.
+- In a primary's first 5 s, [a retype whose data is gone from both shards](bugs/former-primary-acknowledges-superseded-retype.md) holds up the other links between them.
+- A conditional block on 1,000 large objects [reads a gigabyte on its worker's thread](bugs/conditional-block-exhausts-leaders.md), and [a recovery renumbers its outbox](bugs/recovery-pauses-workers.md) while the workers are paused. Other shards wait for both.
 - A flood of large merges or ranges [made up to 0.5% of another client's reads late](../docs/benchmarks.md#overload-and-greedy-neighbours).
-- On a slow disk, a leader [needs 7 s to open 255 shards](bug-slow-opening.md), and longer after a rollback or a salvage.
-- If a cache below the page cache answers [the disk's probe](bug-hung-reads-fail-idle-node.md), the first write to a leader whose reads hang still fails.
-- Reads were once [shed for 39 s](bug-long-shedding-on-slow-disks.md) on a shared, slow disk. Three attempts did not reproduce that.
-- The limit on an outbox's backlog is [not checked for the rows that a delivered part makes](bug-recovery-shifts-outbox-numbers.md).
+- On a slow disk, a leader [needs 7 s to open 255 shards](bugs/slow-opening.md), and longer after a rollback or a salvage.
+- If a cache below the page cache answers [the disk's probe](bugs/hung-reads-fail-idle-node.md), the first write to a leader whose reads hang still fails.
+- Reads were once [shed for 39 s](bugs/long-shedding-on-slow-disks.md) on a shared, slow disk. Three attempts did not reproduce that.
+- The limit on an outbox's backlog is [not checked for the rows that a delivered part makes](bugs/recovery-shifts-outbox-numbers.md).
 - `a_cluster_grows_and_shrinks…` failed once on a machine with a load of 400.
 - In one of five runs of `conditional_block_kills_every_leader.py`, on busy cores, a leader's process had ended by the time that the objects were written, before the block. Its log was not kept. The kernel's log shows no kill for memory and no crash then. It did not recur in 19 more runs of that set-up, some with random pauses of the leaders or a full disk. The script now prints the logs if it does.

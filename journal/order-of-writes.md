@@ -60,7 +60,7 @@ paused the home region once each. The worst of those went from 5.3 s to 4.7 s. T
 
 A follower stops reading a connection that has 32,768 unanswered commands, and the commands behind those can wait for longer than five seconds. We left that as it is. The follower
 cannot know when a command that it has not read was sent. To bound the wait, it would have to read without limit, or else date every such command from the moment at which it stopped reading.
-The second would fail a long pipeline on a healthy cluster. [The promise](../docs/promises.md) states the limit.
+The second would fail a long pipeline on a healthy cluster. [The promise](../docs/reference/promises.md) states the limit.
 
 ## Versions of inverse links, and the lifetime of `ONCE` keys
 

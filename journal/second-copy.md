@@ -19,7 +19,7 @@ We built none of the rejected options. The reasons against them follow from the 
 | Hedge each read after 20 ms, and nothing more | Two leaders that stall alternately, for 200 ms in every 2 s, would need hedges for 4.5% of the misses, which is the whole budget. |
 | **Hedge, and also divert new misses to the second copy while the source is silent** | Chosen. A stall costs only the hedges of its first 20 ms, and later misses do not wait at all. |
 
-[The page on failover](../docs/failover.md#the-second-copy) describes the result. Three choices were not obvious.
+[The page on failover](../docs/internals/failover.md#the-second-copy) describes the result. Three choices were not obvious.
 
 **The budget for hedges is a share of the misses, and not of the reads.** With 97% hits, 5% of the reads would be more than all of the misses, so such a budget would protect no leader.
 

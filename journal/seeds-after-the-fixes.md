@@ -22,24 +22,24 @@ Commit c1588989 is the last change to the server.
 
 | Seeds | Cause | Status |
 |---|---|---|
-| 160002147, 160004562, 170005574, 171003278, 171014794, 171021824, 171028192, 172002907, 174013482, 174024163, 174069797 | [Two regions are cut off together, and one has a newer replica that has restarted.](bug-old-format-two-cut-regions-refuse.md) | Open before format 10 |
-| 170000432, 171037023, 172003480 | [A follower holds reads until each remote leader has been asked.](bug-old-format-holds-reads-for-scouts.md) | Open before format 10 |
-| 170004556 | [A late local stream holds the reads of a region that is cut off.](bug-late-local-stream-holds-reads.md) | Open |
-| 174002916 | [A follower that has just started holds its reads twice.](bug-first-stream-leaves-reads-held.md) | Open |
-| 170008049, 171029309 | [One slow turn sheds writes that could have finished.](bug-slow-turn-sheds-writes-that-could-finish.md) | Open |
-| 171017803 | [A chain of writes that must take turns is shed.](bug-writes-behind-blocks-refused.md) | Open |
-| 171017350, 173005136, 174013975 | [A snapshot stalls after its receiver's answers were dropped.](bug-dropped-chunk-answers-stall-snapshot.md) | Open |
-| 173019795, 174036315 | [A write waits behind the retry of a delegated block.](bug-block-behind-relayed-retry.md) | Open |
-| 171020518 | [A new connection delays the election that begins an era.](bug-new-connection-delays-new-era.md) | Open |
+| 160002147, 160004562, 170005574, 171003278, 171014794, 171021824, 171028192, 172002907, 174013482, 174024163, 174069797 | [Two regions are cut off together, and one has a newer replica that has restarted.](bugs/old-format-two-cut-regions-refuse.md) | Open before format 10 |
+| 170000432, 171037023, 172003480 | [A follower holds reads until each remote leader has been asked.](bugs/old-format-holds-reads-for-scouts.md) | Open before format 10 |
+| 170004556 | [A late local stream holds the reads of a region that is cut off.](bugs/late-local-stream-holds-reads.md) | Open |
+| 174002916 | [A follower that has just started holds its reads twice.](bugs/first-stream-leaves-reads-held.md) | Open |
+| 170008049, 171029309 | [One slow turn sheds writes that could have finished.](bugs/slow-turn-sheds-writes-that-could-finish.md) | Open |
+| 171017803 | [A chain of writes that must take turns is shed.](bugs/writes-behind-blocks-refused.md) | Open |
+| 171017350, 173005136, 174013975 | [A snapshot stalls after its receiver's answers were dropped.](bugs/dropped-chunk-answers-stall-snapshot.md) | Open |
+| 173019795, 174036315 | [A write waits behind the retry of a delegated block.](bugs/block-behind-relayed-retry.md) | Open |
+| 171020518 | [A new connection delays the election that begins an era.](bugs/new-connection-delays-new-era.md) | Open |
 | 174047616 | A region that was cut off refused a list that the connection had just written. Its follower's stream had not carried that change. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
 | 174050253 | A write was shed behind a keyed block and its retry, while the cluster config was changing. Why it was shed was not traced. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
 | 174067904 | After the faults had healed, a command got `UNAVAILABLE` because its link type was unknown. It was not traced. | Open, as [a suspicion](open-suspicions.md#refusals-and-delays) |
 | 174071084, 174074304, 174091964 | A region that was cut off refused a read. The first and the last are in format 9. They were not traced. | Open |
 | 174085269, 174088890, 174091675 | After the faults had healed, no copy of a shard had caught up. They were not traced. | Open |
 | 174077213, 174097971 | A write got `OVERLOADED`. They were not traced. | Open |
-| 161005882, 161015178 | [A copy that its log could restore was listed as empty.](bug-replayable-copy-listed-as-empty.md) The second was only seen to fail alike, and to pass with the same commit. | Fixed at 04d5cdd7 |
-| 161016129 | [The simulated leaders did not tell an unknown follower of a loss](bug-simulator-omits-notice-of-loss.md), as the real ones do. | Fixed in the simulator |
-| 170002629 | [The checker counted a sole voter's term that never reached its disk.](bug-checker-counts-unsynced-primary.md) | Fixed in the checker |
+| 161005882, 161015178 | [A copy that its log could restore was listed as empty.](bugs/replayable-copy-listed-as-empty.md) The second was only seen to fail alike, and to pass with the same commit. | Fixed at 04d5cdd7 |
+| 161016129 | [The simulated leaders did not tell an unknown follower of a loss](bugs/simulator-omits-notice-of-loss.md), as the real ones do. | Fixed in the simulator |
+| 170002629 | [The checker counted a sole voter's term that never reached its disk.](bugs/checker-counts-unsynced-primary.md) | Fixed in the checker |
 
 The first two rows give the same error. A trace cuts each message at 400 characters, which can hide the heartbeat that tells them apart, so raise that limit in `world/environment.rs` to read one.
 The expected failure `rare_seeds_refuse_without_cause.py` replays the three seeds that are listed as suspicions, until one fails.

@@ -12,7 +12,7 @@ Each was suspected of being a bug.
 | From its first connection to another leader until it is ready: an election that needs every vote, and a first commit | 1.0 to 1.8 s |
 | The voter that lost its disk is rebuilt, and primaries return home | the rest |
 
-Promise 6 covers the loss of one node, and a restarted voter counts as lost until it has caught up. Here two are lost, so its five seconds have not begun. Most of the wait is [the opening](bug-slow-opening.md), which is a matter of speed.
+Promise 6 covers the loss of one node, and a restarted voter counts as lost until it has caught up. Here two are lost, so its five seconds have not begun. Most of the wait is [the opening](bugs/slow-opening.md), which is a matter of speed.
 
 ## A flood of merges makes another client's reads late
 

@@ -26,7 +26,7 @@ The first three options let the watermark fall, and differ in how they keep a co
 | A restarted replica answers nothing until it hears from its Raft group | A prototype broke promise 7 (a partitioned region answers reads) in 82 of 2,000 seeds, because a leader that lost power during a partition never resumed serving. |
 | The same, but a follower that knew the replica before the restart can prove that its disk is not old | Chosen. |
 
-[The page on failover](../docs/failover.md) states the resulting rule. Four choices in it were not obvious.
+[The page on failover](../docs/internals/failover.md) states the resulting rule. Four choices in it were not obvious.
 
 **The follower asks for each heartbeat, and the leader only answers.** The leader then keeps no state for heartbeats, its echo of the follower's clock is exact, and an idle connection to another region can still be closed.
 The follower also asks for heartbeats for the shards whose streams it has not opened, a few at a time. Without that, it could not prove the disk for a shard that it had not used yet.

@@ -32,7 +32,7 @@ The figures are from 3,000 interleaved syncs of each kind, on a virtual disk and
 
 A record that is synced once a second costs nothing that we can measure. It is never ahead of the disk, so a power cut cannot raise a false alarm, and it is exact after a
 crash of the process. **It has one limit.** If a power cut comes together with damage to the last second of the log, the loss looks like a torn end. In a cluster,
-[the rule for a restarted voter](recovering-voters.md) covers that case for a minority. It was later [closed](bug-last-second-lost-silently.md) by syncing the record each time.
+[the rule for a restarted voter](recovering-voters.md) covers that case for a minority. It was later [closed](bugs/last-second-lost-silently.md) by syncing the record each time.
 
 Losing one of the two files costs nothing. If both are lost, the store is reported as rolled back: it keeps every row, but nothing proves that no row is missing. The
 same files show whether a folder ever held a store, so a store that has vanished is not mistaken for a new one.

@@ -4,7 +4,7 @@ These are the figures of the commits that led up to version 1 (6fd6d29). [The pr
 
 The runs used rented virtual machines, divided into five regions, with the round trips of `liana dev` (65 to 325 ms) and no TLS. The machines were joined by
 network tunnels, which ran on the same cores as Liana and used more CPU than it did. Their physical hosts were shared with other tenants. So take the cost of a render from
-[the benchmarks on one machine](../docs/benchmarks.md), and use this page only to see how a cluster scales and how it survives faults. [The glossary](../docs/glossary.md#tests-and-benchmarks) explains *render* and *on time*. [The raw results](../docs/results/machines/version-1) and
+[the benchmarks on one machine](../docs/benchmarks.md), and use this page only to see how a cluster scales and how it survives faults. [The glossary](../docs/reference/glossary.md#tests-and-benchmarks) explains *render* and *on time*. [The raw results](../docs/results/machines/version-1) and
 [the journal](real-machines.md) have the rest. Missed targets are in bold.
 
 ## Growth
@@ -42,7 +42,7 @@ much from the clients, which at that size collect reads for 4 ms before they sen
   of six. **There is no run of 1,000 nodes:** the smaller sizes had already missed their targets, and our budget for machines was used up.
 - Leaders and load generators got the machines that were fastest, and had lost least time to their hosts. In trials 8 to 13 at 250 nodes, one
   follower was stopped, because its machine kept stalling for 65 ms.
-- The load generators ran on one to four more machines in each region, of three cores, and they [routed](../docs/protocol.md#routing) their reads and used [tickets](../docs/protocol.md#sessions-and-pipelines).
+- The load generators ran on one to four more machines in each region, of three cores, and they [routed](../docs/reference/protocol.md#routing) their reads and used [tickets](../docs/reference/protocol.md#sessions-and-pipelines).
 - The hosts measured the virtual machines' CPU and memory only at 250 nodes, and reported only the median machine and the busiest. Late in the fault tests below, those two used 64% and 98% (a leader)
   of their CPU, and 10% and 34% of their memory. That includes the tunnels, the hosts' own work and the load generators. Measured inside the virtual machines, the median leader was 48% busy, and the median follower 34%.
 

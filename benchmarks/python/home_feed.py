@@ -1,4 +1,4 @@
-"""Times the home feed of docs/cookbook.md, and checks every page. Usage: home_feed.py ADDRESS READERS
+"""Times the home feed of docs/use/cookbook.md, and checks every page. Usage: home_feed.py ADDRESS READERS
 
 Each reader follows 1,000 authors of their own, so a reader's first render with the recipe misses the followers' caches.
 """
@@ -21,7 +21,7 @@ PAGE_SIZE = 20
 
 def load_recipe(address):
     """Runs the cookbook's introduction and its first recipe's definitions, so that the published code is timed."""
-    cookbook = (Path(__file__).parents[2] / "docs/cookbook.md").read_text()
+    cookbook = (Path(__file__).parents[2] / "docs/use/cookbook.md").read_text()
     introduction, recipe, *_ = re.findall(r"```python\n(.*?)```", cookbook, re.S)
     names = {}
     exec(introduction.replace("127.0.0.1:7379", address) + recipe, names)

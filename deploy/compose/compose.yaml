@@ -1,4 +1,4 @@
-# Three regions on one machine, with TLS, passwords, Prometheus and Grafana. docs/install.md explains how to use it.
+# Three regions on one machine, with TLS, passwords, Prometheus and Grafana. docs/operate/install.md explains how to use it.
 name: liana
 
 x-liana: &liana

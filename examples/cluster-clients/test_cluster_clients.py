@@ -150,7 +150,7 @@ def test_a_client_reads_from_the_owners_while_followers_die_return_and_are_added
 
 
 def test_the_document_quotes_the_examples_as_they_are():
-    document = HERE / "../../docs/cluster-clients.md"
+    document = HERE / "../../docs/use/cluster-clients.md"
     quotes = re.findall(r"^From \[.*?\]\((.*?)\).*?```\w+\n(.*?)```", document.read_text(), re.M | re.S)
     assert len(quotes) == len(EXAMPLES)
     for path, code in quotes:

@@ -143,7 +143,7 @@ def main() -> None:
             feed.define_links(graph)
             people = args.people or sample.load(graph)
     except liana.LianaError as error:
-        sys.exit(f"error: {error}\nIs a cluster running, with both regions? docs/tutorial.md starts one.")
+        sys.exit(f"error: {error}\nIs a cluster running, with both regions? docs/use/tutorial.md starts one.")
     fault = [args.liana, "fault", "--dir", args.dir] if args.dir else None
     logging.getLogger("werkzeug").setLevel(logging.WARNING)
     server = make_server("127.0.0.1", args.port, create_app(graphs, people, fault), threaded=True)

@@ -1,7 +1,7 @@
 """Turns the change feed into notifications, so that the code that writes need not know about them.
 
 Notifications are kept in memory, and begin when the app starts. To miss none across a restart, save them
-together with the feed's cursor, as the search index of docs/cookbook.md does.
+together with the feed's cursor, as the search index of docs/use/cookbook.md does.
 """
 
 import logging

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Builds the named parts of a release, by default all of them, into target/dist. docs/install.md describes each part.
+# Builds the named parts of a release, by default all of them, into target/dist. docs/operate/install.md describes each part.
 source "$(dirname "$0")/common.sh"
 
 base_image=localhost/liana-base:$version

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Upgrades a cluster from the previous format's build to this one, rolls it back, upgrades it again and finalises, all under
 # the feed benchmark and `liana verify`. It fails on a wrong answer, a broken promise, or a step that does not behave as
-# docs/runbook.md says.
+# docs/operate/runbook.md says.
 #
 #   OLD, LIANA   the two programs                   those that scripts/build-previous.sh builds
 #   PORT         the first of a thousand ports      8000

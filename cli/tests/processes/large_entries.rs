@@ -65,7 +65,7 @@ fn the_workers_take_turns_at_blocks_that_retype_many_large_links() {
     assert_peak_below(&dev, 700);
 }
 
-/// `docs/memory.md` gives a leader with so little `--memory` 190 MiB, and a margin of 300.
+/// `docs/operate/memory.md` gives a leader with so little `--memory` 190 MiB, and a margin of 300.
 #[test]
 fn the_largest_blocks_of_retypes_keep_a_leader_within_its_margin() {
     let env = TestEnv::new();

@@ -11,7 +11,7 @@ use crate::harness::{Client, DevCluster, List, TestEnv, peak_mebibytes, read_unt
 const FLOOD: Duration = Duration::from_secs(5);
 const SMALL_CLUSTER: &str =
     "--survive nothing --followers 1 --threads 1 --follower-memory 32MiB --leader-memory 32MiB";
-/// The most memory that this cluster's nodes may use, according to `docs/memory.md`.
+/// The most memory that this cluster's nodes may use, according to `docs/operate/memory.md`.
 const FOLLOWER_MIB: u64 = 32 + 64 + 3 * 128;
 const LEADER_MIB: u64 = 190 + 300;
 

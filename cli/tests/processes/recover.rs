@@ -13,7 +13,7 @@ use crate::harness::{
     wait_for,
 };
 
-const RUNBOOK: &str = include_str!("../../../docs/runbook.md");
+const RUNBOOK: &str = include_str!("../../../docs/operate/runbook.md");
 const VOTERS: [&str; 3] = ["a-leader-1", "a-leader-2", "a-leader-3"];
 /// With `--survive node`, the shards 0 and 2 (the catalog) have their voters in `a` and a learner in `b`.
 const TWO_REGIONS: &str = "--survive node --shards 2 --followers 1";

@@ -1,5 +1,5 @@
-//! Chooses the follower to ask about an id, by the rule in `docs/protocol.md`. Every follower would answer correctly,
-//! so routing only improves their hit rates.
+//! Chooses the follower to ask about an id, by the rule in `docs/reference/protocol.md`. Every follower would answer
+//! correctly, so routing only improves their hit rates.
 //!
 //! An id normally goes to the owner of its slot. If the owner is down, rendezvous hashing picks the substitute. A
 //! small table of decaying counters detects hot ids, whose reads are spread over several followers.

@@ -1,4 +1,4 @@
-// Chooses an id's follower, by the rule in docs/protocol.md. A poor choice costs only time.
+// Chooses an id's follower, by the rule in docs/reference/protocol.md. A poor choice costs only time.
 
 const SLOTS = 16384;
 /** Neighbouring slots have the same owner, so a hot id is spread over slots that are this far apart. */

@@ -95,7 +95,7 @@ pub fn awaited_leaders(shards: &[ShardStatus], reports: &[(&Member, &Report)]) -
     let waiting = reports.iter().filter(|(_, report)| lacks_primary(report));
     let awaited: BTreeSet<_> = waiting.flat_map(|(_, report)| report.missing_peers.iter().cloned()).collect();
     let problem = "out of reach of leaders that lack a primary; voters that have restarted wait for every leader, \
-        so see \"When most voters are down or have restarted\" in docs/runbook.md";
+        so see \"When most voters are down or have restarted\" in docs/operate/runbook.md";
     line(problem, "node", &Vec::from_iter(awaited))
 }
 

@@ -57,7 +57,7 @@ def passwords(output_of_init):
 
 
 def documented(marker):
-    """The block of commands in docs/install.md that contains `marker`."""
-    blocks = re.findall(r"^```sh\n(.*?)^```", (ROOT / "docs/install.md").read_text(), flags=re.S | re.M)
+    """The block of commands in docs/operate/install.md that contains `marker`."""
+    blocks = re.findall(r"^```sh\n(.*?)^```", (ROOT / "docs/operate/install.md").read_text(), flags=re.S | re.M)
     (block,) = [block for block in blocks if marker in block]
     return block

@@ -64,7 +64,7 @@ def test_writes_errors_and_audits_are_counted(cluster):
 
 
 def test_every_metric_that_an_alert_or_the_manual_names_exists(cluster):
-    texts = (HERE.parents[2] / name for name in ["deploy/alerts.yml", "docs/monitoring.md", "docs/troubleshooting.md"])
+    texts = (HERE.parents[2] / name for name in ["deploy/alerts.yml", "docs/operate/monitoring.md", "docs/operate/troubleshooting.md"])
     assert cluster("GET", "/v1/lists/1/likes/count").ok
     scrape = lambda: "".join(get(cluster, node, "/metrics").text for node in ["east-follower-1", "east-leader-1"])
     eventually(lambda: 'command="link.count"' in scrape())

@@ -1,6 +1,6 @@
 //! A deterministic simulator, in the manner of FoundationDB's and TigerBeetle's. It runs a whole cluster of
 //! the production logic on one thread, in virtual time, injects faults, and checks every promise of
-//! `docs/promises.md` at every step.
+//! `docs/reference/promises.md` at every step.
 //!
 //! The crates in `core/` do no I/O and read no clock, so the simulator can supply the network, the disks and
 //! the time. Every random choice comes from one seed. A run that fails can therefore be replayed exactly,

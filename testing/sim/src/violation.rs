@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-/// What a run can violate: a numbered promise of `docs/promises.md`, or one of the smaller guarantees there.
+/// What a run can violate: a numbered promise of `docs/reference/promises.md`, or one of the smaller guarantees there.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Promise {
     /// Promise 1: an acknowledged write survives, and a refused write never appears.

@@ -18,10 +18,10 @@
 //! - [`checkers`] gives a verdict on each promise. Like `analysis`, it does no I/O, so its tests use
 //!   handwritten histories.
 //!
-//! The crate is written from the contract (`docs/promises.md` and `docs/protocol.md`), and not from the
-//! server's code. It has its own RESP codec and its own data model, so that a bug in the server cannot hide
-//! behind the same bug in the checker. It shares only the code for TLS and authentication, and uses the Rust
-//! client only as a subject of the test.
+//! The crate is written from the contract (`docs/reference/promises.md` and `docs/reference/protocol.md`), and not from
+//! the server's code. It has its own RESP codec and its own data model, so that a bug in the server cannot hide behind
+//! the same bug in the checker. It shares only the code for TLS and authentication, and uses the Rust client only as a
+//! subject of the test.
 
 mod analysis;
 pub mod checkers;

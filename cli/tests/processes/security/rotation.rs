@@ -1,4 +1,5 @@
-//! Passwords, certificates and the authority are replaced while the nodes serve, by the steps in `docs/security.md`.
+//! Passwords, certificates and the authority are replaced while the nodes serve, by the steps in
+//! `docs/operate/security.md`.
 
 use std::fs;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};

@@ -34,7 +34,7 @@ fn alternative_to(keyword: &[u8]) -> Option<&'static str> {
         b"SMEMBERS" | b"ZRANGE" | b"ZREVRANGE" | b"LRANGE" => "read a list with LINK.RANGE",
         b"SCARD" | b"ZCARD" | b"LLEN" => "count a list with LINK.COUNT id1 type",
         b"EXPIRE" | b"PEXPIRE" | b"TTL" | b"SETEX" => {
-            "nothing expires; docs/cookbook.md has a recipe for stories that do"
+            "nothing expires; docs/use/cookbook.md has a recipe for stories that do"
         }
         b"EVAL" | b"EVALSHA" | b"SCRIPT" | b"FCALL" => {
             "there are no scripts; use MULTI, with IFVERSION for conditions"

@@ -1,4 +1,4 @@
-//! RESP, the Redis protocol, which clients speak to followers. `docs/protocol.md` describes its commands.
+//! RESP, the Redis protocol, which clients speak to followers. `docs/reference/protocol.md` describes its commands.
 //!
 //! A follower handles a command in three steps:
 //!

@@ -1,7 +1,7 @@
 //! Carries commands to the follower, over RESP connections that the follower serves like any other client's.
 //!
-//! A connection is a session (`docs/promises.md`): it sees its own writes, and by promise 8 it never goes back in
-//! time. Promise 8 also covers an HTTP client's TCP connection, but the follower can keep it only for its own
+//! A connection is a session (`docs/reference/promises.md`): it sees its own writes, and by promise 8 it never goes
+//! back in time. Promise 8 also covers an HTTP client's TCP connection, but the follower can keep it only for its own
 //! connections. Each HTTP connection therefore has one connection to the follower, which opens with the first command
 //! and lasts as long as the HTTP connection. If the follower closes its connection, the HTTP connection must close too.
 

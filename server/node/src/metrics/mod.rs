@@ -1,4 +1,4 @@
-//! The node's Prometheus metrics. `docs/monitoring.md` explains them to operators.
+//! The node's Prometheus metrics. `docs/operate/monitoring.md` explains them to operators.
 //!
 //! The logic in `core/` keeps plain counters, which cost nothing to update. Each tier's event loop copies them here
 //! periodically, and `/metrics` renders them.

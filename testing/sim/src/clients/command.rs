@@ -25,7 +25,7 @@ pub const NEW: LinkType = LinkType { id: MAX_TYPES + 1, inverse: None };
 
 /// What a read asks about one item. The fields are the arguments of the RESP command.
 #[derive(Clone, Debug)]
-#[expect(missing_docs, reason = "docs/protocol.md describes each argument")]
+#[expect(missing_docs, reason = "docs/reference/protocol.md describes each argument")]
 pub enum ReadQuery {
     /// `OBJ.GET`
     Object,

@@ -168,7 +168,7 @@ fn streams_of(reply: &Reply) -> Vec<&[Reply]> {
     }
 }
 
-/// The entry as `docs/protocol.md` says that a reply must show it.
+/// The entry as `docs/reference/protocol.md` says that a reply must show it.
 fn encode(entry: &FeedEntry) -> Reply {
     let text = |value: &dyn ToString| value.to_string().into_bytes();
     let (op, id, kind, others) = match &entry.change {

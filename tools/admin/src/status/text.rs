@@ -48,7 +48,7 @@ pub fn with_verdict(mut sections: Vec<String>, status: &Status) -> String {
         sections.push(
             status.problems.iter().map(|problem| format!("! {problem}")).collect::<Vec<_>>().join("\n"),
         );
-        sections.push("docs/troubleshooting.md says what to do.".into());
+        sections.push("docs/operate/troubleshooting.md says what to do.".into());
     }
     sections.join("\n\n")
 }

@@ -1,4 +1,4 @@
-"""Decides which followers are late, and which to avoid. docs/hedging.md gives the rules.
+"""Decides which followers are late, and which to avoid. docs/use/hedging.md gives the rules.
 
 The monitor counts ticks, not time, so a client that was itself stalled does not blame a follower.
 """

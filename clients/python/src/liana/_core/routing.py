@@ -1,4 +1,4 @@
-"""Chooses an id's follower, by the rule in docs/protocol.md. A poor choice costs only time."""
+"""Chooses an id's follower, by the rule in docs/reference/protocol.md. A poor choice costs only time."""
 
 import random
 from binascii import crc_hqx

@@ -1,15 +1,0 @@
-# A snapshot stalls for ten seconds if its receiver was briefly unheard
-
-**Status: open.** The script is `stories/dropped_chunk_answers_stall_restarted_shard.py`.
-
-**How it shows.** In seed 171017350, every leader restarted, one with an old disk, and the network lost packets for a second. One shard still got `UNAVAILABLE` 9.6 s after the heal, although it had a primary.
-In the story, the cluster is healthy again about 11 s after the delay began. Nothing is lost.
-Damage seed 173005136 stalled the catalog's shard in the same way, after a silence of only 0.7 s.
-
-**Cause.** The primary did not hear the voter with the old disk for longer than `UNHEARD_AFTER`, which is 0.7 s, and was told of a later sighting of it. Its [fence](../core/leader/src/workers/fence/mod.rs) then drops that voter's messages until it has confirmed the sighting, although the connection stays up.
-Among them were its answers to the snapshot's chunks, and its acknowledgment of the snapshot. Neither is repeated, and Raft sends no entries to a peer that awaits a snapshot, so nothing happens until the sender's timeout of 10 s.
-After all voters have restarted, the first commit needs every one of them, so the whole shard waits.
-
-**Attempts.** None.
-
-**Left to try.** When the fence admits a peer whose messages it has dropped, the workers could treat that as a new connection, and so forget the peer's progress and repeat the chunks.

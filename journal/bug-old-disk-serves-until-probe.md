@@ -1,11 +1,0 @@
-# A shard on old disks serves until its probe has had its turn
-
-**Status: open, after one attempt.** The script is `stories/old_disk_serves_until_its_probe.py`.
-
-**How it shows.** Two leaders have 255 shards, and one goes back to an old disk. Only a cursor on the other shows the loss. A `FRESH` read gets the old value 5 s later, although that leader can be reached. The shard refuses within 40 s more.
-
-**Cause.** There is a probe for each pair of shards, and they are paced, since faster ones [collapsed a cold start](bug-probes-collapse-cold-start.md). The shard serves meanwhile.
-
-**Failed attempt.** A primary refused writes and barriers until all of its probes had been answered. The story then passed, and twelve others failed. One shard that is away then stops every restarted one, and a restart takes as long as a pass of the probes.
-
-**Not tried.** Leaders could exchange all of their cursors for each other's shards when they connect, which needs a new message.

@@ -1,7 +1,0 @@
-# Before format 10, a copy without a position is replayed in one batch
-
-**Status: open until format 10 is finalised.** The script is `stories/old_format_replays_long_log_in_one_batch.py`.
-
-**How it shows.** A copy's position is unreadable, and its log of 25 MiB is complete. The recovery restores every object, but in one batch of that size, so nothing bounds its memory but the length of the log.
-
-**Cause.** [A replay in pieces](bug-long-salvaged-log-not-replayed.md) takes only entries that are known to be committed, and these formats keep no second position to show that. No fix has been tried.

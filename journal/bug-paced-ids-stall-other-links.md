@@ -1,14 +1,0 @@
-# Blocks that wait for new ids make other clients' links end in `UNKNOWN`
-
-**It is open.** [The pace of new ids](bug-ids-outrun-the-clock.md) caused it. That fix stays, since the same load would otherwise let a later restore hand out ids twice.
-
-**How it showed.** In `paced_ids_stall_other_links.py`, a freshly restored cluster has 256 shards, and blocks ask one of them for over 2,000 ids a second. 14 of 300 links to that shard ended in `UNKNOWN`, and none before the pace existed.
-
-**Cause.** A block is committed before its part meets the pace. The part then waits in its outbox, and so does every row behind it. A shard saves up what it leaves unused, so this needs a recent restore or recovery, a lasting load, or ids above the clock.
-
-**Rejected.** To admit all deliveries would let the ids outrun the clock again. A larger allowance only puts the failure off, and must stay below the time that a restore takes.
-
-**Failed attempt.** For a second after a destination had turned a delivery away, a coordinator refused blocks with new ids for it. Four of 438 links still ended in `UNKNOWN`.
-Sixteen coordinators each commit a first block before any has been turned away, and those alone take the destination eight seconds.
-
-**Still to try.** A coordinator could reserve a block's ids at their shard before it commits. No coordinator knows which shards are paced, so that would add a round trip to such blocks in every cluster.

@@ -1,12 +1,0 @@
-# In an unverified copy, a delivery stops at a move out of a missing list
-
-**Status: open, after one attempt.** The script is `stories/unverified_copy_stops_at_a_move.py`.
-
-**How it shows.** A copy lacks a list, and has no unreadable range there. Its log ends with a delivery of a large link's retype and a block's part. The recovered shard lacks the block's object. The report says only that any row may be missing.
-
-**Cause.** The delivery waits for the move's data, but the source has trimmed those rows. It [goes on](bug-move-from-lost-list-drops-later-rows.md) only if the list is in a lost range.
-
-**Failed attempt.** In an unverified copy, a move whose link was absent removed the link, and the delivery went on. The test then passed. But the move may have stopped at first too, and its data then follows in the log.
-That row now passed for a duplicate, so an acknowledged retype lost a side. `a_move_that_is_sent_again_with_its_data_gives_an_unverified_copy_the_link` failed with the attempt.
-
-**Not tried.** A recovery could keep the rows behind the move, and apply them only if the rest of the log does not bring the data.

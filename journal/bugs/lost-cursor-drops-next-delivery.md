@@ -1,0 +1,11 @@
+# A copy that has lost a cursor takes the next delivery for one behind a gap
+
+**Status: open.** The script is `stories/lost_cursor_drops_next_part.py`. It was found in an attempt at [the repeated part](lost-outbox-rows-shift-numbers.md).
+
+**How it shows.** The end of a copy's log has another shard's second row, which was sent before the first was confirmed. It had been applied, so its write may have been acknowledged. A recovery that has lost the cursor leaves it out.
+
+**Cause.** A lost cursor begins again at the delivery's confirmed number, so the first row seems to be missing. The row arrives again only if its source has not yet trimmed it.
+
+**Failed attempt.** We had a lost cursor begin just before the delivery's first row. The script's part was then kept. But if the first row really was missing, and followed in the next delivery, it passed for a duplicate and was lost. Today that case is right. It was not kept.
+
+**What is left to try.** The two cases have the same delivery. A recovery could look at the later deliveries in the log, or at the applied ones, to tell most of them apart. That was not built.

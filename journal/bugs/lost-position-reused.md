@@ -1,0 +1,47 @@
+# A lost position in the feed passed if a new change got its version
+
+**Status: partly fixed.** A stock client's lost position can still pass by chance, and a made-up one is refused. No node can avoid either.
+
+**How it showed.** A clock that was not outvoted ran ahead, a recovery lost the changes that it dated, and no survivor had seen them. If a change of the new history got the same version as a consumer's position, or the next,
+that consumer went on from there, and was never told `TRIMMED`. On real processes, 23 of 300 lost positions were accepted (`testing/defects/known/lost_position_passes_after_recovery.py`).
+
+Old disks did the same without a recovery. Versions that were ahead of the clock were all used again, and a position that only the lost changes had taken ahead was never checked.
+
+**Cause.** A position is only a version and a count, so it does not say which history gave it out.
+
+**Fix.**
+
+- Each history gives its changes only the versions of its *lane*, which is a few remainders modulo 16. A cluster's first history has one lane, and a restored cluster another. Recovered histories alternate between two more,
+  by the lowest bit of their id, which differs from that of the newest history that any survivor knows.
+- Old disks keep their history and its lane. So a shard whose voters have restarted together checks the later positions as a recovered shard does. And if its versions are over a second ahead of the clock, each new primary leaps by a random distance of up to 67 s.
+
+**What is left.** The lost versions must have been ahead of the clock, through a clock that nobody outvoted or a burst of changes, and the two histories must have the same lane. That takes old disks, a second restore, a recovered history of which no node knows, or a history from before format 10.
+A position then passes if a new change has its version by chance (`lost_position_passes_by_chance_on_old_disks.py`). No rule can remove that chance while versions follow the clock, as these two executions show.
+
+1. A shard's disks are in the state S. It continues from S under a fast clock, and gives a consumer the position P. All that followed S is lost. It continues from S again, and gives a change the id P. The consumer asks from P, and must get `TRIMMED`.
+2. The shard's disks are in the state S, and it continues from S only once, exactly as in the second half above. Another consumer has read that change, asks from P, and must be answered.
+
+Every node has the same state and gets the same command. Nor can the second run avoid P, since it knows nothing of the first, which may have made the same choices at the same readings of the clock. Only chance separates them.
+
+**Tests.** The stories in `lost_writes.rs`, and the unit test of `lanes.rs`.
+
+**Cost.** Format 10. Versions run ahead of the clock once a shard makes 312,000 changes a second, or 187,000 after a restore, or 125,000 after a recovery. It was a million.
+After all voters have restarted, a consumer that is behind costs one more row read for each page, and a later position that no change has had gets `TRIMMED`. Each failover adds up to 67 s to a lead that a wrong clock has caused.
+
+## A position that no change has had
+
+After an ordinary restart of most voters, such a position gets `TRIMMED`, although nothing is missing (`testing/defects/promises/position_between_changes_is_trimmed_after_restart.py`). No node can tell these two executions apart.
+
+1. A server's disk is copied. Its clock jumps ahead, and it gives a consumer the position P. It restarts on the copy, with the right time, and its versions later pass P. The consumer asks from P, and would skip every new change before it.
+2. The server is stopped at the moment of that copy, and restarts at the same time as above. A consumer makes up the position P.
+
+The same holds after a change of voters, since P may come from [their fork](former-voters-elect.md#the-second-review). A refusal is the lesser harm. The ids of entries, the version just before one, and the positions of `XINFO STREAM` are always accepted.
+
+**Review.** Both arguments hold for a consumer that sends only a position, as a stock client does. The first does not hold for Liana's own clients, whose cursor could also hold the nonce of the position's primary, or a hash of its change.
+On a busy shard, 61 of 300 of the Python client's lost cursors passed (`testing/defects/tools/lost_cursor_passes_by_chance_on_old_disks.py`). That is [now fixed](lost-cursor-passes.md).
+
+Versions ran ahead of the clock on four busy cores, by 0.26 s after 2.6 million changes of one shard in 8 s. Such a lead makes floors wait for a barrier, makes a failover leap, and beyond a minute keeps a write from raising a fence fully.
+Keys, the feed's retention and `MAXAGE` go by the shard's age or time, and not by its versions.
+
+**A bug of this fix.** To judge a damaged copy, a replica bounds the version before the copy's last write by allowing each earlier entry one version for each byte. Lanes and leaps take more. So a history that ended just before that write
+could seem to have it, and the only copy of the write would be deleted. That bound is now used only for older formats. The test is in `copies/traces.rs`.

@@ -1,0 +1,7 @@
+# Before format 10, a move between distant regions fails some blocks
+
+**Status: open until format 10 is finalised.** The script is `stories/old_format_move_fails_distant_blocks.py`.
+
+**How it shows.** The story of [the shorter handover](move-refuses-distant-blocks.md) fails in format 9, with round trips of 350 ms.
+
+**Cause.** The successor may be of a release that passes no results back, so the primary still waits for its outbox, for up to a second. No fix has been tried.

@@ -1,0 +1,11 @@
+# A recovery stopped all of a leader's workers for as long as it read its shard
+
+- **How it showed.** By reading, and then on a real process: the leader published no report, and served none of its other shards, during the scans of a damaged copy. That took a second or more for 1.5 million links (`recovery_pauses_leader.py`). After 30 seconds that fails the liveness probe, whose restart begins the work again.
+- **Cause.** The supervisor carried out the whole order with every worker locked.
+- **Fix.** Orders have a thread of their own, and [a recovery](../../core/store/src/store/recover.rs) pauses the workers only before and after it reads the copy. The copy is pinned meanwhile, so that a replica which is rebuilt does not delete it.
+  The order is checked again at the end.
+- **Tests.** `a_recovery_scans_its_copy_without_the_store` and `a_copy_stays_while_a_recovery_reads_it_and_is_not_promoted_if_the_shard_works_by_then`.
+- **Cost.** One more thread.
+- **What remains.** The waiting inverse writes are still renumbered while the workers are paused. The scans are repeated in that pause if the copy's bookkeeping loses further rows between the two steps.
+
+**Review.** Damage between the steps found [one fault](recovery-ignores-complete-log.md), which is fixed. A change of config between them was only read: the last step takes the voters, the term and the catalog's config from the newest one.

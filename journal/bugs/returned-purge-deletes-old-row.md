@@ -1,0 +1,7 @@
+# A purge that a salvage brings back deletes a later link whose old row is back too
+
+**Status: impossible to fix.** The script is `stories/returned_purge_deletes_link_with_old_row.py`.
+
+**How it shows.** A list is purged, and a link is added again with its old time. A lost table held the end of the purge and the new row of that link. After the recovery the purge runs again, and deletes it.
+
+**Cause.** The link has gone back to its old version, which is below that of the purge. [The two executions, and their review](returned-purge-deletes-link.md), hold once the feed and the log have dropped those writes. Until then a scan of either could tell, and is not made.

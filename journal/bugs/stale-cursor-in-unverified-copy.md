@@ -1,0 +1,12 @@
+# A stale cursor in an unverified copy makes a healthy shard repeat a row
+
+**Status: open, after one attempt.** The script is `stories/stale_cursor_repeats_a_part.py`.
+
+**How it shows.** A lost table uncovers an older row of a cursor, and leaves no unreadable range. The log ends with a repeated delivery and a block. After the recovery, a healthy shard makes that block's part a second time.
+
+**Cause.** The copy takes the duplicate for a new row, and numbers one row of its own too many. It [empties the later rows](lost-outbox-rows-shift-numbers.md) only if the cursor is in a lost range.
+
+**Failed attempt.** Every cursor of an unverified copy counted as lost. The test then passed, but a copy with an intact cursor no longer delivered the rows at the end of its log, so a block lost its part.
+Any lost range of items makes a copy unverified, so that would happen far more often than the bug. `the_rows_that_follow_a_delivery_to_an_unverified_copys_intact_cursor_are_delivered` failed with the attempt.
+
+**Not tried.** The row with the counters could have a checksum of the cursors, as it has of the backlogs' ends.

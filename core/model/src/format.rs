@@ -28,6 +28,8 @@ impl Format {
     pub const COMPACT_FEED: Format = Format(9);
     /// Nodes keep and exchange more evidence of what has happened, and check more of what they are sent.
     pub const SAFEGUARDS: Format = Format(10);
+    /// Recoveries guess nothing, and nodes weigh the evidence of a loss before they answer.
+    pub const FLEET: Format = Format(11);
 }
 
 /// A cluster file that names no format, and a shard that has applied no entry, have the first.

@@ -154,7 +154,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 
 ## Bugs
 
-Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../README.md#known-issues) list what is still open, [another page](open-suspicions.md) what is only suspected, and
+Each of these entries is about one bug: how it showed, its cause, the fix, its test and its cost. [The known issues](../docs/known-issues.md) list what is still open, [another page](open-suspicions.md) what is only suspected, and
 [the list of promises](../testing/promises/PROMISES.md) says which promises are still broken.
 
 ### Promises that are still broken (38 of 100)

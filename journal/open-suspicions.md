@@ -1,6 +1,6 @@
 # Suspected bugs that have no script yet
 
-The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../README.md#known-issues) or a fix.
+The authors and reviewers of the fixes found these by reading the code, or saw them once. Each needs a reproduction, and then a place in [the known issues](../docs/known-issues.md) or a fix.
 
 ## Lost data and wrong answers
 

@@ -1,7 +1,7 @@
 # The seeds that were run after the fixes
 
 These seeds of [the simulator](simulator.md) were new, and ran as the last fixes landed. A seed can give another run on another commit.
-None showed lost data, a wrong answer or a crash of the server. Those that still fail are refusals, and each is a [known issue](../README.md#known-issues) unless its row says that it is a suspicion or was not traced.
+None showed lost data, a wrong answer or a crash of the server. Those that still fail are refusals, and each is a [known issue](../docs/known-issues.md) unless its row says that it is a suspicion or was not traced.
 
 Three runs were stopped because the code changed. The last two rows are complete, and 19 of their 130,000 seeds failed.
 

@@ -1,6 +1,6 @@
 # A snapshot stalls for ten seconds if its receiver was briefly unheard
 
-**Status: open.** The script is `stories/dropped_chunk_answers_stall_restarted_shard.py`.
+**Status: open.** The test is `stale_followers::a_restarted_shard_resumes_soon_after_a_snapshots_receiver_was_briefly_unheard`.
 
 **How it shows.** In seed 171017350, every leader restarted, one with an old disk, and the network lost packets for a second. One shard still got `UNAVAILABLE` 9.6 s after the heal, although it had a primary.
 In the story, the cluster is healthy again about 11 s after the delay began. Nothing is lost.

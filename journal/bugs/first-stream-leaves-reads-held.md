@@ -1,6 +1,6 @@
 # A follower that has just started holds its reads again when its first stream opens
 
-**Status: open.** The script is `stories/first_stream_leaves_reads_held.py`.
+**Status: open.** The test is `replay::a_follower_that_has_just_started_does_not_hold_reads_after_its_first_stream_has_caught_up`.
 
 **How it shows.** In seed 174002916, in format 10, two of four regions were cut off together just after a follower had started. Its followers took turns among the remote leaders, and one shard had no current replica on their side.
 A `READ` that arrived with the cut got `OVERLOADED the leader of shard 1 is too busy` after 4.6 s, although no leader had been asked for those items. That breaks promise 7. The script replays that seed.

@@ -1,6 +1,6 @@
 # A token's floor hides a lost write
 
-**Status: fixed for a session that writes to at most 24 shards, and open for others.** The script of the open case is `stories/floor_hides_lost_write_among_many_shards.py`.
+**Status: fixed for a session that writes to at most 24 shards, and open for others.** The test of the open case is `lost_writes::the_token_of_a_lost_write_is_refused_although_the_session_has_written_to_many_shards`.
 
 **How it shows.** A session writes to one shard, and 100 s later to another. The server goes back to an old disk, and no node remembers either write. A read of the second item with the token gets `UNAVAILABLE`, but one of the first gets the older value.
 The same happens if the session writes to 31 other shards at once.

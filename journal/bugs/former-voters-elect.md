@@ -1,6 +1,6 @@
 # Disks from before a change of voters elected a second primary
 
-**Status: fixed, except [where every leader is as outdated](#every-leader-must-be-heard)**, which no node can detect. The script of that case is `stories/restored_first_leaders_serve_a_fork.py`.
+**Status: fixed, except [where every leader is as outdated](#every-leader-must-be-heard)**, which no node can detect. The test of that case is `outdated_configs::a_write_that_the_first_leaders_acknowledge_while_they_are_restored_and_cut_off_is_kept`.
 
 **How it showed.** A region, a former sole voter, or two voters of five came back on old disks. They were all the voters that those disks knew of, so they elected a primary unanimously, gave stale `FRESH` reads,
 acknowledged writes that were lost, and stopped the intact majority. The scripts are `restored_region_*`, `old_disk_of_former_sole_voter`, `old_disk_of_grown_server_loses_writes`,

@@ -1,6 +1,6 @@
 # Former voters did not wait for a leader that was joining when they were copied
 
-Fixed. The script is `stories/joining_leader_is_not_waited_for.py`.
+Fixed. The test is `outdated_configs::a_former_voter_waits_for_a_leader_that_was_joining_when_its_machine_was_copied`.
 
 **How it showed.** All of a cluster's older leaders were copied as whole machines after a leader had been added, and before any shard had arrived there. A shard moved to it. The copies came back while they were cut off from it, and served a fork.
 

@@ -1,6 +1,6 @@
 # Limits that broke a promise and had no script
 
-**Status: three are impossible to fix, and the refusal over HTTP [has been fixed](cut-region-refuses-items-of-blocks.md).** The documents listed most of these as limits. Each contradicts a promise, so each was given a script and a row in [the known issues](../../README.md#known-issues).
+**Status: three are impossible to fix, and the refusal over HTTP [has been fixed](cut-region-refuses-items-of-blocks.md).** The documents listed most of these as limits. Each contradicts a promise, so each was given a script and a row in [the known issues](../../docs/known-issues.md).
 
 | Script | How it shows | The cause |
 |---|---|---|

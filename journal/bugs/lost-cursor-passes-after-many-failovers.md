@@ -1,6 +1,6 @@
 # A lost cursor passes once 256 failovers have followed its version
 
-**Status: open.** A fix was built, and did more harm than the bug. The script is `stories/lost_cursor_passes_after_many_failovers.py`.
+**Status: open.** A fix was built, and did more harm than the bug. The test is `lost_writes::a_stamp_shows_that_a_position_is_lost_after_hundreds_of_failovers`.
 
 **How it shows.** Every voter goes back to an old disk, and a fast clock had dated a lost change. After a failover, a new change gets the same version. The lost position gets `TRIMMED` [for its stamp](lost-cursor-passes.md),
 but passes after 260 more failovers. The story does not wait for that chance: it joins the new change's id to the lost change's stamp.

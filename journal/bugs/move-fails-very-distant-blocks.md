@@ -1,6 +1,6 @@
 # A move between very distant regions still fails some blocks
 
-**Status: open.** The script is `stories/move_between_very_distant_regions_fails_blocks.py`.
+**Status: open.** The test is `handovers::no_block_fails_while_shards_move_between_regions_that_are_half_a_second_apart`.
 
 **How it shows.** In the simulator, while homes moved and nothing had failed, 7 of about 1,300 blocks with links got `UNAVAILABLE` or `UNKNOWN` at round trips of 450 ms, and 17 at 500 ms. None failed before the moves.
 At 350 ms, one of about 12,000 got `UNKNOWN` while leaders were replaced. Two of its shards had handed over in its time.

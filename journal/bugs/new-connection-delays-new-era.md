@@ -1,6 +1,6 @@
 # A new connection makes a primary lose the election that begins its era
 
-**Status: open.** The script is `stories/new_connection_delays_new_era.py`.
+**Status: open.** The test is `replay::a_new_connection_does_not_make_a_primary_lose_the_election_that_begins_its_era`.
 
 **How it shows.** In seed 171020518, a leader was being replaced and nothing had failed. A shard had no primary for over 1.3 s, and a link's deletion got `UNAVAILABLE` at once, since the shard of an inverse may lack a route for only a second.
 Nothing is lost. The script replays that seed, which passes if the votes are not dropped. A story that restarted a learner during a move did not isolate this cause.

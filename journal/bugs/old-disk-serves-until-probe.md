@@ -1,6 +1,6 @@
 # A shard on old disks serves until its probe has had its turn
 
-**Status: open, after one attempt.** The script is `stories/old_disk_serves_until_its_probe.py`.
+**Status: open, after one attempt.** The test is `outbox_numbers::a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits_for_its_turn`.
 
 **How it shows.** Two leaders have 255 shards, and one goes back to an old disk. Only a cursor on the other shows the loss. A `FRESH` read gets the old value 5 s later, although that leader can be reached. The shard refuses within 40 s more.
 

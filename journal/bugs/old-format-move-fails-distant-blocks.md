@@ -1,6 +1,6 @@
 # Before format 10, a move between distant regions fails some blocks
 
-**Status: open until format 10 is finalised.** The script is `stories/old_format_move_fails_distant_blocks.py`.
+**Status: open until format 10 is finalised.** The test is `handovers::no_block_fails_while_shards_of_an_older_format_move_between_distant_regions`.
 
 **How it shows.** The story of [the shorter handover](move-refuses-distant-blocks.md) fails in format 9, with round trips of 350 ms.
 

@@ -1,6 +1,6 @@
 # A recovery leaves out acknowledged writes that it cannot decide
 
-Open. The script is `stories/recovery_drops_undecided_writes.py`. It is the cost of [not making refused writes](recovery-forgets-lost-ranges.md), and was found in the review of that fix.
+Open. The test is `state::tests::lost_rows::acknowledged_writes_are_kept_although_a_lost_range_might_have_refused_one`. It is the cost of [not making refused writes](recovery-forgets-lost-ranges.md), and was found in the review of that fix.
 
 - **Symptom.** A copy has lost a range of rows, and its log has entries to apply. The recovery loses these acknowledged writes among them, which d587dc31 kept:
   - A condition or a merge on an object that is absent and lies in that range. That includes an `OBJ.PUT … IFVERSION 0` of an id that never existed. If the shard's last block of objects is lost, the range has every higher id.

@@ -1,6 +1,6 @@
 # A recovery loses a conditional write that followed a refused write to a lost item
 
-**Status: open.** The script is `stories/recovery_loses_condition_behind_refused_write.py`. It is the price of [another fix](recovery-shifts-versions.md), whose bug was worse.
+**Status: open.** The test is `state::tests::lost_rows::a_condition_that_held_behind_a_refused_write_to_a_lost_object_still_holds`. It is the price of [another fix](recovery-shifts-versions.md), whose bug was worse.
 
 **How it shows.** An entry tries to create an object with `IFVERSION 0`, is refused, and then puts an intact object. A later entry has an `IFVERSION` with that put's version, and is acknowledged.
 A copy that has lost the first object applies both entries, and leaves the conditional write out. `liana recover` [says that it may](recover-does-not-list-undecided-writes.md).

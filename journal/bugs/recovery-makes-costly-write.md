@@ -1,6 +1,6 @@
 # A recovery makes a write that was refused for its cost
 
-Open. The script is `stories/recovery_makes_costly_write.py`. It was found by reading, as a sibling of [the refused conditions](recovered-log-makes-refused-write.md).
+Open. The test is `state::tests::lost_rows::a_merge_that_was_refused_for_a_lost_objects_cost_is_not_made`. It was found by reading, as a sibling of [the refused conditions](recovered-log-makes-refused-write.md).
 
 - **Symptom.** One entry merged into an object of 600 KB, and then into one of 20 KB, which was refused. A copy that had lost the first object made the second merge.
   A follower sends such a write again, so its client is told of a refusal only if that fails too. If the second attempt is in the log as well, both are made.

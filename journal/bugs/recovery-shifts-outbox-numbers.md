@@ -1,8 +1,8 @@
 # After an undecided block, a recovered shard's row passed for a duplicate
 
-Fixed from format 10 on. Until then it is open, and the script is `stories/old_format_recovered_row_passes_for_a_duplicate.py`.
+Fixed from format 10 on. Until then it is open, and the test is `state::tests::outbox_padding::no_row_of_an_older_format_that_follows_an_undecided_block_passes_for_a_duplicate`.
 
-- **Symptom.** A log ended with a conditional block, another block and a link. The destination had had the two blocks' parts. The recovery [could not decide the first block](undecided-block-misleads-recovery.md), and the link never got its other side (`stories/recovered_outbox_row_passes_for_a_duplicate.py`).
+- **Symptom.** A log ended with a conditional block, another block and a link. The destination had had the two blocks' parts. The recovery [could not decide the first block](undecided-block-misleads-recovery.md), and the link never got its other side (`state::tests::outbox_padding::no_row_that_follows_an_undecided_block_passes_for_a_duplicate`).
 - **Cause.** The end of the log numbers the outbox's rows again, and a refused block took no number. So the link's row got one that the destination's cursor had passed. A trim later in the log deleted such a row too.
   An `IFLINK` on a lost list had the same effect, and so had each step of a purge whose list was lost.
 - **Fix.** The numbers now [depend on the log's commands alone](../../core/store/src/state/outbox_padding.rs). A link or a block that is turned away in the log, for any reason, puts an empty row in the place of each row that it would have made.

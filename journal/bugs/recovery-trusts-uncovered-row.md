@@ -1,6 +1,6 @@
 # A recovery decides the end of its log by a stale row
 
-Open. The script is `stories/recovery_trusts_uncovered_row.py`. It was found by reading, in the review of [the lost ranges](recovery-forgets-lost-ranges.md).
+Open. The test is `state::tests::lost_rows::a_refused_write_is_not_made_although_a_lost_table_uncovers_the_version_that_it_names`. It was found by reading, in the review of [the lost ranges](recovery-forgets-lost-ranges.md).
 
 - **Symptom.** A lost table held an object's second version, and an intact one holds its first. The end of the log has an `IFVERSION` that names the first, and was refused. The recovery makes it. A merge would likewise be made into the older data.
 - **Cause.** An object that is present [counts as known](../../core/store/src/state/lost_rows.rs), even in a lost range.

@@ -1,6 +1,6 @@
 # A purge that a salvage brings back deletes a later link whose old row is back too
 
-**Status: impossible to fix.** The script is `stories/returned_purge_deletes_link_with_old_row.py`.
+**Status: impossible to fix.** The test is `state::tests::purges::a_finished_purge_that_damage_has_brought_back_spares_a_later_link_whose_old_row_is_back`.
 
 **How it shows.** A list is purged, and a link is added again with its old time. A lost table held the end of the purge and the new row of that link. After the recovery the purge runs again, and deletes it.
 

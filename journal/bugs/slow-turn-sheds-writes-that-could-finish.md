@@ -1,6 +1,6 @@
 # One slow turn makes the follower shed writes that could have finished
 
-**Status: open.** The script is `stories/slow_turn_sheds_writes_that_could_finish.py`.
+**Status: open.** The test is `pipelines::writes_that_could_finish_are_not_shed_because_one_earlier_turn_was_slow`.
 
 **How it shows.** In seed 170008049, shards were moving and nothing had failed. A block with `ONCE` met a handover, and took 1.6 s. Its retry waited behind it on the same connection, and then met the shard's second handover while it asked for its placement.
 It got `OVERLOADED` after 2.8 s of its 4.2, although the rest of the first attempt had taken 0.8 s. In the story, one turn of a long chain is delayed by 0.9 s, and the next write is shed after 3.2 s.

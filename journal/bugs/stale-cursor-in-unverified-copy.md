@@ -1,6 +1,6 @@
 # A stale cursor in an unverified copy makes a healthy shard repeat a row
 
-**Status: open, after one attempt.** The script is `stories/stale_cursor_repeats_a_part.py`.
+**Status: open, after one attempt.** The test is `state::tests::outbox_padding::no_row_that_follows_a_delivery_to_a_stale_cursor_is_applied_twice`.
 
 **How it shows.** A lost table uncovers an older row of a cursor, and leaves no unreadable range. The log ends with a repeated delivery and a block. After the recovery, a healthy shard makes that block's part a second time.
 

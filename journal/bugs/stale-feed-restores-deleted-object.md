@@ -1,6 +1,6 @@
 # A recovery restores a deleted object from a stale feed
 
-**Status: partly fixed.** It remains if nothing shows that the counters are stale. The script is `stories/stale_feed_restores_deleted_object.py`. It was found in the review of [the fix that reads the feed](unverified-copy-makes-refused-write.md), which caused it.
+**Status: partly fixed.** It remains if nothing shows that the counters are stale. The test is `store::recover::tests::a_stale_feed_does_not_restore_a_deleted_object_although_nothing_shows_that_it_is_stale`. It was found in the review of [the fix that reads the feed](unverified-copy-makes-refused-write.md), which caused it.
 
 **How it shows.** Missing tables take a copy's counters and its feed back to the same entry, while the graph keeps a later deletion. The end of the log names the object, so the recovery restores it.
 The deletion is not made again if the log has lost it, or if it is in a block whose condition now fails on a row that the block itself had written.

@@ -1,6 +1,6 @@
 # Remote leaders that get no CPU look like a partition
 
-**Status: open.** The script is `stories/starved_leaders_look_like_a_partition.py`.
+**Status: open.** The test is `stale_followers::a_follower_does_not_serve_its_stale_copy_after_a_heal_while_remote_leaders_get_no_cpu`.
 
 **How it shows.** A region has missed a write. The network heals while the other regions' leaders get no CPU. Six seconds later its follower still serves the stale copy. Promise 4 allows only `OVERLOADED` for a lack of CPU.
 

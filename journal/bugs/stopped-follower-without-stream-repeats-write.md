@@ -9,7 +9,7 @@ The client makes the write through another follower, and then writes a newer val
 
 **Fix.** Such a write keeps the Unix time of its arrival, and `limit_expiry` takes off the time from then until the watermark's `wall_us`.
 
-**Test.** `a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_no_stream`, which `stories/stopped_follower_without_stream_repeats_write.py` runs. It fails without the fix.
+**Test.** `a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_no_stream`. It fails without the fix.
 
 **Cost.** A write that waits for its shard's first stream gets `UNAVAILABLE` if the follower's time is put forward by over a minute meanwhile, as when it has just started with a slow clock. Its retry succeeds. No format changes.
 
@@ -20,4 +20,4 @@ The fix also held with three leaders, with the other follower down, and with the
 ## What is left
 
 A follower starts with a clock that is 20 minutes fast, and takes a write before it has reached any node. Its clocks then stop for 20 minutes. The write seems not to have waited, and is made again
-(`stories/stopped_follower_with_fast_clock_repeats_write.py`). A follower that refused keyed writes until its clock had been checked might avoid that, and was not built.
+(`writes::a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_just_started_with_a_fast_clock`). A follower that refused keyed writes until its clock had been checked might avoid that, and was not built.

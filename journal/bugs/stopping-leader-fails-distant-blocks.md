@@ -1,6 +1,6 @@
 # A stopping leader's handover fails blocks between distant regions
 
-**Status: open.** The script is `stories/stopping_leader_fails_distant_blocks.py`.
+**Status: open.** The test is `handovers::no_block_fails_while_a_distant_leader_stops`.
 
 **How it shows.** With round trips of 350 ms, some blocks with links fail while a leader stops gracefully.
 

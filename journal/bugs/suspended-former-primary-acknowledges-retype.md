@@ -1,6 +1,6 @@
 # A former primary that was suspended with its follower acknowledges a retype whose link lacks a side
 
-**Status: open.** The script is `stories/suspended_former_primary_acknowledges_retype.py`.
+**Status: open.** The test is `blocks::a_former_primary_that_was_briefly_suspended_with_its_follower_acknowledges_no_one_sided_retype`.
 
 **How it shows.** As in [the bug with a late apply](late-apply-acknowledges-superseded-retype.md), but the former primary's steady clock stops together with the follower's. No stop is long enough to drop a connection.
 A `FRESH` read of the new inverse list is empty until the write that replaced the data arrives there. Nothing is lost.

@@ -1,6 +1,6 @@
 # In an unverified copy, a delivery stops at a move out of a missing list
 
-**Status: open, after one attempt.** The script is `stories/unverified_copy_stops_at_a_move.py`.
+**Status: open, after one attempt.** The test is `state::tests::outbox_padding::moves_out_of_a_list_that_an_unverified_copy_lacks_do_not_cost_the_rows_behind_them`.
 
 **How it shows.** A copy lacks a list, and has no unreadable range there. Its log ends with a delivery of a large link's retype and a block's part. The recovered shard lacks the block's object. The report says only that any row may be missing.
 

@@ -8,6 +8,4 @@ scripts/install.sh defects
 use_venv clients scripts/test/requirements.txt
 [ -d clients/typescript/node_modules ] || (cd clients/typescript && npm ci --no-audit --no-fund)
 cargo build --quiet --release --workspace --locked --example drive
-# Many scripts run a story or a unit test, and would otherwise judge an earlier build of it.
-cargo test --quiet --release --workspace --locked --no-run --lib --test stories
 LIANA_SOURCE=$PWD exec "$venv/bin/python" testing/defects/run "${CARGO_TARGET_DIR:-target}/release/liana" "$@"

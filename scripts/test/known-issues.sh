@@ -1,19 +1,13 @@
 #!/usr/bin/env bash
-# Runs the test of each bug that is still open, and reports whether the bug showed. No verdict fails the run.
+# Runs the tests of each bug in testing/known-issues.toml, as expected failures.
 #
-# With --check, it only makes sure that the list of those tests and the README's known issues name the same scripts.
+# With --check, it only makes sure that the list, the tests and docs/known-issues.md agree. With --write, it first generates that page.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-list=testing/defects/expected-failures.txt
-listed() { awk '/^[a-z]/ { print $1 }' $list | sort; }
-described() { sed -n '/^## Known issues/,/^## /p' README.md | { grep -oP '\(testing/defects/\K[^)]+\.py' || true; } | sort -u; }
-
-if [ "${1:-}" = --check ]; then
-    diff <(listed) <(described) || { echo "error: $list (<) and the README's known issues (>) differ" >&2 && exit 1; }
-elif unshare --net --mount true 2>/dev/null; then
-    echo "Running the tests of the known issues, each of which is expected to say DEFECT:"
-    scripts/test/defects.sh --expected-failures
-else
-    echo "error: the tests of the known issues need root for their network namespaces" >&2 && exit 1
-fi
+case "${1:-}" in
+--check | --write) exec python3 -B testing/known_issues.py "$1" ;;
+esac
+unshare --net --mount true 2>/dev/null || { echo "error: the tests of the known issues need root for their network namespaces" >&2 && exit 1; }
+echo "Running the tests of the known issues, each of which is expected to say DEFECT:"
+exec scripts/test/defects.sh --expected-failures "$@"

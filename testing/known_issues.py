@@ -1,0 +1,88 @@
+"""Reads known-issues.toml, checks it against the source, and generates docs/known-issues.md."""
+
+import re
+import sys
+import tomllib
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+LIST = ROOT / "testing/known-issues.toml"
+PAGE = ROOT / "docs/known-issues.md"
+
+KINDS = ["lost data", "wrong answer", "refusal", "delay", "memory", "not built"]
+LIKELIHOODS = {
+    "common": "Over 30% in a year. These come with bulk loads, pipelines, restarts and moves.",
+    "occasional": "From 3% to 30% in a year. Most need one partition, a slow disk, or unusual use.",
+    "rare": "From 0.1% to 3% in a year. Most need a restored volume, or damage to a shard's only copy.",
+    "very rare": "Under 0.1% in a year. These need several rare events together.",
+    "old formats": "These happen only until a cluster has finalised format 10, so never in a new one.",
+}
+INTRODUCTION = """\
+<!-- Generated from testing/known-issues.toml by `scripts/test/known-issues.sh --write`. -->
+
+# Known issues
+
+These bugs are open, and the likeliest come first. The chances are estimates for one operator, and not measurements.
+`make test` runs [the tests of each](../testing/known-issues.toml) as expected failures.
+The journal lists [further suspicions that have no test](../journal/open-suspicions.md)."""  # noqa: E501
+
+
+@dataclass(frozen=True)
+class Issue:
+    title: str
+    kind: str
+    likelihood: str
+    when: str
+    then: str
+    scripts: list[str] = field(default_factory=list)
+    rust: list[str] = field(default_factory=list)
+
+
+def load() -> list[Issue]:
+    return [Issue(**block) for block in tomllib.loads(LIST.read_text()).get("issue", [])]
+
+
+def page(issues: list[Issue]) -> str:
+    parts = [INTRODUCTION]
+    for likelihood, meaning in LIKELIHOODS.items():
+        if group := [issue for issue in issues if issue.likelihood == likelihood]:
+            parts += [f"## {likelihood.capitalize()}", meaning]
+        for issue in group:
+            parts += [f"### {issue.title}", f"**{issue.kind.capitalize()}.** {issue.when} {issue.then}"]
+    return "\n\n".join(parts) + "\n"
+
+
+def ignored_functions() -> set[str]:
+    folders = [folder for folder in ROOT.iterdir() if folder.name not in ("target", ".git")]
+    pattern = re.compile(r'#\[ignore = "a known issue.*?\bfn (\w+)', re.S)
+    sources = (path.read_text() for folder in folders for path in folder.rglob("*.rs"))
+    return {name for source in sources for name in pattern.findall(source)}
+
+
+def problems(issues: list[Issue]) -> Iterator[str]:
+    for issue in issues:
+        if issue.kind not in KINDS:
+            yield f"the kind of '{issue.title}' must be one of {KINDS}"
+        if issue.likelihood not in LIKELIHOODS:
+            yield f"the likelihood of '{issue.title}' must be one of {list(LIKELIHOODS)}"
+        if not (issue.scripts or issue.rust):
+            yield f"'{issue.title}' has no test"
+        for script in issue.scripts:
+            if not (ROOT / "testing/defects" / script).is_file():
+                yield f"testing/defects/{script} is listed, and does not exist"
+    listed = {name.rpartition("::")[2] for issue in issues for name in issue.rust}
+    ignored = ignored_functions()
+    for name in sorted(listed - ignored):
+        yield f'{name} is listed, but no Rust test of that name has #[ignore = "a known issue"]'
+    for name in sorted(ignored - listed):
+        yield f"{name} is ignored as a known issue, and is not listed"
+    if PAGE.read_text() != page(issues):
+        yield "docs/known-issues.md is out of date; run `scripts/test/known-issues.sh --write`"
+
+
+if __name__ == "__main__":
+    if sys.argv[1:] == ["--write"]:
+        PAGE.write_text(page(load()))
+    sys.exit("\n".join(f"error: {LIST.name}: {problem}" for problem in problems(load())) or 0)

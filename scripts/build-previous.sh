@@ -1,13 +1,15 @@
 #!/usr/bin/env bash
-# Builds target/release/liana-previous: this source with its newest format compiled out. It stands for the previous release
-# wherever an upgrade is tried. It builds target/release/liana too.
+# Builds target/release/liana-previous, from the last commit whose newest format was the previous one. It stands for the
+# previous release wherever an upgrade is tried. A shallow clone must fetch that commit first.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-release=${CARGO_TARGET_DIR:-target}/release
-build() { cargo build --release --workspace --locked --bin liana "$@"; }
+commit=d155d02d
+target=$(realpath -m "${CARGO_TARGET_DIR:-target}")
+source=$target/previous-$commit
 
-build --features liana-model/previous-format
-rm -f "$release/liana-previous"
-cp "$release/liana" "$release/liana-previous"
-build
+# The files keep the commit's date, so a second run compiles nothing.
+mkdir -p "$source" "$target/release"
+git archive "$commit" | tar -xC "$source"
+(cd "$source" && CARGO_TARGET_DIR=$source/target cargo build --release --workspace --locked --bin liana)
+install "$source/target/release/liana" "$target/release/liana-previous"

@@ -40,7 +40,7 @@ fn replies(env: &TestEnv) -> String {
 
 #[test]
 fn the_folder_of_every_known_format_gives_the_same_replies_before_and_after_it_is_upgraded() {
-    for format in (Formats::KNOWN.oldest.0..=Formats::KNOWN.newest.0).map(Format) {
+    for format in (Formats::KNOWN.oldest.0..=Formats::PREVIOUS.newest.0).map(Format) {
         let env = TestEnv::new();
         tar(&env, "-xzf", &archive(format), &[]);
         let expected = fs::read_to_string(env.path("replies.txt")).unwrap();

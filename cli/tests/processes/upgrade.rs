@@ -26,7 +26,7 @@ fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
     let mut db = dev.client("a");
     db.call::<()>("LINK.DEFINE likes");
     db.write("LINK.ADD 1 likes 2");
-    assert!(env.run(&status).contains("Every node knows format 10"));
+    assert!(env.run(&status).contains("Every node knows format 11"));
 
     dev.fault("kill c-follower-1");
     assert!(env.run_failing(&finalize).contains("node c-follower-1: no answer"));
@@ -35,20 +35,20 @@ fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
     env.run(&format!("{finalize} --dry-run"));
     assert_eq!(formats(), [8; 6]);
 
-    assert!(env.run(&finalize).contains("All 6 nodes and 13 shards use format 10"));
-    eventually("every folder records the format", || formats() == [10; 6]);
-    assert!(env.run(&finalize).contains("Format 10 is finalised"));
+    assert!(env.run(&finalize).contains("All 6 nodes and 13 shards use format 11"));
+    eventually("every folder records the format", || formats() == [11; 6]);
+    assert!(env.run(&finalize).contains("Format 11 is finalised"));
 
     // A node that has lost its disk starts from the first cluster file, which still names the old format.
     dev.fault("kill b-leader-1");
     fs::remove_dir_all(dev.data_folder("b-leader-1")).unwrap();
     dev.fault("start b-leader-1");
     dev.await_ready("b-leader-1");
-    assert_eq!(formats(), [10; 6]);
+    assert_eq!(formats(), [11; 6]);
 
     let mut old_node = TcpStream::connect(dev.node("a-leader-1").peer_listen.as_ref().unwrap()).unwrap();
     writeln!(old_node, "LIANA/8-8 {} b-follower-1 a-leader-1 0", dev.cluster.id).unwrap();
-    assert!(read_until_closed(&mut old_node).starts_with("LIANA/10-10 "), "the reply says why it is refused");
+    assert!(read_until_closed(&mut old_node).starts_with("LIANA/11-11 "), "the reply says why it is refused");
     eventually("the refusal is logged", || {
         dev.log("a-leader-1").contains("run a newer release on b-follower-1")
     });
@@ -60,7 +60,7 @@ fn a_node_starts_from_a_cluster_file_of_a_forgotten_format_if_its_saved_config_i
     let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --format 8");
     env.run(&format!("upgrade finalize --connect {}", env.address()));
     let saved = || fs::read_to_string(dev.data_folder("a-leader-1").join("shape.toml")).unwrap_or_default();
-    eventually("the leader has saved the config", || saved().contains("format = 10"));
+    eventually("the leader has saved the config", || saved().contains("format = 11"));
     dev.fault("kill a-leader-1");
 
     let file = env.path(DevCluster::DIR).join("cluster.toml");

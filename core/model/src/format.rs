@@ -50,14 +50,10 @@ pub struct Formats {
 
 impl Formats {
     /// The formats that this program knows.
-    pub const KNOWN: Formats = if cfg!(feature = "previous-format") {
-        Formats::PREVIOUS
-    } else {
-        Formats { oldest: Format::FIRST, newest: Format::SAFEGUARDS }
-    };
+    pub const KNOWN: Formats = Formats { oldest: Format::FIRST, newest: Format::FLEET };
 
     /// The formats that the program knew before the newest was added. Upgrades are tested from these.
-    pub const PREVIOUS: Formats = Formats { oldest: Format::FIRST, newest: Format::COMPACT_FEED };
+    pub const PREVIOUS: Formats = Formats { oldest: Format::FIRST, newest: Format::SAFEGUARDS };
 
     /// Whether the format lies in the range.
     pub const fn contains(self, format: Format) -> bool {

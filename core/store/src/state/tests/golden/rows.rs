@@ -86,7 +86,7 @@ fn rows_of(shard: &Shard, range: std::ops::Range<crate::engine::RawKey>) -> Vec<
 
 #[test]
 fn the_rows_of_each_format_are_frozen() {
-    for format in [Format::FIRST, Format::COMPACT_FEED] {
+    for format in [Format::FIRST, Format::COMPACT_FEED, Format::SAFEGUARDS] {
         let shards = run(format);
         let rows = shards.iter().flat_map(|shard| rows_of(shard, shard.state.prefix.all()));
         let text: String = rows.map(|(key, value)| format!("{} {}\n", hex(&key), hex(&value))).collect();

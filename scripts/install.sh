@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs what this machine lacks for one purpose (see the cases below), and prints what it installs.
+# Installs what this machine lacks for one purpose (see the cases below), and prints what it installs. It asks before it uses sudo.
 set -euo pipefail
 
 has() { command -v "$1" >/dev/null; }
@@ -9,10 +9,19 @@ fail() {
     exit 1
 }
 
+# may_use_sudo WHAT asks at the terminal. With no terminal, only CI counts as consent.
+may_use_sudo() {
+    local answer
+    [ -n "${CI:-}" ] || { [ -t 0 ] && read -rp "Install $1 with sudo? [y/N] " answer && [[ $answer == [yY]* ]]; }
+}
+
 # install WHAT APT_PACKAGE DNF_PACKAGE BREW_PACKAGE
 install() {
     local root=env
-    [ "$(id -u)" = 0 ] || root=sudo
+    if [ "$(id -u)" != 0 ] && { has apt-get || has dnf; }; then
+        may_use_sudo "$1" || fail "$1 is missing; install it (on Debian it is $2), and try again"
+        root=sudo
+    fi
     echo "Installing $1, which is missing."
     if has apt-get; then
         # One unreachable source fails the update, though the package may come from another.

@@ -45,6 +45,7 @@ lint: ## Check formatting, lints and the code's documentation
 	RUSTDOCFLAGS="-D warnings" cargo doc $(CARGO_FLAGS) --no-deps --document-private-items
 	@scripts/test/planted-defects.sh --check
 	@scripts/test/links.py
+	@scripts/test/python.sh
 	@scripts/test/known-issues.sh --check
 	@scripts/dist/versions.sh
 

@@ -2,11 +2,12 @@
 
 mod allocator;
 mod completions;
+mod paths;
 mod serve;
 
 use std::process::ExitCode;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// An open TAO: a social graph in replicated shards, served from caches in every region.
 #[derive(Parser)]
@@ -104,7 +105,9 @@ fn exit_quietly_on_broken_pipe() {
 fn main() -> ExitCode {
     liana_node::set_allocator_purge(allocator::purge);
     exit_quietly_on_broken_pipe();
-    match run(Arguments::parse().command) {
+    let matches = paths::refusing_urls(Arguments::command()).get_matches();
+    let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
+    match run(arguments.command) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if error.is::<liana_data::changes::OutputClosed>() => SIGPIPE_EXIT_STATUS.into(),
         Err(error) => {

@@ -162,3 +162,21 @@ fn a_node_that_cannot_start_makes_liana_dev_exit_with_the_reason() {
     let message = again.output();
     assert!(message.starts_with("error: a-leader-2 is down") && message.contains("a-leader-1"));
 }
+
+#[test]
+fn no_command_takes_a_url_for_a_path() {
+    let env = TestEnv::new();
+    for command in [
+        "backup ftp://bucket/x",
+        "restore ftp://bucket/x",
+        "export --objects post ftp://bucket/x.csv",
+        "import --objects post ftp://bucket/x.csv",
+        "changes --checkpoint ftp://bucket/x",
+        "serve --data ftp://bucket/x",
+    ] {
+        let mut process = env.spawn(command);
+        assert!(!process.wait().success(), "{command}");
+        assert!(process.output().contains("that is a URL"), "{command}: {}", process.output());
+        assert!(!env.path("ftp:").exists(), "{command}");
+    }
+}

@@ -166,3 +166,20 @@ fn an_export_from_a_region_that_is_behind_includes_every_write_that_was_acknowle
     let file = fs::read_to_string(env.path("posts.csv")).unwrap();
     assert!(ids.iter().all(|id| file.contains(&id.to_string())), "{file}");
 }
+
+#[test]
+fn the_ids_are_found_by_name_and_a_doubt_stops_the_import() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let import = format!("import --connect {}", env.address());
+    let mut db = Client::connect(&env.address());
+    fs::write(env.path("posts.csv"), "author_id,id,text\n7,101,a\n7,102,b\n").unwrap();
+    env.run(&format!("{import} --objects post posts.csv"));
+    assert_eq!(db.data("101 FRESH").as_deref(), Some(r#"{"author_id":"7","text":"a"}"#));
+    assert_eq!(db.data("7 FRESH"), None);
+
+    fs::write(env.path("follows.csv"), "id,account_id,target_account_id\n1,7,8\n").unwrap();
+    let output = env.run_failing(&format!("{import} --links follows --no-inverse follows.csv"));
+    assert!(output.contains("give --id1 and --id2"), "{output}");
+    assert_eq!(db.call::<Vec<redis::Value>>("LINK.TYPES"), []);
+}

@@ -12,16 +12,16 @@ pub type Parsed<T> = Result<T, String>;
 #[derive(Default, clap::Args)]
 #[command(next_help_heading = "Columns, by name or by number from 1")]
 pub struct Columns {
-    /// The id that a link starts from [default: the first column, or the field `id1`]
+    /// The id that a link starts from [default: `id1`, or else the first column]
     #[arg(long, value_name = "COLUMN", conflicts_with = "objects")]
     pub id1: Option<String>,
-    /// The id that a link points to [default: the second column, or the field `id2`]
+    /// The id that a link points to [default: `id2`, or else the second column]
     #[arg(long, value_name = "COLUMN", conflicts_with = "objects")]
     pub id2: Option<String>,
     /// A link's time, as a whole number or a timestamp [default: `time` if there is one, or else now]
     #[arg(long, value_name = "COLUMN", conflicts_with = "objects")]
     pub time: Option<String>,
-    /// An object's id [default: the first column, or the field `id`]
+    /// An object's id [default: `id`, or else the first column]
     #[arg(long, value_name = "COLUMN", conflicts_with = "links")]
     pub id: Option<String>,
     /// The data [default: for a link, `data` if there is one; for an object, the other columns as JSON, unless the

@@ -7,6 +7,7 @@ use indexmap::IndexMap;
 use serde_json::value::RawValue;
 
 use super::columns::{Columns, Parsed, link_time, number};
+use super::id_columns;
 use super::lines::Lines;
 use crate::row::Row;
 use crate::sql::ColumnType;
@@ -124,17 +125,18 @@ impl ColumnMap {
         let (id, id2, time, data);
         if is_links {
             ensure!(names.len() >= 2, "there is only one column, '{}'; is --delimiter right?", names[0]);
-            id = find(&columns.id1)?.unwrap_or(0);
-            id2 = find(&columns.id2)?.or(Some(1));
-            ensure!(id2 != Some(id), "id1 and id2 are both the column '{}'; give --id1 and --id2", names[id]);
             time = find(&columns.time)?.or(named("time"));
             data = find(&columns.data)?.or(named("data"));
+            let flagged = [("id1", find(&columns.id1)?), ("id2", find(&columns.id2)?)];
+            let ids = id_columns::choose(&names, flagged, &[time, data])?;
+            (id, id2) = (ids[0], Some(ids[1]));
+            ensure!(id2 != Some(id), "id1 and id2 are both the column '{}'; give --id1 and --id2", names[id]);
         } else {
-            id = find(&columns.id)?.unwrap_or(0);
             id2 = None;
             time = None;
             data = find(&columns.data)?
                 .or(named("data").filter(|_| names.len() == 2 && columns.types.is_empty()));
+            [id] = id_columns::choose(&names, [("id", find(&columns.id)?)], &[data])?;
             let repeated = names.iter().enumerate().find(|&(index, name)| named(name) != Some(index));
             if data.is_none()
                 && let Some((_, name)) = repeated

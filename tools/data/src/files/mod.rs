@@ -3,6 +3,7 @@
 mod columns;
 mod csv;
 mod format;
+mod id_columns;
 pub mod json;
 mod lines;
 mod reader;

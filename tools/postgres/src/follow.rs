@@ -45,7 +45,14 @@ impl Migration {
         let mut attempts = Attempts { must_copy_again, has_connected: false };
         loop {
             let Err(error) = self.attempt(&mut attempts).await;
-            if !is_temporary(&error) || (!attempts.has_connected && started_at.elapsed() > STARTUP_TIMEOUT) {
+            if !is_temporary(&error) {
+                // A table that refuses the application's writes ends an attempt, by whichever check meets it first.
+                if let Ok(mut postgres) = Postgres::connect(&self.connection_string) {
+                    postgres.unpublish_refusing_tables(&self.mapping.name)?;
+                }
+                return Err(error);
+            }
+            if !attempts.has_connected && started_at.elapsed() > STARTUP_TIMEOUT {
                 return Err(error);
             }
             eprintln!("Trying again after this failure: {error:#}");

@@ -98,3 +98,42 @@ fn it_does_not_continue_over_a_gap() {
     migration.sql("SELECT pg_drop_replication_slot('liana')");
     migration.assert_fails_with("", "the replication slot 'liana' does not exist");
 }
+
+#[test]
+fn a_table_that_comes_to_refuse_the_applications_writes_is_unpublished() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let follow = migration.follow("");
+    migration.sql("ALTER TABLE users REPLICA IDENTITY NOTHING");
+    assert_stops_with(follow, "users was taken out of the publication");
+    migration.sql("UPDATE users SET karma = 1; ALTER TABLE users REPLICA IDENTITY DEFAULT");
+
+    // This time the stream shows the change, and stops the command before its next look at the catalog.
+    let follow = migration.follow("--copy-again");
+    migration.sql("ALTER TABLE users DROP CONSTRAINT users_pkey; INSERT INTO users (karma) VALUES (2)");
+    assert_stops_with(follow, "users was taken out of the publication");
+    migration.sql("DELETE FROM users");
+}
+
+#[test]
+fn a_generated_column_never_blocks_the_applications_writes() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let migration = Migration::new(&env);
+    let add_column = "ALTER TABLE posts ADD size int GENERATED ALWAYS AS (length(body)) STORED";
+    migration.sql(&format!("{add_column}; INSERT INTO posts (author_id, body) VALUES (1, 'a')"));
+    if migration.sql("SELECT current_setting('server_version_num')::int < 180000") == "t" {
+        let _follow = migration.follow("");
+        migration.commit("UPDATE posts SET body = 'b'");
+        return migration.assert_same_data();
+    }
+    migration.assert_fails_with("", "the generated column 'size'");
+    assert_eq!(migration.sql("SELECT 1 FROM pg_replication_slots UNION SELECT 1 FROM pg_publication"), "");
+
+    migration.sql("ALTER TABLE posts DROP size");
+    let follow = migration.follow("");
+    migration.sql(add_column);
+    assert_stops_with(follow, "posts was taken out of the publication");
+    migration.sql("UPDATE posts SET body = 'b'");
+}

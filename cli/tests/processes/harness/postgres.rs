@@ -111,8 +111,11 @@ fn server_command(name: &str, folder: &Path) -> Command {
     command
 }
 
-/// Debian keeps the programs of each version outside the `PATH`.
+/// Debian keeps the programs of each version outside the `PATH`. `PG_BIN` names the folder of another version's.
 fn program(name: &str) -> PathBuf {
+    if let Some(folder) = std::env::var_os("PG_BIN") {
+        return Path::new(&folder).join(name);
+    }
     let versions = fs::read_dir("/usr/lib/postgresql").into_iter().flatten().flatten();
     let programs = versions.map(|version| version.path().join("bin").join(name));
     programs.filter(|program| program.exists()).max().unwrap_or_else(|| name.into())

@@ -49,6 +49,7 @@ impl Postgres {
             let columns = table
                 .project(rule, &types)
                 .with_context(|| format!("cannot map the table {} to '{}'", rule.table, rule.kind))?;
+            self.check_publishable(&mapping.name, table.oid)?;
             let rule = rule.clone();
             projections.push(Projection {
                 index,

@@ -3,6 +3,7 @@
 
 mod catalog;
 mod origin;
+mod refused_writes;
 mod rows;
 mod slot;
 mod stream;

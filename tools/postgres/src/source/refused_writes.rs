@@ -1,0 +1,74 @@
+//! Keeps the publication from harming the application.
+//!
+//! PostgreSQL refuses every `UPDATE` and `DELETE` on a published table whose replica identity it cannot publish. That is so
+//! if the table has none, and from version 18 also if the identity has a generated column that the publication leaves out.
+//! The refusals go on after `liana follow` has stopped, so stopping is not enough.
+
+use anyhow::{Context, Result, bail};
+
+use super::Postgres;
+use crate::projection::Oid;
+
+impl Postgres {
+    /// Fails if the table would refuse writes while it is in the publication.
+    pub(super) fn check_publishable(&mut self, name: &str, table: Oid) -> Result<()> {
+        match self.unpublishable(name, &format!("c.oid = {table}"))?.pop() {
+            Some([table, column]) => {
+                bail!(
+                    "PostgreSQL refuses updates to {table} while it is published, {}",
+                    cause(&table, &column)
+                )
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// Takes each table that has come to refuse writes out of the publication, and then fails, since its changes are no
+    /// longer streamed.
+    pub fn unpublish_refusing_tables(&mut self, name: &str) -> Result<()> {
+        let published = format!(
+            "c.oid IN (SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid
+                       WHERE pubname = '{name}')"
+        );
+        let refusing = self.unpublishable(name, &published)?;
+        let Some([table, column]) = refusing.first() else { return Ok(()) };
+        let tables = Vec::from_iter(refusing.iter().map(|[table, _]| format!("ONLY {table}")));
+        let sql = format!("ALTER PUBLICATION \"{name}\" DROP TABLE {}", tables.join(", "));
+        self.execute(&sql).with_context(|| {
+            format!("PostgreSQL is refusing your updates to {table}; ask the publication's owner to run `{sql}` at once")
+        })?;
+        bail!(
+            "{table} was taken out of the publication, because PostgreSQL had begun to refuse updates to it, {}. Then run \
+             again with --copy-again",
+            cause(table, column)
+        )
+    }
+
+    /// Returns the unpublishable tables `c` that meet the condition, each with the generated column to blame, if any.
+    fn unpublishable(&mut self, name: &str, condition: &str) -> Result<Vec<[String; 2]>> {
+        // Only version 18 and later have `pubgencols`, so the query cannot name that column.
+        self.query(&format!(
+            "SELECT c.oid::regclass, a.attname FROM pg_class c
+             LEFT JOIN pg_index i ON i.indexrelid = pg_get_replica_identity_index(c.oid)
+             LEFT JOIN pg_attribute a ON a.attrelid = c.oid AND a.attgenerated <> '' AND NOT a.attisdropped
+                 AND current_setting('server_version_num')::int >= 180000
+                 AND (c.relreplident = 'f' OR a.attnum = ANY((i.indkey::int2[])[0:i.indnkeyatts - 1]))
+                 AND NOT EXISTS (SELECT FROM pg_publication p
+                     WHERE pubname = '{name}' AND to_jsonb(p) ->> 'pubgencols' = a.attgenerated::text)
+             WHERE {condition} AND c.relkind = 'r'
+             AND (a.attname IS NOT NULL OR (c.relreplident <> 'f' AND i.indexrelid IS NULL))"
+        ))
+    }
+}
+
+fn cause(table: &str, generated_column: &str) -> String {
+    let fault = if generated_column.is_empty() {
+        "it has no replica identity".to_owned()
+    } else {
+        format!("its replica identity has the generated column '{generated_column}'")
+    };
+    format!(
+        "as {fault}. Make a unique index on its mapped id columns, which must be NOT NULL, and run: ALTER TABLE {table} \
+         REPLICA IDENTITY USING INDEX that_index"
+    )
+}

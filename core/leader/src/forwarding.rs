@@ -17,7 +17,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
-use liana_model::command::{Command, Operation, Outcome, Refusal};
+use liana_model::command::{Command, Outcome, Refusal};
 use liana_model::format::Format;
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::{NodeId, Now, ShardId};
@@ -270,12 +270,7 @@ impl Router {
         {
             return is_full(to);
         }
-        if let Operation::Block(block) = &write.operation {
-            return block.shards(&self.topology).into_iter().any(is_full);
-        }
-        self.topology
-            .shards_for(&write.operation)
-            .and_then(|(_, inverse_shard)| inverse_shard)
-            .is_some_and(is_full)
+        let shards = write.operation.access().shards(&self.topology);
+        shards.into_iter().any(|shard| shard != proposal.shard && is_full(shard))
     }
 }

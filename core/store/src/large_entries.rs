@@ -8,7 +8,8 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use liana_model::ShardId;
-use liana_model::command::{Command, ObjectEdit, Operation, Write};
+use liana_model::access::Cost;
+use liana_model::command::Command;
 use liana_model::list::Link;
 use liana_model::object::MAX_DATA;
 
@@ -19,11 +20,10 @@ const SINGLE_MERGE_BYTES: usize = 16 << 10;
 
 /// Whether the commands may write much data. How much they really write depends on the rows that they find.
 pub(crate) fn are_large(commands: &[Command]) -> bool {
-    let most_bytes = |command: &Command| match command.as_write() {
-        Some(Write { operation: Operation::Object { edit: ObjectEdit::Merge(patch), .. }, .. }) => {
-            patch.len() + SINGLE_MERGE_BYTES
-        }
-        _ => command.size() + command.retypes() * Link::MAX_DATA + command.merges_in_block() * MAX_DATA,
+    let most_bytes = |command: &Command| {
+        let Cost { bytes, retypes, merges, new_ids: _ } = command.cost();
+        let is_single = command.as_write().is_some_and(|write| write.operation.access().single().is_some());
+        bytes + retypes * Link::MAX_DATA + merges * if is_single { SINGLE_MERGE_BYTES } else { MAX_DATA }
     };
     commands.iter().map(most_bytes).sum::<usize>() > LARGE_BYTES
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use liana_health::Stage;
 use liana_model::Now;
-use liana_model::command::Operation;
+use liana_model::access::Access;
 use liana_model::format::Format;
 use liana_protocol::resp::{Code, Error, WriteRequest};
 
@@ -71,14 +71,14 @@ impl Session {
             return;
         }
         let reply_id = self.output.reserve_for_write(request.operation.size());
-        if matches!(request.operation, Operation::Define { .. } | Operation::DefineLost { .. }) {
+        if request.operation.access().defines_type() {
             self.defines.insert(reply_id);
         } else if blocks_later_reads {
             self.own_writes.insert(reply_id);
         }
-        let block_shards = match &request.operation {
-            Operation::Block(block) => block.shards(view.topology()).into(),
-            _ => Box::default(),
+        let block_shards = match request.operation.access() {
+            Access::Block(block) => block.shards(view.topology()).into(),
+            Access::Single(_) => Box::default(),
         };
         let mut job = WriteJob {
             client: self.client,

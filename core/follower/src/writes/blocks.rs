@@ -5,7 +5,7 @@
 //!
 //! A relayed write is treated as a block of one write, because it too may lie in any partitions.
 
-use liana_model::block::{BlockReceipt, BlockWrite};
+use liana_model::block::BlockReceipt;
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
 use liana_model::{Key, ShardId, Version};
@@ -24,10 +24,7 @@ impl CommittedBlock {
         receipt: BlockReceipt,
         context: &mut PartitionContext,
     ) -> Option<CommittedBlock> {
-        let writes = match &write.write.request.operation {
-            Operation::Block(block) => block.0.len(),
-            _ => 1,
-        };
+        let writes = write.access().writes().count();
         let fits = receipt.replies.keys().map(|&index| usize::from(index)).eq(0..writes)
             && !receipt.watermarks.is_empty()
             && receipt.watermarks.keys().eq(&write.write.block_shards);
@@ -65,15 +62,11 @@ impl CommittedBlock {
 
     /// Records the versions of this partition's items. Then acknowledges the block, or passes it to the next partition.
     pub fn note_visible(mut self, topology: &Topology, context: &mut PartitionContext) {
-        let operations = match &self.write.write.request.operation {
-            Operation::Block(block) => block.0.iter().map(BlockWrite::to_operation).collect(),
-            single => vec![single.clone()],
-        };
         let covering = |key: Key| {
             let shard = topology.shard_of(key.id);
             Some((shard, *self.receipt.watermarks.get(&shard)?))
         };
-        let writes = operations.iter().zip(self.receipt.replies.values());
+        let writes = self.write.access().writes().zip(self.receipt.replies.values());
         let items = writes.flat_map(|(write, &reply)| versions_written(write, reply, covering));
         for (key, seen) in Vec::from_iter(items) {
             self.write.note_written(key, seen, context);

@@ -1,6 +1,7 @@
 //! Follows the [placements](liana_model::once) of a write's new ids, and adds one if their shards have left home.
 
 use liana_model::ShardId;
+use liana_model::access::Access;
 use liana_model::block::{BlockWrite, digest_at_delegate};
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
@@ -41,12 +42,12 @@ impl WriteJob {
             self.placing = Placing::Proposed(Box::default());
             return true;
         }
-        let shards = match &self.request.operation {
-            Operation::Block(block) => {
+        let shards = match self.request.operation.access() {
+            Access::Block(block) => {
                 let new_ids = block.0.iter().filter(|write| write.is_new_id());
                 new_ids.map(|write| write.shards(topology).0).collect()
             }
-            _ => vec![self.shard],
+            Access::Single(_) => vec![self.shard],
         };
         let at_home = |(&shard, home): (&ShardId, &Option<WantedHome>)| {
             home.map_or(shard, |home| topology.shard_at_home(home.region, shard, home.choice))
@@ -74,10 +75,8 @@ impl WriteJob {
         }
         self.request.once = self.request.once.map(Once::after_placement);
         if let Operation::Block(block) = &mut self.request.operation {
-            for (write, &chosen) in block.0.iter_mut().filter(|write| write.is_new_id()).zip(shards) {
-                if let BlockWrite::Add { shard, .. } | BlockWrite::NewId { shard } = write {
-                    *shard = chosen;
-                }
+            for (shard, &chosen) in block.0.iter_mut().filter_map(BlockWrite::shard_of_new_id).zip(shards) {
+                *shard = chosen;
             }
             self.block_shards = block.shards(topology).into();
             // A delegate goes on deciding the block, which so keeps its place in its chain.

@@ -4,7 +4,7 @@
 //! region, the region's own replica may never get it. So the follower caches the items that it writes while its stream is
 //! remote, and after a fallback it answers from those entries. It also [keeps](super::kept_items) what it learns of them, in case they are evicted.
 
-use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::access::{Access, Action, SingleAccess, Target};
 use liana_model::{Key, ShardId, Version};
 use liana_protocol::peer::Message;
 use smallvec::{SmallVec, smallvec};
@@ -20,32 +20,45 @@ const FIRST_PAGE: u64 = 50;
 /// The least that a reader who must see the write may be shown of each item. `reply` is the write's result and version,
 /// and `covering` gives an item's shard and the watermark that covers the write there.
 pub fn versions_written(
-    operation: &Operation,
+    write: SingleAccess,
     (result, version): (u64, Version),
     covering: impl Fn(Key) -> Option<(ShardId, Version)>,
 ) -> SmallVec<[(Key, SeenVersion); 4]> {
+    let (named, items) = match write.target {
+        Target::NewObject(_) => (Some(Key::object(result)), smallvec![Key::object(result)]),
+        Target::Object(id) => (Some(Key::object(id)), write.target.items()),
+        Target::Link { id1, kind, id2, new_kind } => {
+            // A link that was not found has not been moved.
+            let new_kind = new_kind.filter(|_| result != 0);
+            (Some(Key::list(id1, kind.id)), Target::Link { id1, kind, id2, new_kind }.items())
+        }
+        Target::Purge(_)
+        | Target::NewId(_)
+        | Target::Placement(_)
+        | Target::LinkTypes
+        | Target::ClusterConfig
+        | Target::Shard(..) => (None, write.target.items()),
+    };
     let seen_of = |key: Key| {
         let (shard, watermark) = covering(key)?;
-        let seen = match operation {
-            Operation::Object { .. } if version == 0 => SeenVersion::absent(shard, watermark),
-            Operation::Object { edit: ObjectEdit::Delete, .. } => {
+        let seen = match write.action {
+            // The reply names no version of any other item.
+            _ if named != Some(key) => SeenVersion::written(shard, watermark),
+            Action::Nothing => SeenVersion::written(shard, watermark),
+            _ if key.is_object() && version == 0 => SeenVersion::absent(shard, watermark),
+            Action::Delete if key.is_object() => {
                 SeenVersion { is_deletion: true, ..SeenVersion::written(shard, version) }
             }
-            Operation::Object { .. } | Operation::Add { .. } => SeenVersion::written(shard, version),
-            Operation::Link { id1, kind, .. } if key == Key::list(*id1, kind.id) => {
-                SeenVersion::written(shard, version)
-            }
-            // The reply names no version of any other item.
-            _ => SeenVersion::written(shard, watermark),
+            Action::Store | Action::Delete => SeenVersion::written(shard, version),
         };
         Some((key, seen))
     };
-    items_of(operation, Some(result)).into_iter().filter_map(seen_of).collect()
+    items.into_iter().filter_map(seen_of).collect()
 }
 
 /// Fetches the write's items before the write is sent, so that its changes to them reach this follower.
-pub fn fetch_before(operation: &Operation, view: &PartitionView, context: &mut PartitionContext) {
-    for key in items_of(operation, None) {
+pub fn fetch_before(access: Access, view: &PartitionView, context: &mut PartitionContext) {
+    for key in items_of(access) {
         let shard = view.topology.shard_of(key.id);
         let is_remote = |source| view.topology.distance(view.me, source) > 0;
         if context.owns(shard) {
@@ -77,37 +90,13 @@ pub fn fetch_if_remote(key: Key, view: &PartitionView, context: &mut PartitionCo
     }
 }
 
-/// The items that the write changes, or whose state its reply reveals. `result` is `None` before the reply.
-fn items_of(operation: &Operation, result: Option<u64>) -> SmallVec<[Key; 4]> {
-    match operation {
-        Operation::Add { .. } => result.map(Key::object).into_iter().collect(),
-        Operation::Object { id, .. } => smallvec![Key::object(*id)],
-        Operation::Purge(target) => smallvec![target.key()],
-        Operation::Link { id1, kind, id2, edit } => {
-            let new_kind = match edit {
-                LinkEdit::Retype(new_kind) if result != Some(0) => Some(new_kind),
-                _ => None,
-            };
-            let mut lists = SmallVec::new();
-            for kind in std::iter::once(kind).chain(new_kind) {
-                lists.push(Key::list(*id1, kind.id));
-                lists.extend(kind.inverse.map(|inverse| Key::list(*id2, inverse)));
-            }
-            lists
-        }
-        Operation::Block(block) => {
-            let mut items: SmallVec<_> =
-                block.0.iter().flat_map(|write| items_of(&write.to_operation(), None)).collect();
-            items.sort_unstable();
-            items.dedup();
-            items
-        }
-        Operation::NewId
-        | Operation::Place(_)
-        | Operation::Define { .. }
-        | Operation::DefineLost { .. }
-        | Operation::AdminCommand { .. }
-        | Operation::Fenced { .. }
-        | Operation::Reconfigure { .. } => SmallVec::new(),
+#[inline]
+fn items_of(access: Access) -> SmallVec<[Key; 4]> {
+    if let Access::Single(write) = access {
+        return write.target.items();
     }
+    let mut items: SmallVec<_> = access.writes().flat_map(|write| write.target.items()).collect();
+    items.sort_unstable();
+    items.dedup();
+    items
 }

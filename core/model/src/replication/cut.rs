@@ -15,8 +15,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::block::BlockWrite;
-use crate::command::WRITE_HEADER_BYTES;
+use super::access::WRITE_HEADER_BYTES;
+use super::operation::BlockWrite;
 use crate::{Id, Key};
 
 /// What a delivery says of its source's latest cut.
@@ -41,7 +41,7 @@ impl LateWrite {
     /// About how many bytes the write takes in a message.
     pub fn size(&self) -> usize {
         match self {
-            LateWrite::OfBlock(write) => write.size(),
+            LateWrite::OfBlock(write) => write.access().cost.bytes,
             LateWrite::Inverse(..) => WRITE_HEADER_BYTES,
         }
     }

@@ -1,5 +1,9 @@
 //! What goes into a shard's log, and how nodes and clients refer to points in that log.
 
+// A new kind of write must not get a silent default.
+#![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
+pub mod access;
 pub mod block;
 pub mod command;
 pub mod cut;
@@ -18,5 +22,8 @@ pub mod subscriptions;
 pub mod token;
 pub mod token_keys;
 
+mod operation;
+#[allow(clippy::wildcard_enum_match_arm)]
 mod outbox;
+mod outcome;
 mod write_routing;

@@ -27,13 +27,26 @@
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use sha2::{Digest as _, Sha256};
 
-use crate::ShardId;
-use crate::block::BlockWrite;
-use crate::command::{Digest, Operation, Write};
+pub use super::operation::Placement;
+use super::operation::{Digest, Operation};
+use crate::Millis;
 use crate::format::Format;
 
 /// It is a byte shorter than a digest, so that an optional [`Once`] takes no padding in a message.
 pub type KeyHash = [u8; 15];
+
+/// A client's write, with what makes it safe to retry.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    /// What to write.
+    pub operation: Operation,
+    /// Set if the write has a `ONCE` key, so that it takes effect at most once.
+    #[serde(serialize_with = "EncodedOnce::write", deserialize_with = "EncodedOnce::read")]
+    pub once: Option<Once>,
+    /// The write is refused once the shard's [age](crate::Watermark::age) has passed this. Otherwise a retry that was
+    /// delayed for long enough would arrive after its `ONCE` key had been forgotten.
+    pub expires: Millis,
+}
 
 /// What recognizes the attempts of a write with a `ONCE` key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,19 +103,6 @@ impl Write {
     }
 }
 
-/// Asks a key shard where a write's new ids go, or which shard decides a block.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Placement {
-    /// The shard that would get the write without this placement.
-    pub key_shard: ShardId,
-    /// The digest under which that shard would file the write's key.
-    pub key: Digest,
-    /// The shard that is proposed for each new id, in order.
-    pub shards: Vec<ShardId>,
-    /// If set, the ids stay where they are, and this shard is proposed as the block's [delegate](crate::pipeline).
-    pub delegate: Option<ShardId>,
-}
-
 /// The digest under which a shard files a write's key.
 pub fn strong_digest(once: Once, operation: &Operation) -> Digest {
     if let Operation::Place(placement) = operation {
@@ -115,22 +115,4 @@ pub fn strong_digest(once: Once, operation: &Operation) -> Digest {
 pub fn secure_hash<const BYTES: usize>(value: &impl Serialize) -> [u8; BYTES] {
     let hasher = postcard::to_io(value, Sha256::new()).expect("a part of a command always encodes");
     *hasher.finalize().first_chunk().expect("SHA-256 is longer than a digest")
-}
-
-impl Operation {
-    /// How many ids the operation hands out.
-    pub fn new_ids(&self) -> usize {
-        match self {
-            Operation::Add { .. } | Operation::NewId => 1,
-            Operation::Block(block) => block.0.iter().filter(|write| write.is_new_id()).count(),
-            _ => 0,
-        }
-    }
-}
-
-impl BlockWrite {
-    /// Whether the write hands out an id.
-    pub fn is_new_id(&self) -> bool {
-        matches!(self, BlockWrite::Add { .. } | BlockWrite::NewId { .. })
-    }
 }

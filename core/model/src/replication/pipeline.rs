@@ -23,10 +23,11 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::block::Block;
+use super::access::{Access, Target};
+use super::operation::{Block, Digest, Operation};
+pub use super::outcome::Rejection;
 use crate::cluster::Topology;
-use crate::command::{Digest, ObjectEdit, Operation, Outcome, Refusal};
-use crate::{Millis, ShardId, Version};
+use crate::{Millis, ShardId};
 
 /// How a write keeps its place among its connection's other writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,17 +63,6 @@ pub enum Handling {
     },
 }
 
-/// The outcomes which say that a relayed write has changed nothing.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[expect(missing_docs, reason = "the variants are those of `Outcome`")]
-pub enum Rejection {
-    Conflict(Version),
-    OtherType(String),
-    Invalid(String),
-    Refused(Refusal),
-    Placed(Vec<ShardId>),
-}
-
 impl Run {
     /// The digest under which a shard remembers, among its `ONCE` keys, that it has turned a write of the run away.
     pub fn digest(self) -> Digest {
@@ -84,11 +74,15 @@ impl Operation {
     /// Whether the operation may go through another shard's outbox. A merge may not: a shard must be free to turn it away
     /// for its cost, and could not then turn away the parts of blocks that follow it.
     pub fn can_be_relayed(&self) -> bool {
-        match self {
-            Operation::Object { edit, .. } => !matches!(edit, ObjectEdit::Merge(_)),
-            Operation::Link { .. } | Operation::Place(_) => true,
-            Operation::Block(block) => block.can_be_delegated(),
-            _ => false,
+        let write = match self.access() {
+            Access::Block(block) => return block.can_be_delegated(),
+            Access::Single(_) if matches!(self, Operation::Fenced { .. }) => return false,
+            Access::Single(write) => write,
+        };
+        match write.target {
+            Target::Object(_) | Target::Link { .. } | Target::Placement(_) => write.cost.merges == 0,
+            Target::NewObject(_) | Target::NewId(_) | Target::Purge(_) => false,
+            Target::LinkTypes | Target::ClusterConfig | Target::Shard(..) => false,
         }
     }
 }
@@ -115,32 +109,6 @@ impl Handling {
                     && holds_ids(to)
                     && (is_block || topology.shards_for(operation).is_some_and(|(own, _)| own == to))
             }
-        }
-    }
-}
-
-impl Rejection {
-    /// Returns `None` for an outcome after which the write may have taken effect.
-    pub fn of(outcome: Outcome) -> Option<Rejection> {
-        match outcome {
-            Outcome::Conflict(version) => Some(Rejection::Conflict(version)),
-            Outcome::OtherType(kind) => Some(Rejection::OtherType(kind)),
-            Outcome::Invalid(reason) => Some(Rejection::Invalid(reason)),
-            Outcome::Refused(refusal) => Some(Rejection::Refused(refusal)),
-            Outcome::Placed(shards) => Some(Rejection::Placed(shards)),
-            _ => None,
-        }
-    }
-}
-
-impl From<Rejection> for Outcome {
-    fn from(rejection: Rejection) -> Outcome {
-        match rejection {
-            Rejection::Conflict(version) => Outcome::Conflict(version),
-            Rejection::OtherType(kind) => Outcome::OtherType(kind),
-            Rejection::Invalid(reason) => Outcome::Invalid(reason),
-            Rejection::Refused(refusal) => Outcome::Refused(refusal),
-            Rejection::Placed(shards) => Outcome::Placed(shards),
         }
     }
 }

@@ -1,32 +1,75 @@
 //! Decides which shard's log orders a write.
 
+use smallvec::SmallVec;
+
+use super::access::{Access, Target};
+use super::operation::{AdminCommand, Block, BlockWrite, Operation};
 use crate::catalog::LinkType;
 use crate::cluster::Topology;
-use crate::command::{AdminCommand, Operation};
 use crate::graph::hash::mix64;
 use crate::{Id, Millis, NodeId, ShardId};
+
+impl Target {
+    /// The same as [`Topology::shards_for`], for any write to this target.
+    #[inline(always)]
+    fn shards(self, topology: &Topology) -> Option<(ShardId, Option<ShardId>)> {
+        Some(match self {
+            Target::NewObject(shard) | Target::NewId(shard) => (shard?, None),
+            Target::Object(id) => (topology.shard_of(id), None),
+            Target::Link { id1, kind, id2, new_kind: _ } => topology.shards_for_link(id1, kind, id2),
+            Target::Purge(target) => (topology.shard_of(target.id), None),
+            Target::LinkTypes | Target::ClusterConfig => (topology.catalog_shard(), None),
+            Target::Shard(shard, AdminCommand::DrainOutbox(to)) => (shard, Some(to)),
+            Target::Shard(shard, _) | Target::Placement(shard) => (shard, None),
+        })
+    }
+}
+
+impl Access<'_> {
+    /// Every shard that gets one of the writes or an inverse write, in order.
+    #[inline]
+    pub fn shards(self, topology: &Topology) -> SmallVec<[ShardId; 8]> {
+        let mut shards = SmallVec::new();
+        self.writes().filter_map(|write| write.target.shards(topology)).for_each(|(shard, inverse_shard)| {
+            shards.push(shard);
+            shards.extend(inverse_shard);
+        });
+        shards.sort_unstable();
+        shards.dedup();
+        shards
+    }
+}
+
+impl BlockWrite {
+    /// The shard that orders the write, and the other shard that gets its inverse write, if there is one.
+    pub fn shards(&self, topology: &Topology) -> (ShardId, Option<ShardId>) {
+        self.access().target.shards(topology).expect("a block names the shard of each new id")
+    }
+}
+
+impl Block {
+    /// The shard that decides the block: that of its conditions, or else that of its first write. The choice depends on
+    /// the writes alone, so a retry meets its first attempt. An empty block has no coordinator.
+    pub fn coordinator(&self, topology: &Topology) -> Option<ShardId> {
+        let deciding = self.0.iter().find(|write| write.is_conditional()).or(self.0.first())?;
+        Some(deciding.shards(topology).0)
+    }
+
+    /// See [`Access::shards`].
+    pub fn shards(&self, topology: &Topology) -> Vec<ShardId> {
+        Access::Block(self).shards(topology).to_vec()
+    }
+}
 
 impl Topology {
     /// Returns the shard that orders a write, and the other shard that gets its inverse write, if there is one.
     /// Returns `None` for [`Operation::Add`] and [`Operation::NewId`], which any shard can take. A block is ordered by
     /// its coordinator.
     pub fn shards_for(&self, operation: &Operation) -> Option<(ShardId, Option<ShardId>)> {
-        Some(match *operation {
-            Operation::Add { .. } | Operation::NewId => return None,
-            Operation::Block(ref block) => (block.coordinator(self)?, None),
-            Operation::Define { .. } | Operation::DefineLost { .. } | Operation::Reconfigure { .. } => {
-                (self.catalog_shard(), None)
-            }
-            Operation::AdminCommand { shard, admin_command: AdminCommand::DrainOutbox(to) } => {
-                (shard, Some(to))
-            }
-            Operation::AdminCommand { shard, .. } => (shard, None),
-            Operation::Fenced { ref write, .. } => write.shards(self),
-            Operation::Place(ref placement) => (placement.key_shard, None),
-            Operation::Object { id, .. } => (self.shard_of(id), None),
-            Operation::Purge(target) => (self.shard_of(target.id), None),
-            Operation::Link { id1, kind, id2, .. } => self.shards_for_link(id1, kind, id2),
-        })
+        match operation.access() {
+            Access::Single(write) => write.target.shards(self),
+            Access::Block(block) => Some((block.coordinator(self)?, None)),
+        }
     }
 
     /// The same as [`Topology::shards_for`], for any write to this link.
@@ -74,11 +117,8 @@ impl Topology {
             let part = if path.last() == Some(&shard) { 0 } else { self.time_to_log(from, shard) };
             part + inverse_shard.map_or(0, |other| self.time_to_log(self.first_voter(shard), other))
         };
-        let longest = match operation {
-            Operation::Block(block) => block.0.iter().map(|write| remainder(write.shards(self))).max(),
-            Operation::Link { .. } => self.shards_for(operation).map(remainder),
-            _ => None,
-        };
+        let longest =
+            operation.access().writes().filter_map(|write| write.target.shards(self)).map(remainder).max();
         time + longest.unwrap_or(0)
     }
 

@@ -39,24 +39,11 @@ pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
 /// Whether the proposal needs a format that this leader has not seen finalised. A replica of the previous release could
 /// not decode it. A working follower may have heard of the format first, so it must be allowed to try again.
 pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
-    let Command::Write(write) = &proposal.command else {
-        return matches!(proposal.command, Command::Pipelined(..)) && topology.format() < Format::SAFEGUARDS;
-    };
-    topology.format() < Format::SAFEGUARDS
-        && (write.operation.is_fence_or_watch()
-            || write.once.is_some_and(|once| once.key_hash.is_some())
-            || matches!(
-                write.operation,
-                Operation::Place(_)
-                    | Operation::AdminCommand {
-                        admin_command: AdminCommand::OpenCut(_)
-                            | AdminCommand::ReadCut { .. }
-                            | AdminCommand::History,
-                        ..
-                    }
-                    | Operation::DefineLost { .. }
-                    | Operation::Link { edit: LinkEdit::AddIf { .. }, .. }
-            ))
+    let Some(write) = proposal.command.as_write() else { return false };
+    let needs_safeguards = matches!(proposal.command, Command::Pipelined(..))
+        || write.once.is_some_and(|once| once.key_hash.is_some());
+    write.operation.access().format() > topology.format()
+        || (needs_safeguards && topology.format() < Format::SAFEGUARDS)
 }
 
 fn is_slot_of(slot: Slot, shard: ShardId, topology: &Topology) -> bool {

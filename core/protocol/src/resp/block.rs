@@ -115,7 +115,7 @@ impl BlockBuilder {
         let key_hash = self.key_hash.map(|keys| secure_hash(&(keys, places())));
         let mut block = Block::default();
         for (index, mut queued) in (0..).zip(self.writes) {
-            if let BlockWrite::Add { shard, .. } | BlockWrite::NewId { shard } = &mut queued.write {
+            if let Some(shard) = queued.write.shard_of_new_id() {
                 *shard = place(queued.place, once.map(|digest| block::digest_of_write(digest, index)));
             }
             block.0.push(queued.write);

@@ -190,6 +190,10 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
     if fence.is_some() && !operation.takes_fence() {
         return Err(invalid("FENCE goes only with OBJ.PUT, OBJ.DEL, LINK.DEL, or LINK.ADD without IFLINK"));
     }
+    let format = operation.access().format();
+    if format > arguments.topology.format() {
+        return Err(invalid(format!("this write needs format {format}; see liana upgrade finalize")));
+    }
     let once = key.map(|key| digest(key, &operation, place)).transpose()?;
     Ok(WriteRequest { operation, place, once, session, priority, fence })
 }

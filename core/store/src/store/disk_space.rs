@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use liana_model::command::{Command, Operation, Refusal};
+use liana_model::command::{Command, Refusal};
 use liana_model::{NodeId, ShardId};
 use liana_protocol::peer::{Connections, Message};
 
@@ -81,7 +81,7 @@ impl Store {
         let (Some(write), Some(replica)) = (command.as_write(), self.replicas.get(&shard)) else {
             return Ok(());
         };
-        if !replica.is_primary() || !write.operation.adds_data() {
+        if !replica.is_primary() || !write.operation.access().adds_data() {
             return Ok(());
         }
         let members = replica.members();
@@ -91,23 +91,14 @@ impl Store {
             return Err(Refusal::DiskFull(voter));
         }
         let topology = self.topology().clone();
-        let mut check = |other: ShardId| {
+        let check = |other: ShardId| {
             let placement = topology.placement(other);
             let mut sets = [&placement.from, &placement.target.voters].into_iter().filter(|_| other != shard);
             sets.try_for_each(|voters| self.check_other_voters(voters))
         };
-        match &write.operation {
-            // Only a faulty leader names a shard that does not exist. The block is refused as it is applied.
-            Operation::Block(block) => block
-                .shards(&topology)
-                .into_iter()
-                .filter(|it| topology.shards().contains(it))
-                .try_for_each(check),
-            operation => {
-                let shards = topology.shards_for(operation).into_iter();
-                shards.flat_map(|(own, other)| other.into_iter().chain([own])).try_for_each(&mut check)
-            }
-        }
+        // Only a faulty leader names a shard that does not exist. The write is refused as it is applied.
+        let shards = write.operation.access().shards(&topology);
+        shards.into_iter().filter(|it| topology.shards().contains(it)).try_for_each(check)
     }
 
     /// These voters may share no shard with this node, so one that is not connected is dialled, and is at first assumed to

@@ -23,12 +23,12 @@
 
 mod pace;
 mod reroute;
-mod subject;
 #[cfg(test)]
 mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use liana_model::access::{Access, Subject};
 use liana_model::command::Operation;
 use liana_model::{Id, Millis, ShardId};
 use smallvec::SmallVec;
@@ -36,7 +36,6 @@ use smallvec::SmallVec;
 use self::pace::Pace;
 pub(super) use self::reroute::Cluster;
 use self::reroute::reroute;
-use self::subject::{Subject, subjects_of};
 use crate::job::{Path, Placing, ReplyId, WriteJob};
 use crate::shared::{Charge, Charges};
 
@@ -70,10 +69,11 @@ enum WriteKind {
 
 impl WriteKind {
     fn of(operation: &Operation) -> WriteKind {
-        match operation {
-            Operation::Block(_) => WriteKind::Block,
-            Operation::Purge(_) => WriteKind::Purge,
-            _ => WriteKind::Single,
+        let is_lists = |subject| matches!(subject, Subject::Lists(_));
+        match operation.access() {
+            Access::Block(_) => WriteKind::Block,
+            Access::Single(write) if write.target.subjects().any(is_lists) => WriteKind::Purge,
+            Access::Single(_) => WriteKind::Single,
         }
     }
 
@@ -299,11 +299,12 @@ impl BlockOrder {
 
     /// The operation's own subjects, and those that keep it in order with purges.
     fn subjects_with_purges(&self, operation: &Operation) -> SmallVec<[Subject; 1]> {
-        let mut subjects = subjects_of(operation);
-        if let Operation::Purge(target) = operation {
+        fail::fail_point!("write-overtakes-block", |_| SmallVec::new());
+        let mut subjects = operation.access().subjects();
+        if let Some(&Subject::Lists(id)) = subjects.last() {
             // An earlier purge of the id waits for the links before it, and those after it are in its queue.
-            if !self.is_being_purged(target.id) {
-                subjects.extend(self.unanswered_links_of(target.id));
+            if !self.is_being_purged(id) {
+                subjects.extend(self.unanswered_links_of(id));
             }
         } else if self.unanswered_purges > 0 {
             subjects.extend(self.purged_ends_of(&subjects));
@@ -327,7 +328,7 @@ impl BlockOrder {
     fn purged_ends_of(&self, subjects: &[Subject]) -> BTreeSet<Subject> {
         let ends_of = |subject: &Subject| match *subject {
             Subject::Link(low, high) => Some([low, high]),
-            _ => None,
+            Subject::Object(_) | Subject::Lists(_) => None,
         };
         let ends = subjects.iter().filter_map(ends_of).flatten();
         ends.filter(|&id| self.is_being_purged(id)).map(Subject::Lists).collect()

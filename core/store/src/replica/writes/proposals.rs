@@ -87,12 +87,13 @@ impl Proposals {
             self.queued.push_back((term, ProposalBatch::default()));
         }
         let (_, batch) = self.queued.back_mut().expect("a batch was just added");
-        batch.bytes += command.size();
-        self.bytes += command.size();
-        batch.footprint += command.footprint();
-        self.footprint += command.footprint();
-        batch.retypes += command.retypes();
-        self.retypes += command.retypes();
+        let cost = command.cost();
+        batch.bytes += cost.bytes;
+        self.bytes += cost.bytes;
+        batch.footprint += cost.footprint();
+        self.footprint += cost.footprint();
+        batch.retypes += cost.retypes;
+        self.retypes += cost.retypes;
         batch.merges_in_blocks += command.merges_in_block();
         batch.commands.push(command);
         batch.reply_addresses.push(reply_to);

@@ -42,7 +42,7 @@ impl Replica {
             return Err(Refusal::NoPrimary);
         }
         if !self.proposals.has_room_for(&command)
-            || !self.id_pace.admit(command.new_ids(), self.node.topology.shards().len())
+            || !self.id_pace.admit(command.cost().new_ids, self.node.topology.shards().len())
         {
             return Err(Refusal::Overloaded);
         }

@@ -1,0 +1,191 @@
+//! What comes of a command. These types are exported from [`crate::command`], [`crate::block`] and [`crate::pipeline`].
+//!
+//! They are sent between nodes, so their fields and variants must keep their order.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::operation::WriteIndex;
+use crate::cut::LateWrite;
+use crate::history::ShardPosition;
+use crate::{NodeId, ShardId, TypeId, Version};
+
+/// What came of a [`Command`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The command is committed and applied.
+    Done(Receipt),
+    /// `IFVERSION` did not match the object's version, which is this. For `IFLINK`, it is the version of the list.
+    Conflict(Version),
+    /// The write would have replaced an object of this other type, and `KEEPTYPE` forbade that.
+    OtherType(String),
+    /// The write cannot be applied to what the shard holds. The message is for the client.
+    Invalid(String),
+    /// The command did not take effect and never will, so it is safe to send again.
+    Refused(Refusal),
+    /// The command may have taken effect, or may yet.
+    Unknown,
+    /// The outcome of [`Command::OutboxWrites`](crate::command::Command::OutboxWrites).
+    OutboxApplied {
+        /// Every write up to this sequence number is committed.
+        through: u64,
+        /// A copy of the destination has those writes once its watermark reaches this version.
+        watermark: Version,
+        /// The sequence number and version of each write that had a [`VersionRequest`](crate::command::VersionRequest), and that this command applied.
+        versions: Vec<(u64, Version)>,
+    },
+    /// Every write of an [`Operation::Block`](crate::command::Operation::Block) is committed, and so is every inverse write.
+    BlockDone(BlockReceipt),
+    /// A further outcome of [`Command::OutboxWrites`](crate::command::Command::OutboxWrites), for one block's part that it applied. It is sent once the part's
+    /// inverse writes are committed too.
+    PartApplied {
+        /// The part's sequence number.
+        sequence: u64,
+        /// It is `None` if the reply to some write is unknown.
+        receipt: Option<BlockReceipt>,
+    },
+    /// A [`Command::Delivery`](crate::command::Command::Delivery) was not applied, because its lineage does not show that it follows from this position of
+    /// the source, which an earlier delivery had.
+    LineageUnproven(ShardPosition),
+    /// The write was not made, because its new ids belong on these shards. If there are none, they belong on their key
+    /// shards. See [`crate::once`].
+    Placed(Vec<ShardId>),
+    /// The block was not made, because this shard is its [delegate](crate::pipeline).
+    Delegated(ShardId),
+    /// Takes the place of [`Outcome::PartApplied`] for a relayed write that has changed nothing.
+    PartRejected {
+        /// The write's sequence number.
+        sequence: u64,
+        /// What its client must be told.
+        rejection: Rejection,
+    },
+    /// The highest link type that the shard has stored, if only a recovered catalog can have given out that number, or 0.
+    HighestType(TypeId),
+    /// The outcome of [`AdminCommand::ReadCut`](crate::command::AdminCommand::ReadCut), in the order in which the shard has made the writes.
+    LateWrites(Vec<LateWrite>),
+    /// As [`Outcome::OutboxApplied`], but the delivery has stopped at a [move](crate::command::OutboxPayload::Move). A recovery has left the
+    /// destination with other data or with none, so the source must send the row with the data.
+    OutboxNeedsData {
+        /// The sequence number before the move's.
+        through: u64,
+        /// As for `OutboxApplied`.
+        watermark: Version,
+        /// As for `OutboxApplied`.
+        versions: Vec<(u64, Version)>,
+    },
+}
+
+/// What a client is told of a committed write, and what its token must cover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The first number of the reply, such as a new object's id, or 1 if a link was new.
+    pub result: u64,
+    /// The version, after the write, of the item that the client named.
+    pub version: Version,
+    /// A copy of the ordering shard has the write once its watermark reaches this version.
+    pub watermark: Version,
+    /// The shard that holds the inverse link, if that is another shard, and the watermark that covers the link there.
+    pub inverse: Option<(ShardId, Version)>,
+}
+
+/// The results of the writes of a block, or of one part.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BlockReceipt {
+    /// The result and the version in each write's reply.
+    pub replies: BTreeMap<WriteIndex, (u64, Version)>,
+    /// For each shard that has some of the writes or their inverses, the watermark that covers them.
+    pub watermarks: BTreeMap<ShardId, Version>,
+}
+
+/// Why a command was not put in the log, or was skipped there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// The command reached no primary, or not the primary of the term that it named.
+    NoPrimary,
+    /// A queue on the way to the log is full, or the shard has too many unfinished purges, or a backup has
+    /// [paused](crate::command::AdminCommand::Pause) writes of this kind.
+    Overloaded,
+    /// The write was delayed past [`Write::expires`](crate::command::Write::expires).
+    Expired,
+    /// The write would rewrite much data, and the earlier writes of its log entry have reached the limit for one entry.
+    Costly,
+    /// The write would add data, and too few of the shard's voters have room for it. The node is one of the voters that lack room.
+    DiskFull(NodeId),
+    /// The shard has turned away an earlier write of the same [run](crate::pipeline).
+    OutOfTurn,
+    /// The write would define a new link type in a recovered catalog that has not heard from every shard. It is new in
+    /// format 10.
+    TypesUnknown,
+}
+
+/// The outcomes which say that a relayed write has changed nothing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[expect(missing_docs, reason = "the variants are those of `Outcome`")]
+pub enum Rejection {
+    Conflict(Version),
+    OtherType(String),
+    Invalid(String),
+    Refused(Refusal),
+    Placed(Vec<ShardId>),
+}
+
+impl BlockReceipt {
+    /// Adds the receipt of one write, which `shard` has ordered.
+    pub fn add(&mut self, index: WriteIndex, shard: ShardId, receipt: Receipt) {
+        self.replies.insert(index, (receipt.result, receipt.version));
+        self.cover(shard, receipt.watermark);
+        if let Some((inverse_shard, watermark)) = receipt.inverse {
+            self.cover(inverse_shard, watermark);
+        }
+    }
+
+    /// Adds the receipt of another part.
+    pub fn merge(&mut self, part: BlockReceipt) {
+        self.replies.extend(part.replies);
+        for (shard, watermark) in part.watermarks {
+            self.cover(shard, watermark);
+        }
+    }
+
+    fn cover(&mut self, shard: ShardId, watermark: Version) {
+        let known = self.watermarks.entry(shard).or_default();
+        *known = watermark.max(*known);
+    }
+}
+
+impl Rejection {
+    /// Returns `None` for an outcome after which the write may have taken effect.
+    pub fn of(outcome: Outcome) -> Option<Rejection> {
+        match outcome {
+            Outcome::Conflict(version) => Some(Rejection::Conflict(version)),
+            Outcome::OtherType(kind) => Some(Rejection::OtherType(kind)),
+            Outcome::Invalid(reason) => Some(Rejection::Invalid(reason)),
+            Outcome::Refused(refusal) => Some(Rejection::Refused(refusal)),
+            Outcome::Placed(shards) => Some(Rejection::Placed(shards)),
+            Outcome::Done(_)
+            | Outcome::Unknown
+            | Outcome::OutboxApplied { .. }
+            | Outcome::BlockDone(_)
+            | Outcome::PartApplied { .. }
+            | Outcome::LineageUnproven(_)
+            | Outcome::Delegated(_)
+            | Outcome::PartRejected { .. }
+            | Outcome::HighestType(_)
+            | Outcome::LateWrites(_)
+            | Outcome::OutboxNeedsData { .. } => None,
+        }
+    }
+}
+
+impl From<Rejection> for Outcome {
+    fn from(rejection: Rejection) -> Outcome {
+        match rejection {
+            Rejection::Conflict(version) => Outcome::Conflict(version),
+            Rejection::OtherType(kind) => Outcome::OtherType(kind),
+            Rejection::Invalid(reason) => Outcome::Invalid(reason),
+            Rejection::Refused(refusal) => Outcome::Refused(refusal),
+            Rejection::Placed(shards) => Outcome::Placed(shards),
+        }
+    }
+}

@@ -6,7 +6,7 @@ It was found by reading, as a sibling of [the undecided block's numbers](recover
 - **Symptom.** A backlog was unreadable, and the log went on with a block. After `liana recover`, a healthy shard made that block's part a second time. If only the backlog's last row was lost, a later link lacked its other side.
 - **Cause.** A backlog's end is not stored, but is found by scanning its rows. A backlog that is lost whole begins again from the shard's highest number, which is too high, and one that has lost its end goes on too low.
   A copy that has lost a cursor applies other rows of a delivery than it first did, and so makes more or fewer rows of its own.
-- **Fix.** The recovery [finds out whether it knows the numbers](../../core/store/src/state/lost_rows.rs), and if not, leaves the later rows empty. From format 10 on, the row with the counters has a checksum of the backlogs' ends.
+- **Fix.** The recovery finds out whether it knows the numbers, and if not, leaves the later rows empty. From format 10 on, the row with the counters has a checksum of the backlogs' ends.
   So nothing is dropped if the unreadable range held no backlog's end, and rows that an unverified copy lacks are noticed too. In the older formats, any unreadable part of the outbox counts, and an unverified copy can still repeat a row.
   The numbers are also unknown after a delivery that may make rows, if its cursor is unreadable.
 - **Tests.** `no_row_that_follows_a_lost_backlog_is_applied_twice` and `no_row_that_follows_a_delivery_to_a_lost_cursor_is_applied_twice` failed without the fix. `the_rows_of_a_logs_end_are_delivered_if_no_backlog_has_lost_its_end` guards against dropping too much.

@@ -9,7 +9,7 @@ Open. The test is `state::tests::lost_rows::acknowledged_writes_are_kept_althoug
 
   In real recoveries with 70 damaged places, up to six more items were wrong than with d587dc31, beside about 900 in both. No run had fewer.
   In one of them the inverse of a removed link stayed behind. That was not traced, so it may have another cause. `liana check` finds such a link.
-- **Cause.** The log holds commands and not their outcomes, so [a recovery](../../core/store/src/state/lost_rows.rs) leaves out a write whose outcome depends on a lost row. Behind a block that may have taken an id, it cannot know which id a client was given.
+- **Cause.** The log holds commands and not their outcomes, so a recovery leaves out a write whose outcome depends on a lost row. Behind a block that may have taken an id, it cannot know which id a client was given.
 - **Failed attempt.** d587dc31 treated a lost row as one that never existed. That keeps a write if the guess is right. If it is wrong, it stores data that was refused, or gives an object the id of another.
 - **The two executions.** In one, the lost range held the object, and `IFVERSION 0` was refused. In the other it held only its neighbours, and the write was acknowledged. The readable rows and the end of the log are the same once the object's last write has left the log and the feed.
   In a block with an `OBJ.ADD`, the next new object gets different ids in the two. While the log or the feed still has that write, a recovery could tell more, which was not attempted.

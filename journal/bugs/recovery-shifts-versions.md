@@ -7,7 +7,7 @@ In the copy, the second put got the version that a client had been given for the
 
 **Cause.** An entry's writes take consecutive versions. A write that finds no object takes none, and neither did one that [the recovery refuses](recovered-log-makes-refused-write.md).
 
-**Fix.** A write that is left out because of lost rows [uses up its version](../../core/store/src/state/lost_rows.rs). If it had been made, the later versions are exact. If not, they are too high, and so belong to no earlier data.
+**Fix.** A write that is left out because of lost rows uses up its version. If it had been made, the later versions are exact. If not, they are too high, and so belong to no earlier data.
 A condition that fails by no more than such a shift is [undecided](undecided-block-misleads-recovery.md).
 
 **Tests.** `a_write_that_a_recovery_leaves_out_does_not_change_the_versions_of_later_ones` and `a_condition_that_fails_only_for_a_skipped_version_is_undecided`. Both failed without the fix.

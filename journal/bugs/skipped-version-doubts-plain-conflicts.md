@@ -6,7 +6,7 @@
 
 **Cause.** Once it had [skipped a version](recovery-shifts-versions.md), it took every narrow conflict for the result of a shift, whenever the object had been written. That put the object in doubt.
 
-**Fix.** It [records which versions may have shifted](../../core/store/src/state/lost_rows.rs): those from a skipped one until an entry takes its version from the clock.
+**Fix.** It records which versions may have shifted: those from a skipped one until an entry takes its version from the clock.
 
 **Tests.** `a_conflict_over_versions_that_no_skip_has_shifted_puts_nothing_in_doubt`, which failed without the fix. `a_shift_lasts_until_the_clock_has_passed_it` fails if every entry ends a shift.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Such a copy has no unreadable range, so [the rule for lost rows](recovered-log-makes-refused-write.md) takes the object for one that never existed. The operator is told that any row may be stale or missing.
 
-**Fix.** Before it applies the end of an unverified copy's log, the recovery [restores from the change feed](../../core/store/src/state/lost_objects.rs) each object that those entries name, if its row is missing or older.
+**Fix.** Before it applies the end of an unverified copy's log, the recovery restores from the change feed each object that those entries name, if its row is missing or older.
 The feed is used only if it has exactly the entries that the counters say, since a lost entry may have deleted the object. Lists are not restored, and nor are objects that only another shard's deliveries name.
 
 **Tests.** `a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object` failed without the fix. `the_feed_does_not_restore_a_deleted_object` loses each row of the feed in turn.

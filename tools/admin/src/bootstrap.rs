@@ -249,6 +249,7 @@ mod tests {
                 failovers: Default::default(),
                 changes: None,
                 unreadable: Vec::new(),
+                doubt: Default::default(),
             });
             node
         };

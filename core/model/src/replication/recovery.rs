@@ -47,7 +47,7 @@ pub struct CopyReport {
     pub position: ShardPosition,
     /// The Unix time, in microseconds, of the last entry that it applied.
     pub wall_us: u64,
-    /// How many more entries its log holds. A recovery applies them too.
+    /// How many more entries of its log a recovery would apply.
     pub unapplied: u64,
     /// The last of those entries, or else the last entry applied. It is before `position` if no row can be read, and
     /// the log cannot restore them all.
@@ -66,6 +66,23 @@ pub struct CopyReport {
     pub changes: Option<u64>,
     /// The parts of the copy that are damaged, and that its log cannot restore.
     pub unreadable: Vec<Unreadable>,
+    /// What a recovery from the copy could not rely on.
+    #[serde(default)]
+    pub doubt: Doubt,
+}
+
+/// What a recovery cannot rely on, because the copy has lost rows or may have. Each variant includes the one before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// The copy has all of its rows, or a verified log that restores them.
+    #[default]
+    None,
+    /// The log holds commands and not their outcomes. Without the rows that first decided a write, one that was refused could
+    /// be made. So the log is not run.
+    Log,
+    /// Nor does the copy know which writes it has exchanged with other shards.
+    LogAndDeliveries,
 }
 
 /// A part of a copy that cannot be read.

@@ -5,7 +5,7 @@ use liana_model::catalog::Catalog;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::command::Command;
 use liana_model::history::{HistoryId, ShardPosition};
-use liana_model::recovery::{CopyReport, CopyState, Unreadable};
+use liana_model::recovery::{CopyReport, CopyState, Doubt, Unreadable};
 
 use super::{Inventory, can_replay_whole_log, read_position};
 use crate::engine::{CopyPrefix, Read, ReadableRows, Result, Space};
@@ -39,15 +39,14 @@ fn describe(
 ) -> Result<CopyReport> {
     let state = StateMachine::open(rows, prefix, topology)?;
     let position = read_position(rows, prefix, topology)?;
-    let (start, tail) = if position == state.position() && position.version > 0 {
-        (position.entry, unapplied_entries(rows, &state)?)
-    } else if can_replay_whole_log(rows, (prefix, is_unverified), topology)? {
+    let doubt = doubt(rows, (prefix, is_unverified))?;
+    let (start, tail) = if doubt == Doubt::None {
         (position.entry, log::read_tail(rows, prefix, position.entry.index)?)
     } else if rows.has_rows(Space::Graph, &prefix.all())? {
-        (position.entry, unapplied_entries(rows, &state)?)
+        (position.entry, Vec::new())
     } else {
-        // The position shows what the shard has had, but a recovery would get only as far as the log takes it.
-        (state.applied(), unapplied_entries(rows, &state)?)
+        // The position shows what the shard has had, but a recovery would keep none of it.
+        (state.applied(), Vec::new())
     };
     // The second copy of the position has no time, but a version is close to one.
     let wall_us = if position == state.position() { state.watermark().wall_us } else { position.version };
@@ -65,7 +64,8 @@ fn describe(
         highest_type: state.highest_type(rows)?,
         failovers: state.failover_log().clone(),
         changes: Some(count_changes(rows, &state, &tail)?),
-        unreadable: unreadable_parts(rows, (prefix, is_unverified), topology)?,
+        unreadable: unreadable_parts(rows, (prefix, is_unverified))?,
+        doubt,
     })
 }
 
@@ -91,18 +91,17 @@ fn may_change_graph(command: &Command) -> bool {
     }
 }
 
-/// The end of the copy's log. It is of no use if the copy no longer says how far it has applied the log, because an
-/// entry that is applied twice would, for example, add its object twice.
-pub fn unapplied_entries(rows: &ReadableRows, state: &StateMachine) -> Result<Vec<LogEntry>> {
-    if has_lost_applied_index(rows, state)? {
-        return Ok(Vec::new());
-    }
-    log::read_tail(rows, state.prefix(), state.applied().index)
-}
-
-fn has_lost_applied_index(rows: &ReadableRows, state: &StateMachine) -> Result<bool> {
-    fail::fail_point!("log-applied-twice", |_| Ok(false));
-    Ok(state.applied().index == 0 && rows.has_rows(Space::Graph, &state.prefix().all())?)
+/// What a recovery from the copy could not rely on.
+pub fn doubt(rows: &ReadableRows, (prefix, is_unverified): (CopyPrefix, bool)) -> Result<Doubt> {
+    fail::fail_point!("damaged-log-run", |_| Ok(Doubt::None));
+    let has_lost = |range| is_unverified || !rows.skipped_in(Space::Graph, &range).is_empty();
+    Ok(if !has_lost(prefix.all()) || can_replay_whole_log(rows, (prefix, is_unverified))? {
+        Doubt::None
+    } else if has_lost(prefix.outbox_cursor(0)..prefix.outbox().end) {
+        Doubt::LogAndDeliveries
+    } else {
+        Doubt::Log
+    })
 }
 
 /// Translates the copy's unreadable keys into what an operator would lose by choosing it. That is nothing if the log
@@ -110,7 +109,6 @@ fn has_lost_applied_index(rows: &ReadableRows, state: &StateMachine) -> Result<b
 pub fn unreadable_parts(
     rows: &ReadableRows,
     (prefix, is_unverified): (CopyPrefix, bool),
-    topology: &Topology,
 ) -> Result<Vec<Unreadable>> {
     let mut parts = Vec::new();
     for range in rows.skipped_in(Space::Graph, &prefix.all()) {
@@ -132,7 +130,7 @@ pub fn unreadable_parts(
         parts.push(Unreadable::Log);
     }
     // This comes last because it may read a long log.
-    if !parts.is_empty() && can_replay_whole_log(rows, (prefix, is_unverified), topology)? {
+    if !parts.is_empty() && can_replay_whole_log(rows, (prefix, is_unverified))? {
         parts.clear();
     }
     Ok(parts)

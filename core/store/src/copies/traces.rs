@@ -71,7 +71,7 @@ pub fn read_position(rows: &ReadableRows, prefix: CopyPrefix, topology: &Topolog
     Ok(read_second_position(rows, prefix)?.unwrap_or(position))
 }
 
-pub(super) fn read_second_position(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Option<ShardPosition>> {
+fn read_second_position(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Option<ShardPosition>> {
     rows.get(Space::Log, &prefix.second_position())?.map(|row| decode(&row)).transpose()
 }
 
@@ -135,7 +135,7 @@ fn nonces(recent_log: &[LogEntry]) -> Result<Vec<u32>> {
 }
 
 /// The engine cannot scan backwards, and the feed may be long, so this is a binary search.
-pub(super) fn last_version_in_feed(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Option<Version>> {
+fn last_version_in_feed(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Option<Version>> {
     let (mut low, mut high) = (0, Version::MAX >> 1);
     while low < high {
         let middle = low.midpoint(high);

@@ -15,7 +15,6 @@ use super::AppliedState;
 use super::cut::Cut;
 use super::entry::{CommandResult, EntryPayload, PendingInverse};
 use super::feed_state::FeedWriter;
-use super::lost_rows::LostRows;
 use super::members::Members;
 use super::outbox_backlog::OutboxBacklog;
 use super::prefetch::Rows;
@@ -35,7 +34,6 @@ pub(super) struct Applier<'a> {
     pub highest_type: &'a mut Option<TypeId>,
     pub watches_until: &'a mut Millis,
     pub types_reserved_in: &'a mut HistoryId,
-    pub lost_rows: &'a mut LostRows,
     pub purges: &'a mut Purges,
     pub cut: &'a mut Cut,
     pub topology: &'a Topology,
@@ -58,9 +56,6 @@ impl Applier<'_> {
             wall_us: payload.wall_us,
             age: before.age.saturating_add(payload.elapsed),
         };
-        if payload.wall_us > before.version {
-            self.lost_rows.end_shift(payload.wall_us);
-        }
         self.expire_once_keys(before.age);
     }
 
@@ -159,10 +154,6 @@ impl Applier<'_> {
             );
         }
         let result = match operation {
-            Operation::Add { .. } if self.lost_rows.is_next_id_unknown() => {
-                self.skip_version();
-                Outcome::Unknown.into()
-            }
             Operation::Add { kind, data } => self.add_object(&kind, &data, &[])?.into(),
             Operation::NewId => self.new_id()?.into(),
             Operation::Block(_) | Operation::Place(_) | Operation::Fenced { .. } => {

@@ -54,28 +54,9 @@ impl Applier<'_> {
             pending = self.apply_block_part(BlockPart { writes: own_writes, once, is_retry })?;
         } else {
             let avoid = self.ids_with_conditions(&own_writes);
-            let effects = self.lost_rows.effects_of(&own_writes, key, self.applied.last_id);
-            let lacks_id = self.lost_rows.is_next_id_unknown()
-                && own_writes.iter().any(|(_, write)| matches!(write, BlockWrite::Add { .. }));
-            let versions =
-                own_writes.iter().filter(|(_, it)| !matches!(it, BlockWrite::NewId { .. })).count();
-            let verdict = match self.check_conditions(own_writes)? {
-                // Without padding, the retry's rows take the first attempt's numbers, and so are not applied twice.
-                _ if self.lost_rows.may_be_retry(key) && self.applied.format >= Format::SAFEGUARDS => {
-                    Verdict::Undecided
-                }
-                // Any other block may have reached another shard already, so as much of it as possible is kept.
-                Verdict::Accepted(_) if lacks_id && is_local => Verdict::Undecided,
-                verdict => verdict,
-            };
-            let checked = match verdict {
+            let checked = match self.check_conditions(own_writes)? {
                 Verdict::Accepted(writes) => writes,
                 Verdict::Refused(outcome) => return Ok(outcome.into()),
-                Verdict::Undecided => {
-                    self.lost_rows.note_undecided(effects);
-                    (0..versions).for_each(|_| self.skip_version());
-                    return Ok(Outcome::Conflict(0).into());
-                }
             };
             for (index, write) in checked {
                 pending.writes.push((index, self.apply_block_write(write, digest_of(once, index), &avoid)?));
@@ -149,10 +130,6 @@ impl Applier<'_> {
         let inverse_shard = write.as_ref().and_then(|write| write.shards(self.topology).1);
         let result = match write {
             None => self.receipt(0, 0).into(),
-            Some(BlockWrite::Add { .. }) if self.lost_rows.is_next_id_unknown() => {
-                self.skip_version();
-                Outcome::Unknown.into()
-            }
             Some(BlockWrite::Add { kind, data, .. }) => self.add_object(&kind, &data, avoid)?.into(),
             Some(BlockWrite::NewId { .. }) => self.new_id()?.into(),
             Some(BlockWrite::Object { id, edit, .. }) => self.edit_object_unconditionally(id, edit)?.into(),

@@ -4,8 +4,6 @@
 //! for any number of terms, and these rows judge its position then. They also say at which index each term ended, which
 //! tells whether an entry in a damaged copy's log was committed. They are read only for such rare questions.
 
-use std::collections::BTreeMap;
-
 use liana_model::Version;
 use liana_model::cluster::LogPosition;
 use liana_model::format::Format;
@@ -91,16 +89,6 @@ impl StateMachine {
         // No entry's version is below its time.
         let ended = self.find_ended_term(engine, wall_us, |ended| ended.last_entry.term >= entry.term)?;
         Ok(ended.is_some_and(|ended| covers(ended.last_entry, ended.nonce)))
-    }
-
-    /// For each term that is known to have ended, the index of its last entry, and the term.
-    pub fn ends_of_terms(&self, engine: &dyn Read) -> Result<BTreeMap<u64, u64>> {
-        let mut ends = Vec::new();
-        engine.scan(Space::Graph, keys::borrow(&self.prefix.ended_terms_from(0)), &mut |_, row| {
-            ends.push(decode::<EndedTerm>(row).map(|it| (it.last_entry.index, it.last_entry.term)));
-            true
-        })?;
-        ends.into_iter().collect()
     }
 
     /// The first of the wanted terms that ended at `version` or later.

@@ -81,11 +81,10 @@ impl Applier<'_> {
     }
 
     /// Returns the conflict, if the edit has a condition that a side of the link on this shard does not meet.
-    pub fn link_conflict(&mut self, link: LinkId, edit: &LinkEdit) -> Result<Option<Outcome>> {
+    pub fn link_conflict(&self, link: LinkId, edit: &LinkEdit) -> Result<Option<Outcome>> {
         let LinkEdit::AddIf { expected, .. } = *edit else { return Ok(None) };
         for (side, expected) in both_directions(link, None).iter().zip(expected) {
             if self.is_local(side.list.id) && !self.is_as_expected(side.list, side.id2, expected)? {
-                self.skip_version_if_unknown(side.list);
                 return Ok(Some(Outcome::Conflict(self.list_version(side.list)?)));
             }
         }
@@ -93,9 +92,6 @@ impl Applier<'_> {
     }
 
     fn is_as_expected(&self, list: Key, id2: Id, expected: u64) -> Result<bool> {
-        if self.is_unknown(list, false) {
-            return Ok(false);
-        }
         if expected % 2 == 1 {
             return self.is_watched(list, id2, expected);
         }

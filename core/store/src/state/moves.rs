@@ -42,17 +42,11 @@ impl Applier<'_> {
         let [old, new] = &mut inverse.assignments[..] else { return Ok(false) };
         let found = self.find_link(old.list, old.id2)?;
         if link_digest(found.as_ref().map(|(time, data)| (*time, &data[..]))) != *digest {
-            // A recovery cannot ask for the data, and the source may have trimmed the rows behind this one. So the link is
-            // lost with its list.
-            if self.is_unknown(old.list, false) {
-                self.lost_rows.note_lost_move(old.list.id);
-                new.value = None;
-            } else if new.value.is_none() {
-                // The new list keeps any link that it has, until the row that has replaced the data arrives.
-                inverse.assignments.pop();
-            } else {
+            if new.value.is_some() {
                 return Ok(false);
             }
+            // The new list keeps any link that it has, until the row that has replaced the data arrives.
+            inverse.assignments.pop();
             return Ok(true);
         }
         *self.cost += found.as_ref().map_or(0, |(_, data)| data.len());

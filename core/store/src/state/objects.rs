@@ -44,14 +44,6 @@ impl Applier<'_> {
         }
         let old = Object::decode(&state);
         let current_version = old.map_or(0, |object| object.version);
-        let is_unknown = self.is_unknown(key, old.is_some());
-        let has_condition = if_version.is_some()
-            || matches!(edit, ObjectEdit::Put { keep_type: true, .. } | ObjectEdit::Merge(_));
-        if (is_unknown && has_condition) || self.lost_rows.may_be_shifted(if_version, current_version) {
-            self.lost_rows.note_undecided_write(id);
-            self.skip_version();
-            return Ok(Outcome::Conflict(current_version));
-        }
         if if_version.is_some_and(|expected| expected != current_version) {
             return Ok(Outcome::Conflict(current_version));
         }
@@ -83,12 +75,6 @@ impl Applier<'_> {
 
     /// The old object's data is not used.
     fn replace_object(&mut self, key: Key, old: Option<Object>, edit: ObjectEdit) -> Receipt {
-        if old.is_none() && !matches!(edit, ObjectEdit::Put { .. }) {
-            self.skip_version_if_unknown(key);
-        }
-        if matches!(edit, ObjectEdit::Put { .. } | ObjectEdit::Delete) {
-            self.lost_rows.note_replaced(key.id);
-        }
         let (result, version) = match (edit, old) {
             (ObjectEdit::Put { kind, data, .. }, _) => {
                 (old.is_none(), self.set_object(key, kind.as_bytes(), &data))
@@ -103,9 +89,6 @@ impl Applier<'_> {
 
     /// Adds a link type to the catalog. Defining the same type again changes nothing.
     pub fn define(&mut self, name: &str, inverse: Option<&str>, number: Option<TypeId>) -> Result<Outcome> {
-        if self.has_lost_rows_of(Key::CATALOG) {
-            return Ok(Outcome::Invalid("the earlier link types are lost".into()));
-        }
         let state = self.rows.get(self.prefix.item(Key::CATALOG))?.unwrap_or_default();
         if !self.charge(state.len() / READS_PER_REWRITE) {
             return Ok(Outcome::Refused(Refusal::Costly));

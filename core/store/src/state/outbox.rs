@@ -105,10 +105,7 @@ impl Applier<'_> {
     }
 
     /// Saves a row for the shard `to`, and returns its sequence number.
-    pub fn push_to_outbox(&mut self, to: ShardId, mut payload: OutboxPayload) -> u64 {
-        if self.lost_rows.are_numbers_unknown {
-            payload = OutboxPayload::Inverse(InverseWrite::default());
-        }
+    pub fn push_to_outbox(&mut self, to: ShardId, payload: OutboxPayload) -> u64 {
         if self.applied.format < Format::SAFEGUARDS {
             self.recent_destinations.add(to, self.applied.last_sequence);
         }
@@ -152,7 +149,6 @@ impl Applier<'_> {
         writes: Vec<OutboxWrite>,
         lineage: Option<&Lineage>,
     ) -> Result<CommandResult> {
-        self.lost_rows.note_delivery(&self.prefix.outbox_cursor(from), &writes);
         let mut cursor = OutboxCursor::decode(self.rows.get(self.prefix.outbox_cursor(from))?)?;
         if let Err(position) = cursor.begin_delivery(confirmed, lineage) {
             return Ok(Outcome::LineageUnproven(position).into());

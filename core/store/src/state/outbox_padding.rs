@@ -1,11 +1,9 @@
 //! Makes the numbers in the [outbox](super::outbox) depend on the log's commands alone, and not on their outcomes.
 //!
-//! A recovery applies the end of a log again, perhaps [without the rows that first decided it](super::lost_rows). Other
-//! shards may have had some of the resulting rows already, and know them by their numbers. If a command took more or fewer
-//! numbers than it first did, a later row would be applied twice, or would pass for a duplicate.
+//! A command that is refused, or finds nothing to do, puts an empty inverse write in the place of each row that it would
+//! have made. Nobody waits for those, so they go with the next delivery or heartbeat.
 //!
-//! So from [`Format::SAFEGUARDS`] on, a command that is refused, or finds nothing to do, puts an empty inverse write in the
-//! place of each row that it would have made. Nobody waits for those, so they go with the next delivery or heartbeat.
+//! The numbers are part of [`Format::SAFEGUARDS`], whose first release decided a damaged copy's log again.
 
 use std::collections::BTreeSet;
 

@@ -39,8 +39,6 @@ impl Applier<'_> {
         let length = self.list_length(list)?;
         if length > 0 {
             self.add_purge(target, length);
-        } else {
-            self.skip_version_if_unknown(list);
         }
         Ok(Outcome::Done(self.receipt(length, self.list_version(list)?)))
     }
@@ -109,9 +107,6 @@ impl Applier<'_> {
     fn purge_link(&mut self, link @ (id1, kind, id2): LinkId, purge: Version) -> Result<bool> {
         *self.cost += COST_PER_LINK;
         let version = self.link_version(Key::list(id1, kind.id), id2)?;
-        if version.is_none() && self.topology.shards_for_link(id1, kind, id2).0 == self.prefix.shard {
-            self.skip_version_if_unknown(Key::list(id1, kind.id));
-        }
         if version.is_none_or(|version| is_newer_than_purge(version, purge)) {
             self.spare_link(link);
             return Ok(false);

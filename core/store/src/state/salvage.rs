@@ -29,13 +29,6 @@ impl StateMachine {
         Ok(latest)
     }
 
-    /// Whether some item was last written before this version. This reads every item.
-    pub fn has_item_before(&self, rows: &ReadableRows, first: Version) -> Result<bool> {
-        let mut is_found = false;
-        self.visit_item_versions(rows, |version| is_found |= (1..first).contains(&version))?;
-        Ok(is_found)
-    }
-
     fn visit_item_versions(&self, rows: &ReadableRows, mut visit: impl FnMut(Version)) -> Result<()> {
         let heads = self.prefix.items_from(Key::object(0));
         rows.scan(Space::Graph, keys::borrow(&heads), &mut |row, head| {
@@ -65,7 +58,6 @@ impl StateMachine {
             self.drop_old_backlogs(rows, batch)?;
             self.raise_age_to_once_keys(rows)?;
         }
-        self.lost_rows = self.find_lost_rows(rows)?;
         for range in rows.skipped_in(Space::Graph, &prefix.all()) {
             batch.clear(Space::Graph, range);
         }

@@ -12,20 +12,15 @@ use std::sync::Arc;
 
 use liana_model::Now;
 use liana_model::cluster::Topology;
-use liana_model::format::Format;
 use liana_model::recovery::{Declined, Recovery, Unreadable};
 use liana_protocol::peer::Health;
 
 use super::operator::has_quarantined;
 use super::{OperatorResult, Store};
 use crate::copies::{self, Inventory, RepairedCopy};
-use crate::engine::{CopyPrefix, Engine, RawKey, Read, ReadableRows, Result, Space, WriteBatch, decode};
+use crate::engine::{CopyPrefix, Engine, RawKey, ReadableRows, Result, Space, WriteBatch};
 use crate::raft::MAX_COUNTER;
 use crate::replica::Replica;
-use crate::state::StateMachine;
-
-/// The damage that remains, and the ranges that have been made readable again.
-type AcceptedDamage = (Vec<Unreadable>, Vec<Range<RawKey>>);
 
 /// A recovery that has begun. It must be given to [`Store::finish_recovery`], unless the store is dropped.
 pub struct PendingRecovery {
@@ -39,8 +34,6 @@ pub struct PendingRecovery {
     scratch: Option<CopyPrefix>,
     /// The damage that the operator has accepted, and that the copy still has.
     accepted: Vec<Unreadable>,
-    /// The ranges that have been made readable again, with whatever was left of their rows.
-    reopened: Vec<Range<RawKey>>,
     /// The repaired copy, and the ranges of its graph that were unreadable at the time.
     repaired: Option<(RepairedCopy, Vec<Range<RawKey>>)>,
 }
@@ -69,7 +62,6 @@ impl PendingRecovery {
         RepairedCopy::new(
             (&self.engine, rows),
             (self.prefix, self.is_unverified),
-            &self.reopened,
             self.scratch,
             &self.order,
             &self.topology,
@@ -87,7 +79,7 @@ impl PendingRecovery {
         if self.scratch.is_none() && copies::needs_scratch_copy(rows, copy)? {
             return Ok(true);
         }
-        let parts = copies::unreadable_parts(rows, copy, &self.topology)?;
+        let parts = copies::unreadable_parts(rows, copy)?;
         Ok(!parts.iter().all(|part| self.accepted.contains(part)))
     }
 }
@@ -105,7 +97,7 @@ impl Store {
             return Ok(Err(declined));
         }
         self.batch.write()?;
-        let Some((accepted, reopened)) = self.accept_damage(&order)? else {
+        let Some(accepted) = self.accept_damage(&order)? else {
             return Ok(Err(Declined::MoreDamage));
         };
         let scratch = self.add_scratch_copy(&order)?;
@@ -120,7 +112,6 @@ impl Store {
             is_unverified: inventory.is_unverified(order.copy),
             scratch,
             accepted,
-            reopened,
             repaired: None,
         }))
     }
@@ -167,7 +158,7 @@ impl Store {
         // Nothing can be discarded while the shard is lost, so the attempts must not add up. But what an earlier one has left
         // may be overwritten only if the log still has all of it.
         if let Some(left) = inventory.scratch_copy_of(order.copy)
-            && ReadableRows::with(engine, |rows| copies::can_replay_whole_log(rows, copy, self.topology()))?
+            && ReadableRows::with(engine, |rows| copies::can_replay_whole_log(rows, copy))?
         {
             return Ok(Some(left));
         }
@@ -192,23 +183,15 @@ impl Store {
     /// Makes the copy's objects, links and unfinished work readable again. The range of a lost table or block can span many rows that lie
     /// in intact tables, and those must be kept. Returns `None` if the scrub has found more
     /// than the operator has accepted.
-    fn accept_damage(&mut self, order: &Recovery) -> Result<Option<AcceptedDamage>> {
+    fn accept_damage(&mut self, order: &Recovery) -> Result<Option<Vec<Unreadable>>> {
         let engine = self.batch.engine().clone();
         let inventory = self.replicas[&order.shard].inventory();
         let (prefix, is_unverified) = (inventory.prefix_of(order.copy), inventory.is_unverified(order.copy));
-        let (format, mut reopened) = ReadableRows::with(&*engine, |rows| {
-            let format = StateMachine::open(rows, prefix, self.topology())?.format();
-            Ok((format, load_reopened_ranges(rows, prefix)?))
-        })?;
         let (mut damage, ranges, is_replayable) = ReadableRows::with(&*engine, |rows| {
             let ranges = prefix.kept_by_recovery().map(|kept| rows.skipped_in(Space::Graph, &kept)).concat();
-            let is_replayable = !ranges.is_empty()
-                && copies::can_replay_whole_log(rows, (prefix, is_unverified), self.topology())?;
-            Ok((
-                copies::unreadable_parts(rows, (prefix, is_unverified), self.topology())?,
-                ranges,
-                is_replayable,
-            ))
+            let is_replayable =
+                !ranges.is_empty() && copies::can_replay_whole_log(rows, (prefix, is_unverified))?;
+            Ok((copies::unreadable_parts(rows, (prefix, is_unverified))?, ranges, is_replayable))
         })?;
         if Unreadable::digest(&damage) != order.accepted_damage {
             return Ok(None);
@@ -217,13 +200,9 @@ impl Store {
         self.quarantine_reported_damage()?;
         // The replay restores every row, so no stale one need be kept.
         if is_replayable {
-            return Ok(Some((damage, Vec::new())));
+            return Ok(Some(damage));
         }
         if !ranges.is_empty() {
-            reopened.extend_from_slice(&ranges);
-            if format >= Format::SAFEGUARDS {
-                save_reopened_ranges(&reopened, prefix, &mut self.batch);
-            }
             let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
             inventory.mark_unverified(order.copy);
             inventory.save(&mut self.batch);
@@ -231,7 +210,7 @@ impl Store {
             ranges.iter().try_for_each(|range| engine.accept_loss(Space::Graph, range.clone()))?;
         }
         damage.retain(|part| !matches!(part, Unreadable::Items { .. } | Unreadable::Links { .. }));
-        Ok(Some((damage, reopened)))
+        Ok(Some(damage))
     }
 
     /// Returns `None` if the promotion's own reads find damage that has not been accepted.
@@ -273,17 +252,4 @@ impl Store {
             _ => Ok(()),
         }
     }
-}
-
-/// The engine forgets a range once it is readable, but the next attempt needs it if this one is interrupted. The row is
-/// deleted with the copy's log.
-fn save_reopened_ranges(ranges: &[Range<RawKey>], prefix: CopyPrefix, batch: &mut WriteBatch) {
-    let bounds: Vec<_> = ranges.iter().map(|range| (&range.start[..], &range.end[..])).collect();
-    batch.save(Space::Log, prefix.reopened_ranges(), &bounds);
-}
-
-fn load_reopened_ranges(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Vec<Range<RawKey>>> {
-    let Some(row) = rows.get(Space::Log, &prefix.reopened_ranges())? else { return Ok(Vec::new()) };
-    let bounds: Vec<(Vec<u8>, Vec<u8>)> = decode(&row)?;
-    Ok(bounds.into_iter().map(|(start, end)| start.into()..end.into()).collect())
 }

@@ -145,7 +145,6 @@ impl Model {
             *number > done && logged.first_number.is_none_or(|first| first > before_jump)
         };
         for (number, mut logged) in (first..).zip(sent).filter(is_new) {
-            let version_before = self.shards[usize::from(to)].version;
             if !self.complete_move(&mut logged.payload) {
                 self.outboxes.entry((from, to)).or_default().done = number - 1;
                 break;
@@ -166,8 +165,6 @@ impl Model {
             } else {
                 self.apply_logged_row((from, to), logged.payload)?;
             }
-            let versions = version_before + 1..=self.shards[usize::from(to)].version;
-            self.inverse_write_versions.extend(versions.map(|version| (to, version)));
         }
         Ok(())
     }

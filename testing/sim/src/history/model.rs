@@ -74,8 +74,6 @@ pub struct Model {
     pub(super) broken_runs: BTreeSet<(ShardId, u64)>,
     /// For each key of a block, or of a write with new ids, whether its key shard has sent it elsewhere.
     pub(super) is_placed: BTreeMap<(ShardId, Digest), bool>,
-    /// The shard and version of each write that came through an outbox: an inverse write, a block's part, or a purge's delete.
-    pub(super) inverse_write_versions: BTreeSet<(ShardId, Version)>,
     /// When the entry that is being executed was first applied.
     pub(super) now: Micros,
     /// The names of the link types that have been defined.
@@ -102,7 +100,6 @@ impl Model {
             keys_to_look_up: Vec::new(),
             broken_runs: BTreeSet::new(),
             is_placed: BTreeMap::new(),
-            inverse_write_versions: BTreeSet::new(),
             now: 0,
             types: BTreeSet::new(),
             effects: 0,

@@ -23,7 +23,6 @@ use crate::violation::{Checked, Promise, check, violated};
 struct ExpectedCopy<'a> {
     report: &'a CopyReport,
     items: &'a Items,
-    inverse_write_versions: &'a BTreeSet<(ShardId, Version)>,
     /// The shard's version after the last entry that the copy had applied.
     applied: Version,
     /// The shard's version after the last committed entry that the copy's log is known to hold.
@@ -70,7 +69,7 @@ impl ReplicaChecker {
 
         let recovered = read_shard(&store.reader(), replica, model)?;
         if is_checkable {
-            self.expected_copy(report, (position, entry.index - 1), model).check(&recovered)?;
+            self.expected_copy(report, position, model).check(&recovered)?;
         } else if is_on_true_history && !model.data_loss.may_fork.contains(&shard) && report.unapplied == 0 {
             check_nothing_is_invented(&model.former[&(shard, position.history)], &recovered)?;
         }
@@ -86,18 +85,15 @@ impl ReplicaChecker {
         Ok(())
     }
 
-    /// A copy that has replayed its whole log has come to `last_applied`, which its report could not tell without its position.
     fn expected_copy<'a>(
         &self,
         report: &'a CopyReport,
-        (position, last_applied): (ShardPosition, u64),
+        position: ShardPosition,
         model: &'a Model,
     ) -> ExpectedCopy<'a> {
         let history = (report.shard, position.history);
         let applied = position.entry;
-        let is_end_unknown = report.unreadable.contains(&Unreadable::Bookkeeping);
-        let end = report.last_entry.index.max(if is_end_unknown { last_applied } else { 0 });
-        let unapplied = end.saturating_sub(applied.index) as usize;
+        let unapplied = report.last_entry.index.saturating_sub(applied.index) as usize;
         // If the copy knows of no later term, the end of its log came from the primary of its last applied
         // entry.
         let tail = self.former[&history][applied.index as usize + 1..].iter().take(unapplied);
@@ -105,7 +101,6 @@ impl ReplicaChecker {
         ExpectedCopy {
             report,
             items: &model.former[&history],
-            inverse_write_versions: &model.inverse_write_versions,
             applied: position.version,
             version: known.clone().last().map_or(position.version, |entry| entry.version),
             has_unknown_entries: known.count() < unapplied,
@@ -154,13 +149,11 @@ impl ExpectedCopy<'_> {
             Unreadable::Unverified => true,
             Unreadable::Bookkeeping | Unreadable::Log => false,
         });
-        // Unapplied entries may have a different effect on a damaged copy than they had on an intact one.
-        let is_uncertain =
-            self.has_unknown_entries || (self.report.unapplied > 0 && !self.report.unreadable.is_empty());
+        let is_uncertain = self.has_unknown_entries;
         match found {
             None => truth.value == Value::Nothing || may_be_partial || (is_uncertain && key.is_object()),
             Some(found) if (found.version, &found.value) == (truth.version, &truth.value) => true,
-            Some(found) if self.may_have_skipped_inverse_writes(key, found) => true,
+            Some(found) if self.is_ahead_of_stale_position(key, found) => true,
             Some(found) if is_uncertain => found.version > self.applied || may_be_partial,
             Some(found) => {
                 let is_part = found.links().iter().all(|link| truth.links().contains(link));
@@ -169,15 +162,15 @@ impl ExpectedCopy<'_> {
         }
     }
 
-    /// A copy that has lost its outbox cursors cannot tell that an unapplied inverse write is the next in its sequence, and
-    /// the operator is told so. The list must then be exactly as the copy had applied it. No other kind of write may be
-    /// skipped, so the list's next write must be an inverse write.
-    fn may_have_skipped_inverse_writes(&self, key: Key, found: &State) -> bool {
-        let as_applied = self.items.last_where(key, |state| state.version <= self.applied);
-        let next = self.items.states(key).iter().find(|state| state.version > self.applied);
-        next.is_some_and(|next| self.inverse_write_versions.contains(&(self.report.shard, next.version)))
-            && self.report.unreadable.contains(&Unreadable::Bookkeeping)
-            && (found.version, &found.value) == (as_applied.version, &as_applied.value)
+    /// A salvage may have uncovered an older position, so that the rows are ahead of it.
+    fn is_ahead_of_stale_position(&self, key: Key, found: &State) -> bool {
+        self.report.unreadable.contains(&Unreadable::Unverified)
+            && found.version > self.applied
+            && self
+                .items
+                .states(key)
+                .iter()
+                .any(|it| (it.version, &it.value) == (found.version, &found.value))
     }
 }
 

@@ -1,4 +1,4 @@
-//! A salvaged copy is rebuilt from its log only if that loses nothing that its rows have.
+//! A salvaged copy is never rebuilt from its log, so it keeps all that its rows have.
 
 use std::sync::Arc;
 
@@ -135,7 +135,7 @@ fn a_copy_that_cannot_be_replayed_is_listed_with_its_second_position() -> Checke
 }
 
 #[test]
-fn a_copy_without_a_readable_row_ends_where_its_log_can_take_it() -> Checked {
+fn a_copy_without_a_readable_row_is_credited_with_none_of_its_damaged_log() -> Checked {
     let (mut cluster, id) = start_cluster(single_server())?;
     save(&mut cluster, HOME.follower, put(id, "lost"))?;
     cluster.run_for(SECOND)?;
@@ -147,12 +147,12 @@ fn a_copy_without_a_readable_row_ends_where_its_log_can_take_it() -> Checked {
 
     let copy = cluster.world.copies(HOME.leader, SHARD)?.remove(1);
     assert!(copy.position.version >= before.version, "{copy:?}");
-    assert_eq!(copy.last_entry.index, 1);
+    assert_eq!(copy.last_entry.index, 0);
     Ok(())
 }
 
 #[test]
-fn a_complete_log_is_replayed_although_the_salvaged_position_is_stale() -> Checked {
+fn a_salvaged_copy_keeps_the_rows_that_are_ahead_of_its_position_and_lists_its_whole_log() -> Checked {
     let (mut cluster, id) = start_cluster(single_server())?;
     let other = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
     save(&mut cluster, HOME.follower, put(id, "in a lost table"))?;
@@ -165,7 +165,7 @@ fn a_complete_log_is_replayed_although_the_salvaged_position_is_stale() -> Check
     cluster.world.kill(HOME.leader);
     bring_back(&mut cluster, Space::Graph, progress, stale);
     salvage_and_recover(&mut cluster, &[lost])?;
-    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "in a lost table");
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "nil");
     assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(other))?), "later");
     Ok(())
 }

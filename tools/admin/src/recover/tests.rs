@@ -33,6 +33,7 @@ fn copy(position: ShardPosition) -> CopyReport {
         failovers: FailoverLog::default(),
         changes: None,
         unreadable: Vec::new(),
+        doubt: Default::default(),
     }
 }
 

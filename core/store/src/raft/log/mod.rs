@@ -27,7 +27,7 @@ use liana_model::cluster::LogPosition;
 use liana_model::{Millis, ShardId};
 use raft::eraftpb::{ConfState, Entry, EntryType, HardState};
 
-pub use self::rows::{Header, create, read_entries, read_header, read_recent, read_tail, read_term};
+pub use self::rows::{Header, create, read_entries, read_recent, read_tail, read_term};
 use self::spans::{Size, Span, SpanIndex};
 pub(super) use self::storage::snapshot_at;
 use super::messages::with_entry_type;

@@ -116,27 +116,3 @@ fn a_write_without_its_key_hash_is_neither_delegated_nor_relayed_and_stops_its_r
         assert_eq!(refusal(None, false), Some(Refusal::OutOfTurn));
     }
 }
-
-/// Without its placement, a retry is placed anew, although the first attempt may have been made on the other shard.
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn a_retry_follows_its_first_attempt_after_a_recovery_that_has_lost_the_placement() {
-    let add = Operation::Add { kind: "post".into(), data: "one".into() };
-    let place = |shard: &mut Shard, proposed| {
-        let (once, shards) = (once_of([7; 16]), vec![proposed]);
-        let placement = Placement { key_shard: 0, key: strong_digest(once, &add), shards, delegate: None };
-        let write = Write { operation: Operation::Place(placement), once: Some(once), expires: Millis::MAX };
-        match shard.apply(Command::Write(write)) {
-            CommandResult::Final(Outcome::Placed(shards)) => shards,
-            other => panic!("a placement was answered with {other:?}"),
-        }
-    };
-    let mut shard = Shard::new(0);
-    shard.upgrade();
-    assert_eq!([place(&mut shard, 1), place(&mut shard, 2)], [[1], [1]]);
-    shard.batch.clear(crate::engine::Space::Graph, shard.state.prefix.once_in(0..u64::MAX));
-    shard.batch.write().unwrap();
-    shard.salvage_after_damage_to(None);
-    shard.begin_history();
-    assert_eq!(place(&mut shard, 2), [1], "the defect");
-}

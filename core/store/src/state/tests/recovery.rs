@@ -187,3 +187,33 @@ fn a_later_primary_vouches_for_a_change_after_the_failover_log_has_forgotten_bot
     assert!(may_have(10) && may_have(12) && may_have(1000));
     assert!(!may_have(9) && !may_have(5000));
 }
+
+/// One replica restarts after every step, and the other never does. The steps include the upgrade and further recoveries.
+#[test]
+fn a_restarted_copy_has_the_same_counters_as_any_other() {
+    for seed in 0..100 {
+        let spec = ClusterSpec { shards: 6, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) };
+        let mut replicas =
+            [(); 2].map(|()| Shard { topology: Topology::new(spec.clone()).unwrap(), ..Shard::new(0) });
+        for step in 0..200_u64 {
+            let random = xxhash_rust::xxh3::xxh3_64_with_seed(&step.to_le_bytes(), seed);
+            let (id2, to) = ((random >> 8) % 1000, (random >> 32) as ShardId % 6);
+            for shard in &mut replicas {
+                match random % 32 {
+                    0 => shard.upgrade(),
+                    1 => shard.begin_history(),
+                    2..=9 => {
+                        let through = shard.state.outbox_backlog(to).settled + id2 % 3;
+                        shard.apply(Command::TrimOutbox { to, through });
+                    }
+                    _ => _ = shard.add_link(shard.some_id(), FOLLOWS, id2, 1),
+                }
+                shard.batch.write().unwrap();
+            }
+            replicas[1].restart();
+            let [running, restarted] = &replicas;
+            let counters = |shard: &Shard| shard.batch.get(shard.state.prefix.applied_state()).unwrap();
+            assert_eq!(counters(running), counters(restarted), "seed {seed}, step {step}");
+        }
+    }
+}

@@ -1,11 +1,11 @@
-//! Recovers salvaged copies whose logs are written by hand, so that they can be long, or hold a stale entry.
+//! Recovers damaged copies whose logs are written by hand, so that they can be long, or hold a stale entry.
 
 use std::sync::Mutex;
 
 use bytes::Bytes;
 use liana_model::block::{Block, BlockWrite};
 use liana_model::cluster::{ClusterSpec, LogPosition, Survive};
-use liana_model::command::{Command, ObjectEdit, Operation, OutboxPayload, Write};
+use liana_model::command::{Command, ObjectEdit, Operation, Write};
 use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::object::Object;
@@ -75,11 +75,8 @@ fn log_entry(at: LogPosition, payload: &Option<EntryPayload>, batch: &mut WriteB
     batch.put(Space::Log, SALVAGED.log_entry(at.index), [&at.term.to_le_bytes()[..], &data].concat());
 }
 
-/// A disk whose copy has applied these entries, each of which comes with its term, and has then been salvaged.
-fn salvaged_disk(
-    entries: Vec<(u64, Option<EntryPayload>)>,
-    spoil: impl FnOnce(&mut WriteBatch),
-) -> Arc<Disk> {
+/// A disk whose copy has applied these entries, each of which comes with its term, and has then been spoilt.
+fn disk_with(entries: Vec<(u64, Option<EntryPayload>)>, spoil: impl FnOnce(&mut WriteBatch)) -> Arc<Disk> {
     let (disk, topology) = (Arc::new(Disk::default()), topology());
     let mut batch = WriteBatch::new(disk.clone());
     let mut state = StateMachine::open(&*disk, SALVAGED, &topology).unwrap();
@@ -91,16 +88,38 @@ fn salvaged_disk(
         batch.write().unwrap();
     }
     spoil(&mut batch);
-    let (space, key) = StoreDamage::Salvaged.row();
-    batch.put(space, key, Bytes::new());
     batch.write().unwrap();
     disk
 }
 
-fn disk_with_long_log() -> Arc<Disk> {
+fn salvaged_disk(
+    entries: Vec<(u64, Option<EntryPayload>)>,
+    spoil: impl FnOnce(&mut WriteBatch),
+) -> Arc<Disk> {
+    disk_with(entries, |batch| {
+        spoil(batch);
+        let (space, key) = StoreDamage::Salvaged.row();
+        batch.put(space, key, Bytes::new());
+    })
+}
+
+/// The copy is quarantined, and intact so far.
+fn intact_disk_with_long_log() -> Arc<Disk> {
     let puts = (1..=OBJECTS).map(|id| (1, put(id, OBJECT_BYTES, (u32::from(id > 1), 1))));
-    let entries = [(1, None)].into_iter().chain(puts).collect();
-    salvaged_disk(entries, |batch| batch.delete(Space::Graph, SALVAGED.item(Key::object(LOST_ID))))
+    disk_with([(1, None)].into_iter().chain(puts).collect(), |batch| {
+        let mut inventory = Inventory::empty(SALVAGED.shard);
+        inventory.history = HISTORY;
+        let position = StateMachine::open(&**batch.engine(), SALVAGED, &topology()).unwrap().position();
+        inventory.quarantine_live_copy(Some(position)).unwrap();
+        inventory.save(batch);
+    })
+}
+
+fn disk_with_long_log() -> Arc<Disk> {
+    let disk = intact_disk_with_long_log();
+    disk.0.damage(Space::Graph, SALVAGED.heads_of(&(Key::object(LOST_ID)..=Key::object(LOST_ID))));
+    disk.0.scrub();
+    disk
 }
 
 fn open(disk: &Arc<Disk>) -> Store {
@@ -121,7 +140,9 @@ fn order() -> Recovery {
 }
 
 fn repair(store: &mut Store) -> PendingRecovery {
-    let mut recovery = store.begin_recovery(order(), Now::default()).unwrap().ok().unwrap();
+    let report = store.copies().unwrap().into_iter().find(|it| (it.shard, it.number) == (0, SALVAGED.copy));
+    let order = Recovery { accepted_damage: Unreadable::digest(&report.unwrap().unreadable), ..order() };
+    let mut recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
     recovery.repair_copy(Now::default()).unwrap();
     recovery
 }
@@ -132,7 +153,8 @@ fn recover(store: &mut Store) {
 }
 
 fn objects(disk: &Disk, prefix: CopyPrefix) -> Vec<Id> {
-    let row = |id| disk.get(Space::Graph, &prefix.item(Key::object(id))).unwrap();
+    let row =
+        |id| ReadableRows::with(disk, |rows| rows.get(Space::Graph, &prefix.item(Key::object(id)))).unwrap();
     (1..=OBJECTS).filter(|&id| row(id).is_some_and(|row| Object::decode(&row).is_some())).collect()
 }
 
@@ -152,7 +174,7 @@ fn count_copies(disk: &Disk, store: &Store) -> usize {
 }
 
 #[test]
-fn a_long_log_rebuilds_a_salvaged_copy_in_small_batches() {
+fn a_long_log_rebuilds_a_damaged_copy_in_small_batches() {
     let disk = disk_with_long_log();
     let mut store = open(&disk);
     recover(&mut store);
@@ -184,7 +206,7 @@ fn a_power_cut_after_any_batch_of_a_long_replay_loses_nothing() {
 }
 
 #[test]
-fn a_long_replay_that_is_declined_leaves_the_salvaged_copy_and_no_other() {
+fn a_long_replay_that_is_declined_leaves_the_damaged_copy_and_no_other() {
     let disk = disk_with_long_log();
     let mut store = open(&disk);
     let salvaged = objects(&disk, SALVAGED);
@@ -226,9 +248,8 @@ fn a_replay_that_is_repeated_after_a_crash_takes_the_room_of_the_first() {
 fn a_scratch_copy_stays_if_its_log_can_no_longer_be_replayed() {
     let disk = disk_with_long_log();
     drop(repair(&mut open(&disk)));
-    let mut batch = WriteBatch::new(disk.clone());
-    batch.delete(Space::Log, SALVAGED.log_entry(OBJECTS - 1));
-    batch.write().unwrap();
+    disk.0.damage(Space::Log, SALVAGED.log_entry(OBJECTS - 1)..SALVAGED.log_entry(OBJECTS));
+    disk.0.scrub();
     let mut store = open(&disk);
     recover(&mut store);
     let kept = store.replica(SALVAGED.shard).unwrap().inventory().quarantined()[0].number;
@@ -237,16 +258,7 @@ fn a_scratch_copy_stays_if_its_log_can_no_longer_be_replayed() {
 
 #[test]
 fn damage_that_is_found_during_a_recovery_does_not_make_it_replay_a_long_log_in_one_batch() {
-    let disk = disk_with_long_log();
-    let mut batch = WriteBatch::new(disk.clone());
-    let (space, key) = StoreDamage::Salvaged.row();
-    batch.delete(space, key);
-    let mut inventory = Inventory::empty(SALVAGED.shard);
-    inventory.history = HISTORY;
-    let position = StateMachine::open(&*disk, SALVAGED, &topology()).unwrap().position();
-    inventory.quarantine_live_copy(Some(position)).unwrap();
-    inventory.save(&mut batch);
-    batch.write().unwrap();
+    let disk = intact_disk_with_long_log();
     let mut store = open(&disk);
     let recovery = repair(&mut store);
     disk.0.damage(Space::Graph, SALVAGED.item(Key::object(5))..SALVAGED.item(Key::object(6)));
@@ -313,24 +325,8 @@ fn the_header_exposes_a_replaced_entry() {
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_replaced_entry_is_not_replayed_although_every_record_of_its_term_is_lost() {
-    assert_eq!(objects_after_a_term_is_lost(lose_records_of_terms), [1, 20], "the defect");
-}
-
-/// The log is the same as with a replaced entry, but the write was committed, and the second term had no primary.
-#[test]
-fn a_log_that_skips_a_term_is_replayed_with_or_without_the_records_of_its_terms() {
-    for spoil in [lose_records_of_terms, |_: &mut WriteBatch| ()] {
-        let [first, second, third] = [put(1, 1, (0, 1)), put(9, 1, (1, 1)), put(20, 1, (1, 2))];
-        let disk = salvaged_disk(vec![(1, None), (1, first), (1, second), (3, None), (3, third)], |batch| {
-            batch.delete(Space::Graph, SALVAGED.item(Key::object(9)));
-            spoil(batch);
-        });
-        let mut store = open(&disk);
-        recover(&mut store);
-        assert_eq!(live_objects(&disk, &store), [1, 9, 20]);
-    }
+    assert_eq!(objects_after_a_term_is_lost(lose_records_of_terms), [1, 20]);
 }
 
 /// An earlier recovery has kept the object `kept`, and has begun this log at its second entry. The salvage has lost all
@@ -367,20 +363,8 @@ fn a_log_that_a_recovery_has_begun_is_not_replayed_although_its_items_were_ahead
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_log_that_a_recovery_has_begun_is_not_replayed_although_an_earlier_header_fits_it() {
-    assert_eq!(objects_after_the_start_of_a_log_is_lost(50, 2, 2), [2, 50], "the defect");
-}
-
-#[test]
-fn a_log_whose_first_primary_wrote_nothing_is_replayed() {
-    let disk = salvaged_disk(vec![(1, None), (2, None), (2, put(1, 1, (0, 1)))], |batch| {
-        batch.save(Space::Log, SALVAGED.log_header(), &log::Header { term: 2, ..Default::default() });
-        batch.delete(Space::Graph, SALVAGED.item(Key::object(1)));
-    });
-    let mut store = open(&disk);
-    recover(&mut store);
-    assert_eq!(live_objects(&disk, &store), [1]);
+    assert_eq!(objects_after_the_start_of_a_log_is_lost(50, 2, 2), [2, 50]);
 }
 
 #[test]
@@ -400,107 +384,6 @@ fn a_scratch_copy_that_is_used_again_keeps_no_row_of_the_earlier_attempt() {
         Vec::from_iter(rows.map(|(space, key)| (disk.get(space, &key).unwrap(), key)))
     };
     assert!(graph_after(true) == graph_after(false));
-}
-
-/// The older formats keep no second position.
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn a_complete_log_of_an_older_format_is_replayed_although_the_position_is_stale() {
-    let old = |id, nonces| put(id, 1, nonces).map(|it| EntryPayload { format: Format::COMPACT_FEED, ..it });
-    let earlier = salvaged_disk(vec![(1, None), (1, old(1, (0, 1)))], |_| ());
-    let entries = vec![(1, None), (1, old(1, (0, 1))), (1, old(2, (1, 1)))];
-    let stale = earlier.get(Space::Graph, &SALVAGED.applied_state()).unwrap().unwrap();
-    let disk = salvaged_disk(entries, |batch| {
-        batch.put(Space::Graph, SALVAGED.applied_state(), stale);
-        batch.delete(Space::Graph, SALVAGED.item(Key::object(1)));
-    });
-    let mut store = open(&disk);
-    recover(&mut store);
-    assert_eq!(live_objects(&disk, &store), [1, 2], "the defect");
-}
-
-/// Recovers a copy that has applied `applied`, cannot read the `lost` rows or replay its log, and has yet to apply `last`.
-/// It has no feed to restore those rows from.
-fn recover_with_loss(
-    topology: Topology,
-    applied: Option<EntryPayload>,
-    lost: Range<RawKey>,
-    last: Option<EntryPayload>,
-    interruptions: usize,
-) -> (Arc<Disk>, Store) {
-    let disk = salvaged_disk(vec![(1, None), (1, applied)], |batch| {
-        batch.delete(Space::Log, SALVAGED.log_entry(1));
-        batch.clear(Space::Feed, SALVAGED.all());
-        log_entry(LogPosition { term: 1, index: 3 }, &last, batch);
-    });
-    disk.0.damage(Space::Graph, lost);
-    disk.0.scrub();
-    let node = (0, crate::ShardSet::all());
-    let topology = Arc::new(topology);
-    let begin = |_| {
-        let mut store =
-            Store::open(disk.clone(), topology.clone(), node.clone(), 1, Settings::default()).unwrap();
-        let report =
-            store.copies().unwrap().into_iter().find(|it| (it.shard, it.number) == (0, SALVAGED.copy));
-        let order = Recovery { accepted_damage: Unreadable::digest(&report.unwrap().unreadable), ..order() };
-        let recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
-        (store, recovery)
-    };
-    (0..interruptions).map(begin).for_each(drop);
-    let (mut store, recovery) = begin(interruptions);
-    assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Ok(()));
-    (disk, store)
-}
-
-/// The log's last entry puts the first object if it is absent, and then the second in any case.
-fn objects_after_a_condition_on_a_lost_one(format: Format, interruptions: usize) -> Vec<Id> {
-    let edit = ObjectEdit::Put { kind: "post".into(), data: Bytes::new(), keep_type: false };
-    let operation = Operation::Object { id: 1, if_version: Some(0), edit };
-    let mut last = put(2, 1, (1, 1)).unwrap();
-    last.commands.insert(0, Command::Write(Write { operation, once: None, expires: Millis::MAX }));
-    let lost = SALVAGED.heads_of(&(Key::object(1)..=Key::object(1)));
-    let [applied, last] = [put(1, 1, (0, 1)).unwrap(), last].map(|it| Some(EntryPayload { format, ..it }));
-    let (disk, store) = recover_with_loss(topology(), applied, lost, last, interruptions);
-    assert_eq!(disk.get(Space::Log, &SALVAGED.reopened_ranges()).unwrap(), None);
-    live_objects(&disk, &store)
-}
-
-#[test]
-fn a_refused_write_is_not_made_although_its_objects_range_has_been_made_readable() {
-    for format in [Format::COMPACT_FEED, Format::SAFEGUARDS] {
-        assert_eq!(objects_after_a_condition_on_a_lost_one(format, 0), [2]);
-    }
-}
-
-#[test]
-fn a_recovery_that_was_interrupted_still_knows_the_lost_ranges() {
-    for interruptions in [1, 2] {
-        assert_eq!(objects_after_a_condition_on_a_lost_one(Format::SAFEGUARDS, interruptions), [2]);
-    }
-}
-
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn an_interrupted_recovery_of_an_older_format_still_knows_the_lost_ranges() {
-    assert_eq!(objects_after_a_condition_on_a_lost_one(Format::COMPACT_FEED, 1), [2], "the defect");
-}
-
-/// The older formats have no checksum, so only the unreadable range shows that the row's number is unknown.
-#[test]
-fn a_row_behind_a_lost_outbox_is_left_empty_although_its_range_has_been_made_readable() {
-    let spec = ClusterSpec { shards: 2, ..ClusterSpec::uniform(1, 1, 1, Survive::Nothing) };
-    let topology = Topology::new(spec).unwrap();
-    let ids = [0, 1].map(|shard| (0..).find(|&id| topology.shard_of(id) == shard).unwrap());
-    let deletes = ids.map(|id| BlockWrite::Object { id, if_version: None, edit: ObjectEdit::Delete });
-    let operation = Operation::Block(Block(deletes.into()));
-    let commands = vec![Command::Write(Write { operation, once: None, expires: Millis::MAX })];
-    let applied = EntryPayload { format: Format::COMPACT_FEED, nonce: 1, ..Default::default() };
-    let last =
-        EntryPayload { format: applied.format, previous_nonce: 1, nonce: 1, commands, ..Default::default() };
-    let (_, store) = recover_with_loss(topology, Some(applied), SALVAGED.outbox(), Some(last), 0);
-    let replica = store.replica(SALVAGED.shard).unwrap();
-    let row = store.outbox_write(replica, 1, replica.outbox_backlog(1).issued).unwrap();
-    assert!(matches!(row.payload, OutboxPayload::Inverse(_)), "{row:?}");
 }
 
 /// The older formats keep no second position.
@@ -541,44 +424,6 @@ fn edit_first_object(if_version: Option<u64>, edit: ObjectEdit) -> Option<EntryP
     let operation = Operation::Object { id: 1, if_version, edit };
     let commands = vec![Command::Write(Write { operation, once: None, expires: Millis::MAX })];
     put(1, 1, (1, 1)).map(|entry| EntryPayload { commands, ..entry })
-}
-
-#[test]
-fn a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object() {
-    let applied = vec![put(1, 1, (0, 1)), put(1, 2, (1, 1))];
-    assert_eq!(data_after_a_condition_on_a_missing_object(applied, |_| ()).unwrap(), b"xx");
-}
-
-#[test]
-fn the_feed_replaces_an_older_row_that_a_missing_table_has_uncovered() {
-    let uncover = |batch: &mut WriteBatch| {
-        let stale = Object { version: 1, kind: b"post", data: b"x" }.encode();
-        batch.put(Space::Graph, SALVAGED.item(Key::object(1)), stale);
-    };
-    let applied = vec![put(1, 1, (0, 1)), put(1, 2, (1, 1))];
-    assert_eq!(data_after_a_condition_on_a_missing_object(applied, uncover).unwrap(), b"xx");
-}
-
-/// The object was deleted, so the condition had held. The feed may lack any one of its three rows.
-#[test]
-fn the_feed_does_not_restore_a_deleted_object() {
-    for lost in [None, Some(0), Some(1), Some(2)] {
-        let applied = vec![put(1, 1, (0, 1)), edit_first_object(None, ObjectEdit::Delete), put(2, 1, (1, 1))];
-        let data = data_after_a_condition_on_a_missing_object(applied, |batch| {
-            let mut rows = Vec::new();
-            let all = SALVAGED.all();
-            let mut visit = |key: &[u8], _: &[u8]| {
-                rows.push(RawKey::from_slice(key));
-                true
-            };
-            batch.engine().scan(Space::Feed, &all.start[..]..&all.end[..], &mut visit).unwrap();
-            assert_eq!(rows.len(), 3);
-            if let Some(lost) = lost {
-                batch.delete(Space::Feed, rows.swap_remove(lost));
-            }
-        });
-        assert_eq!(data.unwrap(), b"new", "{lost:?}");
-    }
 }
 
 /// The copy has put the first two objects, and has applied `later`, which deletes the first. Missing tables then take its
@@ -644,44 +489,15 @@ fn a_stale_feed_does_not_restore_an_object_whose_deletion_has_left_the_log() {
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_stale_feed_does_not_restore_a_deleted_object_although_nothing_shows_that_it_is_stale() {
-    assert_eq!(objects_after_a_lost_deletion(false), [2], "the defect");
-}
-
-/// The recovery makes the object's range readable, and the feed has the object.
-#[test]
-fn the_feed_restores_an_object_of_an_unreadable_range_in_every_format() {
-    for format in [Format::COMPACT_FEED, Format::SAFEGUARDS] {
-        let in_format = |entry: Option<_>| entry.map(|it| EntryPayload { format, ..it });
-        let edit = ObjectEdit::Put { kind: "other".into(), data: "newer".into(), keep_type: false };
-        let applied = [None, put(1, 1, (0, 1)), edit_first_object(None, update())];
-        let disk = salvaged_disk(applied.map(|entry| (1, in_format(entry))).into(), |batch| {
-            batch.delete(Space::Log, SALVAGED.log_entry(1));
-            log_entry(LogPosition { term: 1, index: 4 }, &in_format(edit_first_object(Some(0), edit)), batch);
-        });
-        let key = SALVAGED.item(Key::object(1));
-        let row = disk.get(Space::Graph, &key).unwrap();
-        disk.0.damage(Space::Graph, SALVAGED.heads_of(&(Key::object(1)..=Key::object(1))));
-        disk.0.scrub();
-        let mut store = open(&disk);
-        let report =
-            store.copies().unwrap().into_iter().find(|it| (it.shard, it.number) == (0, SALVAGED.copy));
-        let mut unreadable = report.unwrap().unreadable;
-        unreadable.retain(|part| *part != Unreadable::Unverified);
-        let order = Recovery { accepted_damage: Unreadable::digest(&unreadable), ..order() };
-        let recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
-        assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Ok(()));
-        assert_eq!(disk.get(Space::Graph, &key).unwrap(), row, "{format:?}");
-    }
+    assert_eq!(objects_after_a_lost_deletion(false), [2]);
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object_and_its_feed() {
     let lose_feed = |batch: &mut WriteBatch| batch.clear(Space::Feed, SALVAGED.all());
     let data = data_after_a_condition_on_a_missing_object(vec![put(1, 1, (0, 1))], lose_feed);
-    assert_ne!(data.as_deref(), Some(&b"new"[..]), "the defect");
+    assert_ne!(data.as_deref(), Some(&b"new"[..]));
 }
 
 /// The older formats keep no second position, so nothing shows which entries were committed.

@@ -17,7 +17,6 @@ LIKELIHOODS = {
     "occasional": "From 3% to 30% in a year. Most need one partition, a slow disk, or unusual use.",
     "rare": "From 0.1% to 3% in a year. Most need a restored volume, or damage to a shard's only copy.",
     "very rare": "Under 0.1% in a year. These need several rare events together.",
-    "old formats": "These happen only until a cluster has finalised format 10, so never in a new one.",
 }
 INTRODUCTION = """\
 <!-- Generated from testing/known-issues.toml by `scripts/test/known-issues.sh --write`. -->

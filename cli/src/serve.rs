@@ -77,6 +77,10 @@ pub struct Args {
     /// permanently lost. If this disk has been rolled back, acknowledged writes will be lost
     #[arg(long)]
     trust_disk: bool,
+    /// Migrate a data folder of format 8 or 9, which cannot be undone. Stop every node of the old release first. A
+    /// standalone server does not need this flag
+    #[arg(long, env = "LIANA_MIGRATE")]
+    migrate: bool,
     /// The folder of certificates and users that `liana init` creates. With it, every connection needs TLS, and every
     /// client needs a password. SIGHUP makes the node read the folder again
     #[arg(long, value_name = "DIR", env = "LIANA_KEYS")]
@@ -197,6 +201,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         snapshot_rate: args.snapshot_rate.as_u64() as usize,
         bind: args.bind,
         trust_disk: args.trust_disk,
+        migrate: args.migrate,
         keys: args.keys.map(KeyFolder),
         insecure: args.insecure,
         http_hosts: args.http_host,

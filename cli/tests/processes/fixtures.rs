@@ -40,7 +40,7 @@ fn replies(env: &TestEnv) -> String {
 
 #[test]
 fn the_folder_of_every_known_format_gives_the_same_replies_before_and_after_it_is_upgraded() {
-    for format in (Formats::KNOWN.oldest.0..=Formats::PREVIOUS.newest.0).map(Format) {
+    for format in (Format::FIRST.0..=Formats::PREVIOUS.newest.0).map(Format) {
         let env = TestEnv::new();
         tar(&env, "-xzf", &archive(format), &[]);
         let expected = fs::read_to_string(env.path("replies.txt")).unwrap();
@@ -54,7 +54,10 @@ fn the_folder_of_every_known_format_gives_the_same_replies_before_and_after_it_i
             1,
             "the retry of a write gets its first reply"
         );
-        assert!(identity().contains(&format!("format = {format}\n")), "opening a folder does not upgrade it");
+        assert!(
+            identity().contains(&format!("format = {}\n", format.migrated())),
+            "nothing is finalised yet"
+        );
 
         env.run(&format!("upgrade finalize --connect {}", env.address()));
         db.write("LINK.ADD 5 follows 6");

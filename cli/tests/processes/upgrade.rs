@@ -19,7 +19,7 @@ fn folder_format(dev: &DevCluster, node: &str) -> i64 {
 #[test]
 fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
     let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &["a", "b", "c"], 2, "--followers 1 --format 8");
+    let dev = DevCluster::start(&env, &["a", "b", "c"], 2, "--followers 1 --format 10");
     let formats = || dev.cluster.nodes.iter().map(|node| folder_format(&dev, &node.name)).collect::<Vec<_>>();
     let finalize = format!("upgrade finalize --connect {}", env.address());
     let status = format!("upgrade status --connect {}", env.address());
@@ -33,7 +33,7 @@ fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
     dev.fault("start c-follower-1");
     dev.await_ready("c-follower-1");
     env.run(&format!("{finalize} --dry-run"));
-    assert_eq!(formats(), [8; 6]);
+    assert_eq!(formats(), [10; 6]);
 
     assert!(env.run(&finalize).contains("All 6 nodes and 13 shards use format 11"));
     eventually("every folder records the format", || formats() == [11; 6]);
@@ -47,7 +47,7 @@ fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
     assert_eq!(formats(), [11; 6]);
 
     let mut old_node = TcpStream::connect(dev.node("a-leader-1").peer_listen.as_ref().unwrap()).unwrap();
-    writeln!(old_node, "LIANA/8-8 {} b-follower-1 a-leader-1 0", dev.cluster.id).unwrap();
+    writeln!(old_node, "LIANA/10-10 {} b-follower-1 a-leader-1 0", dev.cluster.id).unwrap();
     assert!(read_until_closed(&mut old_node).starts_with("LIANA/11-11 "), "the reply says why it is refused");
     eventually("the refusal is logged", || {
         dev.log("a-leader-1").contains("run a newer release on b-follower-1")
@@ -57,7 +57,7 @@ fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
 #[test]
 fn a_node_starts_from_a_cluster_file_of_a_forgotten_format_if_its_saved_config_is_newer() {
     let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --format 8");
+    let dev = DevCluster::start(&env, &["a"], 0, "--followers 1 --survive nothing --format 10");
     env.run(&format!("upgrade finalize --connect {}", env.address()));
     let saved = || fs::read_to_string(dev.data_folder("a-leader-1").join("shape.toml")).unwrap_or_default();
     eventually("the leader has saved the config", || saved().contains("format = 11"));

@@ -18,14 +18,12 @@ use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
 use liana_model::command::{Command, Outcome, Refusal};
-use liana_model::format::Format;
 use liana_model::pipeline::{Handling, Pipelining};
 use liana_model::{NodeId, Now, ShardId};
 use liana_protocol::peer::{Connections, Health, Message, Primary, Proposal};
 use liana_store::{ReplyAddress, Store};
 
 use crate::block_progress::BlockProgress;
-use crate::held_proposals::HeldProposals;
 
 /// A shard refuses a write if its outbox already has more inverse writes than this for the same destination.
 const MAX_OUTBOX_BACKLOG: u64 = 50_000;
@@ -66,7 +64,6 @@ pub struct Router {
     pub outbox_outcomes: Vec<(ShardId, u64, Outcome)>,
     /// The receipts for which this worker's blocks have been waiting.
     pub block_progress: Vec<BlockProgress>,
-    pub held: HeldProposals,
     /// The leaders to which a proposal has been forwarded on the present connection.
     forwarded_to: BTreeSet<NodeId>,
     /// How many proposals from other nodes await an outcome. Only a shutdown uses this count. It is reset when a
@@ -86,7 +83,6 @@ impl Router {
             local: Vec::new(),
             outbox_outcomes: Vec::new(),
             block_progress: Vec::new(),
-            held: HeldProposals::default(),
             forwarded_to: BTreeSet::new(),
             unanswered: 0,
             draining: false,
@@ -106,33 +102,17 @@ impl Router {
         if via != self.me {
             self.unanswered += 1;
         }
-        if let Some(outcome) = self.refuse_new_type(&proposal) {
-            self.reply(shard, reply_to, outcome);
-        } else if let Err(refusal) = self.try_propose(reply_to, proposal, 0) {
+        if let Err(refusal) = self.try_propose(reply_to, proposal) {
             self.reply(shard, reply_to, Outcome::Refused(refusal));
         }
     }
 
-    /// A recovered catalog defines no new type until every shard has said which numbers it has stored, and only format 10
-    /// can ask that. A replica that is not the primary refuses too, since the primary may run an older release.
-    fn refuse_new_type(&self, proposal: &Proposal) -> Option<Outcome> {
-        let write = proposal.command.as_write()?;
-        self.store.may_reuse_type_number(proposal.shard, &write.operation).then(|| {
-            if self.topology.format() >= Format::SAFEGUARDS {
-                return Outcome::Refused(Refusal::TypesUnknown);
-            }
-            let reason =
-                "the catalog has been recovered, so a new link type could get the lists of a lost one";
-            Outcome::Invalid(format!("{reason}; run `liana upgrade finalize` first"))
-        })
-    }
-
-    pub fn try_propose(
-        &mut self,
-        reply_to: ReplyAddress,
-        proposal: Proposal,
-        ticks_held: u32,
-    ) -> Result<(), Refusal> {
+    fn try_propose(&mut self, reply_to: ReplyAddress, proposal: Proposal) -> Result<(), Refusal> {
+        // A recovered catalog defines no new type until every shard has said which numbers it has stored.
+        let write = proposal.command.as_write();
+        if write.is_some_and(|write| self.store.may_reuse_type_number(proposal.shard, &write.operation)) {
+            return Err(Refusal::TypesUnknown);
+        }
         let primary = self.reachable_primary(proposal.shard).ok_or(Refusal::NoPrimary)?;
         if proposal.term.is_some_and(|term| term != primary.term) {
             return Err(Refusal::NoPrimary);
@@ -140,11 +120,6 @@ impl Router {
         if primary.node == self.me {
             if self.is_outbox_full(&proposal) {
                 return Err(Refusal::Overloaded);
-            }
-            if self.store.awaits_probe(proposal.shard, &proposal.command)
-                || self.held.is_behind_another(&proposal)
-            {
-                return self.held.push(reply_to, proposal, ticks_held);
             }
             return self.store.propose(proposal.shard, proposal.term, Some(reply_to), proposal.command);
         }

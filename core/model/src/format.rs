@@ -11,6 +11,8 @@
 //!
 //! A node records a format in its data folder before it stores anything of that format, so an older program can refuse
 //! the folder without opening it. `CONTRIBUTING.md` says how to add a format.
+//!
+//! No node serves in formats 8 and 9. A cluster of those is stopped, and [migrated](Format::migrated) as it starts again.
 
 use std::fmt;
 
@@ -30,6 +32,19 @@ impl Format {
     pub const SAFEGUARDS: Format = Format(10);
     /// Recoveries guess nothing, and nodes weigh the evidence of a loss before they answer.
     pub const FLEET: Format = Format(11);
+
+    /// Whether this is format 8 or 9, whose folders and log entries are still read, but in which no node serves.
+    pub fn is_retired(self) -> bool {
+        (Format::FIRST..Format::SAFEGUARDS).contains(&self)
+    }
+
+    /// The format in which a cluster runs if its config or its data names this one.
+    ///
+    /// This is the whole migration. The logs of a stopped cluster are unequal, so no node can convert its folder alone. But
+    /// every node acts as if format 10 had been finalised, so each shard changes at its next primary's first entry.
+    pub fn migrated(self) -> Format {
+        if self.is_retired() { Format::SAFEGUARDS } else { self }
+    }
 }
 
 /// A cluster file that names no format, and a shard that has applied no entry, have the first.
@@ -39,7 +54,7 @@ impl Default for Format {
     }
 }
 
-/// A range of formats, with both of its ends. Its text is `8-9`.
+/// A range of formats, with both of its ends. Its text is `10-11`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Formats {
     /// The lowest format of the range.
@@ -49,11 +64,11 @@ pub struct Formats {
 }
 
 impl Formats {
-    /// The formats that this program knows.
-    pub const KNOWN: Formats = Formats { oldest: Format::FIRST, newest: Format::FLEET };
+    /// The formats in which this program serves.
+    pub const KNOWN: Formats = Formats { oldest: Format::SAFEGUARDS, newest: Format::FLEET };
 
     /// The formats that the program knew before the newest was added. Upgrades are tested from these.
-    pub const PREVIOUS: Formats = Formats { oldest: Format::FIRST, newest: Format::SAFEGUARDS };
+    pub const PREVIOUS: Formats = Formats { oldest: Format::SAFEGUARDS, newest: Format::SAFEGUARDS };
 
     /// Whether the format lies in the range.
     pub const fn contains(self, format: Format) -> bool {

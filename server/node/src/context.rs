@@ -46,6 +46,8 @@ pub struct Options {
     pub bind: Option<IpAddr>,
     /// Whether the leader's replicas vote at once, without first catching up.
     pub trust_disk: bool,
+    /// Whether a data folder of a retired format may be migrated.
+    pub migrate: bool,
     /// Whether the node may listen beyond loopback without TLS and passwords.
     pub insecure: bool,
     /// The host names, besides its own, that a node without keys accepts in an HTTP request.
@@ -114,6 +116,7 @@ impl NodeContext {
             feed: FeedRetention::default(),
             bind: None,
             trust_disk: false,
+            migrate: false,
             insecure: false,
             http_hosts: Vec::new(),
             limits: ClientLimits { clients: 0, request: 0, replies: 0, memory: 0, idle: Duration::MAX },

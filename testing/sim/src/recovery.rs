@@ -5,7 +5,6 @@ use std::sync::Arc;
 use liana_health::ShardState;
 use liana_model::catalog::Catalog;
 use liana_model::command::Operation;
-use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery, Unreadable};
 use liana_model::{Key, NodeId, ShardId};
@@ -110,11 +109,8 @@ impl Cluster {
     /// Does what an application and an operator do after the catalog has lost its link types: the first defines a new
     /// type, and the second gives the lost ones their numbers back, which fails if the new type has taken one.
     ///
-    /// Returns false in an older format, which refuses both, or if the catalog is lost again.
+    /// Returns false if the catalog is lost again.
     pub fn define_lost_types(&mut self, follower: NodeId) -> Checked<bool> {
-        if self.world.topology().format() < Format::SAFEGUARDS {
-            return Ok(false);
-        }
         let new = Operation::Define { name: "new".into(), inverse: None };
         for definition in std::iter::once(new).chain(lost_definitions()) {
             self.model.registry.forget(&definition);

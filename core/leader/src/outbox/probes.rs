@@ -10,11 +10,10 @@
 //! The catalog's shard has no outbox. What the other shards know of its lost history is the link types that they have
 //! stored, so after a recovery its probes ask for the highest of those.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::Role;
 use liana_model::command::Command;
-use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::{Millis, Now, ShardId, TypeId};
 use liana_protocol::peer::Health;
@@ -30,15 +29,13 @@ const PROBES_PER_TICK: usize = 64;
 const DESTINATIONS_PER_TICK: usize = 32;
 /// A worker's share shrinks no further in a larger cluster, which has more machines to carry the packets.
 const MAX_SHARES: usize = 128;
-/// A probe for which a write waits is sent again on the tick after a refusal, and through another replica after this many.
-const AWAITED_TICKS_PER_ATTEMPT: u16 = 6;
 
 /// The probes of all of a worker's primaries.
 #[derive(Default)]
 pub struct Probes {
     sources: BTreeMap<ShardId, Progress>,
     /// Each destination comes before its source, so that its probes are sent together and share a log entry.
-    unanswered: BTreeMap<(ShardId, ShardId), Wait>,
+    unanswered: BTreeSet<(ShardId, ShardId)>,
     /// Where the present pass over `unanswered` goes on.
     next: (ShardId, ShardId),
     next_pass_at: Millis,
@@ -48,14 +45,6 @@ pub struct Probes {
     attempt: u16,
     /// What earlier ticks have left over of this worker's share, which may be less than one destination.
     credit: usize,
-}
-
-/// How writes have waited for one probe.
-#[derive(Clone, Copy, Default)]
-struct Wait {
-    ticks: u16,
-    /// The probe was sent for them, and has had no outcome.
-    is_in_flight: bool,
 }
 
 /// How far one primary has come.
@@ -70,25 +59,11 @@ struct Progress {
 impl Probes {
     pub fn tick(&mut self, router: &mut Router, now: Now) {
         self.follow_primaries(router, now);
-        router.release_held(1);
-        for (source, destination) in router.store.take_awaited_probes() {
-            // An answer counts only for a pair that is listed, which one that shares a disk is not at first.
-            let Some(progress) = self.sources.get_mut(&source) else { continue };
-            let wait = self.unanswered.entry((destination, source)).or_insert_with(|| {
-                progress.unanswered += 1;
-                Wait::default()
-            });
-            wait.ticks = wait.ticks.wrapping_add(1);
-            if !wait.is_in_flight || wait.ticks.is_multiple_of(AWAITED_TICKS_PER_ATTEMPT) {
-                wait.is_in_flight = true;
-                self.send((source, destination), None, router, now);
-            }
-        }
         if now.steady < self.next_pass_at || self.unanswered.is_empty() {
             return;
         }
         let destinations = self.take_share(router);
-        let mut rest = self.unanswered.range(self.next..).map(|(&key, _)| key).peekable();
+        let mut rest = self.unanswered.range(self.next..).copied().peekable();
         let mut probes = 0;
         for _ in 0..destinations {
             let Some(&(destination, _)) = rest.peek() else { break };
@@ -116,13 +91,9 @@ impl Probes {
         credit / shares
     }
 
-    pub fn note_outcome(&mut self, (source, destination): ShardPair) {
-        self.unanswered.entry((destination, source)).and_modify(|wait| wait.is_in_flight = false);
-    }
-
     /// The destination has answered, and shows no loss. `highest_type` is 0 unless the catalog has asked.
     pub fn settle(&mut self, (source, destination): ShardPair, highest_type: TypeId, router: &mut Router) {
-        if self.unanswered.remove(&(destination, source)).is_none() {
+        if !self.unanswered.remove(&(destination, source)) {
             return;
         }
         let progress = self.sources.get_mut(&source).expect("every probe has its source");
@@ -133,13 +104,12 @@ impl Probes {
             progress.finish(source, router);
             self.sources.remove(&source);
         }
-        router.release_held(0);
     }
 
     /// Forgets the probes of a replica that is no longer the same primary.
     pub fn abandon(&mut self, source: ShardId) {
         if self.sources.remove(&source).is_some() {
-            self.unanswered.retain(|&(_, other), _| other != source);
+            self.unanswered.retain(|&(_, other)| other != source);
         }
     }
 
@@ -152,11 +122,10 @@ impl Probes {
         let numbers = if replaced.is_some() { (settled, settled + 1) } else { (0, u64::MAX) };
         let command = match source == router.topology.catalog_shard() {
             true => Command::HighestType,
-            false => delivery(replica, destination, router.topology.format(), numbers, Vec::new(), replaced),
+            false => delivery(replica, destination, numbers, Vec::new(), replaced),
         };
-        let waited = self.unanswered.get(&(destination, source)).map_or(0, |wait| wait.ticks);
-        let attempt = self.attempt.wrapping_add(waited / AWAITED_TICKS_PER_ATTEMPT);
-        let request = OutboxRequest { source, attempt, probe_round: Some(replica.probe_round()) };
+        let request =
+            OutboxRequest { source, attempt: self.attempt, probe_round: Some(replica.probe_round()) };
         router.send_from_outbox(destination, request, command, now);
     }
 
@@ -170,7 +139,7 @@ impl Probes {
         }
         let is_ready = |replica: &&Replica| {
             let must_probe = match replica.shard() == router.topology.catalog_shard() {
-                true => replica.may_reuse_type_numbers() && replica.format() >= Format::SAFEGUARDS,
+                true => replica.may_reuse_type_numbers(),
                 false => replica.must_probe_cursors(),
             };
             must_probe && !replica.members().awaits_voters && replica.health(now) == Health::Current
@@ -192,7 +161,7 @@ impl Probes {
         let destinations =
             topology.shards().filter(|&other| ![source, catalog].contains(&other) && !shares_fate(other));
         let before = self.unanswered.len();
-        self.unanswered.extend(destinations.map(|destination| ((destination, source), Wait::default())));
+        self.unanswered.extend(destinations.map(|destination| (destination, source)));
         let restarts = router.store.replica(source).map_or(0, Replica::restarts_of_voters);
         let progress =
             Progress { term, restarts, unanswered: self.unanswered.len() - before, highest_type: 0 };

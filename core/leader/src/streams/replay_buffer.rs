@@ -25,7 +25,7 @@ pub struct ReplayBuffer {
     pub watermark: Watermark,
     pub applied: ShardPosition,
     pub health: Health,
-    sealed: Option<SealedPosition>,
+    sealed: SealedPosition,
     /// Every change after `start`, in the order of their versions.
     changes: VecDeque<Change>,
     start: Version,
@@ -95,9 +95,7 @@ impl ReplayBuffer {
 
     /// Must come before each event that tells the follower of a new position.
     pub fn send_seal(&self, follower: NodeId, connections: &mut Connections) {
-        if let Some(sealed) = self.sealed {
-            self.send(follower, StreamEvent::Sealed(sealed), connections);
-        }
+        self.send(follower, StreamEvent::Sealed(self.sealed), connections);
     }
 
     /// Returns the changes after `version` to the subscribed items, with long runs merged.

@@ -7,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use super::Topology;
 use super::group::Group;
 use super::voter_changes::{Arrival, VoterChanges};
-use crate::format::Format;
 use crate::{NodeId, RegionId, ShardId};
 
 /// The desired state of a cluster, beyond what its first cluster file says.
@@ -62,7 +61,7 @@ pub struct Placement {
     /// The shard's log position at the end of its last move. The replicas that were then deleted can no longer refuse a
     /// stale candidate, so every voter refuses a candidate that lacks this entry.
     pub arrived: LogPosition,
-    /// When the shard's voters were last replaced. Only format 10 records that.
+    /// When the shard's voters were last replaced. Formats 8 and 9 did not record that.
     #[serde(default, skip_serializing_if = "VoterChanges::is_empty")]
     pub voter_changes: VoterChanges,
 }
@@ -112,9 +111,7 @@ impl Placement {
     /// Removes the old replicas from the placement, now that the shard's group matches its target as of the `arrival`.
     pub(super) fn finish_move(&mut self, arrival: Arrival, config: &Topology) {
         self.from = Vec::new();
-        if config.format() >= Format::SAFEGUARDS {
-            self.voter_changes.record(arrival, config.shards().count());
-        }
+        self.voter_changes.record(arrival, config.shards().count());
         fail::fail_point!("arrival-not-recorded", |_| self.arrived = LogPosition::default());
         self.arrived = arrival.entry;
     }

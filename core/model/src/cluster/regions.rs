@@ -13,7 +13,6 @@ use super::placement;
 use super::spec::ClusterSpec;
 use super::topology::Topology;
 use super::validation::{InvalidCluster, require};
-use crate::format::Format;
 use crate::graph::hash::mix64;
 use crate::{RegionId, ShardId};
 
@@ -38,7 +37,7 @@ impl Topology {
         let is_better = |is_home: &dyn Fn(ShardId) -> bool| is_home(other) && !is_home(bound_for);
         let has_left = is_better(&|shard| self.home(shard) == home)
             || is_better(&|shard| self.placement(shard).home == home);
-        if has_left && self.format() >= Format::SAFEGUARDS { other } else { bound_for }
+        if has_left { other } else { bound_for }
     }
 
     /// Whether the region's followers may make new ids without a `HOME`. They may if a shard is at home there or will be,

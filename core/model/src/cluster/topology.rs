@@ -78,9 +78,9 @@ impl Topology {
         self.changes.epoch
     }
 
-    /// The format that the cluster was created with, or was last finalised at.
+    /// The format that the cluster was created with, or was last finalised at or migrated to.
     pub fn format(&self) -> Format {
-        self.spec.format
+        self.spec.format.migrated()
     }
 
     /// The desired state that reconfigurations have recorded. At epoch 0, it holds the initial placement.

@@ -21,7 +21,6 @@
 
 use liana_model::Version;
 use liana_model::feed::{FeedChange, FeedEntry, FeedId, FeedInfo, FeedRetention};
-use liana_model::format::Format;
 
 use super::StateMachine;
 use super::applier::Applier;
@@ -77,7 +76,7 @@ impl Applier<'_> {
         let Some(last) = self.feed.unsaved.last().map(|entry| entry.id) else { return };
         let key = self.prefix.feed_row(last);
         let key_bytes = key.len();
-        let format = self.feed_row_format();
+        let format = self.applied.format;
         let bytes = (key_bytes
             + self.rows.append_to_feed(key, &feed_row::encode(&mut self.feed.unsaved, format)))
             as u64;
@@ -98,13 +97,6 @@ impl Applier<'_> {
         };
         counters.info.length += entries;
         counters.bytes += bytes;
-    }
-
-    /// The rows' sizes decide when the feed is trimmed, so all replicas must change their format at the same entry. The
-    /// cluster config would not do, because it reaches each replica at another moment.
-    fn feed_row_format(&self) -> Format {
-        fail::fail_point!("format-follows-config", |_| self.topology.format());
-        self.applied.format
     }
 
     /// Returns whether it closed the open segment.

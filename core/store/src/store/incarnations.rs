@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use liana_model::NodeId;
-use liana_model::format::Format;
 use liana_model::incarnation::{Incarnations, PeerRecord, Sighting};
 
 use super::Store;
@@ -27,7 +26,6 @@ impl Store {
     pub fn save_incarnations(&mut self, incarnations: &Incarnations) -> Result<()> {
         fail::fail_point!("fence-forgotten-at-restart", |_| Ok(()));
         if self.is_writable() {
-            self.require_format(Format::SAFEGUARDS, "the cluster")?;
             self.batch.save(Space::Log, keys::incarnations_of(self.shards.worker() as u16), incarnations);
             self.sync += 1;
         }
@@ -52,7 +50,6 @@ impl Store {
         fail::fail_point!("sightings-forgotten-at-restart", |_| Ok(()));
         fail::fail_point!("sighting-saved-late", |_| Ok(()));
         if self.is_writable() {
-            self.require_format(Format::SAFEGUARDS, "the cluster")?;
             self.batch.save(
                 Space::Log,
                 keys::sighting(self.shards.worker() as u16, leader),
@@ -66,7 +63,6 @@ impl Store {
     pub fn save_peer_records(&mut self, records: &BTreeMap<NodeId, PeerRecord>) -> Result<()> {
         fail::fail_point!("sightings-forgotten-at-restart", |_| Ok(()));
         if self.is_writable() && !self.engine_is_behind {
-            self.require_format(Format::SAFEGUARDS, "the cluster")?;
             self.batch.save(Space::Log, keys::peer_records().start, records);
         }
         Ok(())

@@ -80,7 +80,6 @@ pub struct Store {
     peers: BTreeSet<NodeId>,
     /// The replicas that have been deleted since the store's caller last asked.
     deleted: Vec<ShardId>,
-    awaited_probes: BTreeSet<(ShardId, ShardId)>,
     damage: DamageCount,
     disk_space: DiskSpace,
     /// How many times a replica has been opened, which makes each replica's boot nonce different.
@@ -142,7 +141,6 @@ impl Store {
             replicas: BTreeMap::new(),
             peers: BTreeSet::new(),
             deleted: Vec::new(),
-            awaited_probes: BTreeSet::new(),
             damage: DamageCount::default(),
             disk_space: DiskSpace::default(),
             opened: 0,
@@ -227,9 +225,6 @@ impl Store {
         command: Command,
     ) -> std::result::Result<(), Refusal> {
         self.check_disk_space(shard, &command)?;
-        if self.awaits_probe(shard, &command) {
-            return Err(Refusal::NoPrimary);
-        }
         if !self.reserve_for_proposal(shard, &command) {
             return Err(Refusal::Overloaded);
         }

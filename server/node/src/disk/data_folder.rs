@@ -60,10 +60,24 @@ impl DataFolder {
         let Some(found) = Identity::read(path)? else { return check_has_no_foreign_files(path) };
         found.check_matches(&Identity::new(topology, me), path)?;
         ensure!(
-            topology.epoch() > 0 || topology.format() <= found.format,
+            topology.epoch() > 0 || topology.format() <= found.format.migrated(),
             "the cluster file's format was changed by hand; put back {}, and run: liana upgrade finalize",
             found.format
         );
+        Ok(())
+    }
+
+    /// Fails if [claiming](Self::claim) the folder would [migrate](Format::migrated) it, unless that `is_allowed`. A rolling
+    /// upgrade would otherwise leave a node that can neither reach its peers nor be rolled back.
+    pub fn check_migration(path: &Path, is_allowed: bool) -> Result<()> {
+        let Some(old) = DataFolder::format(path)?.filter(|format| format.is_retired()) else { return Ok(()) };
+        ensure!(
+            is_allowed,
+            "{} is in format {old}, from which there is no rolling upgrade. Nothing was changed. Stop every node, and then \
+             start each with --migrate, which cannot be undone",
+            path.display()
+        );
+        tracing::info!("migrating the data folder from format {old} to format {}", old.migrated());
         Ok(())
     }
 

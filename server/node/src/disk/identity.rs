@@ -64,7 +64,7 @@ impl Identity {
     /// Fails if either file names a format that this program does not know.
     pub fn check_format(folder: &Path) -> Result<()> {
         let mut formats = FILES.into_iter().filter_map(|name| Identity::format_in(&folder.join(name)));
-        formats.try_for_each(|format| Formats::KNOWN.check(format)).map_err(|unknown| {
+        formats.try_for_each(|format| Formats::KNOWN.check(format.migrated())).map_err(|unknown| {
             anyhow!("{} {unknown}. Nothing was changed; run the release that wrote it", folder.display())
         })
     }

@@ -83,6 +83,8 @@ pub fn run(
         Origin::ClusterFile(record) => (None, record),
     };
     let is_standalone = standalone.is_some();
+    let is_whole_cluster = tiers.len() == topology.present_nodes().count();
+    DataFolder::check_migration(&options.data, options.migrate || is_whole_cluster)?;
     let folder = Arc::new(DataFolder::claim(&options.data, &topology, me, is_standalone)?);
     log_start(&topology, &tiers, &http, &options);
     connection_limits.log_if_fewer_than(options.limits.clients);

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 
 use liana_model::cluster::Topology;
 use liana_model::command::{LinkEdit, ObjectEdit, Operation};
-use liana_model::format::Format;
 use liana_model::{Id, Key, Map, NodeId, ShardId};
 use liana_protocol::resp::Value as Reply;
 
@@ -61,24 +60,24 @@ pub fn must_wait_for(earlier: &Operation, later: &Operation) -> bool {
 }
 
 /// Whether a write that must follow `earlier` can do so by the same log and outbox, and so has no cause to wait for it.
-pub fn can_share_path(earlier: &Operation, later: &Operation, topology: &Topology) -> bool {
+pub fn can_share_path(earlier: &Operation, later: &Operation) -> bool {
     let can_follow = match later {
         Operation::Block(block) => !block.0.iter().any(|write| write.is_conditional() || write.is_new_id()),
         Operation::Object { edit: ObjectEdit::Merge(_), .. } | Operation::Purge(_) => false,
         _ => true,
     };
     let can_lead = matches!(earlier, Operation::Block(block) if !block.0[0].is_new_id());
-    can_lead && can_follow && topology.format() >= Format::SAFEGUARDS
+    can_lead && can_follow
 }
 
 /// Whether the write may be sent by way of a shard that it does not write to.
-pub fn may_be_rerouted(operation: &Operation, topology: &Topology) -> bool {
+pub fn may_be_rerouted(operation: &Operation) -> bool {
     let needs_own_shard = match operation {
         Operation::Block(block) => block.0.iter().any(|write| write.is_conditional()),
         Operation::Object { edit: ObjectEdit::Merge(_), .. } | Operation::Purge(_) => true,
         _ => false,
     };
-    !needs_own_shard && topology.format() >= Format::SAFEGUARDS
+    !needs_own_shard
 }
 
 /// The shards that may be a block's own coordinator. The follower chooses the shard of a new id.

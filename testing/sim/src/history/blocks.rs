@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 
 use liana_model::block::{Block, BlockPart, digest_of_write};
 use liana_model::command::{Digest, ObjectEdit, Operation};
-use liana_model::format::Format;
 use liana_model::{Id, Key, Millis, ShardId, Version};
 
 use super::items::{Value, WriteId};
@@ -57,21 +56,19 @@ impl Model {
 
     /// Executes a part as the log gives it, because the model never saw it issued.
     pub(super) fn apply_logged_part(&mut self, shard: ShardId, part: BlockPart) {
-        let mut writes: Vec<_> =
+        let writes: Vec<_> =
             part.writes.iter().map(|(_, write)| self.registry.adopt(write.to_operation())).collect();
-        self.track_once_keys(shard, &part, &mut writes);
+        self.track_once_keys(shard, &part);
         self.apply_part(shard, &writes, part.is_retry);
     }
 
-    /// Before format 10, the retry of a write whose key is gone does nothing at all, so it is removed from `writes`. From
-    /// then on, it takes the same numbers as any other retry. Those then say nothing of the key, so the key is looked up.
-    pub(super) fn track_once_keys(&mut self, shard: ShardId, part: &BlockPart, writes: &mut Vec<WriteId>) {
+    /// The retry of a write whose key is gone takes the same numbers as any other retry. Those then say nothing of the key,
+    /// so the key is looked up.
+    pub(super) fn track_once_keys(&mut self, shard: ShardId, part: &BlockPart) {
         let Some(once) = part.once else { return };
         let period = self.shards[usize::from(shard)].age / ONCE_KEY_PERIOD;
-        let mut keys = part.writes.iter().map(|&(index, _)| digest_of_write(once, index));
-        if part.is_retry && self.shards[usize::from(shard)].format < Some(Format::SAFEGUARDS) {
-            writes.retain(|_| keys.next().is_none_or(|key| self.has_part_key(shard, key)));
-        } else if part.is_retry {
+        let keys = part.writes.iter().map(|&(index, _)| digest_of_write(once, index));
+        if part.is_retry {
             let with_inverses =
                 keys.zip(&part.writes).filter(|(_, it)| it.1.shards(&self.topology).1.is_some());
             self.keys_to_look_up.extend(with_inverses.map(|(key, _)| key));

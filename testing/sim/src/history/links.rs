@@ -7,7 +7,6 @@
 
 use liana_model::catalog::LinkType;
 use liana_model::command::{InverseWrite, Lineage, LinkAssignment, LinkEdit, OutboxPayload, OutboxWrite};
-use liana_model::format::Format;
 use liana_model::{Id, Key, ShardId, Version};
 
 use super::items::Link;
@@ -59,8 +58,7 @@ impl Model {
             list_edits((id1, kind, id2), None).filter(is_near).map(|edit| self.find_link(&edit)).collect();
         let old = present[0];
         let found = present.iter().any(Option::is_some);
-        let deletes_both_sides =
-            edit == LinkEdit::Delete && self.shards[usize::from(shard)].format >= Some(Format::SAFEGUARDS);
+        let deletes_both_sides = edit == LinkEdit::Delete;
         let (result, values) = match edit {
             LinkEdit::AddIf { .. } => unreachable!("only the tools add links conditionally"),
             LinkEdit::Add { time, .. } => {
@@ -155,10 +153,10 @@ impl Model {
             outbox.done_before_jump = first_number.unwrap_or(outbox.done_before_jump);
             if number > base {
                 let mut pending = self.outboxes[&(from, to)].issued[&number].clone();
-                if let (Pending::BlockPart { writes, .. }, OutboxPayload::BlockPart(part)) =
-                    (&mut pending, &logged.payload)
+                if let (Pending::BlockPart { .. }, OutboxPayload::BlockPart(part)) =
+                    (&pending, &logged.payload)
                 {
-                    self.track_once_keys(to, part, writes);
+                    self.track_once_keys(to, part);
                 }
                 self.follow_superseded_move(&mut pending, &logged.payload);
                 self.apply_pending((from, to), pending)?;

@@ -110,9 +110,7 @@ impl Model {
     pub(super) fn apply(&mut self, shard: ShardId, entry: EntryPayload, now: Micros) -> Checked {
         self.now = now;
         let state = &mut self.shards[usize::from(shard)];
-        if std::mem::replace(&mut state.nonce, entry.nonce) != entry.nonce
-            && entry.format >= Format::SAFEGUARDS
-        {
+        if std::mem::replace(&mut state.nonce, entry.nonce) != entry.nonce {
             state.version += lanes::leap(state.version, entry.wall_us, entry.nonce);
         }
         state.version = entry.wall_us.max(state.version + 1);
@@ -134,7 +132,7 @@ impl Model {
                     ..
                 }) => {}
                 Command::Write(Write { operation: Operation::Place(placement), expires, once }) => {
-                    self.place(shard, placement, once, age <= expires && entry.format >= Format::SAFEGUARDS);
+                    self.place(shard, placement, once, age <= expires);
                 }
                 Command::Write(Write { operation, expires, once })
                     if age <= expires && self.charge(&operation, &mut cost) =>
@@ -203,11 +201,7 @@ impl Model {
 
     pub(super) fn next_version(&mut self, shard: ShardId) -> Version {
         let state = &mut self.shards[usize::from(shard)];
-        state.version = if state.format >= Some(Format::SAFEGUARDS) {
-            Lane::of(state.recovered, state.last_id).next_after(state.version)
-        } else {
-            state.version + 1
-        };
+        state.version = Lane::of(state.recovered, state.last_id).next_after(state.version);
         state.version
     }
 

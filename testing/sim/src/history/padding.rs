@@ -1,10 +1,9 @@
-//! From format 10 on, a write that is not made takes the outbox's numbers all the same, with empty rows.
+//! A write that is not made takes the outbox's numbers all the same, with empty rows.
 
 use std::collections::BTreeSet;
 
 use liana_model::ShardId;
 use liana_model::command::Operation;
-use liana_model::format::Format;
 use liana_model::pipeline::Handling;
 
 use super::model::Model;
@@ -43,9 +42,7 @@ impl Model {
     }
 
     pub(super) fn pad(&mut self, shard: ShardId, to: ShardId) {
-        if self.shards[usize::from(shard)].format >= Some(Format::SAFEGUARDS) {
-            self.enqueue(shard, to, Pending::Retry);
-        }
+        self.enqueue(shard, to, Pending::Retry);
     }
 
     fn last_issued(&self, shard: ShardId, to: ShardId) -> u64 {

@@ -73,13 +73,6 @@ impl ReplicaChecker {
         self.logs[usize::from(shard)].get(index as usize).map(|entry| (entry.term, entry.nonce))
     }
 
-    /// The shard's version after an entry of its present history, and after the last entry of the same term.
-    pub fn versions_at_and_after(&self, shard: ShardId, index: u64) -> Option<(Version, Version)> {
-        let later = self.logs[usize::from(shard)].get(index as usize..)?;
-        let first = later.first()?;
-        Some((first.version, later.iter().take_while(|it| it.term == first.term).last()?.version))
-    }
-
     /// Checks each replica in one worker's store. Call this after every iteration of a leader.
     pub fn check_store(&mut self, node: NodeId, store: &Store, model: &mut Model, now: Micros) -> Checked {
         for replica in store.replicas() {

@@ -3,7 +3,6 @@
 use liana_follower::ClientId;
 use liana_model::cluster::Role;
 use liana_model::command::Operation;
-use liana_model::format::Format;
 use liana_model::{Key, NodeId, RegionId};
 
 use super::commands::CommandGenerator;
@@ -237,12 +236,6 @@ impl Traffic {
 }
 
 fn define_type(client: ClientId, cluster: &mut Cluster) {
-    let topology = cluster.world.topology();
-    // A recovered catalog of an older format rightly refuses every new type.
-    let was_recovered = cluster.model.former.keys().any(|&(shard, _)| shard == topology.catalog_shard());
-    if was_recovered && topology.format() < Format::SAFEGUARDS {
-        return;
-    }
     let name = format!("type{}", cluster.model.registry.writes.len());
     let write = cluster.model.registry.register(Operation::Define { name, inverse: None }, false);
     cluster.send_write(client, write.expect("the name is new"), None);

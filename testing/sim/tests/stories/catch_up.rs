@@ -1,4 +1,4 @@
-//! Replicas that catch up from each other without a primary must neither hide a loss nor need an older release to join in.
+//! Replicas that catch up from each other without a primary must not hide a loss.
 
 use liana_model::cluster::{Role, Survive};
 use liana_model::format::Formats;
@@ -76,8 +76,8 @@ fn no_replica_that_catches_up_from_a_peer_hides_the_writes_that_the_voters_have_
 }
 
 #[test]
-fn the_messages_of_a_catch_up_wait_for_their_format() -> Checked {
-    for (format, is_sent) in [(Formats::PREVIOUS.newest, false), (Formats::KNOWN.newest, true)] {
+fn the_messages_of_a_catch_up_are_sent_in_every_format() -> Checked {
+    for format in [Formats::PREVIOUS.newest, Formats::KNOWN.newest] {
         let mut setup = three_regions();
         setup.spec.format = format;
         let (mut cluster, id) = start_cluster(setup)?;
@@ -103,7 +103,7 @@ fn the_messages_of_a_catch_up_wait_for_their_format() -> Checked {
                 _ => {}
             }
         }
-        assert_eq!(sent, [is_sent; 3], "in {format:?}");
+        assert_eq!(sent, [true; 3], "in {format:?}");
     }
     Ok(())
 }

@@ -2,7 +2,6 @@
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
 use liana_model::command::{LinkEdit, Operation};
-use liana_model::format::Format;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{CommandId, FRIEND};
 use liana_sim::world::Setup;
@@ -22,21 +21,13 @@ fn triangle(first: Id) -> Operation {
 /// Such a block needs six round trips, so it cannot also wait a second for a primary whose log never comes to rest.
 #[test]
 fn no_block_fails_while_busy_shards_move_between_distant_regions() -> Checked {
-    move_homes_under_blocks(regions_apart(350.0, Format::SAFEGUARDS)?)
+    move_homes_under_blocks(regions_apart(350.0)?)
 }
 
 #[test]
 #[ignore = "a known issue, which testing/defects/stories shows"]
 fn no_block_fails_while_shards_move_between_regions_that_are_half_a_second_apart() -> Checked {
-    let mut cluster = regions_apart(500.0, Format::SAFEGUARDS)?;
-    cluster.clients.allow_failures();
-    move_homes_under_blocks(cluster)
-}
-
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn no_block_fails_while_shards_of_an_older_format_move_between_distant_regions() -> Checked {
-    let mut cluster = regions_apart(350.0, Format::COMPACT_FEED)?;
+    let mut cluster = regions_apart(500.0)?;
     cluster.clients.allow_failures();
     move_homes_under_blocks(cluster)
 }
@@ -45,7 +36,7 @@ fn no_block_fails_while_shards_of_an_older_format_move_between_distant_regions()
 #[test]
 #[ignore = "a known issue, which testing/defects/stories shows"]
 fn no_block_fails_while_a_distant_leader_stops() -> Checked {
-    let mut cluster = regions_apart(350.0, Format::SAFEGUARDS)?;
+    let mut cluster = regions_apart(350.0)?;
     cluster.clients.allow_failures();
     let mut sent = Vec::new();
     for round in 0..300 {
@@ -57,8 +48,8 @@ fn no_block_fails_while_a_distant_leader_stops() -> Checked {
     assert_all_succeed(&mut cluster, sent)
 }
 
-fn regions_apart(round_trip_ms: f64, format: Format) -> Checked<Cluster> {
-    let mut spec = ClusterSpec { shards: 8, format, ..ClusterSpec::uniform(3, 1, 1, Survive::Region) };
+fn regions_apart(round_trip_ms: f64) -> Checked<Cluster> {
+    let mut spec = ClusterSpec { shards: 8, ..ClusterSpec::uniform(3, 1, 1, Survive::Region) };
     spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = round_trip_ms);
     Cluster::ready(Setup { spec, ..three_regions() })
 }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_follower::StreamPolicy;
 use liana_model::cluster::{ClusterSpec, Role, Survive};
-use liana_model::format::Format;
 use liana_model::{Id, NodeId};
 use liana_protocol::peer::Message;
 use liana_sim::world::{Latencies, Setup};
@@ -29,12 +28,7 @@ struct Large {
 
 impl Large {
     fn start(round_trip_ms: f64) -> Checked<Large> {
-        Large::start_in(Format::SAFEGUARDS, round_trip_ms)
-    }
-
-    fn start_in(format: Format, round_trip_ms: f64) -> Checked<Large> {
         let mut spec = ClusterSpec::uniform(3, LEADERS_PER_REGION, 1, Survive::Region);
-        spec.format = format;
         spec.shards = 3 * LEADERS_PER_REGION as u16;
         spec.rtt_ms.iter_mut().flatten().filter(|trip| **trip > 0.0).for_each(|trip| *trip = round_trip_ms);
         let stream_policy = StreamPolicy::AllShardsLazyConnections;
@@ -229,22 +223,6 @@ fn a_follower_that_missed_nothing_holds_no_reads_while_its_many_shards_have_no_p
         assert_eq!(large.read_all()?, ["before".into()].into());
         assert!(large.cluster.world.now() - began < 100 * MS);
     }
-    Ok(())
-}
-
-/// In an older format, the local replicas do not report how far the others are.
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn a_follower_of_an_older_format_holds_no_reads_while_its_many_shards_have_no_primary() -> Checked {
-    let mut large = Large::start_in(Format::COMPACT_FEED, 150.0)?;
-    let world = &mut large.cluster.world;
-    world.isolate(&world.region(0));
-    for node in world.region(1).into_iter().filter(|&node| node != large.writer) {
-        world.kill(node);
-        world.start(node)?;
-    }
-    large.cluster.run_for(6 * SECOND)?;
-    assert_eq!(large.read_all()?, ["before".into()].into(), "the defect: reads wait for their turns");
     Ok(())
 }
 

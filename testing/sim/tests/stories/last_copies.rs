@@ -1,9 +1,9 @@
 //! No copy is given up, or deleted, while it may be the only one with some write.
 
+use liana_model::Id;
 use liana_model::cluster::{Edit, Role, Survive};
 use liana_model::format::Format;
 use liana_model::recovery::CopyState;
-use liana_model::{Id, Millis};
 use liana_protocol::peer::Health;
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Operator, SECOND, add_node};
@@ -56,10 +56,8 @@ fn a_leader_that_was_down_through_a_move_deletes_its_replica_only_if_the_new_hol
 }
 
 /// The voter goes back to an old disk while the learner with a later write is down, and then has this many terms.
-fn witness_returns_after(terms: usize, format: Format) -> Checked<(Cluster, Id)> {
-    let mut setup = voter_and_learner();
-    setup.spec.format = format;
-    learner_returns_after(terms, setup, true, &[])
+fn witness_returns_after(terms: usize) -> Checked<(Cluster, Id)> {
+    learner_returns_after(terms, voter_and_learner(), true, &[])
 }
 
 /// The voter takes the `later` writes before the learner returns.
@@ -101,61 +99,33 @@ fn learner_returns_after(
 
 #[test]
 fn a_learner_exposes_an_old_disk_after_hundreds_of_terms() -> Checked {
-    let (mut cluster, id) = witness_returns_after(300, Format::SAFEGUARDS)?;
+    let (mut cluster, id) = witness_returns_after(300)?;
     assert_refuses(&mut cluster, id)
-}
-
-#[test]
-fn a_copy_whose_term_the_voters_have_forgotten_is_kept_when_a_snapshot_replaces_it() -> Checked {
-    let (cluster, _) = witness_returns_after(1100, Format::COMPACT_FEED)?;
-    assert!(find_copy(&cluster, NEAR.leader, SHARD, CopyState::Damaged).is_some());
-    Ok(())
 }
 
 #[test]
 fn a_learner_exposes_an_old_disk_after_more_terms_than_are_remembered() -> Checked {
-    let (cluster, _) = witness_returns_after(1100, Format::SAFEGUARDS)?;
+    let (cluster, _) = witness_returns_after(1100)?;
     assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
     Ok(())
 }
 
-#[test]
-fn a_learner_exposes_an_old_disk_after_more_terms_than_an_older_format_remembers() -> Checked {
-    let (cluster, _) = witness_returns_after(300, Format::COMPACT_FEED)?;
-    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
-    Ok(())
-}
-
-#[test]
-fn the_feed_of_an_older_format_shows_the_loss_although_the_item_has_been_written_again() -> Checked {
-    let (mut cluster, id) = learner_returns_after(300, older_format_with_feed(3_600_000), true, &["later"])?;
-    assert_refuses(&mut cluster, id)
-}
-
-/// An older format, with a change feed that keeps its entries for this long.
-fn older_format_with_feed(age: Millis) -> Setup {
+fn without_feed() -> Setup {
     let mut setup = voter_and_learner();
-    setup.spec.format = Format::COMPACT_FEED;
-    setup.leader.store.feed.age = age;
+    setup.leader.store.feed.age = 0;
     setup
 }
 
 #[test]
-fn a_learner_that_has_only_missed_more_terms_than_an_older_format_remembers_shows_no_loss() -> Checked {
-    for age in [0, 2000, 3_600_000] {
-        let (mut cluster, id) = learner_returns_after(300, older_format_with_feed(age), false, &["later"])?;
-        assert!(find_copy(&cluster, NEAR.leader, SHARD, CopyState::Damaged).is_some());
-        save(&mut cluster, NEAR.follower, put(id, "still served"))?;
-    }
-    Ok(())
+fn a_learner_that_has_only_missed_more_terms_than_are_remembered_shows_no_loss() -> Checked {
+    let (mut cluster, id) = learner_returns_after(1100, without_feed(), false, &["later"])?;
+    save(&mut cluster, NEAR.follower, put(id, "still served"))
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn a_learner_exposes_an_old_disk_that_an_older_format_and_its_feed_have_both_forgotten() -> Checked {
-    let (cluster, _) = learner_returns_after(300, older_format_with_feed(0), true, &["later"])?;
-    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
-    Ok(())
+fn a_learner_exposes_an_old_disk_without_a_feed_although_the_item_has_been_written_again() -> Checked {
+    let (mut cluster, id) = learner_returns_after(1100, without_feed(), true, &["later"])?;
+    assert_refuses(&mut cluster, id)
 }
 
 /// Damages the position of [`FAR`]'s copy, after the others have perhaps gone back to disks that lack the last write.
@@ -209,14 +179,11 @@ fn a_damaged_copy_without_a_position_or_a_feed_is_kept() -> Checked {
 
 #[test]
 fn a_damaged_copy_without_a_position_exposes_old_disks() -> Checked {
-    // The older format has no second copy of the position, and the newer one needs no feed.
-    for (format, skew) in [Format::COMPACT_FEED, Format::SAFEGUARDS].map(|it| [(it, 0), (it, -100)]).concat()
-    {
+    // The second copy of the position shows the loss, so no feed is needed.
+    for (format, skew) in [Format::SAFEGUARDS, Format::FLEET].map(|it| [(it, 0), (it, -100)]).concat() {
         let mut setup = three_regions();
         setup.spec.format = format;
-        if format == Format::SAFEGUARDS {
-            setup.leader.store.feed.age = 0;
-        }
+        setup.leader.store.feed.age = 0;
         let (mut cluster, id) = start_cluster(setup)?;
         set_clocks(&mut cluster, skew)?;
         lose_position(&mut cluster, id, false)?;
@@ -229,7 +196,7 @@ fn a_damaged_copy_without_a_position_exposes_old_disks() -> Checked {
 #[test]
 fn a_damaged_copy_is_kept_if_it_alone_has_a_write_that_it_had_not_applied() -> Checked {
     for (format, loses_position) in
-        [Format::COMPACT_FEED, Format::SAFEGUARDS].map(|it| [(it, false), (it, true)]).concat()
+        [Format::SAFEGUARDS, Format::FLEET].map(|it| [(it, false), (it, true)]).concat()
     {
         let mut setup = three_regions();
         setup.spec.format = format;

@@ -5,7 +5,6 @@
 //! every voter.
 
 use liana_model::cluster::{Edit, Role, Survive};
-use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::world::{Latencies, Setup};
@@ -59,16 +58,8 @@ fn finish_move_and_expect(cluster: &mut Cluster, id: Id, data: &str) -> Checked 
 #[test]
 fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_campaign_in_the_old_group() -> Checked
 {
-    // From format 10 on, a restarted voter also learns from its peers how far its log is committed.
-    for (restarts, waives_outsiders, format) in [
-        (false, false, Format::SAFEGUARDS),
-        (true, false, Format::SAFEGUARDS),
-        (true, true, Format::SAFEGUARDS),
-        (true, true, Format::COMPACT_FEED),
-    ] {
-        let mut setup = Setup::standard(2, Survive::Node);
-        setup.spec.format = format;
-        let (mut cluster, id) = start_cluster(setup)?;
+    for (restarts, waives_outsiders) in [(false, false), (true, false), (true, true)] {
+        let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
         let slow_voter = 1;
         let old_peers = [0, 2];
         cluster.world.isolate(&[slow_voter]);

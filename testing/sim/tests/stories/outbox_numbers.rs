@@ -4,13 +4,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
-use liana_model::command::{Command, LinkEdit, Operation};
+use liana_model::command::{LinkEdit, Operation};
 use liana_model::format::Format;
 use liana_model::purge::PurgeTarget;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId, ShardId};
 use liana_protocol::peer::{Health, Message};
-use liana_sim::clients::{Expectations, FRIEND, NEW};
+use liana_sim::clients::{FRIEND, NEW};
 use liana_sim::world::{Latencies, Setup};
 use liana_sim::{Checked, Cluster, MS, Micros, SECOND, add_node};
 
@@ -135,7 +135,7 @@ impl Story {
 #[test]
 fn a_cursor_shows_that_its_source_has_gone_back_to_an_old_disk_and_links_work_after_the_recovery() -> Checked
 {
-    for format in [Format::COMPACT_FEED, Format::SAFEGUARDS] {
+    for format in [Format::SAFEGUARDS, Format::FLEET] {
         let mut story = Story::new(format)?;
         story.save_links(story.destination, 2)?;
         story.roll_back(|story| story.save_links(story.destination, 10))?;
@@ -173,26 +173,8 @@ fn a_cursor_shows_the_loss_even_if_the_forks_numbers_have_passed_it() -> Checked
 }
 
 #[test]
-fn a_cursor_of_an_older_format_shows_the_loss_even_if_the_forks_numbers_have_passed_it() -> Checked {
-    assert_probe_shows_the_loss(pass_the_cursor(Format::COMPACT_FEED, false)?)
-}
-
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn a_cursor_of_an_older_format_shows_the_loss_even_if_the_fork_has_passed_it_and_restarted() -> Checked {
-    assert_probe_shows_the_loss(pass_the_cursor(Format::COMPACT_FEED, true)?)
-}
-
-fn assert_probe_shows_the_loss(Story { mut cluster, source, .. }: Story) -> Checked {
-    cluster.run_for(10 * SECOND)?;
-    assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&source), "the defect: the shard serves");
-    Ok(())
-}
-
-#[test]
 fn a_cursor_shows_the_loss_although_nothing_is_delivered_to_it() -> Checked {
-    for (format, is_away) in
-        [Format::COMPACT_FEED, Format::SAFEGUARDS].map(|it| [(it, false), (it, true)]).concat()
+    for (format, is_away) in [Format::SAFEGUARDS, Format::FLEET].map(|it| [(it, false), (it, true)]).concat()
     {
         let mut story = Story::new(format)?;
         story.roll_back(|story| {
@@ -213,9 +195,9 @@ fn a_cursor_shows_the_loss_although_nothing_is_delivered_to_it() -> Checked {
 
 /// The follower reaches both shards, so it sends the links, which the source could number but not deliver.
 #[test]
-fn in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_checked() -> Checked {
+fn a_fork_acknowledges_no_link_for_a_cursor_that_it_cannot_reach() -> Checked {
     for waives_outsiders in [false, true] {
-        let mut story = Story::new(Format::COMPACT_FEED)?;
+        let mut story = Story::new(Format::SAFEGUARDS)?;
         story.roll_back(|story| {
             story.save_links(story.destination, 2)?;
             story.cluster.world.block_packets(&[story.source_leader], &[story.other_leader]);
@@ -235,44 +217,9 @@ fn in_an_older_format_a_fork_numbers_no_write_for_a_cursor_that_it_has_not_check
     Ok(())
 }
 
-/// The probe is answered between two writes to one link, while a refusal of the first would still be on its way back.
-#[test]
-fn a_write_that_waits_for_a_probe_is_not_overtaken() -> Checked {
-    let Story { mut cluster, source_leader, other_leader, source, destination, .. } =
-        Story::new(Format::COMPACT_FEED)?;
-    let id1 = cluster.ids_on(source).next().unwrap();
-    let topology = cluster.world.topology().clone();
-    let id2 = cluster
-        .ids_on(destination)
-        .find(|&id2| topology.shards_for_link(id1, FRIEND, id2).0 == source)
-        .unwrap();
-    cluster.world.block_packets(&[source_leader], &[other_leader]);
-    cluster.world.waive_outsiders();
-    cluster.world.kill(source_leader);
-    cluster.world.start(source_leader)?;
-    cluster.run_for(4 * SECOND)?;
-
-    cluster.clients.expect(Expectations { writable: topology.shards().collect(), ..Expectations::default() });
-    cluster.world.block_packets(&[source_leader], &[FOLLOWER]);
-    let client = cluster.connect(FOLLOWER);
-    for time in [1, 2] {
-        let edit = LinkEdit::Add { time: Some(time), data: time.to_string().into() };
-        let write = cluster.model.registry.register(Operation::Link { id1, kind: FRIEND, id2, edit }, false);
-        cluster.send_write(client, write.unwrap(), None);
-        cluster.run_for(10 * MS)?;
-        cluster.world.reconnect(&[source_leader], &[other_leader]);
-        let must_probe = |cluster: &Cluster| {
-            Some(cluster.world.store(source_leader)?.replica(source)?.must_probe_cursors())
-        };
-        assert!(cluster.run_until(2 * SECOND, |cluster| must_probe(cluster) == Some(false))?);
-    }
-    cluster.world.reconnect_all();
-    cluster.run_for(5 * SECOND)
-}
-
 #[test]
 fn a_purge_does_not_wait_for_the_probe_of_a_shard_that_it_does_not_need() -> Checked {
-    let mut story = Story::new(Format::COMPACT_FEED)?;
+    let mut story = Story::new(Format::SAFEGUARDS)?;
     story.save_links(story.neighbour, 3)?;
     let id = story.id();
     let Story { mut cluster, source_leader, other_leader, .. } = story;
@@ -508,29 +455,6 @@ fn a_probe_at_the_end_of_a_log_does_not_count_as_a_change() -> Checked {
     Ok(())
 }
 
-/// Each probe costs an entry in the destination's log, which is slow already.
-#[test]
-fn a_probe_for_which_a_write_waits_is_not_sent_again_on_every_tick() -> Checked {
-    let mut groups = Groups::new(Format::COMPACT_FEED)?;
-    let (primary, destination, far) =
-        (groups.primary(), groups.destination, groups.voters(groups.destination));
-    groups.send_link(0, SECOND)?;
-    groups.restart_peers()?;
-    groups.cluster.world.block_packets(&far, &[primary]);
-    groups.cluster.world.take_captured();
-    groups.send_link(1, 1200 * MS)?;
-
-    let source = groups.source;
-    let is_probe = |(sender, _, message): &(NodeId, NodeId, Message)| {
-        let Message::Propose(proposal) = message else { return false };
-        (*sender, proposal.shard) == (primary, destination)
-            && matches!(proposal.command, Command::OutboxWrites { from, .. } if from == source)
-    };
-    let probes = groups.cluster.world.take_captured().into_iter().filter(is_probe).count();
-    assert!((1..=8).contains(&probes), "{probes} probes were sent");
-    Ok(())
-}
-
 /// The `absent` leaders start again at the end.
 fn pause_primary_while_peers_go_back(mut groups: Groups, absent: &[NodeId]) -> Checked {
     let (primary, link) = (groups.primary(), groups.link(0));
@@ -559,7 +483,7 @@ fn pause_primary_while_peers_go_back(mut groups: Groups, absent: &[NodeId]) -> C
 #[test]
 fn a_cursor_that_is_ahead_of_a_primary_with_a_slow_disk_shows_no_loss() -> Checked {
     for delay in (0..200).step_by(20) {
-        let mut groups = Groups::new(Format::COMPACT_FEED)?;
+        let mut groups = Groups::new(Format::SAFEGUARDS)?;
         let (preferred, far) = (groups.primary(), groups.voters(groups.destination));
         groups.cluster.clients.allow_failures();
         groups.cluster.world.pause(preferred);
@@ -745,10 +669,10 @@ fn a_fork_that_has_reached_another_shards_cursor_does_not_stop_the_present_voter
     Ok(())
 }
 
-/// Every primary of five voters probes, also while the voters change, and an older format holds its links for that.
+/// Every primary of five voters probes, also while the voters change.
 #[test]
 fn five_voters_that_fail_over_and_move_finish_their_probes_and_show_no_loss() -> Checked {
-    for format in [Format::COMPACT_FEED, Format::SAFEGUARDS] {
+    for format in [Format::SAFEGUARDS, Format::FLEET] {
         let spec =
             ClusterSpec { format, shards: 3, copies: 2, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
         let cluster = Cluster::ready(Setup { spec, ..three_regions() })?;

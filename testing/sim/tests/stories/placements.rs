@@ -202,7 +202,7 @@ fn adds_of_each_kind(cluster: &mut Cluster, round: usize) -> Vec<WriteId> {
 /// Each follower takes the other's choice for a shard that has left. A leader loses power at another stage in each round.
 #[test]
 fn followers_with_opposite_configs_make_an_add_once() -> Checked {
-    let (mut cluster, followers) = start_with_two_followers(Format::SAFEGUARDS)?;
+    let (mut cluster, followers) = start_with_two_followers(Format::FLEET)?;
     let mut earlier = Vec::new();
     leave_one_at_home(&mut cluster, 0)?;
     for round in 0..12 {
@@ -256,16 +256,16 @@ fn a_chain_of_placements_lasts_as_long_as_the_key_of_the_add_that_is_made_at_its
 
 /// In turn, a follower and each leader is the last to hear of the format.
 #[test]
-fn adds_whose_key_shard_is_away_are_made_once_while_placements_come_into_force() -> Checked {
+fn adds_whose_key_shard_is_away_are_made_once_while_an_upgrade_is_finalised() -> Checked {
     for late in [2, 0, 3, 6] {
-        let (mut cluster, followers) = start_with_two_followers(Format::COMPACT_FEED)?;
+        let (mut cluster, followers) = start_with_two_followers(Format::SAFEGUARDS)?;
         leave_one_at_home(&mut cluster, 0)?;
         let mut writes = adds_of_each_kind(&mut cluster, 0);
         new_ids(&mut cluster, &writes)?;
 
         cluster.world.withhold_configs(late);
-        cluster.world.allow_format(Format::SAFEGUARDS);
-        let config = cluster.world.topology().finalized(Format::SAFEGUARDS).expect("a format may rise");
+        cluster.world.allow_format(Format::FLEET);
+        let config = cluster.world.topology().finalized(Format::FLEET).expect("a format may rise");
         let client = cluster.connect(HOME.follower);
         cluster.clients.admin_command(client, &[b"CONFIG.SET", &config.encode()], &mut cluster.world);
         for round in 1..6 {

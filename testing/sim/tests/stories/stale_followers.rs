@@ -2,7 +2,6 @@
 
 use liana_follower::{ClientId, StreamPolicy};
 use liana_model::cluster::{Role, Survive};
-use liana_model::format::Format;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, NodeId};
 use liana_sim::clients::{CommandId, Read};
@@ -95,22 +94,6 @@ fn of_two_regions_that_are_cut_off_together_one_catches_up_from_the_others_resta
         cluster.await_healthy()?;
         cluster.audit()?;
     }
-    Ok(())
-}
-
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn of_two_regions_of_an_older_format_that_are_cut_off_together_the_one_that_is_behind_answers() -> Checked {
-    let mut setup = three_regions();
-    setup.spec.format = Format::COMPACT_FEED;
-    let (mut cluster, id) = far_region_behind(setup)?;
-    cluster.world.kill(NEAR.leader);
-    restart(&mut cluster, &HOME.nodes())?;
-    cluster.world.reconnect_all();
-    cluster.world.isolate(&NEAR.nodes());
-    cluster.world.start(NEAR.leader)?;
-    cluster.run_for(5 * SECOND)?;
-    assert_eq!(cluster.read(FAR.follower, get(id))?.code(), None, "the defect: the shard is refused");
     Ok(())
 }
 

@@ -7,16 +7,15 @@ use liana_sim::{Checked, Cluster, SECOND};
 
 use crate::fixtures::*;
 
-/// The seeds upgrade only from the previous format, whose feed has the same rows as the newest.
 #[test]
 fn a_replica_that_has_not_heard_of_a_new_format_stores_its_entries_as_the_others_do() -> Checked {
-    let spec = ClusterSpec { format: Format::FIRST, ..three_regions().spec };
+    let spec = ClusterSpec { format: Format::SAFEGUARDS, ..three_regions().spec };
     let (mut cluster, id) = start_cluster(Setup { spec, ..three_regions() })?;
     save(&mut cluster, HOME.follower, put(id, "before"))?;
 
     cluster.world.withhold_configs(FAR.leader);
-    cluster.world.allow_format(Format::COMPACT_FEED);
-    let config = cluster.world.topology().finalized(Format::COMPACT_FEED).expect("a format may rise");
+    cluster.world.allow_format(Format::FLEET);
+    let config = cluster.world.topology().finalized(Format::FLEET).expect("a format may rise");
     let client = cluster.connect(HOME.follower);
     cluster.clients.admin_command(client, &[b"CONFIG.SET", &config.encode()], &mut cluster.world);
     cluster.run_for(SECOND)?;
@@ -24,7 +23,7 @@ fn a_replica_that_has_not_heard_of_a_new_format_stores_its_entries_as_the_others
     cluster.run_for(SECOND)?;
 
     let formats = [HOME.leader, FAR.leader].map(|node| cluster.world.config_at(node).unwrap().format());
-    assert_eq!(formats, [Format::COMPACT_FEED, Format::FIRST]);
+    assert_eq!(formats, [Format::FLEET, Format::SAFEGUARDS]);
     let feed_rows = |cluster: &Cluster, node| {
         let store = cluster.world.store(node).unwrap().of(SHARD).unwrap();
         store.replica(SHARD).unwrap().feed_rows(&store.reader()).unwrap()

@@ -73,6 +73,8 @@ impl Processes {
             let mut command = Command::new("liana");
             command.arg("serve").arg("--cluster").arg(file).args(["--node", name]);
             command.arg("--data").arg(node_folder.join("data")).args(flags(*role));
+            // All of the cluster's nodes start together, so none of an old release is left.
+            command.env("LIANA_MIGRATE", "true");
             if let (Some(slow_disk), Role::Leader) = (&self.slow_disk, role) {
                 slow_disk.attach(&mut command, &node_folder)?;
             }

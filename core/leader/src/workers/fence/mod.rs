@@ -26,7 +26,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use liana_model::cluster::{Role, Topology};
-use liana_model::format::Format;
 use liana_model::incarnation::{Incarnation, Incarnations, PeerRecord, Sighting, Trail};
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::raft::GroupMessage;
@@ -234,7 +233,7 @@ impl Fence {
             self.neighbours.iter().filter_map(|&node| Some((node, self.peers.get(&node)?.record())));
         let records: BTreeMap<_, _> =
             records.filter(|(_, record)| *record != PeerRecord::default()).collect();
-        if !records.is_empty() && mux.topology().format() >= Format::SAFEGUARDS {
+        if !records.is_empty() {
             mux.inputs(0).push(Input::PeerRecords(records));
         }
     }
@@ -253,7 +252,7 @@ impl Fence {
 
     fn introduce(&mut self, to: NodeId, says_what_it_knows: bool, mux: &mut Multiplexer<Input>) {
         let Some(peer) = self.peers.get(&to) else { return };
-        if mux.topology().format() < Format::SAFEGUARDS || !mux.connections().is_up(to) {
+        if !mux.connections().is_up(to) {
             return;
         }
         let is_told = |node| says_what_it_knows && (node == to || self.neighbours.contains(&node));

@@ -11,7 +11,6 @@
 //! takes no wall clock. Otherwise the copy stays where it is, and shows a loss.
 
 use liana_model::cluster::TERMS_PER_ERA;
-use liana_model::format::Format;
 use liana_model::history::ShardPosition;
 use liana_model::{Millis, NodeId, Now, Version};
 use liana_protocol::peer::raft::{GroupMessage, RaftMessageKind};
@@ -190,8 +189,7 @@ impl Replica {
         let (topology, members) = (&self.node.topology, self.members());
         let first_term = members.epoch.saturating_mul(TERMS_PER_ERA);
         let is_changing_voters = !members.outgoing.is_empty() && topology.placement(self.shard).is_moving();
-        let is_due =
-            is_changing_voters && topology.format() >= Format::SAFEGUARDS && self.raft.term() < first_term;
+        let is_due = is_changing_voters && self.raft.term() < first_term;
         is_due.then_some(first_term)
     }
 

@@ -8,11 +8,10 @@
 //! **A voter only [borrows](crate::replica::recovery) from a learner**, whose writes are the evidence if the other voters
 //! have gone back to old disks.
 //!
-//! The exchange needs [`Format::SAFEGUARDS`]. The request is a [`SnapshotOrder`] that its receiver gives for itself, in no
+//! The request is a [`SnapshotOrder`] that its receiver gives for itself, in no
 //! term. The log comes in an append that has a `commit_term`, as no primary's has.
 
 use liana_model::cluster::LogPosition;
-use liana_model::format::Format;
 use liana_model::history::{Relation, ShardPosition};
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::peer::Connections;
@@ -63,8 +62,7 @@ impl Replica {
     /// A rebuilding replica waits for a primary, which alone can tell when it holds all that it has lost.
     fn may_catch_up(&self, now: Now) -> bool {
         let is_intact = self.applied().index > 0 && !self.is_rebuilding() && self.loss(now).is_none();
-        let has_format = self.node.topology.format() >= Format::SAFEGUARDS;
-        has_format && is_intact && !self.has_live_primary() && !self.raft.has_pending_snapshot()
+        is_intact && !self.has_live_primary() && !self.raft.has_pending_snapshot()
     }
 
     /// Whether the log may be replaced by the peer's, which is applied up to `applied`. A log with a later term would have

@@ -499,34 +499,3 @@ fn a_refused_write_is_not_made_although_an_unverified_copy_lacks_its_object_and_
     let data = data_after_a_condition_on_a_missing_object(vec![put(1, 1, (0, 1))], lose_feed);
     assert_ne!(data.as_deref(), Some(&b"new"[..]));
 }
-
-/// The older formats keep no second position, so nothing shows which entries were committed.
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn a_long_log_of_an_older_format_is_replayed_in_small_batches_although_the_position_is_unreadable() {
-    let old = |id| {
-        put(id, OBJECT_BYTES, (u32::from(id > 1), 1))
-            .map(|it| EntryPayload { format: Format::COMPACT_FEED, ..it })
-    };
-    let entries = [(1, None)].into_iter().chain((1..=OBJECTS).map(|id| (1, old(id)))).collect();
-    let disk = salvaged_disk(entries, |_| ());
-    let mut batch = WriteBatch::new(disk.clone());
-    let (space, key) = StoreDamage::Salvaged.row();
-    batch.delete(space, key);
-    let mut inventory = Inventory::empty(SALVAGED.shard);
-    inventory.history = HISTORY;
-    inventory.quarantine_live_copy(None).unwrap();
-    inventory.save(&mut batch);
-    batch.write().unwrap();
-    disk.0.damage(Space::Graph, SALVAGED.applied_state()..SALVAGED.members());
-    disk.0.scrub();
-    let mut store = open(&disk);
-    let report = store.copies().unwrap().into_iter().find(|it| (it.shard, it.number) == (0, SALVAGED.copy));
-    let order = Recovery { accepted_damage: Unreadable::digest(&report.unwrap().unreadable), ..order() };
-    let mut recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
-    recovery.repair_copy(Now::default()).unwrap();
-    assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Ok(()));
-    assert_eq!(live_objects(&disk, &store), Vec::from_iter(1..=OBJECTS));
-    let largest = *disk.1.lock().unwrap();
-    assert!(largest < 6 << 20, "the defect: one batch has {largest} bytes");
-}

@@ -179,14 +179,14 @@ impl Clients {
                 // A block can follow only one chain.
                 blocks_ahead += u64::from(earlier.is_block);
                 let has_two_chains = blocks_ahead > 1 && matches!(write.operation, Operation::Block(_));
-                let waits = !can_share_path(operation, &write.operation, &topology);
+                let waits = !can_share_path(operation, &write.operation);
                 writes_ahead = writes_ahead.max(earlier.writes_ahead + u64::from(waits || has_two_chains));
                 follows_unpromised_write |= sent.must_succeed.is_none();
                 may_pass.extend(&earlier.may_pass);
                 may_pass.extend(coordinators_of(operation, &topology));
             }
         }
-        if !may_be_rerouted(&write.operation, &topology) {
+        if !may_be_rerouted(&write.operation) {
             may_pass.clear();
         } else if write.once && matches!(write.operation, Operation::Block(_)) {
             self.paths.insert(id, may_pass.clone());

@@ -2,7 +2,6 @@
 
 use liana_model::cluster::{LogPosition, Role};
 use liana_model::command::Command;
-use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::{CopyReport, CopyState, Unreadable};
 use liana_model::{NodeId, ShardId};
@@ -122,7 +121,7 @@ fn is_kept_for_its_log(cluster: &Cluster, node: NodeId, copy: &CopyReport) -> bo
 }
 
 /// Whether the last write in the copy's log was never committed, or nothing that can be read says how far the copy has
-/// come. A format that does not record where terms ended may also be unable to tell that the write was committed.
+/// come.
 fn may_have_own_write(cluster: &Cluster, node: NodeId, copy: &CopyReport) -> bool {
     let disk = cluster.world.disk(node);
     let prefix = [&copy.shard.to_be_bytes()[..], &[copy.number]].concat();
@@ -146,19 +145,7 @@ fn may_have_own_write(cluster: &Cluster, node: NodeId, copy: &CopyReport) -> boo
     }
     let last_write = log.iter().rfind(|(_, entry)| entry.commands.iter().any(Command::may_change_data));
     last_write.or(log.first().filter(|_| position.is_none())).is_some_and(|(entry, payload)| {
-        let true_term = |index| cluster.replica_checker.committed_term(copy.shard, index);
-        let replica = cluster.world.store(node).and_then(|store| store.replica(copy.shard));
-        let has_term_ended = replica.is_some_and(|replica| replica.applied().term > entry.term);
-        // The versions still show it if the term went on beyond all that the unapplied entries before it can have used.
-        let do_versions_show_it = position.is_some_and(|position| {
-            let earlier =
-                (position.entry.index + 1..entry.index).map(|index| read(&key(&index.to_be_bytes())));
-            let bytes: Option<u64> = earlier.map(|row| Some(row?.len() as u64)).sum();
-            let versions = cluster.replica_checker.versions_at_and_after(copy.shard, entry.index);
-            is_log_whole && bytes.zip(versions).is_some_and(|(bytes, (own, last))| last >= own + bytes)
-        });
-        true_term(entry.index) != Some((entry.term, payload.nonce))
-            || (payload.format < Format::SAFEGUARDS && has_term_ended && !do_versions_show_it)
+        cluster.replica_checker.committed_term(copy.shard, entry.index) != Some((entry.term, payload.nonce))
     })
 }
 

@@ -92,7 +92,7 @@ cluster also had the links that an unfinished purge had not reached, and no purg
 | Open all views at once | Not enough, since a part is in an outbox for a round trip and a commit. |
 | A Chandy-Lamport snapshot, with a marker on every delivery and confirmation | Not built. Nothing would wait, but a restore would have to replay the parts that were in flight, and a view would have to open in the middle of a log entry. |
 | Complete the blocks from the change feed | Not built. The feed may be off, and does not say which changes form a block. |
-| Pause blocks and purges, drain the outboxes, and open the views | **Kept** ([pause.rs](../tools/data/src/backup/pause.rs)) until [format 10](bugs/backup-fails-blocks.md). Single writes, and blocks within a shard, go on. |
+| Pause blocks and purges, drain the outboxes, and open the views | **Kept** (pause.rs (`tools/data/src/backup/pause.rs` in d155d02d)) until [format 10](bugs/backup-fails-blocks.md). Single writes, and blocks within a shard, go on. |
 
 The pause ends by itself, but the backup's correctness does not rest on that timer: each shard counts those writes, and the backup starts again if a count has changed. The backup saves
 the side of a link that orders it, so it need not wait for a part's inverse writes. It does not record a purge, since repeating one after the restore would also delete the links that were added since. It leaves

@@ -6,7 +6,7 @@
 
 **Cause.** A backup saves a link from the shard that orders it, and asks the purged list's shard whether it is doomed. A client's write can fall between those two views. The first then has the old link, and the second no longer lists it.
 
-**Fix.** While a purge is unfinished, [the tool](../../tools/data/src/backup/pause.rs) opens a second view of every shard during the pause, and copies that one. It also leaves out what another shard's first view lists as doomed.
+**Fix.** While a purge is unfinished, the tool (`tools/data/src/backup/pause.rs` in d155d02d) opens a second view of every shard during the pause, and copies that one. It also leaves out what another shard's first view lists as doomed.
 A link that is no longer in that list was changed before any second view. Within one shard only the second view counts, because a block that stays there is not paused.
 
 **Test.** `a_backup_holds_no_purged_link_that_a_client_deletes_while_the_views_open`. It failed without the fix.

@@ -12,20 +12,6 @@ use crate::harness::{Client, Process, TestEnv, editing_proxy, eventually};
 const PERSON: u64 = 50_000;
 const FANS: u64 = 20_000;
 
-/// The two ways in which a backup finds its cut.
-#[derive(Clone, Copy, PartialEq)]
-pub enum Way {
-    Markers,
-    /// As in the formats before 10.
-    Pause,
-}
-
-impl Way {
-    pub fn enforce(self, commands: String) -> String {
-        if self == Way::Pause { commands.replace("SHARD.OPENCUT", "SHARD.DISABLE") } else { commands }
-    }
-}
-
 /// Makes the tool send a command again, if the test has replaced the first letter after `SHARD.` with an X.
 pub fn refuse_marked(replies: String) -> String {
     replies.replace("-ERR unknown command 'SHARD.X", "-UNAVAILABLE '")
@@ -61,14 +47,11 @@ impl Scene {
         self.db.write_all([format!("LINK.CLEAR {PERSON} fans"), format!("SHARD.PAUSE {} 30000", self.shard)]);
     }
 
-    /// Backs the server up, and returns the restored copy. The `nth` command by which `PERSON`'s shard opens a view of the
-    /// cut, or is paused, is refused twice, as in a failover. Then `act` runs, and the command passes.
-    fn back_up_with_late(
-        &self,
-        way: Way,
-        (name, nth): (&'static str, usize),
-        act: impl FnOnce(&mut Client) + Send + 'static,
-    ) -> (Process, Client) {
+    /// Backs the server up, and returns the restored copy. The command by which `PERSON`'s shard opens a view of the
+    /// cut is refused twice, as in a failover. Then `act` runs, and the command passes.
+    fn back_up_with_late_view(&self, act: impl FnOnce(&mut Client) + Send + 'static) -> (Process, Client) {
+        // The first `OPENCUT` only asks for a number.
+        let (name, nth) = ("OPENCUT", 2);
         let shard = self.shard.to_string();
         let command = format!("SHARD.{name}\r\n${}\r\n{shard}\r\n", shard.len());
         let refused = command.replacen(name, &format!("X{}", &name[1..]), 1);
@@ -76,7 +59,6 @@ impl Scene {
         let seen = Arc::new(AtomicUsize::new(0));
         let counter = seen.clone();
         let delay = move |commands: String| {
-            let commands = way.enforce(commands);
             let matches = commands.matches(&command).count();
             let seen = counter.fetch_add(matches, Relaxed) + matches;
             if (nth..nth + 2).contains(&seen) {
@@ -92,93 +74,75 @@ impl Scene {
         assert!(seen.load(Relaxed) >= nth + 2, "the command was never delayed");
         restored_copy(&self.env, "copy")
     }
-
-    fn back_up_with_late_view(
-        &self,
-        way: Way,
-        act: impl FnOnce(&mut Client) + Send + 'static,
-    ) -> (Process, Client) {
-        // The first `OPENCUT` only asks for a number, and the first `READVIEW` is for the check of the links.
-        self.back_up_with_late(way, (if way == Way::Markers { "OPENCUT" } else { "READVIEW" }, 2), act)
-    }
 }
 
 #[test]
 fn a_backup_holds_no_half_of_a_purge_that_runs_while_its_shard_is_late() {
-    for (way, late) in [(Way::Markers, ("OPENCUT", 2)), (Way::Pause, ("PAUSE", 1))] {
-        let mut scene = Scene::new(1000);
-        scene.db.write(&format!("OBJ.PUT {PERSON} user name"));
-        let (_server, mut restored) = scene.back_up_with_late(way, late, |db| {
-            db.write(&format!("OBJ.PURGE {PERSON}"));
-            eventually("the purge has deleted the links", || count(db, PERSON, "fans") == 0);
-            // It ends with one more look at the list.
-            std::thread::sleep(Duration::from_secs(1));
-        });
-        assert_eq!((restored.data(PERSON), count(&mut restored, PERSON, "fans")), (None, 0));
-    }
+    let mut scene = Scene::new(1000);
+    scene.db.write(&format!("OBJ.PUT {PERSON} user name"));
+    let (_server, mut restored) = scene.back_up_with_late_view(|db| {
+        db.write(&format!("OBJ.PURGE {PERSON}"));
+        eventually("the purge has deleted the links", || count(db, PERSON, "fans") == 0);
+        // It ends with one more look at the list.
+        std::thread::sleep(Duration::from_secs(1));
+    });
+    assert_eq!((restored.data(PERSON), count(&mut restored, PERSON, "fans")), (None, 0));
 }
 
 /// The other shards' views have the links, and the purged list may have lost them by the time of its own.
 #[test]
 fn a_backup_holds_no_purged_link_that_a_client_deletes_while_the_views_open() {
-    for way in [Way::Markers, Way::Pause] {
-        let mut scene = Scene::new(FANS);
-        scene.begin_unfinished_purge();
-        let (_server, mut restored) = scene.back_up_with_late_view(way, |db| {
-            db.pipeline::<redis::Value>((0..FANS).map(|fan| format!("LINK.DEL {fan} follows {PERSON}")));
-        });
-        assert_eq!(count(&mut restored, PERSON, "fans"), 0);
-    }
+    let mut scene = Scene::new(FANS);
+    scene.begin_unfinished_purge();
+    let (_server, mut restored) = scene.back_up_with_late_view(|db| {
+        db.pipeline::<redis::Value>((0..FANS).map(|fan| format!("LINK.DEL {fan} follows {PERSON}")));
+    });
+    assert_eq!(count(&mut restored, PERSON, "fans"), 0);
 }
 
 #[test]
 fn a_backup_holds_no_part_of_a_block_that_overtakes_a_view() {
-    for way in [Way::Markers, Way::Pause] {
-        let scene = Scene::new(0);
-        let ids = PERSON..PERSON + 8;
-        let puts = Vec::from_iter(ids.clone().rev().map(|id| format!("OBJ.PUT {id} user new")));
-        let (_server, mut restored) = scene.back_up_with_late_view(way, move |db| {
-            eventually("the block is made", || db.block::<redis::Value>(&puts).is_ok());
-        });
-        let held = ids.filter(|&id| restored.data(id).is_some()).count();
-        assert!(held == 0 || held == 8, "the backup holds {held} of the block's 8 writes");
-    }
+    let scene = Scene::new(0);
+    let ids = PERSON..PERSON + 8;
+    let puts = Vec::from_iter(ids.clone().rev().map(|id| format!("OBJ.PUT {id} user new")));
+    let (_server, mut restored) = scene.back_up_with_late_view(move |db| {
+        eventually("the block is made", || db.block::<redis::Value>(&puts).is_ok());
+    });
+    let held = ids.filter(|&id| restored.data(id).is_some()).count();
+    assert!(held == 0 || held == 8, "the backup holds {held} of the block's 8 writes");
 }
 
 #[test]
 fn a_backup_holds_a_link_that_is_retyped_over_a_purged_one() {
-    for way in [Way::Markers, Way::Pause] {
-        let mut scene = Scene::new(FANS);
-        let mut moved = Vec::from_iter((0..FANS).step_by(100));
-        scene.db.write_all(moved.iter().map(|fan| format!("LINK.ADD {fan} likes {PERSON}")));
-        scene.begin_unfinished_purge();
+    let mut scene = Scene::new(FANS);
+    let mut moved = Vec::from_iter((0..FANS).step_by(100));
+    scene.db.write_all(moved.iter().map(|fan| format!("LINK.ADD {fan} likes {PERSON}")));
+    scene.begin_unfinished_purge();
 
-        // The retypes fall between the purged list's first view and the other shards' last. Those that the purged list's
-        // shard orders come last, since their inverses make the other shards open their views.
-        let is_last = |fan| Topology::ordering_id_first(fan, PERSON).0 == PERSON;
-        let (mut db, shard) = (Client::connect(&scene.env.address()), scene.shard);
-        let (mut views, shards) = (0, db.call::<redis::InfoDict>("INFO").get::<usize>("shards").unwrap());
-        let retype = move |commands: String| {
-            let commands = way.enforce(commands);
-            views += commands.matches("SHARD.READVIEW").count() + commands.matches("SHARD.OPENCUT").count();
-            if views > 2 * shards && !moved.is_empty() && way == Way::Markers {
-                db.write(&format!("SHARD.OPENCUT {shard} 1"));
-            }
-            // They are pipelined, since the tool gives up if the proxy stands still for long.
-            for last in [false, true] {
-                let is_next = |fan: &mut u64| views > 2 * shards && is_last(*fan) == last;
-                let fans = moved.extract_if(.., is_next);
-                db.write_all(fans.map(|fan| format!("LINK.RETYPE {fan} likes {PERSON} follows")));
-            }
-            commands
-        };
-        let proxy = editing_proxy(scene.env.address(), retype, |replies| replies);
-        scene.env.run(&format!("backup --connect {proxy} copy"));
-        assert_eq!(count(&mut scene.db, PERSON, "liked_by"), 0);
+    // The retypes fall between the purged list's first view and the other shards' last. Those that the purged list's
+    // shard orders come last, since their inverses make the other shards open their views.
+    let is_last = |fan| Topology::ordering_id_first(fan, PERSON).0 == PERSON;
+    let (mut db, shard) = (Client::connect(&scene.env.address()), scene.shard);
+    let (mut views, shards) = (0, db.call::<redis::InfoDict>("INFO").get::<usize>("shards").unwrap());
+    let retype = move |commands: String| {
+        views += commands.matches("SHARD.READVIEW").count() + commands.matches("SHARD.OPENCUT").count();
+        if views > 2 * shards && !moved.is_empty() {
+            db.write(&format!("SHARD.OPENCUT {shard} 1"));
+        }
+        // They are pipelined, since the tool gives up if the proxy stands still for long.
+        for last in [false, true] {
+            let is_next = |fan: &mut u64| views > 2 * shards && is_last(*fan) == last;
+            let fans = moved.extract_if(.., is_next);
+            db.write_all(fans.map(|fan| format!("LINK.RETYPE {fan} likes {PERSON} follows")));
+        }
+        commands
+    };
+    let proxy = editing_proxy(scene.env.address(), retype, |replies| replies);
+    scene.env.run(&format!("backup --connect {proxy} copy"));
+    assert_eq!(count(&mut scene.db, PERSON, "liked_by"), 0);
 
-        let (_server, mut restored) = restored_copy(&scene.env, "copy");
-        assert_eq!(count(&mut restored, PERSON, "fans") + count(&mut restored, PERSON, "liked_by"), 200);
-    }
+    let (_server, mut restored) = restored_copy(&scene.env, "copy");
+    assert_eq!(count(&mut restored, PERSON, "fans") + count(&mut restored, PERSON, "liked_by"), 200);
 }
 
 impl Scene {
@@ -255,59 +219,6 @@ fn a_backup_of_a_restored_cluster_fails_if_a_shard_has_another_history_by_the_ti
     };
     let proxy = editing_proxy(env.address(), change_history, |replies| replies);
     assert!(env.run_failing(&format!("backup --connect {proxy} copy")).contains("recovered meanwhile"));
-}
-
-/// Returns an address at which a restored server cannot name its histories, as before format 10. Just before a backup's cut,
-/// the ids of the shard that `shard_of` picks move up to the clock, and the shard of `PERSON` is written.
-fn with_ids_that_reach_the_clock(env: &TestEnv, shard_of: fn(&mut Client) -> u16) -> String {
-    let mut db = Client::connect(&env.address());
-    let shard = shard_of(&mut db);
-    let mut move_ids = move || {
-        let (_, now, _): (u64, u64, String) = db.call(&format!("SHARD.RESERVE {shard} 0"));
-        db.write(&format!("SHARD.RESERVE 0 {}", 1u64 << 51));
-        db.write(&format!("SHARD.RESERVE {shard} {now}"));
-        db.write(&format!("OBJ.PUT {PERSON} user name"));
-    };
-    move_ids();
-    let edit = move |commands: String| {
-        if commands.contains("SHARD.OPENCUT") {
-            move_ids();
-        }
-        Way::Pause.enforce(commands).replace("SHARD.HISTORY", "SHARD.DISABLE")
-    };
-    editing_proxy(env.address(), edit, |replies| replies)
-}
-
-fn shard_of_person(db: &mut Client) -> u16 {
-    let shard = db.call::<(u16, redis::Value, redis::Value)>(&format!("LOCATE {PERSON}")).0;
-    assert_ne!(shard, 0, "the ids of that shard are far ahead of the clock");
-    shard
-}
-
-/// With no feed, a write moves the feed's start as a recovery does.
-#[test]
-fn a_backup_in_an_older_format_fails_if_the_ids_and_the_feed_of_a_shard_move_as_in_a_recovery() {
-    let env = TestEnv::new();
-    let _server = env.serve("--feed-age 0");
-    let proxy = with_ids_that_reach_the_clock(&env, shard_of_person);
-    assert!(env.run_failing(&format!("backup --connect {proxy} copy")).contains("recovered meanwhile"));
-}
-
-#[test]
-fn a_backup_in_an_older_format_fails_if_the_ids_of_the_catalog_move_as_in_a_recovery() {
-    let env = TestEnv::new();
-    let _server = env.serve("");
-    let catalog = |db: &mut Client| db.call::<redis::InfoDict>("INFO").get("shards").unwrap();
-    let proxy = with_ids_that_reach_the_clock(&env, catalog);
-    assert!(env.run_failing(&format!("backup --connect {proxy} copy")).contains("recovered meanwhile"));
-}
-
-#[test]
-fn a_backup_in_an_older_format_succeeds_if_the_ids_merely_keep_up_with_the_clock() {
-    let env = TestEnv::new();
-    let _server = env.serve("");
-    let proxy = with_ids_that_reach_the_clock(&env, shard_of_person);
-    assert!(env.run(&format!("backup --connect {proxy} copy")).contains("Backed up 1 objects"));
 }
 
 #[test]

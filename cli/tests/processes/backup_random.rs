@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use fastrand::Rng;
 
-use crate::backup_cut::{Way, refuse_marked};
+use crate::backup_cut::refuse_marked;
 use crate::harness::{Client, DevCluster, List, TIMEOUT, TestEnv, Written, editing_proxy, wait_for};
 
 const REGIONS: [&str; 3] = ["a", "b", "c"];
@@ -191,8 +191,8 @@ impl Episode {
     }
 }
 
-/// Delays the shards' views by different times. Returns two moments that enclose the cut, unless the tool has refused.
-fn back_up(env: &TestEnv, way: Way, number: u64) -> Option<(Instant, Instant)> {
+/// Delays the shards' views by different times. Returns two moments that enclose the cut.
+fn back_up(env: &TestEnv, number: u64) -> (Instant, Instant) {
     let moments = Arc::new(Mutex::new((None, None)));
     let noted = moments.clone();
     let mut random = Rng::with_seed(number);
@@ -207,7 +207,6 @@ fn back_up(env: &TestEnv, way: Way, number: u64) -> Option<(Instant, Instant)> {
         } else if commands.contains("SHARD.SCAN") {
             ended.get_or_insert_with(Instant::now);
         }
-        let commands = way.enforce(commands);
         let mut pieces = commands.split("SHARD.");
         let first = pieces.next().unwrap_or_default().to_owned();
         pieces.fold(first, |text, piece| {
@@ -225,17 +224,13 @@ fn back_up(env: &TestEnv, way: Way, number: u64) -> Option<(Instant, Instant)> {
     };
     let proxy = editing_proxy(env.address(), delay, refuse_marked);
     let mut tool = env.spawn(&format!("backup --connect {proxy} copy-{number}"));
-    if !tool.wait().success() {
-        let is_refusal =
-            ["may have been retyped", "answered too slowly"].iter().any(|why| tool.output().contains(why));
-        assert!(way == Way::Pause && is_refusal, "{}", tool.output());
-        return None;
-    }
+    assert!(tool.wait().success(), "{}", tool.output());
     let (began, ended) = *moments.lock().unwrap();
-    Some((began.unwrap(), ended.unwrap()))
+    (began.unwrap(), ended.unwrap())
 }
 
-fn assert_backups_hold_possible_graphs(way: Way) {
+#[test]
+fn a_backup_during_random_writes_holds_a_possible_graph() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &REGIONS, 20, "--followers 1 --threads 1");
     KINDS.iter().for_each(|kind| dev.client("a").call::<()>(&format!("LINK.DEFINE {kind} INVERSE {kind}")));
@@ -250,12 +245,12 @@ fn assert_backups_hold_possible_graphs(way: Way) {
         let clients = (1..=CLIENTS).map(|client| (client, dev.client(REGIONS[client as usize % 3])));
         let players = Vec::from_iter(clients.map(|(client, db)| scope.spawn(move || play(client, db))));
         std::thread::sleep(Duration::from_secs(1));
-        let cuts = Vec::from_iter((0..BACKUPS).map(|number| back_up(&env, way, number)));
+        let cuts = Vec::from_iter((0..BACKUPS).map(|number| back_up(&env, number)));
         done.store(true, Relaxed);
         (cuts, Vec::from_iter(players.into_iter().flat_map(|player| player.join().unwrap())))
     });
 
-    for (number, cut) in cuts.into_iter().enumerate().filter_map(|(number, cut)| Some((number, cut?))) {
+    for (number, cut) in cuts.into_iter().enumerate() {
         let address = format!("127.0.0.1:{}", env.port + 40);
         let _server =
             env.spawn(&format!("serve --data restored-{number} --port {}", env.port + 40)).await_ready();
@@ -266,14 +261,4 @@ fn assert_backups_hold_possible_graphs(way: Way) {
             assert!(episode.possible_graphs(cut).contains(&graph), "{cut:?} gave {graph:?} of {episode:?}");
         }
     }
-}
-
-#[test]
-fn a_backup_during_random_writes_holds_a_possible_graph() {
-    assert_backups_hold_possible_graphs(Way::Markers);
-}
-
-#[test]
-fn a_backup_that_pauses_random_writes_holds_a_possible_graph_or_fails() {
-    assert_backups_hold_possible_graphs(Way::Pause);
 }

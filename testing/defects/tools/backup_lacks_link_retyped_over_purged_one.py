@@ -1,7 +1,7 @@
 """While a backup opens its views, a client retypes links over ones that an unfinished purge has yet to delete. The copied view no longer
 has the old type, and the backup takes the new one for doomed. It exits with 0, and has those links under neither type.
 
-The retypes come just before the tool's last views are asked for, whichever way it finds its cut. The second run hides the commands of format 10."""
+The retypes come just before the tool's last views are asked for."""
 
 from harness import *
 from proxy import start_proxy
@@ -9,8 +9,8 @@ from proxy import start_proxy
 PERSON, MOVED = 50_000, range(0, 20_000, 100)
 
 
-def links_kept(run, hides_cuts):
-    original = serve(f"{TMP}/original-{run}")
+def links_kept():
+    original = serve(f"{TMP}/original")
     c = C()
     assert c("LINK.DEFINE", "follows", "INVERSE", "fans") == c("LINK.DEFINE", "likes", "INVERSE", "liked_by") == "OK"
     c.many(enc("LINK.ADD", fan, "follows", PERSON) for fan in range(20_000))
@@ -20,8 +20,6 @@ def links_kept(run, hides_cuts):
     views, retyped = [0], threading.Event()
 
     def retype_before_last_views(data, _):
-        if hides_cuts:
-            data = data.replace(b"SHARD.OPENCUT", b"SHARD.DISABLE").replace(b"SHARD.CLOSECUT", b"SHARD.DISABLED")
         views[0] += data.count(b"SHARD.READVIEW") + data.count(b"SHARD.OPENCUT")
         if views[0] > 2 * shards and not retyped.is_set():
             # The purged list's view must be the earlier one. A release that opens two views has it already.
@@ -33,17 +31,17 @@ def links_kept(run, hides_cuts):
             retyped.set()
         return data
 
-    start_proxy(PORT + 900 + run, retype_before_last_views)
-    code, output = liana("backup", "--connect", f"127.0.0.1:{PORT + 900 + run}", f"{TMP}/copy-{run}")
+    start_proxy(PORT + 900, retype_before_last_views)
+    code, output = liana("backup", "--connect", f"127.0.0.1:{PORT + 900}", f"{TMP}/copy")
     assert code == 0 and retyped.is_set(), output
     kill(original)
-    restored = serve(f"{TMP}/restored-{run}")
-    code, output = liana("restore", "--connect", f"127.0.0.1:{PORT}", f"{TMP}/copy-{run}")
+    restored = serve(f"{TMP}/restored")
+    code, output = liana("restore", "--connect", f"127.0.0.1:{PORT}", f"{TMP}/copy")
     assert code == 0, output
     kept = sum(C()("LINK.COUNT", PERSON, kind)[1] for kind in ("fans", "liked_by"))
     kill(restored)
     return kept
 
 
-kept = [links_kept(0, False), links_kept(1, True)]
-verdict(kept != [len(MOVED)] * 2, f"the restored copies have {kept} of the {len(MOVED)} retyped links")
+kept = links_kept()
+verdict(kept != len(MOVED), f"the restored copy has {kept} of the {len(MOVED)} retyped links")

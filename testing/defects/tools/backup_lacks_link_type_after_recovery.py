@@ -3,7 +3,7 @@ with 0, and lacks the type of its own links."""
 
 from recovered_in_backup import *
 
-c, has_cut, recovered = start(10), threading.Event(), threading.Event()
+c, has_cut, recovered = start(), threading.Event(), threading.Event()
 saved(c, "LINK.DEFINE", "follows")
 saved(c, "LINK.ADD", 1, "follows", 2)
 

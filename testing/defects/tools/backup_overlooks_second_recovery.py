@@ -3,4 +3,4 @@ restored before, so its ids do not show the recovery. The backup exits with 0, a
 
 from recovered_in_backup import judge
 
-judge(10)
+judge()

@@ -29,11 +29,11 @@ def lose_and_recover():
     must(liana("recover", "--all", "--accept-loss", "--connect", f"127.0.0.1:{PORT}"))
 
 
-def start(format):
+def start():
     "Starts a cluster that looks restored, and in which region c falls behind."
     with open(f"{TMP}/rtt.json", "w") as file:
         file.write(str([[20 * (x != y) for y in range(3)] for x in range(3)]))
-    dev("--regions", "a,b,c", "--rtt", f"{TMP}/rtt.json", "--shards", SHARDS, "--format", format)
+    dev("--regions", "a,b,c", "--rtt", f"{TMP}/rtt.json", "--shards", SHARDS)
     c = C()
     for shard in range(SHARDS):
         saved(c, "SHARD.RESERVE", shard, int(time.time() * 1e6))  # As `liana restore` does.
@@ -42,8 +42,8 @@ def start(format):
     return c
 
 
-def judge(format):
-    c, recovered = start(format), threading.Event()
+def judge():
+    c, recovered = start(), threading.Event()
     for id in range(OBJECTS):
         saved(c, "OBJ.PUT", id, "user", "name")
 

@@ -80,9 +80,6 @@ pub fn run(args: Args) -> Result<()> {
     args.connect.run(async |client| {
         let cluster = &Cluster::new(client).await?;
         prepare_type(&cluster.client, &args).await?;
-        if args.keep_existing && args.row_type.is_links() {
-            args.conditions.check_cluster(&cluster.client, args.row_type.kind()).await?;
-        }
         let mut counts = RowCounts::default();
         for reader in readers {
             progress.print(format!(

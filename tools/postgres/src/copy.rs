@@ -1,6 +1,6 @@
 //! Copies the tables from the snapshot of a new replication slot.
 
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Result, ensure};
 use indicatif::HumanCount;
@@ -12,10 +12,6 @@ use crate::projection::Projection;
 use crate::retry::Temporary;
 use crate::source::Postgres;
 use crate::target::{Checkpoint, CheckpointStore, Progress, Step, Target, Writer};
-
-/// A run that began before format 10 was finalised may have sent writes with no fence. The copy can only wait for those,
-/// and Liana answers each within 5 seconds of its arrival.
-const EARLIER_WRITES_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// Makes Liana equal to a new snapshot, and returns the progress from which the stream continues.
 ///
@@ -35,8 +31,7 @@ pub async fn copy(
     postgres.drop_slot(name)?;
     checkpoints.raise_fence(&target.cluster).await?;
     if is_repeat {
-        println!("Starting the copy again, once the writes of the last run have ended");
-        tokio::time::sleep(EARLIER_WRITES_TIMEOUT).await;
+        println!("Starting the copy again");
     }
     println!("Creating the replication slot '{name}', which waits for PostgreSQL's open transactions");
     let start = StreamPosition::at(postgres.create_slot_and_begin_snapshot(name)?);

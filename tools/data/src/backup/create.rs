@@ -15,7 +15,7 @@ use super::folder::{BackupFolder, FORMAT, LockedFolder, Manifest};
 use super::histories::{Histories, RECOVERED_MEANWHILE};
 use super::late_writes::{Redo, is_saved_side};
 use super::marker;
-use super::purged_links::{PurgedLinks, UnclearRetype};
+use super::purged_links::PurgedLinks;
 use super::unsaved_links::UnsavedLinks;
 use crate::check::{check_inverses, check_suspects};
 use crate::cluster::{Cluster, Scan};
@@ -23,7 +23,7 @@ use crate::files::{OutputFile, json};
 use crate::progress::Progress;
 use crate::row::Row;
 
-/// A reading starts again if no replica of some shard has kept its read view, or if it meets an [`UnclearRetype`].
+/// A reading starts again if no replica of some shard has kept its read view.
 const ATTEMPTS: usize = 3;
 const REPAIR_ADVICE: &str =
     "the links have not been shown to agree with their inverses; first run: liana check --repair";
@@ -113,7 +113,6 @@ async fn retrying<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
     for _ in 1..ATTEMPTS {
         match attempt().await {
             Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => {}
-            Err(error) if error.is::<UnclearRetype>() => {}
             result => return result,
         }
     }
@@ -142,8 +141,7 @@ async fn read_shards(
             let redo = cut.redo(shard)?;
             read_shard(scan, redo, &purged, &unsaved, folder, progress).await
         };
-        let counts = cluster.for_each_shard(cluster.shards.clone(), copy_one).await?;
-        purged.check_retypes().map(|()| counts)
+        cluster.for_each_shard(cluster.shards.clone(), copy_one).await
     };
     let counts = tokio::select! {
         counts = copy => counts?,
@@ -184,7 +182,7 @@ async fn read_shard(
             let mut unsaved = unsaved.borrow_mut();
             let mut sides = unsaved.sides_of(list.id, &list.kind);
             for link in std::mem::take(&mut list.links) {
-                let is_doomed = purged.is_doomed(shard, &list, link.id2);
+                let is_doomed = purged.is_doomed(&list, link.id2);
                 let is_saved = is_saved_side(list.id, &list.kind, link.id2);
                 if !is_doomed && let Some(sides) = &mut sides {
                     sides.add(link.id2, is_saved);

@@ -1,17 +1,15 @@
 //! Opens a read view of every shard, such that the backup has all of each block and each purge, or none of it.
 //!
-//! From format 10 on, the shards take a [consistent cut](liana_model::cut), and no write waits. In an older format, the
-//! tool [pauses](super::pause) blocks and purges instead.
+//! The shards take a [consistent cut](liana_model::cut), and no write waits.
 
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use liana_client::{Error, LinkType};
+use liana_client::LinkType;
 
 use super::late_writes::Redo;
-use super::pause;
 use crate::cluster::{Cluster, LateWrite, ReadView, Shard};
 
 /// An attempt fails if another backup begins at the same moment, or if it takes longer than the shards keep a cut.
@@ -26,9 +24,7 @@ const END_OF_SHARD: &str = "18446744073709551615:65535:0:0";
 pub struct Cut {
     /// By shard.
     pub views: Vec<ReadView>,
-    /// By shard, if a purge is unfinished during a pause. They were all opened before any of `views`.
-    pub earlier_views: Vec<ReadView>,
-    /// By shard, unless there was a pause.
+    /// By shard, unless the cut is rough.
     pub late_writes: Vec<Vec<LateWrite>>,
     /// Every type that the late writes name.
     pub link_types: Vec<LinkType>,
@@ -41,13 +37,8 @@ impl Cut {
             // Two backups would otherwise replace each other's cuts again and again.
             tokio::time::sleep(backoff.mul_f64(rand::random())).await;
             let began = Instant::now();
-            let latest = match cluster.on_every_shard(async |shard| cluster.latest_cut(shard).await).await {
-                // An older release does not know the command, and an older format refuses it.
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Invalid(_))) => {
-                    return pause::open_cut(cluster).await;
-                }
-                latest => latest?.into_iter().max().unwrap_or(0),
-            };
+            let latest = cluster.on_every_shard(async |shard| cluster.latest_cut(shard).await).await?;
+            let latest = latest.into_iter().max().unwrap_or(0);
             // No shard had this number when the backup began, so every view has the writes acknowledged by then.
             if let Some(cut) = Cut::open_numbered(cluster, latest + 1).await? {
                 return Ok(cut);
@@ -64,7 +55,7 @@ impl Cut {
         // Every outbox has drained since its view, so all the late writes have arrived.
         let read = cluster.on_every_shard(async |shard| cluster.read_cut(views[usize::from(shard)]).await);
         let Some(late_writes) = read.await?.into_iter().collect() else { return Ok(None) };
-        Ok(Some(Cut { views, late_writes, link_types: cluster.link_types().await?, ..Cut::default() }))
+        Ok(Some(Cut { views, late_writes, link_types: cluster.link_types().await? }))
     }
 
     /// Opens the views at nearly the same moment, and no more. So they may hold parts of blocks and purges.
@@ -87,9 +78,7 @@ impl Cut {
         };
         loop {
             tokio::time::sleep(KEEP_OPEN_EVERY).await;
-            stream::iter(self.views.iter().chain(&self.earlier_views))
-                .for_each_concurrent(CONCURRENT_KEEP_OPENS, &touch)
-                .await;
+            stream::iter(&self.views).for_each_concurrent(CONCURRENT_KEEP_OPENS, &touch).await;
         }
     }
 }

@@ -11,7 +11,6 @@ mod folder;
 mod histories;
 mod late_writes;
 mod marker;
-mod pause;
 mod purged_links;
 pub mod restore;
 mod unsaved_links;

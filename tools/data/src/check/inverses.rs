@@ -113,12 +113,11 @@ async fn watch(cluster: &Cluster, pair: &LinkPair, conditions: ConditionArgs) ->
         return Ok(None);
     }
     let LinkPair([(low, kind), (high, inverse)]) = pair;
-    let watches =
-        try_join(cluster.watch_link(*low, kind, *high), cluster.watch_link(*high, inverse, *low)).await;
-    if watches.is_err() {
-        conditions.check_cluster(&cluster.client, kind).await?;
-    }
-    Ok(Some(watches?.into()))
+    Ok(Some(
+        try_join(cluster.watch_link(*low, kind, *high), cluster.watch_link(*high, inverse, *low))
+            .await?
+            .into(),
+    ))
 }
 
 /// Adds the link again, which writes both sides. Returns false if a watch has ended, so that it needs another look.

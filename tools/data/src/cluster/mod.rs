@@ -6,4 +6,4 @@ mod shards;
 
 pub use conditions::ConditionArgs;
 pub use loader::{InFlightArgs, Loader, Overwrite};
-pub use shards::{Cluster, IdCounter, LateWrite, Page, ReadView, Scan, ScannedList, Shard};
+pub use shards::{Cluster, LateWrite, Page, ReadView, Scan, ScannedList, Shard};

@@ -1,8 +1,6 @@
 //! The admin commands that work on one shard, and the scan that is built on them.
 
-use std::collections::HashMap;
 use std::ops::Range;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use futures_util::future::{select_ok, try_join_all};
@@ -36,15 +34,6 @@ pub struct ReadView {
     /// The log index at which every replica took the snapshot.
     pub index: u64,
     /// The view has every change up to this version.
-    pub version: Version,
-}
-
-/// How far a shard's new ids had come at one moment.
-#[derive(Clone, Copy)]
-pub struct IdCounter {
-    /// The highest id that was handed out or reserved.
-    pub last_id: Id,
-    /// The shard's version, which follows the cluster's clock in microseconds.
     pub version: Version,
 }
 
@@ -151,23 +140,21 @@ impl Cluster {
     }
 
     /// Makes every shard refuse the writes that have a lower number of this fence, and waits until those that they have
-    /// taken are complete. Returns the lowest of the shards' versions, or `None` if the cluster's format has no fences.
-    pub async fn raise_fence(&self, name: u64, number: u64) -> Result<Option<Version>> {
-        let raise = async |shard| match self
-            .client
-            .call::<(Value, Version, Value)>(cmd("SHARD.FENCE").arg(shard).arg(name).arg(number))
-            .await
-        {
-            Err(liana_client::Error::Invalid(_)) => Ok(None),
-            raised => raised.map(|(_, version, _)| Some(version)).with_context(|| format!("shard {shard}")),
+    /// taken are complete. Returns the lowest of the shards' versions.
+    pub async fn raise_fence(&self, name: u64, number: u64) -> Result<Version> {
+        let raise = async |shard| {
+            let command = cmd("SHARD.FENCE").arg(shard).arg(name).arg(number).take();
+            self.client
+                .call::<(Value, Version, Value)>(&command)
+                .await
+                .with_context(|| format!("shard {shard}"))
         };
         let mut answers = stream::iter(self.shards.clone()).map(&raise).buffer_unordered(CONCURRENT_FENCES);
         let mut lowest = Version::MAX;
-        while let Some(answer) = answers.try_next().await? {
-            let Some(version) = answer else { return Ok(None) };
+        while let Some((_, version, _)) = answers.try_next().await? {
             lowest = lowest.min(version);
         }
-        Ok(Some(lowest))
+        Ok(lowest)
     }
 
     /// Starts to watch one side of a link. The result goes with `IFLINK`, which then fails if that side has been written.
@@ -178,26 +165,7 @@ impl Cluster {
 
     /// The shard's version, which follows the cluster's clock in microseconds.
     pub async fn present_version(&self, shard: Shard) -> Result<Version> {
-        Ok(self.id_counter(shard).await?.version)
-    }
-
-    /// Commits an empty write, so the answer is current.
-    pub async fn id_counter(&self, shard: Shard) -> Result<IdCounter> {
-        let (last_id, version, _token): (_, _, Value) =
-            self.client.call(cmd("SHARD.RESERVE").arg(shard).arg(0)).await?;
-        Ok(IdCounter { last_id, version })
-    }
-
-    /// The version after which the shard's feed still has every change.
-    pub async fn feed_start(&self, shard: Shard) -> Result<Version> {
-        // A follower reads the feed from a replica that has applied the writes which it has acknowledged.
-        let catch_up = cmd("SHARD.RESERVE").arg(shard).arg(0).take();
-        let ask = cmd("XINFO").arg("STREAM").arg(format!("changes:{shard}")).take();
-        let mut info: HashMap<String, Value> = self.client.call_after(&catch_up, &ask).await?;
-        let position = info.remove("max-deleted-entry-id").map(String::from_redis_value).transpose()?;
-        position
-            .and_then(|it| it.split_once('-')?.0.parse().ok())
-            .context("XINFO does not say where the feed starts")
+        Ok(self.client.call::<(Value, Version, Value)>(cmd("SHARD.RESERVE").arg(shard).arg(0)).await?.1)
     }
 
     /// Asks the follower which shard holds the id.
@@ -235,23 +203,12 @@ impl Cluster {
         Scan { selection: Some("PURGED"), ..self.scan_view(read_view) }
     }
 
-    /// Makes the shard refuse purges and blocks that reach other shards, and waits for its outbox to drain. Returns how
-    /// many such writes it has ever made, and how many of its purges are unfinished. A duration of 0 ends the pause.
-    pub async fn pause(&self, shard: Shard, time: Duration) -> Result<(u64, u64)> {
-        let (writes, purges, _token): (_, _, Value) =
-            self.client.call(cmd("SHARD.PAUSE").arg(shard).arg(time.as_millis() as u64)).await?;
-        Ok((writes, purges))
+    /// The id of the shard's history, which a recovery changes.
+    pub async fn history(&self, shard: Shard) -> Result<u64> {
+        self.admin_command(cmd("SHARD.HISTORY").arg(shard)).await
     }
 
-    /// The id of the shard's history, which a recovery changes. Returns `None` before format 10.
-    pub async fn history(&self, shard: Shard) -> Result<Option<u64>> {
-        match self.client.call::<(u64, Value, Value)>(cmd("SHARD.HISTORY").arg(shard)).await {
-            Err(liana_client::Error::Invalid(_)) => Ok(None),
-            reply => Ok(Some(reply?.0)),
-        }
-    }
-
-    /// The number of the shard's latest cut. It needs format 10.
+    /// The number of the shard's latest cut.
     pub async fn latest_cut(&self, shard: Shard) -> Result<u64> {
         Ok(self.client.call::<(Value, u64, Value)>(cmd("SHARD.OPENCUT").arg(shard).arg(0)).await?.1)
     }

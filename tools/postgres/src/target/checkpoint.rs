@@ -95,11 +95,11 @@ impl CheckpointStore {
         Ok(())
     }
 
-    /// Makes every shard refuse the writes that were sent before the checkpoint was last saved, if the cluster's format
-    /// has fences. Each write also raises the fence on its own shard.
+    /// Makes every shard refuse the writes that were sent before the checkpoint was last saved.
+    /// Each write also raises the fence on its own shard.
     pub async fn raise_fence(&mut self, cluster: &Cluster) -> Result<()> {
         let lowest_version = cluster.raise_fence(self.id, self.fence_number(Step::Clear)).await?;
-        self.fence_reach = lowest_version.map(|version| version.saturating_add(Fence::MAX_LEAD));
+        self.fence_reach = Some(lowest_version.saturating_add(Fence::MAX_LEAD));
         Ok(())
     }
 

@@ -113,7 +113,17 @@ fn the_scrub_finds_damage_that_nobody_reads_and_only_the_shards_that_it_touches_
 
 #[test]
 fn read_errors_that_pass_lose_nothing() {
+    outlast_read_errors(&TestEnv::with_read_errors());
+}
+
+#[test]
+fn a_devices_own_error_is_a_read_error_too() {
     let env = TestEnv::with_read_errors();
+    fs::write(env.path("no-data"), "").unwrap();
+    outlast_read_errors(&env);
+}
+
+fn outlast_read_errors(env: &TestEnv) {
     let mut writes = RecordedWrites::default();
     let mut server = env.serve("");
     for files in [".log", "MANIFEST", "synced-", ".sst"] {

@@ -1,5 +1,6 @@
 // Preloaded into nodes. While the file `unreadable` exists in their working folder, reads of the files whose paths
-// contain its text fail with EIO. Each failure adds a byte to the file `failed-reads`.
+// contain its text fail with EIO, or with ENODATA if the file `no-data` exists too. Each failure adds a byte to the
+// file `failed-reads`.
 #define _GNU_SOURCE
 #include <errno.h>
 #include <fcntl.h>
@@ -19,7 +20,7 @@ static int fails(int file) {
     int record = open("failed-reads", O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0600);
     dprintf(record, ".");
     close(record);
-    errno = EIO;
+    errno = access("no-data", F_OK) ? EIO : ENODATA;
     return 1;
 }
 

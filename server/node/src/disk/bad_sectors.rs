@@ -1,6 +1,6 @@
 //! Tells a bad sector from a read error that passes.
 //!
-//! The system reports both as `EIO`, but the data in a bad sector is given up, whereas a network disk that reconnects
+//! The system reports both alike, but the data in a bad sector is given up, whereas a network disk that reconnects
 //! has lost nothing. So a sector counts as bad only if it has failed for [`PATIENCE`], and the disk can read other files.
 //! A large file of which nothing can be read is never given up, since bad sectors come in short runs.
 //!
@@ -23,6 +23,25 @@ const SECTOR: usize = 4096;
 /// A file of at least this many sectors is large, and is tried in this many places.
 const SAMPLES: u64 = 16;
 
+/// The errors with which the medium fails a read. The page cache turns each error of a device into `EIO`, but a direct read
+/// gets the block layer's own. The last two are those of a file system whose own checks have failed.
+const READ_ERRORS: &[Errno] = &[
+    Errno::IO,
+    Errno::NODATA,
+    Errno::ILSEQ,
+    Errno::NOLINK,
+    Errno::TIMEDOUT,
+    Errno::TIME,
+    Errno::NODEV,
+    #[cfg(target_os = "linux")]
+    Errno::REMOTEIO,
+    #[cfg(target_os = "linux")]
+    Errno::BADE,
+    #[cfg(target_os = "linux")]
+    Errno::UCLEAN,
+    Errno::BADMSG,
+];
+
 /// Like [`retry`], for a file whose bad sectors cost rows. A bad sector is an error unless other voters have those rows.
 pub fn retry_rows<T>(path: &Path, read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
     let outcome = retry(path, read)?;
@@ -32,7 +51,7 @@ pub fn retry_rows<T>(path: &Path, read: impl FnMut() -> io::Result<T>) -> io::Re
     Ok(outcome)
 }
 
-/// Repeats a read of the file at `path` while it fails with `EIO`. Returns `None` if the read meets a bad sector.
+/// Repeats a read of the file at `path` while the medium fails it. Returns `None` if the read meets a bad sector.
 pub fn retry<T>(path: &Path, read: impl FnMut() -> io::Result<T>) -> io::Result<Option<T>> {
     retry_for(PATIENCE, path, read)
 }
@@ -98,8 +117,17 @@ fn retry_for<T>(
     }
 }
 
-fn is_read_error(error: &io::Error) -> bool {
-    Errno::from_io_error(error) == Some(Errno::IO)
+/// Whether the medium has failed a read.
+pub fn is_read_error(error: &io::Error) -> bool {
+    Errno::from_io_error(error).is_some_and(|errno| READ_ERRORS.contains(&errno))
+}
+
+/// Like [`is_read_error`], for a message that quotes the system's description of the error.
+pub fn names_read_error(message: &str) -> bool {
+    READ_ERRORS.iter().any(|errno| {
+        let text = errno.to_string();
+        message.contains(text.split_once(" (os error").map_or(&*text, |(description, _)| description))
+    })
 }
 
 fn is_wholly_unreadable(path: &Path) -> bool {
@@ -144,7 +172,7 @@ mod tests {
         let path = folder.path().join("failing");
         fs::write(&path, "data").unwrap();
         let fail = |times: usize, patience| {
-            let mut errors = std::iter::repeat_n(Errno::IO, times);
+            let mut errors = [Errno::IO, Errno::NODATA, Errno::ILSEQ].into_iter().cycle().take(times);
             retry_for(patience, &path, || errors.next().map_or(Ok(()), |error| Err(error.into())))
         };
         assert_eq!(fail(3, Duration::MAX).unwrap(), Some(()));

@@ -7,19 +7,25 @@ use std::io;
 use liana_store::engine::DiskError;
 use rocksdb::ErrorKind;
 
+use crate::disk::bad_sectors::names_read_error;
+
 /// Converts RocksDB's error. Only evidence about the data itself counts as damage, because damage leads to a repair
 /// that gives rows up. A lack of disk space, memory or file descriptors is a failure, which may pass.
 pub fn classify(error: rocksdb::Error) -> DiskError {
     let kind = error.kind();
     let text = error.into_string();
-    let is_damage = match kind {
+    if is_damage(kind, &text) { DiskError::Damaged(text) } else { DiskError::Failed(text) }
+}
+
+fn is_damage(kind: ErrorKind, text: &str) -> bool {
+    match kind {
         _ if text.contains("Too many open files") => false,
-        _ if is_read_error(&text) => text.contains("pread") && text.contains(".sst"),
+        // A failed read calls for a repair, but only `bad_sectors` may decide that rows are lost to it.
+        _ if names_read_error(text) => text.contains("pread") && text.contains(".sst"),
         ErrorKind::Corruption | ErrorKind::NotFound => true,
         ErrorKind::NotSupported => text.contains(".sst"),
         _ => text.contains(".sst") && text.contains("No such file"),
-    };
-    if is_damage { DiskError::Damaged(text) } else { DiskError::Failed(text) }
+    }
 }
 
 /// Converts an error of the operating system, which is never evidence of damage.
@@ -27,16 +33,10 @@ pub fn io_failure(error: io::Error) -> DiskError {
     DiskError::Failed(error.to_string())
 }
 
-/// Returns whether RocksDB's message is about a read that failed, and not about the bytes that it got. Such an error
-/// calls for a repair, but only [`crate::disk::bad_sectors`] may decide that rows are lost to it.
-fn is_read_error(message: &str) -> bool {
-    message.contains("Input/output error")
-}
-
 /// Makes a read error a failure of the disk, where damage would cost rows without another look at them.
 pub fn read_error_as_failure(error: DiskError) -> DiskError {
     match error {
-        DiskError::Damaged(message) if is_read_error(&message) => DiskError::Failed(message),
+        DiskError::Damaged(message) if names_read_error(&message) => DiskError::Failed(message),
         other => other,
     }
 }
@@ -76,5 +76,32 @@ impl BadBlock<'_> {
             checksum: word_after(" = ")?.parse().ok()?,
             kind: word_after("block_type = ")?,
         })
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_error_of_the_medium_calls_for_a_repair_and_no_error_of_the_process_does() {
+        let calls_for_repair = |error: &str| {
+            let text = format!("IO error: While pread offset 4096 len 512: store/000012.sst: {error}");
+            is_damage(ErrorKind::IOError, &text)
+        };
+        for error in [
+            "Input/output error",
+            "No data available",
+            "Invalid or incomplete multibyte or wide character",
+            "Remote I/O error",
+            "Link has been severed",
+            "Connection timed out",
+            "Structure needs cleaning",
+        ] {
+            assert!(calls_for_repair(error), "{error}");
+        }
+        for error in ["Cannot allocate memory", "Invalid argument", "Permission denied"] {
+            assert!(!calls_for_repair(error), "{error}");
+        }
     }
 }

@@ -15,11 +15,11 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use liana_store::engine::{Batch, DiskError, RawKey, Read, Result, Space, StoreDamage};
 use rocksdb::SstFileWriter;
-use rustix::io::Errno;
 
 use super::RocksEngine;
 use super::errors::io_failure;
 use super::ingest::{UNREADABLE_TABLE, write_failure};
+use crate::disk::bad_sectors::is_read_error;
 use crate::disk::scratch::{LARGE_BATCH_PREFIX, ScratchFolder};
 
 const TABLE: &str = "table";
@@ -139,7 +139,7 @@ impl RocksEngine {
 
 /// A file of the folder may have a bad sector, or be missing after a crash during the folder's removal.
 fn read_failure(error: io::Error) -> DiskError {
-    let is_lost = error.kind() == io::ErrorKind::NotFound || Errno::from_io_error(&error) == Some(Errno::IO);
+    let is_lost = error.kind() == io::ErrorKind::NotFound || is_read_error(&error);
     if is_lost { DiskError::Damaged(error.to_string()) } else { io_failure(error) }
 }
 

@@ -21,6 +21,10 @@ pub struct Args {
     /// The data folder [default: liana-data]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// A folder off the data volume, in which a leader records each cluster config. Never restore it from a snapshot
+    /// [default: the cluster file's folder]
+    #[arg(long, value_name = "DIR", requires = "cluster", env = "LIANA_RECORD")]
+    record: Option<PathBuf>,
     /// The port for clients
     #[arg(long, default_value_t = 7379, conflicts_with = "cluster")]
     port: u16,
@@ -209,7 +213,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         slow_log: SlowLogThresholds { read: args.slow_read, write: args.slow_write },
     };
     match args.cluster.zip(args.node) {
-        Some((file, node)) => liana_node::serve_node(&file, &node, options),
+        Some((file, node)) => liana_node::serve_node(&file, &node, args.record.as_deref(), options),
         None => {
             let ports = StandalonePorts {
                 client: args.port,

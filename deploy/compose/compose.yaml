@@ -33,6 +33,7 @@ services:
     volumes:
       - ./scripts:/scripts:ro
       - operator:/operator
+      - records:/record
       - leader-config:/config/leader
       - follower-config:/config/follower
       - prometheus-config:/config/prometheus
@@ -53,15 +54,18 @@ services:
   virginia-leader-1:
     <<: *node
     command: [--node, virginia-leader-1]
-    volumes: [leader-config:/etc/liana:ro, virginia-leader-1:/data]
+    environment: {LIANA_RECORD: /record}
+    volumes: [leader-config:/etc/liana:ro, records:/record, virginia-leader-1:/data]
   oregon-leader-1:
     <<: *node
     command: [--node, oregon-leader-1]
-    volumes: [leader-config:/etc/liana:ro, oregon-leader-1:/data]
+    environment: {LIANA_RECORD: /record}
+    volumes: [leader-config:/etc/liana:ro, records:/record, oregon-leader-1:/data]
   frankfurt-leader-1:
     <<: *node
     command: [--node, frankfurt-leader-1]
-    volumes: [leader-config:/etc/liana:ro, frankfurt-leader-1:/data]
+    environment: {LIANA_RECORD: /record}
+    volumes: [leader-config:/etc/liana:ro, records:/record, frankfurt-leader-1:/data]
 
   # A follower tells clients its own ports, so each is published under the same number.
   virginia-follower-1:
@@ -117,6 +121,8 @@ volumes:
   follower-config:
   prometheus-config:
   grafana-config:
+  # The leaders' records of the cluster config.
+  records:
   # The services' data.
   virginia-leader-1:
   oregon-leader-1:

@@ -43,7 +43,9 @@ impl<'a> Cluster<'a> {
 
     fn serve(&mut self, name: &str, file: &str) {
         let flags = "--keys cluster.keys --threads 1 --memory 32MiB";
-        let process = self.env.spawn(&format!("serve --cluster {file} --node {name} --data {name} {flags}"));
+        let record = if self.env.path("records").exists() { " --record records" } else { "" };
+        let process =
+            self.env.spawn(&format!("serve --cluster {file} --node {name} --data {name} {flags}{record}"));
         self.running.insert(name.into(), process);
     }
 
@@ -289,4 +291,35 @@ fn a_leader_that_cannot_write_its_record_is_not_removed_until_it_has_a_new_clust
     cluster.save_config_as("cluster.toml");
     eventually("the change is done", || cluster.attempt("reconfigure resume").is_ok());
     assert!(cluster.running.get_mut("a-leader-2").unwrap().wait().success());
+}
+
+#[test]
+fn leaders_with_a_folder_for_their_records_finish_a_change_with_no_new_file() {
+    let env = TestEnv::new();
+    fs::create_dir(env.path("cluster.toml.a-leader-2.latest")).unwrap();
+    fs::create_dir(env.path("records")).unwrap();
+    let mut cluster = Cluster::start(&env, 2, "nothing");
+    cluster.await_health();
+    cluster.attempt("reconfigure remove a-leader-2").unwrap();
+    assert!(cluster.running.get_mut("a-leader-2").unwrap().wait().success());
+
+    let start = |flags| env.run_failing(&format!("serve --cluster cluster.toml --node a-leader-2 {flags}"));
+    assert!(start("--data empty --record records").contains("was removed from its cluster"));
+    assert!(start("--data empty --record missing").contains("is not a folder"));
+    assert!(start("--data a-leader-2 --record a-leader-2").contains("outside the data folder"));
+}
+
+#[test]
+fn shards_move_although_an_earlier_change_still_waits_for_a_record() {
+    let env = TestEnv::new();
+    fs::create_dir(env.path("cluster.toml.a-leader-3.latest")).unwrap();
+    let cluster = Cluster::start(&env, 3, "nothing");
+    cluster.await_health();
+    for leader in ["a-leader-1", "a-leader-2"] {
+        let refusal = cluster.attempt(&format!("reconfigure remove {leader}")).unwrap_err();
+        assert!(refusal.contains("the shards have moved"), "{refusal}");
+    }
+    let mut client = cluster.client("a-follower-1");
+    let mut primary = |id| client.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).2;
+    eventually("they have moved", || (0..50).all(|id| primary(id).as_deref() == Some("a-leader-3")));
 }

@@ -42,7 +42,7 @@ if [ ! -d cluster ]; then
     }
     create_cluster
 fi
-chown -R liana: .
+chown -R liana: . /record
 
 configure_nodes leader
 configure_nodes follower

@@ -36,6 +36,11 @@ leader:
     size: 100Gi
     # The default is the cluster's default class.
     className: ""
+  # A second volume, for the leader's record of the cluster config. Never restore it from a snapshot.
+  record:
+    size: 1Gi
+    # The default is the class of `storage`.
+    className: ""
   # Keep two leaders off one machine. Turn this off only to try the chart on a single machine.
   oneForEachMachine: true
   # More flags for `liana serve`.

@@ -132,7 +132,7 @@ async fn check_no_later_config(nodes: &Nodes) -> Result<()> {
             its_epoch == 0,
             "{leader} has a later cluster config than the cluster file. Either the cluster is not new, or a node's \
              key has been misused. If it is new, replace the keys, delete any files named *.latest beside the leaders' \
-             cluster files, and start every node with an empty folder"
+             cluster files or in their --record folders, and start every node with an empty folder"
         );
     }
     Ok(())

@@ -89,10 +89,12 @@ impl Topology {
     ///
     /// It ends the moves of the `arrivals`, which are the shards that have reported in this epoch that they have
     /// arrived. It then begins other moves until `at_once` are under way. The leaving leaders that hold nothing are
-    /// removed only in a step after the last arrival, so that they can record it first. Once nothing is left to move, the joining regions have all their copies, and become active.
+    /// removed only in a step of their own, when no shard is left to move. So they can record the last arrival first, and
+    /// no move waits for that. Once nothing is left to move, the joining regions have all their copies, and become active.
     pub fn next_step(&self, arrivals: &BTreeMap<ShardId, Arrival>, at_once: usize) -> Option<Topology> {
         let mut draft = Draft::of(self);
-        if self.moving().next().is_none() {
+        let wanted_moves = self.wanted_moves();
+        if self.moving().next().is_none() && wanted_moves.is_empty() {
             draft.remove_emptied_nodes();
         }
         let changes = &mut draft.changes;
@@ -100,7 +102,7 @@ impl Topology {
             changes.shards[usize::from(shard)].finish_move(arrival, self);
         }
         let mut moving = changes.shards.iter().filter(|shard| shard.is_moving()).count();
-        for (shard, target) in self.wanted_moves() {
+        for (shard, target) in wanted_moves {
             let placement = &mut changes.shards[usize::from(shard)];
             // A shard that is already moving is always redirected, because its present target may include a dead node.
             if !placement.is_moving() {

@@ -76,8 +76,11 @@ spec:
             {{- range $settings.extraArgs }}
             - {{ quote . }}
             {{- end }}
-          # These serve the operator's commands, which `kubectl exec` runs in a pod.
           env:
+            {{- if $isLeader }}
+            - {name: LIANA_RECORD, value: /record}
+            {{- end }}
+            # These serve the operator's commands, which `kubectl exec` runs in a pod.
             {{- with $node.client }}
             - {name: LIANA_CONNECT, value: {{ quote . }}}
             {{- end }}
@@ -110,6 +113,9 @@ spec:
           volumeMounts:
             - {name: config, mountPath: /etc/liana, readOnly: true}
             - {name: data, mountPath: /data}
+            {{- if $isLeader }}
+            - {name: record, mountPath: /record}
+            {{- end }}
       volumes:
         - name: config
           projected:
@@ -127,6 +133,7 @@ spec:
   {{- if not $isLeader }}
         - {name: data, emptyDir: {}}
   {{- else }}
+        - {name: record, persistentVolumeClaim: {claimName: "record-{{ $node.name }}"}}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:

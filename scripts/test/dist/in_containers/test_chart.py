@@ -88,7 +88,8 @@ def start_pod(name, resources):
     run(f"chgrp -R {security['fsGroup']} {config}")
     mounts = {it["name"]: it["mountPath"] for it in container["volumeMounts"]}
     environment = " ".join(f"-e {it['name']}={it['value']}" for it in container["env"])
-    run(f"podman run -d --name {name}-0 --network pods --network-alias {service}.liana.svc {environment} "
+    record = f"-v record-{name}:{mounts['record']}:U" if "record" in mounts else ""
+    run(f"podman run -d --name {name}-0 --network pods --network-alias {service}.liana.svc {environment} {record} "
         f"--user {security['runAsUser']}:{security['runAsGroup']} --read-only --read-only-tmpfs=false --cap-drop ALL "
         f"--memory {container['resources']['limits']['memory'].removesuffix('i')} "
         f"-v {config}:{mounts['config']}:ro -v {name}:{mounts['data']} {container['image']} {shlex.join(container['args'])}")
@@ -125,6 +126,7 @@ def test_the_pods_serve_once_the_command_in_the_notes_has_bootstrapped_them(admi
     for node in nodes:
         eventually(probe(node, "readinessProbe", resources))
     assert "already has a history" in run_failing(bootstrap)
+    assert "Done in" in run(status.removesuffix("status") + "reconfigure drain frankfurt")
 
     # A leader's pod comes back at a new address, and without its disk.
     run("podman rm --force oregon-leader-1-0; podman volume rm oregon-leader-1")

@@ -29,6 +29,10 @@ def test_the_package_installs_runs_a_cluster_under_systemd_and_is_removed():
     machine(f"REDISCLI_AUTH={admin} {client} OBJ.PUT 7 post hello")
     assert machine(f"ps -o user= -p {process_of(LEADER)}") == "liana\n"
 
+    # The leader records a change, although it cannot write to /etc.
+    machine(f"LIANA_CA=cluster.keys/ca.pem LIANA_PASSWORD={admin} liana reconfigure zone one local-leader-1 --connect localhost:7379")
+    eventually(inside("debian", "ls /var/lib/liana-records/local-leader-1/*.latest"))
+
     # Neither a reload nor an upgrade restarts a node, and a reload makes it accept a new user.
     before = process_of(LEADER), process_of(FOLLOWER)
     reader = machine("liana keys user reader --role read 2>/dev/null").split()[0]

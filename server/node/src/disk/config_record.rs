@@ -2,8 +2,9 @@
 //!
 //! A disk from before a change of voters names the former voters. If they all return on such disks while they are cut
 //! off, nothing on those disks and nothing on the network can stop them from electing a primary. So a leader copies each
-//! config to `FILE.NODE.latest`, beside its cluster file, and starts from the latest of the two files and its disk. Where
-//! it cannot write there, the operator must replace the cluster file. `liana reconfigure` waits for one or the other.
+//! config to `FILE.NODE.latest`, in the folder of `--record` or else beside its cluster file, and starts from the latest of
+//! the two files and its disk. Where it cannot write there, the operator must replace the cluster file. `liana reconfigure`
+//! waits for one or the other.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -20,17 +21,34 @@ use super::data_folder::{has_checksum, with_checksum};
 pub struct ConfigRecord {
     cluster_file: PathBuf,
     latest: PathBuf,
+    /// The operator has named the record's folder, and so vouches that it lasts.
+    is_chosen: bool,
 }
 
 impl ConfigRecord {
-    /// Returns `None` if the cluster file is in the data folder, and so would be restored with it.
-    pub fn beside(cluster_file: &Path, node: &str, data: &Path) -> Option<ConfigRecord> {
-        let cluster_file = std::path::absolute(cluster_file).ok()?;
-        let folder = cluster_file.parent()?.canonicalize().ok()?;
-        let is_in_data = data.canonicalize().is_ok_and(|data| folder.starts_with(data));
-        let latest =
-            cluster_file.with_file_name(format!("{}.{node}.latest", cluster_file.file_name()?.display()));
-        (!is_in_data).then_some(ConfigRecord { cluster_file, latest })
+    /// The record goes in the `chosen` folder, or else beside the cluster file. In the data folder it would be restored with
+    /// the disk. So that cannot be chosen, and a node whose cluster file is there has no record.
+    pub fn locate(
+        cluster_file: &Path,
+        chosen: Option<&Path>,
+        node: &str,
+        data: &Path,
+    ) -> Result<Option<ConfigRecord>> {
+        let cluster_file = std::path::absolute(cluster_file)?;
+        let (beside, name) =
+            cluster_file.parent().zip(cluster_file.file_name()).context("the cluster file has no name")?;
+        let folder = std::path::absolute(chosen.unwrap_or(beside))?;
+        ensure!(folder.is_dir(), "--record {} is not a folder", folder.display());
+        let resolved = folder.canonicalize()?;
+        if data.canonicalize().is_ok_and(|data| resolved.starts_with(data)) {
+            ensure!(
+                chosen.is_none(),
+                "--record must be outside the data folder, so that it outlasts the disk"
+            );
+            return Ok(None);
+        }
+        let latest = folder.join(format!("{}.{node}.latest", name.display()));
+        Ok(Some(ConfigRecord { cluster_file, latest, is_chosen: chosen.is_some() }))
     }
 
     /// The config that was last saved, unless it is missing or damaged.
@@ -55,7 +73,7 @@ impl ConfigRecord {
         let folder = File::open(self.latest.parent().expect("the path is absolute"))?;
         // If only the file is mounted into a container, its folder does not outlast the container.
         let is_one_volume = folder.metadata()?.dev() == fs::metadata(&self.cluster_file)?.dev();
-        ensure!(is_one_volume, "the cluster file is on another volume than its folder");
+        ensure!(self.is_chosen || is_one_volume, "the cluster file is on another volume than its folder");
         let new = self.latest.with_extension("tmp");
         let mut file = File::create(&new)?;
         file.write_all(with_checksum(&toml::to_string(config.spec())?).as_bytes())?;

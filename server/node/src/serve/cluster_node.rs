@@ -16,15 +16,18 @@ use crate::net::{Ports, listen};
 use crate::reload::ReloadSignal;
 
 /// Runs the node `name` of the cluster that `file` describes, until a signal stops the node or the cluster removes it.
-pub fn serve_node(file: &Path, name: &str, options: Options) -> Result<()> {
+/// A leader keeps its record of the config in the folder `record`, or else beside the file.
+pub fn serve_node(file: &Path, name: &str, record: Option<&Path>, options: Options) -> Result<()> {
     let reload = ReloadSignal::listen()?;
     let from_file =
         read_cluster_file(file).with_context(|| format!("the cluster file {}", file.display()))?;
     let me = from_file
         .find_node(name)
         .with_context(|| format!("there is no node '{name}' in {}", file.display()))?;
-    let is_leader = from_file.node(me).role == Role::Leader;
-    let record = ConfigRecord::beside(file, name, &options.data).filter(|_| is_leader);
+    let record = match from_file.node(me).role {
+        Role::Leader => ConfigRecord::locate(file, record, name, &options.data)?,
+        Role::Follower => None,
+    };
     let saved = saved_config(&options.data).into_iter().chain(record.as_ref().and_then(ConfigRecord::saved));
     // The file may name a format that the cluster has left long ago, and that this release no longer knows.
     let topology = newest_config(from_file, saved);

@@ -45,7 +45,7 @@ pub struct StandaloneAddresses {
 pub enum Origin {
     /// By its data folder alone.
     Standalone(StandaloneAddresses),
-    /// By a cluster file. A leader keeps its record of the config beside that.
+    /// By a cluster file. A leader also has its record of the config.
     ClusterFile(Option<ConfigRecord>),
 }
 

@@ -52,6 +52,8 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [The nearest replica sends a snapshot](snapshot-sources.md): the primary chooses the sender, and a broken connection does not restart the transfer.
 - [Writing a received snapshot directly to table files](ingesting-snapshots.md): twice the rate, and why each ingested table leaves a gap in the write-ahead log on purpose.
 - [Adding, removing and replacing nodes while the cluster serves](reconfiguration.md): joint consensus with restarted voters, and what a move costs the renders.
+- [A drain moves primaries, and not homes](drains-keep-homes.md): a refusal that we had proved unavoidable, from a premise of our own.
+- [Where a leader records the config](config-records.md): a change that no shipped deployment could finish.
 - [Growing from one process to five regions](growth.md): `ONCE` keys that outlive their homes, a former sole voter, and failure domains.
 - [Upgrading with no outage](upgrades.md): one format number, why each log entry carries it, and how the encodings are frozen.
 - [TLS, passwords and limits on clients](security.md): securing the ports without slowing a cache hit, and what TLS costs.
@@ -178,7 +180,6 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [A purge that a salvage brings back deletes a later link whose old row is back too](bugs/returned-purge-deletes-old-row.md)
 - [A follower that woke from a long freeze or a suspend made a `ONCE` write again](bugs/frozen-follower-repeats-once-write.md)
 - [A lost position in the feed passed if a new change got its version](bugs/lost-position-reused.md)
-- [`HOME` with a drained region is refused, with no fault](bugs/drained-home-is-refused.md)
 - [Three kinds of fork stopped the present voters](bugs/forks-stop-present-voters.md)
 - [A replaced history stops a recovered shard whose voter has restarted](bugs/replaced-history-stops-restarted-shard.md)
 
@@ -321,6 +322,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [The container recipe lets a web page read the graph](bugs/dns-rebinding-in-containers.md)
 - [`XREAD ... $` skipped changes that were made after the command](bugs/dollar-skips-changes.md)
 - [`XREAD ... $` skipped a change after its follower's clock had jumped ahead](bugs/dollar-trusts-jumped-clock.md)
+- [`HOME` with a drained region is refused, with no fault](bugs/drained-home-is-refused.md)
 - [`HOME` with a drained region was acknowledged, and homed in another](bugs/drained-home-was-acknowledged.md)
 - [A drained region's new objects went to a key shard that it had given away](bugs/drained-region-adds-to-shard-given-away.md)
 - [A drained region to which no shard would return took adds](bugs/drained-region-without-shards-takes-adds.md)

@@ -1,6 +1,6 @@
 # `HOME` with a drained region is refused, with no fault
 
-**Status: impossible to fix.** The only other answer is a wrong one.
+**Status: fixed** with `survive = "region"`, where [a drain no longer moves homes](../drains-keep-homes.md). The argument below still holds for the other settings, where the refusal is right.
 
 **How it showed.** In [the check of the promises](../../testing/promises/PROMISES.md), every run of the episode `drain` had adds that got `UNAVAILABLE`. Each named the drained region with `HOME`. So did adds that named a region which was still being added.
 `add_for_drained_region_is_refused_or_homed_elsewhere.py` shows it, and that an add through the drained region, without `HOME`, is homed in another until the drain ends.

@@ -52,6 +52,12 @@ pub fn homes(db: &mut Client) -> Vec<String> {
     (0..200).map(|id| db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).1).collect()
 }
 
+/// Whether the follower knows every shard's primary, and none is in the region.
+fn is_without_primaries(db: &mut Client, region: &str) -> bool {
+    let primary = |id| db.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).2;
+    (0..200).map(primary).all(|node| node.is_some_and(|node| !node.starts_with(&format!("{region}-"))))
+}
+
 pub fn await_health(env: &TestEnv) {
     eventually("the cluster is healthy", || {
         env.spawn(&format!("status --connect {}", env.address())).wait().success()
@@ -156,10 +162,17 @@ fn a_home_moves_and_a_region_is_drained_and_retries_are_still_deduplicated() {
     let before = homes(&mut db);
     while_verifying(&env, || {
         reconfigure(&env, "drain b");
-        eventually("b is home to no shard", || !homes(&mut db).contains(&"b".into()));
+        eventually("b has no primary", || is_without_primaries(&mut db, "b"));
+        assert_eq!(homes(&mut db), before);
         assert_eq!(add(&mut db), first);
         reconfigure(&env, "undrain b");
-        eventually("the homes are back", || homes(&mut db) == before);
+        eventually("the primaries are back at home", || {
+            (0..200).all(|id| {
+                let (_, home, primary): (u64, String, Option<String>) = db.call(&format!("LOCATE {id}"));
+                primary.is_some_and(|node| node.starts_with(&home))
+            })
+        });
+        assert_eq!(homes(&mut db), before);
         reconfigure(&env, "home d 0 1 2 3 4 5");
     });
     assert!(homes(&mut db).iter().all(|home| home == "d"));
@@ -334,9 +347,33 @@ fn a_region_without_shards_is_refused_as_a_home_but_a_retry_gets_its_first_id() 
 }
 
 #[test]
-fn a_drained_region_takes_new_objects_which_are_homed_there_once_it_is_undrained() {
+fn a_drain_moves_primaries_and_not_homes() {
     let env = TestEnv::new();
     let dev = DevCluster::start(&env, &REGIONS, 10, "--shards 3 --followers 1");
+    let (mut in_a, mut in_c) = (dev.client("a"), dev.client("c"));
+    let early = "OBJ.ADD post data HOME c ONCE early";
+    let first_id = in_a.write_with_retries(early).0;
+    reconfigure(&env, "drain c");
+    for db in [&mut in_a, &mut in_c] {
+        eventually("the follower knows of the drain", || is_without_primaries(db, "c"));
+    }
+
+    assert_eq!(in_a.write_with_retries(early).0, first_id);
+    let named = ["OBJ.ADD post data HOME c", "OBJ.NEWID HOME c", "OBJ.ADD post data HOME c ONCE late"];
+    let named = named.map(|write| in_a.write_with_retries(write).0);
+    let unnamed = ["OBJ.ADD post data", "OBJ.NEWID ONCE key"].map(|write| in_c.write_with_retries(write).0);
+    for id in named.into_iter().chain(unnamed) {
+        assert_eq!(in_a.call::<(u64, String, Option<String>)>(&format!("LOCATE {id}")).1, "c");
+    }
+}
+
+/// All of a shard's voters are then in its home, which therefore moves with them.
+const SURVIVING_A_NODE: &str = "--shards 3 --followers 1 --survive node";
+
+#[test]
+fn a_drained_region_takes_new_objects_which_are_homed_there_once_it_is_undrained() {
+    let env = TestEnv::new();
+    let dev = DevCluster::start(&env, &REGIONS, 10, SURVIVING_A_NODE);
     let mut db = dev.client("c");
     reconfigure(&env, "drain c");
     eventually("the follower knows of the drain", || !homes(&mut db).contains(&"c".into()));
@@ -352,7 +389,7 @@ fn a_drained_region_takes_new_objects_which_are_homed_there_once_it_is_undrained
 #[test]
 fn a_drained_region_is_refused_as_a_home_but_a_retry_gets_its_first_id() {
     let env = TestEnv::new();
-    let dev = DevCluster::start(&env, &REGIONS, 10, "--shards 3 --followers 1");
+    let dev = DevCluster::start(&env, &REGIONS, 10, SURVIVING_A_NODE);
     let mut db = dev.client("c");
     let (early, late) = ("OBJ.ADD post data HOME c ONCE early", "OBJ.ADD post data HOME c ONCE late");
     let first_id = db.write_with_retries(early).0;

@@ -111,7 +111,7 @@ pub fn of_replica(
     };
     ReplicaReport {
         shard,
-        home: topology.regions()[usize::from(topology.home(shard))].clone(),
+        home: topology.regions()[usize::from(topology.primary_region(shard))].clone(),
         group: topology.group(shard).replicas().count(),
         condition: match replica.health(now) {
             Health::Current => Condition::Current,

@@ -14,7 +14,7 @@ pub fn status_of_shards(context: &PartitionContext, view: &PartitionView, now: N
     let mut report = FollowerReport::default();
     let mut lags = vec![None; topology.regions().len()];
     for (shard, source) in context.active_shards.expected(now).map(|shard| (shard, context.source(shard))) {
-        let worst = &mut lags[usize::from(topology.home(shard))];
+        let worst = &mut lags[usize::from(topology.primary_region(shard))];
         *worst = Some(context.lag_meters[usize::from(shard)].lag(&view.watermark(shard), now)).max(*worst);
         match source.node() {
             None => report.unreadable += 1,
@@ -35,7 +35,7 @@ fn is_ready(context: &PartitionContext, view: &PartitionView, now: Now) -> bool 
     let topology = &view.topology;
     context.active_shards.shards().all(|shard| {
         let source = context.source(shard);
-        let home = &topology.regions()[usize::from(topology.home(shard))];
+        let home = &topology.regions()[usize::from(topology.primary_region(shard))];
         let primary_node =
             source.primary().and_then(|primary| topology.nodes().get(usize::from(primary.node)));
         source.is_ideal(now) && primary_node.is_some_and(|node| node.region == *home)

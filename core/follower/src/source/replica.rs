@@ -66,7 +66,7 @@ impl Replica {
                 region: topology.region_of(node),
                 round_trip: topology.distance(me, node),
                 is_leaving: !topology.group(shard).has(node),
-                is_at_home: topology.region_of(node) == topology.home(shard),
+                is_at_home: topology.region_of(node) == topology.primary_region(shard),
                 is_paired: Some(node) == paired,
                 heartbeat: known.and_then(|known| known.heartbeat),
                 reported: known.map(|known| known.reported).unwrap_or_default(),

@@ -38,7 +38,7 @@ fn regions_by_rank(topology: &Topology, shard: ShardId) -> Vec<RegionId> {
     let mut home = topology.placement(shard).home;
     // Otherwise the shard would move twice: first to a neighbour of the joining region, and then to that region.
     if changes.joining.contains(&home) {
-        home = topology.home(shard);
+        home = topology.primary_region(shard);
     }
     let home = placement::regions_by_distance(topology.spec(), home)
         .into_iter()

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::changes::{ConfigChanges, Placement};
 use super::group::Group;
 use super::placement;
-use super::spec::{ClusterSpec, NodeSpec, Role};
+use super::spec::{ClusterSpec, NodeSpec, Role, Survive};
 use super::validation::InvalidCluster;
 use crate::format::Format;
 use crate::graph::hash::mix64;
@@ -226,8 +226,20 @@ impl Topology {
         replicas
     }
 
-    /// The region of the shard's best-ranked voter, where its primary should be.
+    /// The shard's home, as clients know it.
+    ///
+    /// If the cluster survives a region, a shard does not depend on its home, and keeps it while its primary is elsewhere,
+    /// whether for a failover, a drain or a move. Otherwise all the voters are in one region, and that is the home.
     pub fn home(&self, shard: ShardId) -> RegionId {
+        fail::fail_point!("drain-moves-homes", |_| self.primary_region(shard));
+        match self.spec.survive {
+            Survive::Region => self.placement(shard).home,
+            Survive::Node | Survive::Nothing => self.primary_region(shard),
+        }
+    }
+
+    /// The region of the shard's best-ranked voter, where its primary should be now.
+    pub fn primary_region(&self, shard: ShardId) -> RegionId {
         self.region_of(self.group(shard).voters[0])
     }
 

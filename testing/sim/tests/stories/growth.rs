@@ -66,7 +66,7 @@ fn one_leader_grows_to_five_regions_and_loses_the_first_with_a_power_cut_during_
             assert_eq!(data_or_error(cluster.read(follower, get_fresh(id))?), number.to_string());
         }
         let config = cluster.world.topology();
-        assert!((0..5).all(|shard| config.home(shard) == shard.max(1) as u8));
+        assert!((0..5).all(|shard| config.primary_region(shard) == shard.max(1) as u8));
         cluster.audit()?;
     }
     Ok(())
@@ -82,7 +82,7 @@ fn a_region_whose_nodes_never_start_gets_no_home_and_can_be_retired() -> Checked
     cluster.run_for(SECOND)?;
 
     reconfigure(&mut cluster, &[], ENOUGH)?;
-    assert!(config.shards().all(|shard| cluster.world.topology().home(shard) == 0));
+    assert!(config.shards().all(|shard| cluster.world.topology().primary_region(shard) == 0));
     save(&mut cluster, FIRST.follower, put(id, "goes on"))?;
     begin(&mut cluster, Stage::RetireRegion(1), 10 * SECOND)?;
     finish(&mut cluster)
@@ -130,7 +130,10 @@ fn adds_with_keys_stay_in_their_region_when_a_key_shard_leaves_and_are_made_once
             ] {
                 let write = cluster.model.registry.register(operation, true).expect("the write is new");
                 let new = new_id(&mut cluster, write)?;
-                assert_eq!(cluster.world.topology().home(cluster.world.topology().shard_of(new)), 0);
+                assert_eq!(
+                    cluster.world.topology().primary_region(cluster.world.topology().shard_of(new)),
+                    0
+                );
                 first_ids.push((write, new));
             }
         }

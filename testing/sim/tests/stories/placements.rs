@@ -30,7 +30,7 @@ fn add(data: String) -> Operation {
 fn leave_one_at_home(cluster: &mut Cluster, turn: usize) -> Checked<ShardId> {
     let (stays, leaves) = (KEY_SHARDS[turn % 2], KEY_SHARDS[(turn + 1) % 2]);
     reconfigure(cluster, &[Edit::Home(stays, 0), Edit::Home(leaves, 1)], 15 * SECOND)?;
-    assert_eq!([stays, leaves].map(|shard| cluster.world.topology().home(shard)), [0, 1]);
+    assert_eq!([stays, leaves].map(|shard| cluster.world.topology().primary_region(shard)), [0, 1]);
     Ok(stays)
 }
 
@@ -210,7 +210,7 @@ fn followers_with_opposite_configs_make_an_add_once() -> Checked {
         let writes = adds_of_each_kind(&mut cluster, round);
         cluster.world.withhold_configs(outdated);
         leave_one_at_home(&mut cluster, round + 1)?;
-        assert_eq!(cluster.world.config_at(outdated).unwrap().home(KEY_SHARDS[round % 2]), 0);
+        assert_eq!(cluster.world.config_at(outdated).unwrap().primary_region(KEY_SHARDS[round % 2]), 0);
         for follower in followers {
             send(&mut cluster, follower, &writes);
             send(&mut cluster, follower, &earlier);
@@ -284,4 +284,34 @@ fn adds_whose_key_shard_is_away_are_made_once_while_an_upgrade_is_finalised() ->
         cluster.audit()?;
     }
     Ok(())
+}
+
+#[test]
+fn a_drained_region_stays_the_home_of_its_new_objects_even_with_its_leader_switched_off() -> Checked {
+    let mut cluster = start_with_six_shards(three_regions())?;
+    let mut keyed = Vec::new();
+    for (round, edit) in [Edit::Drain(0), Edit::Undrain(0)].into_iter().enumerate() {
+        let is_drained = matches!(edit, Edit::Drain(_));
+        reconfigure(&mut cluster, &[edit], 30 * SECOND)?;
+        if is_drained {
+            cluster.world.kill(HOME.leader);
+            cluster.run_for(6 * SECOND)?;
+        }
+        for has_key in [false, true] {
+            let writes =
+                register(&mut cluster, (0..8).map(|n| add(format!("{round} {has_key} {n}"))), has_key);
+            let ids = new_ids(&mut cluster, &writes)?;
+            let config = cluster.world.config_at(HOME.follower).unwrap();
+            for shard in ids.iter().map(|&id| config.shard_of(id)) {
+                assert_eq!((config.home(shard), config.primary_region(shard) != 0), (0, is_drained));
+            }
+            keyed.extend(has_key.then_some((writes, ids)));
+        }
+        cluster.world.heal()?;
+        cluster.await_healthy()?;
+    }
+    for (writes, ids) in keyed {
+        assert_eq!(new_ids(&mut cluster, &writes)?, ids);
+    }
+    cluster.audit()
 }

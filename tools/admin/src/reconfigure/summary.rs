@@ -79,10 +79,12 @@ fn print_shard_moves(config: &Topology) {
             println!("{} will gain {gains} replicas, and give up {losses}.", node.name);
         }
     }
-    let rehomed =
-        moves.iter().filter(|(shard, to)| config.region_of(to.voters[0]) != config.home(*shard)).count();
+    let relocated = moves
+        .iter()
+        .filter(|(shard, to)| config.region_of(to.voters[0]) != config.primary_region(*shard))
+        .count();
     println!(
-        "{} shards are to move, {rehomed} of them to another home region; {} are already moving.",
+        "{} shards are to move, {relocated} of them with their primary to another region; {} are already moving.",
         moves.len(),
         config.moving().count()
     );

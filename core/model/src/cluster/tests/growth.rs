@@ -32,7 +32,8 @@ fn five_regions() -> Topology {
 }
 
 fn homes(config: &Topology) -> Vec<usize> {
-    let count = |(region, _)| (0..config.catalog_shard()).filter(|&it| config.home(it) == region).count();
+    let count =
+        |(region, _)| (0..config.catalog_shard()).filter(|&it| config.primary_region(it) == region).count();
     config.present_regions().map(count).collect()
 }
 
@@ -77,7 +78,7 @@ fn a_standalone_server_grows_to_five_regions_whose_keys_all_choose_shards_at_hom
     assert_eq!((homes(&grown), grown.fingerprint()), (vec![4; 5], first.fingerprint()));
     for choice in 0..99 {
         assert_eq!(grown.shard_for_key(0, choice), first.shard_for_key(0, choice));
-        assert!((0..5).all(|region| grown.home(grown.shard_for_key(region, choice)) == region));
+        assert!((0..5).all(|region| grown.primary_region(grown.shard_for_key(region, choice)) == region));
     }
 }
 
@@ -110,7 +111,7 @@ fn a_region_beyond_the_plan_gets_its_share_and_no_key_changes_its_shard() {
     let grown = with_region(&with_region(&first, "r3"), "r4");
     assert_eq!(homes(&grown), [6; 5]);
     assert!((0..99).all(|choice| grown.shard_for_key(1, choice) == first.shard_for_key(1, choice)));
-    assert!((0..99).all(|choice| grown.home(grown.shard_for_key(4, choice)) == 4));
+    assert!((0..99).all(|choice| grown.primary_region(grown.shard_for_key(4, choice)) == 4));
 }
 
 #[test]

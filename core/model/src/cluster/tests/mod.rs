@@ -69,6 +69,11 @@ fn regions(count: usize, leaders: usize) -> Topology {
         .unwrap()
 }
 
+fn surviving(survive: Survive, regions: usize) -> Topology {
+    let leaders = survive.leaders_needed(1);
+    Topology::new(ClusterSpec { shards: 30, ..ClusterSpec::uniform(regions, leaders, 1, survive) }).unwrap()
+}
+
 #[test]
 fn a_new_leader_gets_its_share_and_nothing_else_moves() {
     let (grown, moves) = carry_out(&regions(3, 2), &[add_leader("new", "r1")]);
@@ -121,13 +126,32 @@ fn no_regions_new_objects_go_to_the_shards_that_it_holds_for_a_drained_one() {
 
 #[test]
 fn a_region_takes_new_ids_while_a_shard_will_return_to_it_whether_or_not_it_is_drained() {
-    let (drained, _) = carry_out(&regions(4, 1), &[Edit::Drain(1)]);
-    let undraining = drained.edited(&[Edit::Undrain(1)]).unwrap().unwrap();
-    assert!(!undraining.is_home_to_a_shard(1));
-    assert!(drained.takes_new_ids(1) && undraining.takes_new_ids(1));
+    for survive in [Survive::Node, Survive::Region] {
+        let (drained, _) = carry_out(&surviving(survive, 4), &[Edit::Drain(1)]);
+        let undraining = drained.edited(&[Edit::Undrain(1)]).unwrap().unwrap();
+        for config in [&drained, &undraining] {
+            assert_eq!(config.is_home_to_a_shard(1), survive == Survive::Region);
+            assert!(config.takes_new_ids(1));
+        }
 
-    let give_away = Vec::from_iter(drained.key_shards(1).into_iter().map(|shard| Edit::Home(shard, 0)));
-    assert!(!carry_out(&drained, &give_away).0.takes_new_ids(1));
+        let give_away = Vec::from_iter(drained.key_shards(1).into_iter().map(|shard| Edit::Home(shard, 0)));
+        assert!(!carry_out(&drained, &give_away).0.takes_new_ids(1));
+    }
+}
+
+#[test]
+fn a_leader_is_removed_only_when_no_shard_is_left_to_move() {
+    let first = regions(3, 2);
+    let old = first.find_node("r2-leader-1").unwrap();
+    let edited = first.edited(&[Edit::Remove(old)]).unwrap().unwrap();
+    let moving = edited.next_step(&BTreeMap::new(), usize::MAX).unwrap();
+    let arrivals = moving.moving().map(|shard| (shard, Default::default())).collect();
+    let emptied = moving.next_step(&arrivals, usize::MAX).unwrap();
+
+    let draining = emptied.edited(&[Edit::Drain(0)]).unwrap().unwrap();
+    let next = draining.next_step(&BTreeMap::new(), 2).unwrap();
+    assert!(next.moving().count() == 2 && !next.is_removed(old));
+    assert!(carry_out(&emptied, &[Edit::Drain(0)]).0.is_removed(old));
 }
 
 #[test]
@@ -193,8 +217,8 @@ fn a_removed_leaders_shards_go_to_the_rest_in_runs() {
 /// Every config on the way is checked, since the next edit may come before the last has been carried out.
 #[test]
 fn new_objects_stay_in_their_region_through_any_drains_and_moves() {
-    for seed in 0..200 {
-        let mut topology = regions(5, 1);
+    for (seed, survive) in (0..200).flat_map(|seed| [(seed, Survive::Node), (seed, Survive::Region)]) {
+        let mut topology = surviving(survive, 5);
         for step in 0..60 {
             let random = crate::graph::hash::mix64(seed << 8 | step);
             let region = (random >> 8) as u8 % 5;

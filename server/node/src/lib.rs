@@ -31,6 +31,7 @@ mod leader;
 mod lifecycle;
 mod memory;
 mod metrics;
+mod mutex;
 mod net;
 mod pacing;
 mod reload;

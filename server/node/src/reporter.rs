@@ -9,7 +9,8 @@ use liana_health::{HotItem, Report, Totals};
 
 use crate::clock;
 use crate::disk::spare_copies;
-use crate::metrics::{Metrics, cpu_seconds, lock, resident_bytes};
+use crate::metrics::{Metrics, cpu_seconds, resident_bytes};
+use crate::mutex::lock;
 
 /// Rates are averaged over about this many seconds.
 const RATE_WINDOW_SECONDS: usize = 3;

@@ -7,7 +7,7 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use liana_health::admin::{Inventory, Order, Outcome};
 use tokio::sync::oneshot;
 
-use crate::metrics::lock;
+use crate::mutex::lock;
 
 /// The maximum number of requests that wait for that thread. Further requests are refused.
 const CAPACITY: usize = 16;

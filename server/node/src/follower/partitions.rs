@@ -5,57 +5,25 @@
 //! them, so the sender of those jobs runs the partition itself. Work is taken from the queues and passed on under the
 //! partition's mutex, so its order is the same whichever thread runs the partition.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::MutexGuard;
+use std::sync::atomic::Ordering::Relaxed;
 
-use liana_follower::{Answer, Input, Partition, PartitionJob, Shared, input_size};
+use liana_follower::{Answer, Input, Partition, PartitionJob, input_size};
 use liana_model::Millis;
 
 use super::client_id::worker_of;
 use super::coalescer::JobCounts;
-use super::mailbox::{PartitionOutput, Queue};
+use super::mailbox::PartitionOutput;
+use super::shared_partition::SharedPartition;
 use super::{FollowerNode, NETWORK_WORKER};
 use crate::clock;
 
 /// Handling this many jobs or inputs takes about as long as waking a thread.
 const MAX_INLINE_ITEMS: usize = 8;
-/// While any partition has more input queued than this, the network worker stops reading, and TCP's flow control
-/// slows the leaders down.
-const MAX_INPUT_BYTES: usize = 8 << 20;
 
 /// A partition applies a backlog of inputs in slices of this length. Between them it asks for heartbeats, ends the
 /// commands that are overdue, and lets the sessions see whether it has fallen behind.
 const INPUT_SLICE: Millis = 50;
-
-/// A partition, and the work that waits for it.
-pub struct SharedPartition {
-    owner: usize,
-    inputs: Queue<Input>,
-    input_bytes: AtomicUsize,
-    jobs: Queue<PartitionJob>,
-    partition: Mutex<Partition>,
-}
-
-impl SharedPartition {
-    pub fn new(shared: &Arc<Shared>, number: usize, owner: usize) -> SharedPartition {
-        let partition = Mutex::new(Partition::new(shared, number, rand::random(), clock::now()));
-        SharedPartition {
-            owner,
-            inputs: Queue::default(),
-            input_bytes: AtomicUsize::new(0),
-            jobs: Queue::default(),
-            partition,
-        }
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.input_bytes.load(Relaxed) > MAX_INPUT_BYTES
-    }
-
-    fn lock(&self) -> MutexGuard<'_, Partition> {
-        self.partition.lock().expect("a panic ends the process")
-    }
-}
 
 /// One thread's access to the partitions. The thread must not have a `NodeView` open while it calls these methods.
 pub struct PartitionRunner<'a> {
@@ -247,6 +215,7 @@ mod tests {
     use std::cell::Cell;
 
     use super::*;
+    use crate::follower::mailbox::Queue;
 
     #[test]
     fn a_backlog_is_taken_in_slices_and_keeps_its_place_before_later_inputs() {

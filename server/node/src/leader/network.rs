@@ -18,7 +18,7 @@ use super::mailbox::{Mailbox, SMALL_INPUT_BYTES};
 use super::shared::{Failure, LeaderNode};
 use super::worker_set::WorkerSet;
 use crate::clock::{self, DEFERRED_WORK_DELAY, Ticker};
-use crate::metrics::lock;
+use crate::mutex::lock;
 use crate::net::Mesh;
 
 /// A leader's connections, and the dispatcher that routes their messages to and from the workers.

@@ -5,7 +5,7 @@ use liana_protocol::resp::CommandId;
 use prometheus::{IntCounterVec, Opts, Registry};
 
 use super::histogram::Histogram;
-use super::register;
+use super::registry::register;
 
 pub struct CommandMetrics {
     calls: IntCounterVec,

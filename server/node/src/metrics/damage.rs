@@ -3,7 +3,7 @@
 use liana_leader::Stats;
 use prometheus::{IntCounter, IntGauge, Registry};
 
-use super::register;
+use super::registry::register;
 
 pub struct DamageMetrics {
     lost: IntGauge,

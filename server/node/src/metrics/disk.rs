@@ -6,7 +6,7 @@ use std::sync::Arc;
 use prometheus::{IntCounter, IntGauge, Registry};
 
 use super::histogram::Histogram;
-use super::register;
+use super::registry::register;
 use super::watchdog::Watchdog;
 
 #[derive(Clone)]

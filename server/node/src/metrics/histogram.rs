@@ -9,6 +9,8 @@ use liana_health::Latencies;
 use prometheus::core::{Collector, Desc, Describer};
 use prometheus::proto::{self, MetricFamily, MetricType};
 
+use crate::mutex::lock;
+
 /// One histogram, or one for each value of a label.
 #[derive(Clone)]
 pub struct Histogram {
@@ -34,7 +36,7 @@ impl Histogram {
     }
 
     pub fn add_to(&self, value: &'static str, more: &Latencies) {
-        super::lock(&self.series).entry(value).or_default().add(more);
+        lock(&self.series).entry(value).or_default().add(more);
     }
 
     /// Runs `work`, and records how long it took under that value of the label.
@@ -42,13 +44,13 @@ impl Histogram {
         let began = Instant::now();
         let result = work();
         let took_us = began.elapsed().as_micros() as u64;
-        super::lock(&self.series).entry(value).or_default().record(took_us, 1);
+        lock(&self.series).entry(value).or_default().record(took_us, 1);
         result
     }
 
     /// The observations of a histogram that has no label.
     pub fn get(&self) -> Latencies {
-        super::lock(&self.series)[""]
+        lock(&self.series)[""]
     }
 
     fn metric(&self, value: &str, latencies: &Latencies) -> proto::Metric {
@@ -83,7 +85,7 @@ impl Collector for Histogram {
     }
 
     fn collect(&self) -> Vec<MetricFamily> {
-        let series = super::lock(&self.series).clone();
+        let series = lock(&self.series).clone();
         let mut family = MetricFamily::default();
         family.set_name(self.description.fq_name.clone());
         family.set_help(self.description.help.clone());

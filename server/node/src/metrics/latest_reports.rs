@@ -12,8 +12,9 @@ use liana_model::{Millis, NodeId};
 use liana_protocol::peer::Connections;
 use prometheus::{Gauge, GaugeVec, IntCounterVec, IntGaugeVec, Opts, Registry};
 
-use super::{lock, register};
+use super::registry::register;
 use crate::clock;
+use crate::mutex::lock;
 
 /// How often a tier publishes its report.
 pub const REPORT_INTERVAL: Millis = 500;

@@ -8,26 +8,28 @@ mod damage;
 mod disk;
 mod histogram;
 mod latest_reports;
+mod registry;
 mod requests;
 mod security;
 mod watchdog;
 
-use std::sync::{Mutex, MutexGuard};
+use std::sync::Mutex;
 
 use liana_model::cluster::{NodeSpec, Role};
-use prometheus::core::Collector;
 use prometheus::{Counter, IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry, TextEncoder};
 use rustix::time::{ClockId, clock_gettime};
 
 use self::commands::CommandMetrics;
 use self::damage::DamageMetrics;
 use self::latest_reports::LatestReports;
+use self::registry::register;
 use self::requests::RequestMetrics;
 use self::security::SecurityMetrics;
 
 pub use self::disk::DiskMetrics;
 pub use self::latest_reports::REPORT_INTERVAL;
 pub use self::watchdog::Watch;
+pub use crate::mutex::lock;
 
 /// Every metric of the process. The help texts in [`Metrics::new`] say what each field counts.
 pub struct Metrics {
@@ -85,12 +87,6 @@ impl TierMetrics {
         };
         roles.iter().map(tier).collect()
     }
-}
-
-fn register<T: Collector + Clone + 'static>(registry: &Registry, metric: prometheus::Result<T>) -> T {
-    let metric = metric.expect("the name is valid");
-    registry.register(Box::new(metric.clone())).expect("the name is new");
-    metric
 }
 
 impl Metrics {
@@ -184,11 +180,6 @@ impl Metrics {
         self.disk.refresh_io();
         TextEncoder::new().encode_to_string(&self.registry.gather()).expect("the metrics are valid")
     }
-}
-
-/// Locks a mutex. No mutex can be poisoned, because a panic ends the process.
-pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic ends the process")
 }
 
 pub fn cpu_seconds() -> f64 {

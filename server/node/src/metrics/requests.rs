@@ -10,7 +10,8 @@ use liana_protocol::resp::Code;
 use prometheus::{IntCounter, IntCounterVec, Opts, Registry};
 
 use super::histogram::Histogram;
-use super::{lock, register};
+use super::registry::register;
+use crate::mutex::lock;
 
 const OPERATIONS: [&str; 2] = ["read", "write"];
 /// The error codes that are the server's fault, and not the client's.

@@ -8,8 +8,9 @@ use liana_model::Millis;
 use liana_security::Keyring;
 use prometheus::{IntCounter, IntGauge, Registry};
 
-use super::{lock, register};
+use super::registry::register;
 use crate::clock;
+use crate::mutex::lock;
 
 /// A stranger can cause failed logins at will, so they get at most one line of the log in this time.
 const LOG_INTERVAL: Millis = 1000;

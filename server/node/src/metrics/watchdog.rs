@@ -6,8 +6,8 @@ use std::sync::{Arc, Mutex, Weak};
 
 use liana_model::Millis;
 
-use super::lock;
 use crate::clock;
+use crate::mutex::lock;
 
 /// The start time of a thread that is between two operations.
 const IDLE: Millis = Millis::MAX;

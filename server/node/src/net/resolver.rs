@@ -6,7 +6,7 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use crate::metrics::lock;
+use crate::mutex::lock;
 
 /// The pause between two lookups of a name. A peer that is down is dialled more often than that.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(250);

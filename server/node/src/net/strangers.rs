@@ -19,7 +19,7 @@ use tokio::time::{Instant, Sleep, sleep};
 use super::tls::MAX_HANDSHAKE_BYTES;
 use super::unauthenticated::{Arrival, Unauthenticated};
 use crate::clock;
-use crate::metrics::lock;
+use crate::mutex::lock;
 
 /// How many strangers may have sent more than [`MAX_HANDSHAKE_BYTES`].
 const MAX_LARGE: usize = 64;

@@ -15,11 +15,16 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use liana_store::engine::Table;
+use bytes::Bytes;
+use liana_model::format::Format;
+use liana_store::engine::{Batch, Engine, Read, Table, TableWriter, Visit};
 use prometheus::Registry;
+use rocksdb::ReadOptions;
 use tempfile::TempDir;
 
+use super::engine::LARGE_BATCH_BYTES;
 use super::format::records;
+use super::ingest::RocksTableWriter;
 use super::keys::all_store_keys;
 use super::*;
 use crate::disk::data_folder::{DAMAGED_PREFIX, STORE};

@@ -1,5 +1,6 @@
 //! Tests of the state machine alone. They give it entries directly, with no Raft.
 
+mod access;
 mod blocks;
 mod cut;
 mod golden;

@@ -1,0 +1,77 @@
+//! Checks that the state machine does no more than the description of each write allows.
+
+use liana_model::access::{Action, Target};
+use liana_model::change::Change;
+use liana_model::command::ObjectEdit;
+use liana_model::purge::PurgeTarget;
+
+use super::*;
+
+/// Writes that all meet at one object and one link.
+fn writes_to(id: Id, id2: Id) -> Vec<Operation> {
+    let data = || Bytes::from(format!("{{\"text\":\"{}\"}}", "x".repeat(500)));
+    let put = |kind: &str, keep_type| ObjectEdit::Put { kind: kind.into(), data: data(), keep_type };
+    let object = |if_version, edit| Operation::Object { id, if_version, edit };
+    let link = |edit| Operation::Link { id1: id, kind: FOLLOWS, id2, edit };
+    vec![
+        Operation::Add { kind: "post".into(), data: data() },
+        Operation::NewId,
+        object(None, put("post", false)),
+        object(None, put("photo", true)),
+        object(Some(0), put("post", false)),
+        object(None, ObjectEdit::Update("not JSON".repeat(50).into())),
+        object(None, ObjectEdit::Merge(data())),
+        object(None, ObjectEdit::Delete),
+        link(LinkEdit::Add { time: None, data: data() }),
+        link(LinkEdit::AddIf { time: None, data: data(), expected: [0; 2] }),
+        link(LinkEdit::Retype(LinkType { id: 3, inverse: Some(4) })),
+        link(LinkEdit::Delete),
+        Operation::Purge(PurgeTarget { id, kind: None }),
+        Operation::Purge(PurgeTarget { id, kind: Some(FOLLOWS.id) }),
+    ]
+}
+
+/// Returns whether the write was made, and its changes.
+fn make(shard: &mut Shard, operation: &Operation) -> (bool, Vec<Change>) {
+    let write = Write { operation: operation.clone(), once: None, expires: Millis::MAX };
+    let payload = EntryPayload { commands: vec![Command::Write(write)], ..EntryPayload::default() };
+    let position = LogPosition { term: 1, index: shard.state.applied().index + 1 };
+    let mut changes = Vec::new();
+    let results = shard.state.apply(position, Some(payload), &shard.topology, &mut shard.batch, &mut changes);
+    shard.batch.write().unwrap();
+    (matches!(results.unwrap()[..], [CommandResult::Final(Outcome::Done(_))]), changes)
+}
+
+#[test]
+fn every_write_does_what_its_description_says_whichever_two_came_before() {
+    let topology = Shard::new(0).topology;
+    let ids = Vec::from_iter((0..).filter(|&id| topology.shard_of(id) == 0).take(2));
+    let writes = writes_to(ids[0], ids[1]);
+    for (index, write) in writes.iter().enumerate() {
+        let access = write.access().single().unwrap();
+        let (mut was_refused, mut changes) = (false, Vec::new());
+        for earlier in writes.iter().flat_map(|first| writes.iter().map(move |second| [first, second])) {
+            let shard = &mut Shard::new(0);
+            shard.upgrade();
+            for write in earlier {
+                make(shard, write);
+            }
+            let (is_made, more) = make(shard, write);
+            was_refused |= !is_made;
+            changes.extend(more);
+        }
+        let is_described = |key: Key| match access.target {
+            Target::NewObject(_) => key.is_object() && !ids.contains(&key.id),
+            target => target.items().contains(&key),
+        };
+        let action = match &changes[..] {
+            // A purge of a list deletes its links in later entries.
+            [] if !matches!(access.target, Target::Purge(_)) => Action::Nothing,
+            _ if changes.iter().any(|change| change.data_len() > 0) => Action::Store,
+            _ => Action::Delete,
+        };
+        assert!(changes.iter().all(|change| is_described(change.key)), "the items of write {index}");
+        assert_eq!((access.action, access.is_conditional), (action, was_refused), "write {index}");
+        assert!(access.cost.bytes >= postcard::to_stdvec(write).unwrap().len(), "the size of write {index}");
+    }
+}

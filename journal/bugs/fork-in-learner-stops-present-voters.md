@@ -1,6 +1,6 @@
 # A fork that a learner has followed stops the present voters if that learner has restarted
 
-**Status: open.** The test is `outdated_configs::a_learner_that_has_followed_a_fork_and_restarted_does_not_stop_the_present_voters`.
+**Status: fixed.** A fork now stops the shard [if it has a write](../two-branches.md#forks), whoever holds it. The test is `outdated_configs::a_learner_that_has_followed_a_fork_and_restarted_does_not_stop_the_present_voters`.
 
 **How it shows.** Former voters fork while they are cut off, and their learner follows them. They are stopped, and the learner returns alone. The present voters refuse until `liana recover`, although they have lost nothing.
 

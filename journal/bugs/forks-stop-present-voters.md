@@ -1,6 +1,6 @@
 # Three kinds of fork stopped the present voters
 
-One is fixed. In the other two the refusal is the right answer, and `liana recover` ends it. [The earlier fixes](former-voters-elect.md) explain forks and eras.
+One is fixed. In the other two the refusal is the right answer, and `liana recover` ends it. [The earlier fixes](former-voters-elect.md) explain forks and eras. Since then, [every fork with a write](../two-branches.md) stops the shard.
 
 ## After four more changes of voters
 

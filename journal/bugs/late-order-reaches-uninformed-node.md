@@ -1,6 +1,6 @@
 # A late recovery order reaches a node that has not heard of the other recovery
 
-**Status: open, after one attempt.** The test is `recovery::a_late_order_does_not_supersede_a_recovery_that_has_acknowledged_writes`.
+**Status: fixed in format 11**, where [siblings stop the shard](../two-branches.md#siblings).
 
 **How it shows.** Two operators list a lost shard's copies, and choose different ones. The first recovery works, and acknowledges a write. The second order reaches a leader that was cut off meanwhile.
 After the heal its history supersedes the first, and a `FRESH` read gets the value from before that write. The listing could not name that loss.

@@ -1,6 +1,6 @@
 # A loss passed for a fork if its witness had been down
 
-Fixed for a learner. A former voter's own disk can still pass, if a fast clock has dated it.
+Fixed. [One rule without dates](../two-branches.md#forks) has replaced the fix below, and also ends what that had left.
 
 - **Symptom.** A sole voter lost a term that a fast clock had dated, and the shard moved. The only witness was a learner that was down until the clocks had passed those writes. It quarantined its copy as
   [a fork](former-voters-elect.md#the-third-fix), and the shard served on (`loss_passes_for_a_fork_if_its_witness_was_down.py`).

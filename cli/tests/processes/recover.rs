@@ -372,3 +372,41 @@ fn a_damaged_standalone_server_keeps_running_and_salvages_what_can_be_read() {
     await_status(&env, "The cluster is healthy");
     succeeds(from_runbook(&env, "liana check --repair", &[]));
 }
+
+#[test]
+fn old_disks_that_nothing_exposes_get_a_new_history_when_the_operator_says_so() {
+    let env = TestEnv::new();
+    let mut writes = RecordedWrites::default();
+    let dev = DevCluster::start(&env, &["a"], 0, "--survive node --shards 2 --followers 1");
+    let id = ids_on(&mut dev.client("a"), 0)[0];
+    writes.write_objects(&mut dev.client("a"), 10);
+    replace_disks(&dev, &VOTERS, take_disk_snapshot);
+    dev.client("a").write_with_retries(&format!("OBJ.PUT {id} post lost"));
+    dev.fault("kill a");
+    VOTERS.iter().for_each(|node| restore_disk_snapshot(&dev.data_folder(node)));
+    dev.fault("start a");
+    assert_recovered(&env, &dev, &mut writes);
+    let version = dev.client("a").write_with_retries(&format!("OBJ.PUT {id} post kept")).1;
+    let read_feed = format!("XREAD STREAMS changes:0 {version}-0");
+
+    fails(env.spawn(&format!("recover --restored --shard 9 --accept-loss --connect {}", env.address())));
+    assert!(
+        fails(from_runbook(&env, "liana recover --restored --all", &[])).contains("Recover shard 1 from")
+    );
+    dev.fault("kill a-leader-3");
+    let confirmed = "liana recover --restored --all --accept-loss";
+    assert!(fails(from_runbook(&env, confirmed, &[])).contains("a-leader-3 did not answer"));
+    dev.fault("start a-leader-3");
+    await_status(&env, "The cluster is healthy");
+    dev.client("a").call::<redis::Value>(&read_feed);
+
+    let (mut writer, mut recovery) = (dev.client("a"), from_runbook(&env, confirmed, &[]));
+    std::thread::scope(|scope| {
+        let recovered = scope.spawn(|| assert!(recovery.wait().success()));
+        while !recovered.is_finished() {
+            writes.try_write(&mut writer);
+        }
+    });
+    assert_recovered(&env, &dev, &mut writes);
+    assert_eq!(dev.client("a").error_code(&read_feed), "TRIMMED");
+}

@@ -67,6 +67,8 @@ pub enum Action {
         /// The copy's number on this node.
         copy: CopyNumber,
     },
+    /// Makes this shard, or else every shard, refuse until it is recovered, because it has gone back to old disks.
+    DeclareRestored(Option<ShardId>),
 }
 
 /// A leader's reply to an [`Order`].

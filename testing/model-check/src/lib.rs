@@ -22,6 +22,7 @@
 //! - [`voter_change`] is a coarser model of its own, for old disks after a change of voters. [`moves`] follows such
 //!   a change through its logs and terms, and then restores whole machines.
 //! - [`marks`] is a model of how a peer notices a process that has been resumed from a snapshot of its memory.
+//! - [`siblings`] is a model of recoveries that know nothing of each other.
 //!
 //! The server implements these rules in `core/store`. A change to either must be made in both.
 
@@ -36,6 +37,7 @@ pub mod random_walk;
 pub mod replica;
 mod rules;
 pub mod scenarios;
+pub mod siblings;
 pub mod voter_change;
 
 pub use rules::{Rule, Rules};

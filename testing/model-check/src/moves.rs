@@ -17,6 +17,8 @@ const MAX_LOG: usize = 6;
 const NO_FORK: &str = "no fork";
 /// If they do, the config shows which of the two is on the fork, and never says so of the other.
 const FORK_IS_TOLD_APART: &str = "a fork is told apart";
+/// Any entry of a forked copy may be its last write. If its version alone stops the shard, the shard does lack it.
+const NO_FALSE_LOSS: &str = "no false loss";
 /// No primary of the present voters lacks an entry that they have committed.
 const PRESENT_VOTERS_KEEP_LOG: &str = "the present voters keep their log";
 /// An example, which shows that the model gets as far as a fork that is discarded.
@@ -155,6 +157,7 @@ impl Move {
             (self, NO_FORK, false),
             (without_outsider, NO_FORK, true),
             (without_outsider, FORK_IS_TOLD_APART, false),
+            (without_outsider, NO_FALSE_LOSS, false),
             (without_outsider, PRESENT_VOTERS_KEEP_LOG, false),
             (without_outsider, FORK_IS_QUARANTINED, true),
             (without_era, FORK_IS_TOLD_APART, true),
@@ -402,6 +405,14 @@ impl Model for Search {
                     .replicas
                     .iter()
                     .all(|it| it.is_on(&state.committed) != search.scenario.is_fork(state, it))
+            }),
+            Property::always(NO_FALSE_LOSS, |search: &Search, state: &State| {
+                state.replicas.iter().filter(|it| search.scenario.is_fork(state, it)).all(|it| {
+                    it.log
+                        .iter()
+                        .zip(&state.committed)
+                        .all(|(forked, kept)| !forked.is_late || forked != kept)
+                })
             }),
             Property::always(PRESENT_VOTERS_KEEP_LOG, |_, state: &State| {
                 let latest_term = state.committed[state.committed.len() - 1].term;

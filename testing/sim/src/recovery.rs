@@ -5,7 +5,7 @@ use std::sync::Arc;
 use liana_health::ShardState;
 use liana_model::catalog::Catalog;
 use liana_model::command::Operation;
-use liana_model::history::ShardPosition;
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery, Unreadable};
 use liana_model::{Key, NodeId, ShardId};
 use liana_store::Replica;
@@ -88,7 +88,7 @@ impl Cluster {
         Ok(Recovery {
             shard,
             copy,
-            above_history: positions.iter().map(|it| it.history).max().unwrap_or_default(),
+            above_history: HistoryId::covering(positions.iter().map(|it| it.history)),
             above_term: terms.max().unwrap_or(0),
             above_version: positions.iter().map(|it| it.version).max().unwrap_or(0),
             // The catalog must find this out for itself, as it does if the shard with the highest type is out of reach.

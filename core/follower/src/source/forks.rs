@@ -1,11 +1,12 @@
 //! Leaves a [fork](liana_model::cluster::VoterChanges) of the shard's former voters.
 //!
-//! Writes that a fast clock had dated, and that were lost before the voters changed, look like a fork in the config. This
-//! follower may be their only witness, so it keeps their position, and lets the replicas judge it.
+//! A fork with a client's write is a loss, and so are writes that a fast clock had dated before the voters changed, which
+//! look like a fork in the config. This follower may be their only witness, so it keeps their position for the replicas.
 
 use liana_model::cluster::{TERMS_PER_ERA, Topology};
+use liana_model::command::Outcome;
 use liana_model::history::ShardPosition;
-use liana_model::{Millis, NodeId, Now};
+use liana_model::{Millis, NodeId, Now, ShardId, Version};
 use liana_protocol::peer::{Connections, Health, Message};
 
 use super::Source;
@@ -16,12 +17,33 @@ const SHOW_FORK_FOR: Millis = 10_000;
 #[derive(Clone, Copy)]
 pub(super) struct SupposedFork {
     position: ShardPosition,
-    seen_at: Millis,
+    /// It is `None` if this follower has acknowledged a write on the fork, which is then a loss at any age.
+    seen_at: Option<Millis>,
     /// When a current replica was first shown it.
     shown_at: Option<Millis>,
 }
 
 impl Source {
+    /// Remembers, for each shard that the outcome names, that the follower has written there.
+    pub fn note_writes(sources: &mut [Source], shard: ShardId, outcome: &Outcome) {
+        fail::fail_point!("follower-forgets-write-on-fork", |_| ());
+        let mut note = |shard: ShardId, version: Version| {
+            if let Some(source) = sources.get_mut(usize::from(shard)) {
+                source.last_written = source.last_written.max(version);
+            }
+        };
+        match outcome {
+            Outcome::Done(receipt) => {
+                note(shard, receipt.version);
+                receipt.inverse.into_iter().for_each(|(shard, version)| note(shard, version));
+            }
+            Outcome::BlockDone(receipt) => {
+                receipt.watermarks.iter().for_each(|(&shard, &version)| note(shard, version))
+            }
+            _ => {}
+        }
+    }
+
     /// Closes the stream, and starts afresh, if any replica has shown a position that the config reveals to be on a fork.
     /// Returns whether it did.
     pub fn leave_fork(
@@ -39,8 +61,9 @@ impl Source {
             return false;
         }
         if is_fork(&self.furthest) {
-            self.supposed_fork =
-                Some(SupposedFork { position: self.furthest, seen_at: self.furthest_at, shown_at: None });
+            let has_write = is_fork(&ShardPosition { version: self.last_written, ..self.furthest });
+            let seen_at = (!has_write).then_some(self.furthest_at);
+            self.supposed_fork = Some(SupposedFork { position: self.furthest, seen_at, shown_at: None });
         }
         self.close(connections);
         let fresh = Source::new(topology, shard, me, self.keeps_remote_connections, now);
@@ -58,9 +81,9 @@ impl Source {
         now: Now,
     ) {
         let left = self.supposed_fork.map(|fork| (fork.position, fork.seen_at));
-        for (position, seen_at) in left.into_iter().chain([(self.furthest, self.furthest_at)]) {
+        for (position, seen_at) in left.into_iter().chain([(self.furthest, Some(self.furthest_at))]) {
             if is_of_earlier_era(&position, theirs) && position.is_possible() {
-                let age = now.since(seen_at);
+                let age = seen_at.map_or(Millis::MAX, |at| now.since(at));
                 connections.send(replica, &Message::SeenInEarlierEra { shard: self.shard, position, age });
             }
         }

@@ -65,6 +65,16 @@ pub fn discard(workers: &mut [&mut Leader], shard: ShardId, copy: CopyNumber) ->
     Ok(result)
 }
 
+/// Stops one shard, or all. See [`liana_store::Store::declare_restored`].
+pub fn declare_restored(workers: &mut [&mut Leader], only: Option<ShardId>) -> OperatorResult {
+    for worker in workers {
+        if let Err(declined) = worker.router.store.declare_restored(only)? {
+            return Ok(Err(declined));
+        }
+    }
+    Ok(Ok(()))
+}
+
 fn worker_of<'a>(workers: &'a mut [&mut Leader], shard: ShardId) -> &'a mut Leader {
     let worker = workers.iter_mut().find(|worker| worker.store().shards().contains(shard));
     worker.expect("every shard has a worker")

@@ -7,7 +7,7 @@
 //!
 //! The config then records the era with a version that the shard had in it. Terms and versions both rise along a history,
 //! so a position of an earlier era with a later version lies on a fork. A branch that is older than the change was lost
-//! before it, and still counts as a loss.
+//! before it, and always counts as a loss. A fork counts as one only if it has a client's write.
 
 use serde::{Deserialize, Serialize};
 
@@ -57,11 +57,6 @@ impl VoterChanges {
             let share = (CHANGES_KEPT / shards).max(MIN_CHANGES_PER_SHARD);
             self.0.drain(..self.0.len().saturating_sub(share));
         }
-    }
-
-    /// Whether the term lies in the first era, or in one that a recorded change has begun.
-    pub fn has_era_of(&self, term: u64) -> bool {
-        term < TERMS_PER_ERA || self.0.iter().any(|change| change.era == term / TERMS_PER_ERA)
     }
 
     /// Whether former voters wrote the position after they had been replaced. A history's id is the time at which it

@@ -49,6 +49,9 @@ pub enum GroupMessage {
         /// What the sender has in their places.
         comparison: Comparison,
     },
+    /// The sender does not follow this history, because its own is a [sibling](HistoryId::is_sibling_of) that may have
+    /// acknowledged writes. Only [`Format::FLEET`] has this.
+    HistoryRefused(HistoryId),
 }
 
 /// How a log compares with a former primary's proposals, at the last index where both have an entry of their term.
@@ -92,6 +95,7 @@ impl GroupMessage {
             | GroupMessage::Syncing { .. }
             | GroupMessage::CompareProposals(_)
             | GroupMessage::ProposalsCompared { .. }
+            | GroupMessage::HistoryRefused(_)
             | GroupMessage::Received { .. }
             | GroupMessage::SnapshotProgress(..) => None,
         }

@@ -17,7 +17,7 @@ use liana_model::history::{FailoverLog, ShardPosition};
 use super::QuarantinedCopy;
 use crate::engine::{CopyPrefix, Engine, Read, ReadableRows, Result, Space, WriteBatch, decode};
 use crate::raft::{LogEntry, log};
-use crate::state::{EntryPayload, Members, StateMachine};
+use crate::state::{EntryPayload, StateMachine};
 
 /// What a quarantined copy shows besides its position.
 pub struct Traces {
@@ -31,8 +31,6 @@ pub struct Traces {
     pub feed_end: FeedId,
     /// The terms that led to that position. It is empty if it cannot be read.
     pub failover_log: FailoverLog,
-    /// The group at that position, unless it has never changed or cannot be read.
-    pub members: Option<Members>,
     /// Some of the copy's rows cannot be read, or may be stale.
     pub is_damaged: bool,
 }
@@ -91,10 +89,9 @@ impl Traces {
             }
             let is_complete = has_position || (is_log_whole && last_write.is_some());
             let (feed_end, failover_log) = StateMachine::read_feed_end_and_terms(rows, prefix)?;
-            let members = rows.get(Space::Graph, &prefix.members())?.map(|row| decode(&row)).transpose()?;
             let is_damaged = copy.unverified
                 || Space::ALL.into_iter().any(|space| !rows.skipped_in(space, &prefix.all()).is_empty());
-            Ok(Traces { last_write, is_complete, last_change, feed_end, failover_log, members, is_damaged })
+            Ok(Traces { last_write, is_complete, last_change, feed_end, failover_log, is_damaged })
         })
     }
 }

@@ -26,6 +26,11 @@ impl Store {
         }
         if let Some(history) = message.history() {
             self.follow_history(shard, history)?;
+            if let Some(replica) = self.replica(shard).filter(|replica| replica.must_refuse_history(history))
+            {
+                replica.send(from, GroupMessage::HistoryRefused(history), connections);
+                return Ok(());
+            }
         }
         self.share_append_window(from, shard, now);
         if self.is_writable()

@@ -57,6 +57,23 @@ impl Store {
         })
     }
 
+    /// Takes an operator's word that one shard, or all, have gone back to old disks, which no node may be able to tell. They
+    /// then refuse until they are recovered.
+    pub fn declare_restored(&mut self, only: Option<ShardId>) -> OperatorResult {
+        if !self.is_writable() {
+            return Ok(Err(Declined::ReadOnly));
+        }
+        for (&shard, replica) in &mut self.replicas {
+            // A replica without a history has nothing to stop, and would carry the verdict into the history that it adopts.
+            if only.is_none_or(|only| only == shard) && replica.history() != HistoryId::NONE {
+                replica.mark_diverged();
+                replica.inventory().save(&mut self.batch);
+                self.needs_flush.insert(shard);
+            }
+        }
+        self.batch.write().map(Ok)
+    }
+
     /// Deletes a quarantined copy, unless it may be the shard's last.
     pub fn discard(&mut self, shard: ShardId, copy: CopyNumber) -> OperatorResult {
         if !self.is_writable() {

@@ -75,6 +75,9 @@ impl<'a> OrderHandler<'a> {
                 node.with_all_workers(|workers| operator::bootstrap(workers, history))
             }
             Action::Recover(recovery) => self.recover(recovery),
+            Action::DeclareRestored(only) => {
+                node.with_all_workers(|workers| operator::declare_restored(workers, only))
+            }
             Action::Discard { shard, copy } => {
                 node.with_all_workers(|workers| operator::discard(workers, shard, copy))
             }

@@ -660,15 +660,6 @@ fn a_shard_whose_fork_has_reached_another_shards_cursor_stays_recovered() -> Che
     story.save_links(story.destination, 2)
 }
 
-#[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
-fn a_fork_that_has_reached_another_shards_cursor_does_not_stop_the_present_voters() -> Checked {
-    let story = deliver_link_of_fork()?;
-    let lost = story.cluster.lost_shards(&story.cluster.world.nodes());
-    assert!(!lost.contains(&story.source), "the defect: the present voters refuse");
-    Ok(())
-}
-
 /// Every primary of five voters probes, also while the voters change.
 #[test]
 fn five_voters_that_fail_over_and_move_finish_their_probes_and_show_no_loss() -> Checked {

@@ -2,7 +2,7 @@
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive, Topology};
 use liana_model::feed::FeedId;
-use liana_model::recovery::CopyState;
+use liana_model::recovery::{CopyNumber, CopyReport, CopyState};
 use liana_model::{Id, NodeId, RegionId, ShardId};
 use liana_protocol::peer::Health;
 use liana_sim::clients::FeedRead;
@@ -173,8 +173,7 @@ fn a_region_that_is_cut_off_takes_writes_within_five_seconds_of_losing_each_vote
 }
 
 /// The restored machines know of no other region, so nothing can keep them from forking while they are cut off.
-#[test]
-fn a_fork_of_former_voters_is_quarantined_and_does_not_stop_the_present_voters() -> Checked {
+fn fork_former_voters(has_write: bool) -> Checked {
     for (survive, terms) in [(Survive::Nothing, 1), (Survive::Node, 1), (Survive::Node, 4)] {
         let mut setup = Setup::standard(1, survive);
         setup.spec = ClusterSpec { shards: 3, planned_regions: Some(3), ..setup.spec };
@@ -197,10 +196,17 @@ fn a_fork_of_former_voters_is_quarantined_and_does_not_stop_the_present_voters()
             region.iter().try_for_each(|&node| cluster.world.start(node))?;
             cluster.run_for(5 * SECOND)?;
         }
-        save(&mut cluster, inside, put(id, "on a fork"))?;
-        assert_eq!(data_or_error(cluster.read(inside, get(id))?), "on a fork");
+        if has_write {
+            save(&mut cluster, inside, put(id, "on a fork"))?;
+            assert_eq!(data_or_error(cluster.read(inside, get(id))?), "on a fork");
+        } else {
+            assert_eq!(cluster.read(inside, get_fresh(id))?.code(), None);
+        }
 
         cluster.world.heal()?;
+        if has_write {
+            recover_present_branch(&mut cluster, id)?;
+        }
         for _ in 0..10 {
             assert_eq!(data_or_error(cluster.read(outside, get_fresh(id))?), "new");
             cluster.run_for(300 * MS)?;
@@ -211,11 +217,41 @@ fn a_fork_of_former_voters_is_quarantined_and_does_not_stop_the_present_voters()
         cluster.world.heal()?;
         cluster.await_healthy()?;
         save(&mut cluster, inside, put(id, "after the fork"))?;
-        assert!(
-            former_voters.iter().all(|&node| find_copy(&cluster, node, SHARD, CopyState::Damaged).is_some())
-        );
+        let state = if has_write { CopyState::Superseded } else { CopyState::Damaged };
+        assert!(former_voters.iter().all(|&node| find_copy(&cluster, node, SHARD, state).is_some()));
     }
     Ok(())
+}
+
+#[test]
+fn a_fork_without_a_write_is_quarantined_and_does_not_stop_the_present_voters() -> Checked {
+    fork_former_voters(false)
+}
+
+#[test]
+fn a_fork_with_a_write_stops_the_shard_until_it_is_recovered() -> Checked {
+    fork_former_voters(true)
+}
+
+/// Demands that the shard refuses, and that an operator is shown both branches. Returns a copy of the present one and of the fork.
+fn list_branches(cluster: &mut Cluster, id: Id) -> Checked<[(NodeId, CopyNumber); 2]> {
+    assert_refuses(cluster, id)?;
+    let config = cluster.world.topology();
+    let copies = cluster.list_copies(SHARD, &cluster.world.nodes())?;
+    Ok([true, false].map(|is_present| {
+        let has_moved = |copy: &CopyReport| copy.position.entry >= config.placement(SHARD).arrived;
+        let branch =
+            copies.iter().filter(|(_, copy)| copy.position.version > 0 && has_moved(copy) == is_present);
+        let (node, copy) = branch.max_by_key(|(_, copy)| copy.last_entry).expect("the branch is listed");
+        (*node, copy.number)
+    }))
+}
+
+/// Demands a refusal, and then service once an operator has given up the fork's writes.
+fn recover_present_branch(cluster: &mut Cluster, id: Id) -> Checked {
+    let [present, _] = list_branches(cluster, id)?;
+    cluster.recover(SHARD, present, &cluster.world.nodes())?;
+    cluster.await_healthy()
 }
 
 fn grow_to_three_regions(cluster: &mut Cluster) -> Checked {
@@ -437,6 +473,18 @@ fn a_voter_that_the_former_voters_have_elected_recovers_again_when_it_hears_of_t
 
 /// Restores the first region's machines, with their clocks off by `skew`, and writes to their fork. They stay cut off.
 fn fork_first_region(cluster: &mut Cluster, old_disks: Disks, id: Id, skew: i64) -> Checked {
+    restore_first_region(cluster, old_disks, skew)?;
+    save(cluster, HOME.follower, put(id, "on a fork"))
+}
+
+/// As above, but the fork is only read.
+fn fork_without_write(cluster: &mut Cluster, old_disks: Disks, id: Id, skew: i64) -> Checked {
+    restore_first_region(cluster, old_disks, skew)?;
+    assert_eq!(cluster.read(HOME.follower, get_fresh(id))?.code(), None);
+    Ok(())
+}
+
+fn restore_first_region(cluster: &mut Cluster, old_disks: Disks, skew: i64) -> Checked {
     let first_file = Topology::new(one_region(Survive::Nothing).spec).expect("the file is valid");
     cluster.world.isolate(&HOME.nodes());
     for node in HOME.nodes() {
@@ -446,8 +494,7 @@ fn fork_first_region(cluster: &mut Cluster, old_disks: Disks, id: Id, skew: i64)
     cluster.world.restore_cluster_file(HOME.follower, first_file.into());
     restore_old_disks(cluster, old_disks)?;
     cluster.world.start(HOME.follower)?;
-    cluster.run_for(5 * SECOND)?;
-    save(cluster, HOME.follower, put(id, "on a fork"))
+    cluster.run_for(5 * SECOND)
 }
 
 #[test]
@@ -459,6 +506,9 @@ fn a_consumer_of_the_feed_that_has_followed_a_fork_is_told_so() -> Checked {
     let fork = cluster.world.store(HOME.leader).and_then(|it| it.replica(SHARD)).expect("the leader runs");
     let lost = FeedId { version: fork.watermark().version, sequence: 0 };
 
+    // Only the consumer remembers the fork. Any other witness would stop the shard.
+    cluster.world.kill(HOME.follower);
+    cluster.world.swap_disk(HOME.leader, Default::default());
     cluster.world.heal()?;
     cluster.run_for(10 * SECOND)?;
     save(&mut cluster, FAR.follower, put(id, "after the heal"))?;
@@ -477,7 +527,7 @@ fn a_consumer_of_the_feed_that_has_followed_a_fork_is_told_so() -> Checked {
 fn a_fork_whose_clocks_are_from_before_the_move_does_not_stop_the_present_voters() -> Checked {
     let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
     let back_to_the_copy = -(cluster.world.now() as i64);
-    fork_first_region(&mut cluster, old_disks, id, back_to_the_copy)?;
+    fork_without_write(&mut cluster, old_disks, id, back_to_the_copy)?;
     cluster.world.heal()?;
     cluster.run_for(10 * SECOND)?;
     assert!(!cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the voters refuse");
@@ -487,7 +537,7 @@ fn a_fork_whose_clocks_are_from_before_the_move_does_not_stop_the_present_voters
 #[test]
 fn a_fork_does_not_stop_the_present_voters_however_often_they_have_changed_since() -> Checked {
     let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
-    fork_first_region(&mut cluster, old_disks, id, 0)?;
+    fork_without_write(&mut cluster, old_disks, id, 0)?;
     HOME.nodes().into_iter().for_each(|node| cluster.world.kill(node));
     for _ in 0..4 {
         let config = cluster.world.topology().clone();
@@ -557,7 +607,7 @@ fn lose_write_before_a_move(witness: Witness, has_own_term: bool, wait: u64) -> 
     if away != FAR.leader || matches!(witness, Witness::Damaged(_)) {
         return Ok(());
     }
-    let copy = find_copy(&cluster, away, SHARD, CopyState::Live).expect("the witness keeps its copy");
+    let copy = find_copy(&cluster, away, SHARD, CopyState::Damaged).expect("the witness keeps its copy");
     cluster.recover(SHARD, (away, copy), &cluster.world.nodes())?;
     cluster.run_for(20 * SECOND)?;
     assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "lost");
@@ -685,7 +735,6 @@ fn a_former_voters_disk_that_is_put_back_shows_a_loss_before_the_move_even_if_it
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_former_voters_disk_that_is_put_back_shows_a_loss_that_a_fast_clock_had_dated() -> Checked {
     let (mut cluster, later_disk, _) = lose_term_and_grow(120 * SECOND as i64)?;
     cluster.run_for(120 * SECOND)?;
@@ -696,7 +745,7 @@ fn a_former_voters_disk_that_is_put_back_shows_a_loss_that_a_fast_clock_had_date
 }
 
 /// Returns a cluster whose first region is cut off and has forked, and the learner that has followed the fork.
-fn fork_with_learner() -> Checked<(Cluster, NodeId)> {
+fn fork_with_learner(has_write: bool) -> Checked<(Cluster, NodeId)> {
     let mut setup = one_region(Survive::Nothing);
     let spec = ClusterSpec::uniform(1, 2, 1, Survive::Nothing);
     setup.spec = ClusterSpec { shards: 3, planned_regions: Some(3), copies: 2, ..spec };
@@ -714,13 +763,16 @@ fn fork_with_learner() -> Checked<(Cluster, NodeId)> {
     restore_old_disks(&mut cluster, old_disks)?;
     cluster.world.start(inside)?;
     cluster.run_for(5 * SECOND)?;
-    save(&mut cluster, inside, put(id, "on a fork"))?;
+    if has_write {
+        save(&mut cluster, inside, put(id, "on a fork"))?;
+        cluster.run_for(SECOND)?;
+    }
     Ok((cluster, learner))
 }
 
 #[test]
 fn a_learner_that_has_followed_a_fork_does_not_stop_the_present_voters() -> Checked {
-    let (mut cluster, learner) = fork_with_learner()?;
+    let (mut cluster, learner) = fork_with_learner(false)?;
     for _ in 0..2 {
         cluster.world.heal()?;
         cluster.await_healthy()?;
@@ -746,7 +798,7 @@ fn a_former_voter_that_no_longer_holds_the_shard_shows_a_loss_before_its_fork_an
             reconfigure(&mut cluster, &[add], 30 * SECOND)?;
         }
         let shard = (0..3).find(|&shard| has_left(&cluster, shard)).expect("the new leaders take shards");
-        fork_first_region(&mut cluster, disk, id, 0)?;
+        fork_without_write(&mut cluster, disk, id, 0)?;
         cluster.world.heal()?;
         cluster.run_for(10 * SECOND)?;
         assert!(find_copy(&cluster, HOME.leader, shard, CopyState::Damaged).is_some());
@@ -790,7 +842,7 @@ fn a_fork_that_a_departed_voter_keeps_showing_is_no_loss_when_the_clocks_go_back
         let add = add_node(cluster.world.topology(), 0, Role::Leader);
         reconfigure(&mut cluster, &[add], 30 * SECOND)?;
     }
-    fork_first_region(&mut cluster, disk, id, 0)?;
+    fork_without_write(&mut cluster, disk, id, 0)?;
     cluster.world.heal()?;
     cluster.run_for(20 * SECOND)?;
     assert!(cluster.lost_shards(&FAR.nodes()).is_empty());
@@ -818,7 +870,7 @@ fn a_departed_voters_fork_is_no_loss_when_a_holder_reconnects_after_the_clocks_w
     for step in [10 * SECOND, 600 * SECOND] {
         let (mut cluster, disk, id) = grown_from(Survive::Nothing)?;
         let shard = leave_first_leader(&mut cluster)?;
-        fork_first_region(&mut cluster, disk, id, 0)?;
+        fork_without_write(&mut cluster, disk, id, 0)?;
         cluster.world.heal()?;
         cluster.run_for(20 * SECOND)?;
         cluster.world.kill(HOME.follower);
@@ -870,7 +922,7 @@ fn a_departed_voter_shows_a_loss_before_its_fork_again_when_the_shard_has_other_
 fn a_fork_that_a_follower_has_left_is_no_loss_when_a_replica_restarts_after_the_clocks_went_back() -> Checked
 {
     let (mut cluster, disk, id) = grown_from(Survive::Nothing)?;
-    fork_first_region(&mut cluster, disk, id, 0)?;
+    fork_without_write(&mut cluster, disk, id, 0)?;
     cluster.world.heal()?;
     cluster.run_for(20 * SECOND)?;
     set_all_clocks(&mut cluster, -(10 * SECOND as i64))?;
@@ -949,14 +1001,125 @@ fn a_write_that_the_first_leaders_acknowledge_while_they_are_restored_and_cut_of
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_learner_that_has_followed_a_fork_and_restarted_does_not_stop_the_present_voters() -> Checked {
-    let (mut cluster, learner) = fork_with_learner()?;
+    let (mut cluster, learner) = fork_with_learner(false)?;
     cluster.world.region(0).into_iter().for_each(|node| cluster.world.kill(node));
     cluster.run_for(20 * SECOND)?;
     cluster.world.reconnect_all();
     cluster.world.start(learner)?;
     cluster.run_for(20 * SECOND)?;
     assert!(!cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the voters refuse");
+    Ok(())
+}
+
+#[test]
+fn a_learner_that_alone_has_a_forks_write_stops_the_shard() -> Checked {
+    for restarts in [false, true] {
+        let (mut cluster, learner) = fork_with_learner(true)?;
+        let id = cluster.ids_on(SHARD).next().expect("ids do not run out");
+        let others = cluster.world.region(0).into_iter().filter(|&node| restarts || node != learner);
+        others.for_each(|node| cluster.world.kill(node));
+        cluster.world.reconnect_all();
+        if restarts {
+            cluster.world.start(learner)?;
+        }
+        cluster.run_for(5 * SECOND)?;
+        assert_eq!(cluster.lost_shards(&cluster.world.region(2)), [SHARD]);
+
+        cluster.world.heal()?;
+        recover_present_branch(&mut cluster, id)?;
+    }
+    Ok(())
+}
+
+/// Nothing can keep the first leaders from forking while they are cut off, but the loss is not silent, and can be undone.
+#[test]
+fn a_write_that_the_restored_first_leaders_acknowledge_stops_the_shard_and_can_be_recovered() -> Checked {
+    for has_old_clocks in [false, true] {
+        let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
+        let skew = if has_old_clocks { -(cluster.world.now() as i64) } else { 0 };
+        fork_first_region(&mut cluster, old_disks, id, skew)?;
+        cluster.world.heal()?;
+        let [_, fork] = list_branches(&mut cluster, id)?;
+
+        set_all_clocks(&mut cluster, 0)?;
+        cluster.recover(SHARD, fork, &cluster.world.nodes())?;
+        cluster.run_for(10 * SECOND)?;
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on a fork");
+        save(&mut cluster, FAR.follower, put(id, "recovered"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn one_current_leader_in_reach_keeps_the_restored_first_leader_from_forking() -> Checked {
+    let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
+    save(&mut cluster, FAR.follower, put(id, "new"))?;
+    let first_file = Topology::new(one_region(Survive::Nothing).spec).expect("the file is valid");
+    cluster.world.isolate(&[HOME.leader, HOME.follower, FAR.leader]);
+    cluster.world.kill(HOME.follower);
+    cluster.world.restore_cluster_file(HOME.follower, first_file.into());
+    // The checker allows no fork here.
+    restart_with_disks(&mut cluster, old_disks)?;
+    cluster.world.start(HOME.follower)?;
+    cluster.run_for(5 * SECOND)?;
+    assert!(cluster.write(HOME.follower, put(id, "on a fork"))?.code().is_some());
+
+    cluster.world.heal()?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "new");
+    Ok(())
+}
+
+/// The write may be only in the copy's log, and the feed may keep no entries.
+#[test]
+fn a_forked_copy_alone_shows_its_write() -> Checked {
+    for (wait, keeps_feed) in [(0, true), (5 * SECOND, true), (5 * SECOND, false)] {
+        let mut setup = one_region(Survive::Nothing);
+        if !keeps_feed {
+            setup.leader.store.feed.bytes = 0;
+        }
+        let (mut cluster, id) = start_cluster(setup)?;
+        let old_disks = back_up(&cluster, &[HOME.leader]);
+        grow_to_three_regions(&mut cluster)?;
+        cluster.clients.allow_failures();
+        fork_first_region(&mut cluster, old_disks, id, 0)?;
+        cluster.run_for(wait)?;
+        HOME.nodes().into_iter().for_each(|node| cluster.world.cut_power(node));
+        cluster.world.heal()?;
+        recover_present_branch(&mut cluster, id)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_follower_that_alone_remembers_a_forks_write_stops_the_shard() -> Checked {
+    let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
+    fork_first_region(&mut cluster, old_disks, id, 0)?;
+    cluster.world.swap_disk(HOME.leader, Default::default());
+    cluster.world.heal()?;
+    assert_refuses(&mut cluster, id)?;
+    assert_eq!(cluster.lost_shards(&FAR.nodes()), [SHARD]);
+    Ok(())
+}
+
+#[test]
+fn a_fork_without_a_write_is_a_loss_only_if_the_shard_lacks_an_earlier_write_of_its_disk() -> Checked {
+    for has_lost_write in [false, true] {
+        let (mut cluster, disk, id) = if has_lost_write {
+            lose_term_and_grow(0)?
+        } else {
+            let (mut cluster, id) = start_cluster(one_region(Survive::Nothing))?;
+            save(&mut cluster, HOME.follower, put(id, "on both branches"))?;
+            let disk = back_up(&cluster, &[HOME.leader]);
+            grow_to_three_regions(&mut cluster)?;
+            cluster.clients.allow_failures();
+            (cluster, disk, id)
+        };
+        fork_without_write(&mut cluster, disk, id, 0)?;
+        cluster.world.heal()?;
+        cluster.run_for(5 * SECOND)?;
+        assert_eq!(cluster.lost_shards(&FAR.nodes()).contains(&SHARD), has_lost_write);
+    }
     Ok(())
 }

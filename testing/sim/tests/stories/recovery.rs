@@ -326,7 +326,6 @@ fn a_disk_from_the_middle_of_a_recovery_does_not_start_the_history_again() -> Ch
 /// Two operators have listed the same copies, and chosen different ones. The far leader is cut off before it hears of the
 /// first recovery. The slower operator's order knows no more than that leader does.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_late_order_does_not_supersede_a_recovery_that_has_acknowledged_writes() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     save(&mut cluster, HOME.follower, put(id, "old"))?;

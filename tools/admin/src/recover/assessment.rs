@@ -151,7 +151,7 @@ fn recovery_template(
         shard,
         copy: 0,
         accepted_damage: 0,
-        above_history: positions().map(|it| it.history).max().unwrap_or(HistoryId::NONE),
+        above_history: HistoryId::covering(positions().map(|it| it.history)),
         above_term: terms.max().unwrap_or(0),
         above_version: positions().map(|it| it.version).max().unwrap_or(0),
         above_type: copies_of_all_shards.clone().map(|copy| copy.highest_type).max().unwrap_or(0),

@@ -18,6 +18,7 @@ mod copy;
 mod plan;
 mod progress;
 mod ranking;
+mod restored;
 mod text;
 
 #[cfg(test)]
@@ -46,6 +47,9 @@ pub struct Args {
     json: bool,
     #[command(flatten)]
     request: Request,
+    /// Say that old disks have been put back, so that --all or --shard also recovers shards that seem to work
+    #[arg(long, requires = "action", conflicts_with = "discard", help_heading = "Actions")]
+    restored: bool,
     /// Go ahead, and permanently give up the writes that the chosen copies lack. Without this, nothing is changed
     #[arg(long, requires = "action", help_heading = "Actions")]
     accept_loss: bool,
@@ -72,8 +76,11 @@ pub fn run(args: Args) -> Result<()> {
 impl Args {
     async fn run(&self) -> Result<()> {
         let nodes = Nodes::discover(&self.connect, Credentials::from_environment()?).await?;
-        let status = nodes.status().await;
-        let survey = nodes.survey().await?;
+        let mut status = nodes.status().await;
+        let mut survey = nodes.survey().await?;
+        if self.restored {
+            restored::declare(&self.request, self.accept_loss, &nodes, &mut status, &mut survey).await?;
+        }
         let assessment = Assessment::new(&status, &survey);
         let Some(steps) = self.request.plan(&assessment)? else {
             self.print_text(&text::listing(&assessment, &self.command()));

@@ -31,9 +31,10 @@ fn union(one: TimeSpan, other: TimeSpan) -> TimeSpan {
 
 fn shows_divergence(copies: &[ShardCopy], witnesses: &[Witness]) -> bool {
     copies.iter().any(|ShardCopy { report, .. }| {
-        witnesses
-            .iter()
-            .any(|seen| report.failovers.relation(&report.position, &seen.position) == Relation::Diverged)
+        witnesses.iter().any(|seen| {
+            report.position.history.is_sibling_of(seen.position.history)
+                || report.failovers.relation(&report.position, &seen.position) == Relation::Diverged
+        })
     })
 }
 
@@ -41,6 +42,10 @@ fn shows_divergence(copies: &[ShardCopy], witnesses: &[Witness]) -> bool {
 fn missing_writes(copy: &CopyReport, witness: &Witness) -> Option<TimeSpan> {
     let own = &copy.position;
     let seen = &witness.position;
+    // A history's id is the time at which it began, and a sibling has none of its writes.
+    if own.history.is_sibling_of(seen.history) {
+        return Some(TimeSpan { from_us: Some(seen.history.0.min(witness.wall_us)), to_us: witness.wall_us });
+    }
     // A copy that has lost all of its rows still knows its position, but has only what its log restores.
     if copy.last_entry < own.entry && seen.history == own.history && copy.last_entry < seen.entry {
         return Some(TimeSpan { from_us: None, to_us: witness.wall_us });
@@ -74,12 +79,18 @@ pub fn put_best_first(copies: &mut [ShardCopy], loss: Loss) {
     // On one branch of history, Raft's rule finds the longest log. After a divergence the terms of the two branches
     // say nothing about each other, and their lengths little, since elections and heartbeats add empty entries.
     let counts_changes = loss == Loss::Divergence && copies.iter().all(|copy| copy.report.changes.is_some());
+    // No date chooses between siblings, so one that has refused to give way ranks with the latest history.
+    let latest = copies.iter().map(|copy| copy.report.position.history).max().unwrap_or_default();
+    let history_rank = |copy: &CopyReport| {
+        let history = copy.position.history;
+        if copy.state == CopyState::Live && history.is_sibling_of(latest) { latest } else { history }
+    };
     let progress = |copy: &ShardCopy| {
-        let CopyReport { position, last_entry, .. } = copy.report;
+        let CopyReport { last_entry, .. } = copy.report;
         let term = if loss == Loss::Divergence { 0 } else { last_entry.term };
         let changes = copy.report.changes.filter(|_| counts_changes);
         (
-            position.history,
+            history_rank(&copy.report),
             changes,
             term,
             last_entry.index,

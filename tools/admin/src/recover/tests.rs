@@ -220,3 +220,14 @@ fn a_copy_that_lacks_items_is_said_to_lose_the_writes_that_it_cannot_decide() {
         assert_eq!(super::text::listing(&assessment, "").contains("writes to other ids"), is_said);
     }
 }
+
+#[test]
+fn of_two_sibling_histories_the_one_with_more_changes_is_recommended_and_each_lacks_the_others_writes() {
+    let sibling = |began: u64, until, changes| {
+        let position = ShardPosition { history: HistoryId(5).successor(began * SECOND), ..at(2, 50, until) };
+        CopyReport { changes: Some(changes), ..copy(position) }
+    };
+    let nodes = vec![voter("late", sibling(200, 210, 10)), voter("working", sibling(100, 190, 30))];
+    let assessment = assess(Loss::Divergence, nodes);
+    assert_eq!(ranking(&assessment), [("working", Some((200, 210))), ("late", Some((100, 190)))]);
+}

@@ -117,6 +117,7 @@ impl PartitionState {
             self.shards_to_check.insert(shard);
             self.feed_reads.committed(request, receipt.watermark);
         }
+        Source::note_writes(&mut self.context.sources, shard, &outcome);
         self.writes.on_outcome(shard, request, outcome, &mut self.context);
     }
 

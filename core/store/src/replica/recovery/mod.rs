@@ -18,7 +18,8 @@
 //! - [`own_proposals`]: why a former primary compares the end of its log with its peers.
 //! - [`loss`], [`evidence`], [`cursors`] and [`quarantined`]: how replicas find out that their shard is lost.
 //! - [`borrowed`]: how a voter takes a learner's entries without hiding such a loss.
-//! - [`forks`]: why a branch that former voters have written is no such loss.
+//! - [`forks`]: when a branch that former voters have written is such a loss.
+//! - [`siblings`]: why two recoveries that knew nothing of each other are one too.
 //!
 //! [`crate::copies`] explains how a damaged copy is quarantined, and how an operator starts a new history from one.
 
@@ -26,10 +27,11 @@ mod acknowledgments;
 mod borrowed;
 pub mod cursors;
 pub mod evidence;
-pub mod forks;
+mod forks;
 mod loss;
 mod outsiders;
 pub mod own_proposals;
 pub mod quarantined;
 pub mod quorum;
 mod restart;
+mod siblings;

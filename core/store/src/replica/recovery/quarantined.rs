@@ -18,12 +18,12 @@ impl Replica {
         }
         // The review may read rows that this flush has applied.
         context.batch.write()?;
+        self.judge_forked_copies();
         for (number, traces) in std::mem::take(&mut self.unreviewed_copies) {
             let Some(&copy) = self.inventory.quarantined().iter().find(|copy| copy.number == number) else {
                 continue;
             };
             if self.is_fork(&copy.position) {
-                self.doubt_forked_copy(&copy.position, &traces, context.now);
                 continue;
             }
             let is_of_this_history = copy.position.history == self.history()

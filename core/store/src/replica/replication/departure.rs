@@ -32,12 +32,7 @@ impl Replica {
     pub(super) fn is_held_by_successors(&self) -> bool {
         fail::fail_point!("replica-deleted-on-old-arrival", |_| true);
         let saw_arrival = self.successors.are_committing && self.includes_last_move(self.applied());
-        self.raft.last_index() == 0 || saw_arrival || self.is_answered_by_successor()
-    }
-
-    /// Whether an intact holder that has arrived has lately answered this replica's status.
-    pub(crate) fn is_answered_by_successor(&self) -> bool {
-        self.successors.answer_ticks > 0
+        self.raft.last_index() == 0 || saw_arrival || self.successors.answer_ticks > 0
     }
 
     /// Takes a status that has already been judged for evidence of a loss.

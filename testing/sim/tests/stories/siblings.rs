@@ -1,0 +1,101 @@
+//! Two recoveries of one shard, of which neither knew of the other.
+
+use liana_model::recovery::CopyState;
+use liana_model::{Id, NodeId};
+use liana_sim::{Checked, Cluster, SECOND};
+
+use crate::damage_fixtures::*;
+use crate::fixtures::*;
+
+fn recover_from(cluster: &mut Cluster, node: NodeId, state: CopyState, reachable: &[NodeId]) -> Checked {
+    let copy = find_copy(cluster, node, SHARD, state).expect("the node has such a copy");
+    cluster.recover(SHARD, (node, copy), reachable)?;
+    cluster.run_for(10 * SECOND)
+}
+
+/// Every voter's copy is damaged, and [`FAR`] is then cut off.
+fn lose_shard() -> Checked<(Cluster, Id)> {
+    let (mut cluster, id) = start_cluster(three_regions())?;
+    save(&mut cluster, HOME.follower, put(id, "old"))?;
+    cluster.run_for(SECOND)?;
+    VOTERS.into_iter().for_each(|node| flip_bit_in_object(&mut cluster, node, id));
+    assert_refuses(&mut cluster, id)?;
+    cluster.world.isolate(&FAR.nodes());
+    Ok((cluster, id))
+}
+
+#[test]
+fn a_later_sibling_stops_the_shard_until_one_more_recovery_which_can_keep_every_write() -> Checked {
+    for recoveries in [1, 3] {
+        let (mut cluster, id) = lose_shard()?;
+        let (all, near) = (cluster.world.nodes(), cluster.world.others(&FAR.nodes()));
+        for round in 0..recoveries {
+            if round > 0 {
+                [HOME, NEAR].into_iter().for_each(|it| flip_bit_in_object(&mut cluster, it.leader, id));
+                cluster.run_for(5 * SECOND)?;
+            }
+            recover_from(&mut cluster, HOME.leader, CopyState::Damaged, &near)?;
+            save(&mut cluster, HOME.follower, put(id, round))?;
+            cluster.run_for(SECOND)?;
+        }
+        save(&mut cluster, HOME.follower, put(id, "new"))?;
+        recover_from(&mut cluster, FAR.leader, CopyState::Damaged, &FAR.nodes())?;
+        for read in [get(id), get_fresh(id)] {
+            assert_eq!(data_or_error(cluster.read(FAR.follower, read)?), "UNAVAILABLE");
+        }
+
+        cluster.world.reconnect_all();
+        assert_refuses(&mut cluster, id)?;
+        for voter in VOTERS {
+            assert_eq!(cluster.lost_shards(&[voter]), [SHARD], "{voter} does not report the loss");
+            assert!(find_copy(&cluster, voter, SHARD, CopyState::Live).is_some());
+        }
+
+        recover_from(&mut cluster, HOME.leader, CopyState::Live, &all)?;
+        cluster.await_healthy()?;
+        assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "new");
+        save(&mut cluster, FAR.follower, put(id, "recovered"))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn a_history_that_no_voter_has_joined_gives_way_to_its_sibling() -> Checked {
+    let (mut cluster, id) = lose_shard()?;
+    recover_from(&mut cluster, FAR.leader, CopyState::Damaged, &FAR.nodes())?;
+    let near = cluster.world.others(&FAR.nodes());
+    recover_from(&mut cluster, HOME.leader, CopyState::Damaged, &near)?;
+    save(&mut cluster, HOME.follower, put(id, "new"))?;
+
+    cluster.world.reconnect_all();
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "new");
+    Ok(())
+}
+
+/// The first recovery's only surviving replica is away while the second is made, and both acknowledge a write.
+#[test]
+fn an_absent_replica_of_an_abandoned_sibling_stops_the_shard_and_can_then_be_discarded() -> Checked {
+    let (mut cluster, id) = lose_shard()?;
+    let (all, near) = (cluster.world.nodes(), cluster.world.others(&FAR.nodes()));
+    recover_from(&mut cluster, HOME.leader, CopyState::Damaged, &near)?;
+    save(&mut cluster, HOME.follower, put(id, "abandoned"))?;
+
+    near.iter().for_each(|&node| cluster.world.cut_power(node));
+    wipe(&mut cluster, &[NEAR.leader])?;
+    cluster.world.reconnect_all();
+    recover_from(&mut cluster, FAR.leader, CopyState::Damaged, &FAR.nodes())?;
+    save(&mut cluster, FAR.follower, put(id, "kept"))?;
+
+    cluster.world.heal()?;
+    assert_refuses(&mut cluster, id)?;
+    recover_from(&mut cluster, FAR.leader, CopyState::Live, &all)?;
+    cluster.await_healthy()?;
+    assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "kept");
+
+    let copies = cluster.world.copies(HOME.leader, SHARD)?;
+    let abandoned = copies.iter().find(|copy| copy.state == CopyState::Superseded).expect("it is kept");
+    cluster.discard(HOME.leader, abandoned)?;
+    assert_eq!(cluster.world.copies(HOME.leader, SHARD)?.len(), 1);
+    Ok(())
+}

@@ -74,7 +74,7 @@ impl FeedReads {
     /// Answers the request at once if that needs no disk, and otherwise queues it.
     pub fn request(&mut self, request: PageRequest, store: &Store, connections: &mut Connections, now: Now) {
         let feed = readable_feed(store, request.shard, now);
-        let page = feed.and_then(|feed| Some(request.stamp(feed.empty_page(request.query)?, &feed)));
+        let page = feed.and_then(|feed| feed.answer_from_memory(request.query));
         let queue = self.queue(page.is_none() && request.is_recent(store, now));
         if let FeedQuery::Range { after: FeedId::END, .. } = request.query
             && let Some(((page, _), earlier)) = page.clone().zip(earlier_ends(store, request.shard, now))
@@ -182,11 +182,6 @@ impl PageRequest {
         }
     }
 
-    fn stamp(&self, page: FeedPage, feed: &FeedView) -> StampedPage {
-        let stamps = feed.stamps(self.query, &page);
-        (page, stamps)
-    }
-
     fn answer(&self, page: Option<StampedPage>, connections: &mut Connections) {
         let request = self.request;
         let reply = match page {
@@ -208,7 +203,7 @@ impl PageRequest {
 impl FeedRead {
     pub fn run(self) -> Result<FeedResult> {
         let FeedRead { is_recent, reader, request, feed } = self;
-        let page = unless_damaged(feed.page(&reader, request.query))?.map(|page| request.stamp(page, &feed));
+        let page = unless_damaged(feed.answer(&reader, request.query))?;
         Ok(FeedResult { is_recent, request, page })
     }
 }

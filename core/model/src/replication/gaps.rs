@@ -70,6 +70,17 @@ impl VersionGaps {
         self.0.iter().find(|term| term.follows_restart).is_some_and(|term| term.before < version)
     }
 
+    /// Whether a restart of most voters may have lost a write at or below `floor`, after another write had got `later`.
+    pub fn has_restart_between(&self, floor: Version, later: Version) -> bool {
+        let terms = self.0[self.ending_before(later)..].iter();
+        terms.take_while(|term| term.before < floor).any(|term| term.follows_restart && later < term.first)
+    }
+
+    /// Whether the version is in a remembered term, or in the gap before one.
+    pub fn remembers(&self, version: Version) -> bool {
+        self.term_of(version).is_some()
+    }
+
     /// Whether the history has skipped the version.
     #[inline]
     pub fn contains(&self, version: Version) -> bool {

@@ -11,7 +11,7 @@ use liana_model::history::{Relation, ShardPosition};
 use serde::{Deserialize, Serialize};
 
 use super::StateMachine;
-use crate::engine::{Read, Result, Space, WriteBatch, decode, keys};
+use crate::engine::{CopyPrefix, Read, Result, Space, WriteBatch, decode, keys};
 
 /// It is filed under the shard's version at the end of the term.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -42,7 +42,7 @@ impl StateMachine {
         if remembered != Relation::Forgotten {
             return remembered;
         }
-        match self.find_ended_term(engine, other.version, |_| true) {
+        match find_ended_term(engine, self.prefix, other.version, |_| true) {
             Ok(Some(ended)) if ended.began_after < other.version => {
                 if ended.nonce == other.nonce {
                     Relation::Reached
@@ -64,7 +64,7 @@ impl StateMachine {
         let own = self.position();
         Ok(match self.relation(engine, &own, &ShardPosition { nonce, version, ..own }) {
             Relation::Reached | Relation::Forgotten => true,
-            _ => self.find_ended_term(engine, version, |ended| ended.nonce == nonce)?.is_some(),
+            _ => find_ended_term(engine, self.prefix, version, |ended| ended.nonce == nonce)?.is_some(),
         })
     }
 
@@ -87,22 +87,29 @@ impl StateMachine {
             return Ok(covers(self.applied(), self.applied.nonce));
         }
         // No entry's version is below its time.
-        let ended = self.find_ended_term(engine, wall_us, |ended| ended.last_entry.term >= entry.term)?;
+        let ended =
+            find_ended_term(engine, self.prefix, wall_us, |ended| ended.last_entry.term >= entry.term)?;
         Ok(ended.is_some_and(|ended| covers(ended.last_entry, ended.nonce)))
     }
+}
 
-    /// The first of the wanted terms that ended at `version` or later.
-    fn find_ended_term(
-        &self,
-        engine: &dyn Read,
-        version: Version,
-        is_wanted: impl Fn(&EndedTerm) -> bool,
-    ) -> Result<Option<EndedTerm>> {
-        let mut found = None;
-        engine.scan(Space::Graph, keys::borrow(&self.prefix.ended_terms_from(version)), &mut |_, row| {
-            found = Some(decode(row)).filter(|ended| ended.as_ref().map_or(true, &is_wanted));
-            found.is_none()
-        })?;
-        found.transpose()
-    }
+/// The nonce of the primary that handed out the version, if its term has a row.
+pub(crate) fn ended_nonce_at(engine: &dyn Read, prefix: CopyPrefix, version: Version) -> Result<Option<u32>> {
+    let ended = find_ended_term(engine, prefix, version, |_| true)?;
+    Ok(ended.filter(|ended| ended.began_after < version).map(|ended| ended.nonce))
+}
+
+/// The first of the wanted terms that ended at `version` or later.
+fn find_ended_term(
+    engine: &dyn Read,
+    prefix: CopyPrefix,
+    version: Version,
+    is_wanted: impl Fn(&EndedTerm) -> bool,
+) -> Result<Option<EndedTerm>> {
+    let mut found = None;
+    engine.scan(Space::Graph, keys::borrow(&prefix.ended_terms_from(version)), &mut |_, row| {
+        found = Some(decode(row)).filter(|ended| ended.as_ref().map_or(true, &is_wanted));
+        found.is_none()
+    })?;
+    found.transpose()
 }

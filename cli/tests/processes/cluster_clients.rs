@@ -115,3 +115,25 @@ fn a_standalone_server_has_a_cluster_port_that_serves_every_id() {
     db.write_with_retries("OBJ.PUT 1 user ada");
     assert_eq!(db.data(1).unwrap(), "ada");
 }
+
+#[test]
+fn a_cluster_port_refuses_a_block_of_writes_and_names_the_ordinary_port() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut plain = Client::connect(&env.address());
+    let mut db = Client::connect(&masters(&mut plain).pop_first().unwrap());
+    let block = |db: &mut Client, command| {
+        db.call::<()>("MULTI");
+        assert_eq!(db.call::<String>(command), "QUEUED");
+        db.try_call::<Vec<Value>>("EXEC")
+    };
+    db.write_with_retries("OBJ.PUT 1 user ada");
+
+    let refusal = block(&mut db, "OBJ.PUT 1 user bo").unwrap_err();
+    assert_eq!(refusal.code(), Some("EXECABORT"));
+    assert!(refusal.detail().unwrap().ends_with(&env.address()), "{refusal}");
+    assert_eq!(db.data("1 FRESH").unwrap(), "ada");
+    assert_eq!(block(&mut db, "OBJ.GET 2").unwrap(), [Value::Nil]);
+    block(&mut plain, "OBJ.PUT 1 user bo").unwrap();
+    assert_eq!(db.data("1 FRESH").unwrap(), "bo");
+}

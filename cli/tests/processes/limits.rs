@@ -214,7 +214,7 @@ fn small_commands_that_each_rewrite_a_megabyte_are_shed_and_use_bounded_memory()
     let mut db = Client::connect(&env.address());
     db.write(&format!(r#"OBJ.PUT 1 large {{"text":"{}"}}"#, "x".repeat(1_000_000)));
     let mut merger = connect(&env.address());
-    merger.write_all(&[b"OBJ.MERGE 1 {\"n\":1}\r\n".repeat(5000), b"QUIT\r\n".into()].concat()).unwrap();
+    merger.write_all(&[b"OBJ.MERGE 1 '{\"n\":1}'\r\n".repeat(5000), b"QUIT\r\n".into()].concat()).unwrap();
     assert!(read_until_closed(merger).starts_with("*3\r\n:1\r\n"));
     assert!(!server.output().contains("malformed"));
     assert!(peak_mebibytes(server.pid()) < 1000, "{} MiB", peak_mebibytes(server.pid()));
@@ -228,7 +228,7 @@ fn pipelined_merges_deep_inside_a_large_object_are_slowed_down_and_all_carried_o
     let nested = |core: &str| format!("{}{core}{}", r#"{"a":"#.repeat(60), "}".repeat(60));
     let ones = "1,".repeat(500_000);
     db.write(&format!("OBJ.PUT 1 deep {}", nested(&format!(r#"{{"ones":[{ones}1]}}"#))));
-    let merges = format!("OBJ.MERGE 1 {}\r\n", nested(r#"{"n":1}"#)).repeat(4);
+    let merges = format!("OBJ.MERGE 1 '{}'\r\n", nested(r#"{"n":1}"#)).repeat(4);
     let mut merger = connect(&env.address());
     merger.write_all((merges + "QUIT\r\n").as_bytes()).unwrap();
     assert_eq!(read_until_closed(merger).matches("*3\r\n:1\r\n").count(), 4);

@@ -84,7 +84,7 @@ fn endless_large_reads_writes_and_merges_fail_none_of_a_neighbours_commands() {
     let read = format!("READ{}\r\n", (100..160).map(|id| format!(" OBJ {id}")).collect::<String>());
     let write =
         format!("*4\r\n$7\r\nOBJ.PUT\r\n$1\r\n8\r\n$1\r\nt\r\n$1000000\r\n{}\r\n", "y".repeat(1_000_000));
-    let _greedy = [read, write, "OBJ.MERGE 7 {\"n\":1}\r\n".repeat(100)]
+    let _greedy = [read, write, "OBJ.MERGE 7 '{\"n\":1}'\r\n".repeat(100)]
         .map(|it| GreedyClient::start(&env.address(), it));
     use_as_an_ordinary_client(&mut db);
     assert!(peak_mebibytes(dev.pid("a-follower-1")) < FOLLOWER_MIB);

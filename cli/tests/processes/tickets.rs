@@ -1,9 +1,9 @@
-//! The exact bytes that a connection gets after `CLIENT TICKETS`.
+//! The exact bytes of inline commands, and of the replies after `CLIENT TICKETS` and `CLIENT ABSENCES`.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use crate::harness::{DevCluster, TIMEOUT, TestEnv};
+use crate::harness::{Client, DevCluster, TIMEOUT, TestEnv};
 
 /// Sends the commands, and returns what comes up to `end`.
 fn exchange(socket: &mut TcpStream, commands: &str, end: &str) -> String {
@@ -39,4 +39,40 @@ fn a_hit_overtakes_a_miss_whose_answer_is_pushed_even_after_quit() {
     let mut rest = String::new();
     socket.read_to_string(&mut rest).unwrap();
     assert_eq!(rest, ">3\r\n+ticket\r\n:1\r\n_\r\n");
+}
+
+#[test]
+fn an_absent_object_has_a_version_only_on_request_whether_it_is_a_hit_or_a_miss() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.write_with_retries("OBJ.PUT 1 user alice");
+    let (_, deleted_at, _) = db.write("OBJ.DEL 1");
+    db.call::<()>("CLIENT ABSENCES");
+    let replies: [(u64, Option<String>, Option<String>); 2] = ["OBJ.GET 1"; 2].map(|read| db.call(read));
+    assert_eq!(Client::connect(&env.address()).call::<redis::Value>("OBJ.GET 1"), redis::Value::Nil);
+
+    let (_, created_at, _) = db.write("OBJ.PUT 1 user bo");
+    for (version, kind, data) in replies {
+        assert!((deleted_at..created_at).contains(&version) && kind.is_none() && data.is_none());
+    }
+}
+
+#[test]
+fn an_inline_command_is_unquoted_and_an_open_quote_ends_the_connection() {
+    let env = TestEnv::new();
+    let _server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.write_with_retries("OBJ.PUT 1 user old");
+    let mut socket = TcpStream::connect(env.address()).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
+    let values = [r#"'{"name": "Ada"}'"#, r#""a\nb\x21""#, "\"open", "later"];
+    let lines = (1..).zip(values).map(|(id, value)| format!("OBJ.PUT {id} user {value}\r\n"));
+    socket.write_all(Vec::from_iter(lines).concat().as_bytes()).unwrap();
+    let mut replies = String::new();
+    socket.read_to_string(&mut replies).unwrap();
+
+    assert!(replies.ends_with("-ERR Protocol error: unbalanced quotes in request\r\n"), "{replies}");
+    let saved = [1, 2, 3, 4].map(|id| db.data(format!("{id} FRESH")));
+    assert_eq!(saved, [Some(r#"{"name": "Ada"}"#.into()), Some("a\nb!".into()), None, None]);
 }

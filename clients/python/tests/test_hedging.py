@@ -77,6 +77,27 @@ def test_one_followers_answers_may_overtake_each_other_but_not_fall_below_anothe
     assert [versions.admit(1, version, B) for version in (9, 8, 7, 6)] == [None, None, None, B]
 
 
+def test_a_dated_absence_is_compared_with_any_followers_answer():
+    versions = Versions()
+    assert [versions.admit(1, 8, A, True), versions.admit(1, 2, B, True)] == [None, None]
+    assert [versions.admit(1, 5, B), versions.admit(1, 9, B), versions.admit(1, 8, A, True)] == [A, None, B]
+    assert [versions.admit(1, at, A, True) for at in (10, 20)] == [None, None]
+    assert versions.admit(1, 15, B) == A
+    assert [versions.admit_fresh(1, 5, A, versions.known(1)), versions.admit(1, 5, B)] == [None, None]
+
+
+def test_absences_and_written_items_do_not_push_each_other_out():
+    versions = Versions()
+    versions.admit("gone", 9, A, True)
+    for item in range(10, 5 * KEPT):
+        versions.admit(item, item, A)
+    assert versions.admit("gone", 5, B) == A
+    for item in range(5 * KEPT, 10 * KEPT):
+        versions.admit(item, item, A, True)
+    assert versions.admit(5 * KEPT - 1, 5, B) == A
+    assert len(versions._absent) <= 2 * KEPT
+
+
 def test_many_old_items_do_not_push_out_a_recent_one():
     versions = Versions()
     versions.admit("recent", 10**9, A)
@@ -127,6 +148,28 @@ def test_a_hedge_to_a_stale_follower_never_goes_back(connect, followers, fault, 
             finally:
                 inject_fault("resume", current.name)
         assert again.result().data == b"new"
+
+
+def test_an_object_that_was_only_seen_absent_does_not_come_back_from_a_stale_follower(
+    connect, followers, fault, id
+):
+    graph, writer = connect(socket_timeout=60, retry_for=60), connect(region="oregon").session()
+    (current, stale), other = followers, connect()
+    writer.put_object(id, "post", "old")
+    warm_up(other, id + 100)
+    warm_up(graph, id + 100)
+    with fault("pause", current.name):
+        assert other.session(writer.token).get(query.obj(id)).data == b"old"
+    with fault("isolate", stale.name), ThreadPoolExecutor() as threads:
+        writer.delete_object(id)
+        assert graph.session().get(query.obj(id), fresh=True) is None
+        inject_fault("pause", current.name)
+        try:
+            again = threads.submit(graph.session().get, query.obj(id))
+            time.sleep(0.5)
+        finally:
+            inject_fault("resume", current.name)
+        assert again.result() is None
 
 
 def test_a_read_does_not_wait_behind_one_that_has_a_ticket(connect, fault, id):

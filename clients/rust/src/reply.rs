@@ -4,6 +4,7 @@ use redis::{FromRedisValue, Value};
 
 use crate::error::{Error, Result};
 use crate::graph::{Count, Link, Object, Page};
+use crate::hedging::Shown;
 
 /// Turns an error reply, or the first error among the items of a `READ`, into an [`Error`].
 pub fn checked(reply: Value) -> Result<Value> {
@@ -18,15 +19,23 @@ pub fn parse<T: FromRedisValue>(reply: Value) -> Result<T> {
     T::from_redis_value(reply).map_err(|error| Error::Protocol(error.to_string()))
 }
 
-/// The version in one item's answer. An absent object has none.
-pub fn version(reply: &Value) -> Option<u64> {
-    match reply.as_sequence()?.first()? {
-        Value::Int(version) => u64::try_from(*version).ok(),
-        _ => None,
+pub fn shown(reply: &Value) -> Shown {
+    match reply.as_sequence() {
+        Some(&[Value::Int(version), Value::Nil, _]) => Shown::AbsentAt(version as u64),
+        Some(&[Value::Int(version), ..]) => Shown::Version(version as u64),
+        _ => Shown::Nil,
     }
 }
 
+/// The version in one item's answer. An absent object has none of its own.
+pub fn version(reply: &Value) -> Option<u64> {
+    if let Shown::Version(version) = shown(reply) { Some(version) } else { None }
+}
+
 pub fn object(reply: Value) -> Result<Option<Object>> {
+    if matches!(shown(&reply), Shown::AbsentAt(_)) {
+        return Ok(None);
+    }
     Ok(parse::<Option<_>>(reply)?.map(|(version, kind, data)| Object { version, kind, data }))
 }
 

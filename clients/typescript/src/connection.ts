@@ -103,6 +103,7 @@ export class Connection {
       ...login,
       ["HELLO", "3", ...name],
       ["CLIENT", "TICKETS"],
+      ["CLIENT", "ABSENCES"],
       ...(region ? [["INFO"]] : []),
     ];
     const servername = isIP(host) ? undefined : host;
@@ -176,7 +177,9 @@ export class Connection {
   }
 
   #takeHandshake(reply: Reply): void {
-    if (reply instanceof Error) return this.close(reply, errorFor(reply.message));
+    // An older follower refuses CLIENT ABSENCES, and then answers nil for an absent object.
+    const mayFail = this.#handshakeRepliesLeft === (this.region ? 2 : 1);
+    if (reply instanceof Error && !mayFail) return this.close(reply, errorFor(reply.message));
     if (this.#opened.elapsedMs() > HANDSHAKE_MS) return this.close(new Error("it took too long to connect"));
     if (this.region && this.#handshakeRepliesLeft === 1 && infoField(reply, "region") !== this.region)
       return this.close(new Error(`it is no longer in the region '${this.region}'`));

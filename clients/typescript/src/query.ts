@@ -13,11 +13,8 @@ export interface Query<T> {
 
 /** The object, or null if there is none. */
 export function obj(id: Int): Query<GraphObject | null> {
-  return item(
-    "OBJ",
-    id,
-    [],
-    (reply) => reply && { id: exact(id), version: BigInt(reply[0]), type: String(reply[1]), data: reply[2] },
+  return item("OBJ", id, [], (reply) =>
+    reply?.[1] ? { id: exact(id), version: BigInt(reply[0]), type: String(reply[1]), data: reply[2] } : null,
   );
 }
 

@@ -133,9 +133,10 @@ export class Reads {
     for (let at = 0; at < queries.length; at++) {
       const { item } = queries[at]!;
       const version = replies[at]?.[0];
+      const isAbsent = (replies[at]?.[1] ?? null) === null;
       const ahead = beforeFresh
-        ? this.#versions.admitFresh(item, version, origin, beforeFresh[at])
-        : this.#versions.admit(item, version, origin);
+        ? this.#versions.admitFresh(item, version, origin, beforeFresh[at], isAbsent)
+        : this.#versions.admit(item, version, origin, isAbsent);
       if (ahead) return ahead;
     }
     return undefined;

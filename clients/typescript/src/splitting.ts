@@ -31,7 +31,7 @@ export function tornPlaces(queries: readonly Query<unknown>[], replies: readonly
   const versions = new Map<string, unknown>();
   const torn = new Set<string>();
   queries.forEach(({ item }, place) => {
-    const version = replies[place]?.[0];
+    const version = replies[place]?.[1] === null ? undefined : replies[place]?.[0];
     if (versions.has(item) && versions.get(item) !== version) torn.add(item);
     versions.set(item, version);
   });

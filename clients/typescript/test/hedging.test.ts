@@ -75,6 +75,25 @@ test("one follower's answers may overtake each other, but not fall below another
   );
 });
 
+test("a dated absence is compared with any follower's answer", () => {
+  const versions = new Versions();
+  const present = (version: number, origin: typeof A) => versions.admit("1", version, origin);
+  const absent = (version: number, origin: typeof A) => versions.admit("1", version, origin, true);
+  deepEqual([absent(8, A), absent(2, B), present(5, B)], [undefined, undefined, A]);
+  deepEqual([present(9, B), absent(8, A)], [undefined, B]);
+  deepEqual([absent(10, A), absent(20, A), present(15, B)], [undefined, undefined, A]);
+  deepEqual([versions.admitFresh("1", 5, A, versions.known("1")), present(5, B)], [undefined, undefined]);
+});
+
+test("absences and written items do not push each other out", () => {
+  const versions = new Versions();
+  versions.admit("gone", 9, A, true);
+  for (let item = 10; item < 5 * KEPT; item++) versions.admit(String(item), item, A);
+  deepEqual(versions.admit("gone", 5, B), A);
+  for (let item = 5 * KEPT; item < 10 * KEPT; item++) versions.admit(String(item), item, A, true);
+  deepEqual([versions.admit(String(5 * KEPT - 1), 5, B), versions.known("gone")], [A, undefined]);
+});
+
 test("many old items do not push out a recent one", () => {
   const versions = new Versions();
   versions.admit("recent", 2n ** 60n, A);
@@ -130,6 +149,24 @@ test("a hedge to a stale follower never goes back", async () => {
     return { again };
   });
   equal(String((await again)?.data), "new");
+});
+
+test("an object that was only seen absent does not come back from a stale follower", async () => {
+  const [graph, other] = [connect({ socketTimeout: 60_000, retryForMs: 60_000 }), connect()];
+  const writer = connect({ region: "oregon" }).session();
+  const [current, stale, id] = [followers[0]!.name, followers[1]!.name, newId()];
+  await writer.putObject(id, "post", "old");
+  await Promise.all([graph, other].map(warmUp));
+  await during("pause", [current], async () => ok(await other.session(writer.token).get(query.obj(id))));
+  await during("isolate", [stale], async () => {
+    await writer.deleteObject(id);
+    equal(await graph.session().get(query.obj(id), { fresh: true }), null);
+    await injectFault("pause", current);
+    const again = graph.session().get(query.obj(id));
+    await sleep(500);
+    await injectFault("resume", current);
+    equal(await again, null);
+  });
 });
 
 test("a read does not wait behind one that has a ticket", async () => {

@@ -25,7 +25,7 @@ class Query(Generic[T_co]):
 
 def obj(id: int) -> Query[Object | None]:
     """The object, or None if there is none."""
-    return Query(id, ("OBJ", id), lambda reply: reply and Object(id, reply[0], reply[1].decode(), reply[2]))
+    return Query(id, ("OBJ", id), partial(_object, id))
 
 
 def count(id1: int, type: str) -> Query[Count]:
@@ -57,6 +57,10 @@ def link(id1: int, type: str, id2: int) -> Query[Link | None]:
 
 # This is `Link._make` without its frame of Python, which is most of the cost. It runs for every link.
 _link: Callable[[Any], Link] = partial(tuple.__new__, Link)
+
+
+def _object(id: int, reply: Any) -> Object | None:
+    return Object(id, reply[0], reply[1].decode(), reply[2]) if reply and reply[1] else None
 
 
 def _count(reply: Any) -> Count:

@@ -23,7 +23,7 @@ mod versions;
 
 pub use budget::Budget;
 pub use monitor::{Advice, Monitor, Progress, TICK};
-pub use versions::{Known, Older, RETRIES_BEFORE_FRESH, Versions};
+pub use versions::{Known, Older, RETRIES_BEFORE_FRESH, Shown, Versions};
 
 /// Statistics about hedging, counted in items.
 #[derive(Clone, Copy, Debug, Default)]

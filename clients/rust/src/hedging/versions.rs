@@ -9,10 +9,12 @@
 //! that answer belongs to a read that was sent earlier. Such an answer only has to be as new as what other followers
 //! gave before. Discarding it would cause a needless retry, which makes an overload worse.
 //!
-//! An absent object has no version. If the client has returned the object before, then "absent" may mean a later
-//! delete, or a follower that has not yet seen the object's creation. So only the follower that returned the object
-//! is trusted to say that it is gone. Likewise, only the follower that said "absent" is trusted to say that the
-//! object is back.
+//! An absent object comes with a version of its shard at which it was absent, so it compares like any other answer. That
+//! version is always recent, so absences have a table of their own, where they cannot push out the written items.
+//!
+//! A follower without `CLIENT ABSENCES` says only nil. That may mean a later delete, or that it has not yet seen the
+//! object's creation. So only the follower that returned the object is trusted with a nil, and only the follower that
+//! said nil is trusted to say that the object is back.
 
 const BUCKETS: usize = 4096;
 const WAYS: usize = 4;
@@ -20,8 +22,36 @@ const WAYS: usize = 4;
 /// that it is sent with `FRESH`, which is authoritative but may cross regions.
 pub const RETRIES_BEFORE_FRESH: u8 = 2;
 
-/// A set-associative table of 16,384 items' versions, which takes 384 KiB.
+/// The low bits of a state: the object was absent at some time after the version, or at that version itself.
+const ABSENT_AFTER: u64 = 1;
+const ABSENT_AT: u64 = 3;
+
+/// What an answer shows of its item.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shown {
+    /// A list, or an object that exists, with its version.
+    Version(u64),
+    /// An object that was absent at this version of its shard.
+    AbsentAt(u64),
+    /// An absent object, from a follower that does not say when.
+    Nil,
+}
+
+impl From<Option<u64>> for Shown {
+    fn from(version: Option<u64>) -> Shown {
+        version.map_or(Shown::Nil, Shown::Version)
+    }
+}
+
+/// The newest states of 16,384 written items, and of as many absent objects.
+#[derive(Default)]
 pub struct Versions {
+    written: Table,
+    absent: Option<Table>,
+}
+
+/// A set-associative table, which takes 384 KiB.
+struct Table {
     buckets: Box<[Bucket; BUCKETS]>,
     /// For each entry, the newest state that other followers had given before the follower that it now names. Few
     /// answers need it, so it is kept out of the buckets.
@@ -36,7 +66,7 @@ struct Bucket([Entry; WAYS]);
 struct Entry {
     /// The item's hash, with the follower that first gave this state in the low 16 bits.
     item_and_follower: u64,
-    /// Twice the version, plus one if the object was absent after that.
+    /// Four times the version, plus [`ABSENT_AFTER`] or [`ABSENT_AT`] for an absent object.
     state: u64,
 }
 
@@ -54,34 +84,26 @@ pub struct Known {
     follower: u16,
 }
 
-impl Default for Versions {
-    fn default() -> Versions {
-        let buckets = vec![Bucket::default(); BUCKETS].try_into();
-        Versions {
-            buckets: buckets.unwrap_or_else(|_| unreachable!("the length is right")),
-            inherited: vec![[0; WAYS]; BUCKETS],
-        }
-    }
-}
-
 impl Versions {
-    /// Records an answer, or fails if it may be older than an earlier answer. `item` identifies an object or a list,
-    /// and `version` is `None` for an absent object.
+    /// Records an answer, or fails if it may be older than an earlier answer. `item` identifies an object or a list.
     #[inline]
-    pub fn admit(&mut self, item: u64, version: Option<u64>, follower: u16) -> Result<(), Older> {
+    pub fn admit(&mut self, item: u64, shown: impl Into<Shown>, follower: u16) -> Result<(), Older> {
         let known = self.known(item);
-        let state = known.after(version);
-        let changes_existence = known.state > 0 && state % 2 != known.state % 2;
-        let least = if known.follower == follower && state < known.state {
+        let state = known.after(shown.into());
+        let changes_existence = known.state > 0 && is_absent(state) != is_absent(known.state);
+        let is_undated = state % 4 == ABSENT_AFTER || known.state % 4 == ABSENT_AFTER;
+        let least = if is_absent(state) && is_absent(known.state) {
+            0
+        } else if known.follower == follower && state < known.state {
             self.inherited(item)
         } else {
             known.state
         };
-        if may_be_older(state, least, changes_existence && known.follower != follower) {
+        if may_be_older(state, least, changes_existence && is_undated && known.follower != follower) {
             return Err(Older { follower: known.follower });
         }
         if state > known.state {
-            self.record(item, state, follower);
+            self.record(item, known, Known { state, follower });
         }
         Ok(())
     }
@@ -92,18 +114,18 @@ impl Versions {
     pub fn admit_fresh(
         &mut self,
         item: u64,
-        version: Option<u64>,
+        shown: impl Into<Shown>,
         follower: u16,
         before: Known,
     ) -> Result<(), Older> {
-        let known = self.known(item);
-        let state = known.after(version);
-        if known != before && version.is_none() && state != known.state {
+        let (known, shown) = (self.known(item), shown.into());
+        let state = known.after(shown);
+        if known != before && shown == Shown::Nil && state != known.state {
             // Another read has returned the object meanwhile, and either answer may be the later one.
             return Err(Older { follower: known.follower });
         }
         if known == before || state > known.state {
-            self.record(item, state, follower);
+            self.record(item, known, Known { state, follower });
         }
         Ok(())
     }
@@ -111,40 +133,85 @@ impl Versions {
     /// Returns the item's entry, for a later [`Versions::admit_fresh`].
     #[inline]
     pub fn known(&self, item: u64) -> Known {
-        let (bucket, hash) = locate(item);
-        let entry = self.buckets[bucket].0.iter().find(|entry| entry.is_of(hash));
-        entry.map_or(Known::default(), |entry| Known {
-            state: entry.state,
-            follower: entry.item_and_follower as u16,
-        })
+        self.newest_table(item).known(item)
     }
 
     /// Loads these items' buckets into the CPU's cache. Consecutive loads overlap, whereas a single load waits for
     /// memory.
     #[inline]
     pub fn prefetch(&self, items: impl Iterator<Item = u64>) {
-        std::hint::black_box(items.fold(0, |sum, item| sum ^ self.buckets[locate(item).0].0[0].state));
+        std::hint::black_box(
+            items.fold(0, |sum, item| sum ^ self.written.buckets[locate(item).0].0[0].state),
+        );
+    }
+
+    #[inline]
+    fn newest_table(&self, item: u64) -> &Table {
+        let is_newer = |table: &&Table| table.known(item).state > self.written.known(item).state;
+        self.absent.as_ref().filter(is_newer).unwrap_or(&self.written)
     }
 
     fn inherited(&self, item: u64) -> u64 {
-        let (bucket, hash) = locate(item);
-        let way = self.buckets[bucket].0.iter().position(|entry| entry.is_of(hash));
-        way.map_or(0, |way| self.inherited[bucket][way])
+        let table = self.newest_table(item);
+        table.find(item).map_or(0, |(bucket, way)| table.inherited[bucket][way])
     }
 
-    fn record(&mut self, item: u64, state: u64, follower: u16) {
+    fn record(&mut self, item: u64, old: Known, new: Known) {
+        fail::fail_point!("client-forgets-absence", old.state == 0 && is_absent(new.state), |_| ());
+        let inherited = if old.follower == new.follower { self.inherited(item) } else { old.state };
+        if new.state < old.state {
+            self.absent.iter_mut().chain([&mut self.written]).for_each(|table| table.forget(item));
+        }
+        // The first absence of an object that was there shows a write.
+        let was_there = |written: Known| written.state > 0 && !is_absent(written.state);
+        let table = if new.state % 4 == ABSENT_AT && !was_there(self.written.known(item)) {
+            self.absent.get_or_insert_default()
+        } else {
+            &mut self.written
+        };
+        table.insert(item, new, inherited.min(new.state));
+    }
+}
+
+impl Default for Table {
+    fn default() -> Table {
+        let buckets = vec![Bucket::default(); BUCKETS].try_into();
+        Table {
+            buckets: buckets.unwrap_or_else(|_| unreachable!("the length is right")),
+            inherited: vec![[0; WAYS]; BUCKETS],
+        }
+    }
+}
+
+impl Table {
+    /// The item's bucket, and its place there.
+    #[inline]
+    fn find(&self, item: u64) -> Option<(usize, usize)> {
+        let (bucket, hash) = locate(item);
+        Some((bucket, self.buckets[bucket].0.iter().position(|entry| entry.is_of(hash))?))
+    }
+
+    #[inline]
+    fn known(&self, item: u64) -> Known {
+        let entry = self.find(item).map_or(Entry::default(), |(bucket, way)| self.buckets[bucket].0[way]);
+        Known { state: entry.state, follower: entry.item_and_follower as u16 }
+    }
+
+    fn forget(&mut self, item: u64) {
+        if let Some((bucket, way)) = self.find(item) {
+            self.buckets[bucket].0[way] = Entry::default();
+        }
+    }
+
+    fn insert(&mut self, item: u64, Known { state, follower }: Known, inherited: u64) {
         let (bucket, hash) = locate(item);
         let entries = self.buckets[bucket].0.iter_mut().enumerate();
         let (way, entry) =
             entries.min_by_key(|(_, entry)| (!entry.is_of(hash), entry.state)).expect("a bucket has entries");
-        if !entry.is_of(hash) && entry.state >= state {
-            return;
+        if entry.is_of(hash) || entry.state < state {
+            self.inherited[bucket][way] = inherited;
+            *entry = Entry { item_and_follower: hash << 16 | u64::from(follower), state };
         }
-        let item_and_follower = hash << 16 | u64::from(follower);
-        if entry.item_and_follower != item_and_follower {
-            self.inherited[bucket][way] = if entry.is_of(hash) { entry.state.min(state) } else { 0 };
-        }
-        *entry = Entry { item_and_follower, state };
     }
 }
 
@@ -155,14 +222,19 @@ impl Entry {
 }
 
 impl Known {
-    /// The state that an answer represents. An object that was never returned is absent at version 0.
-    fn after(self, version: Option<u64>) -> u64 {
-        match version {
-            Some(version) => 2 * version,
-            None if self.state == 0 => 0,
-            None => self.state | 1,
+    /// The state that an answer represents. A nil for an object that was never returned says nothing.
+    fn after(self, shown: Shown) -> u64 {
+        match shown {
+            Shown::Version(version) => version << 2,
+            Shown::AbsentAt(version) => version << 2 | ABSENT_AT,
+            Shown::Nil if self.state == 0 => 0,
+            Shown::Nil => self.state | ABSENT_AFTER,
         }
     }
+}
+
+fn is_absent(state: u64) -> bool {
+    state % 2 == 1
 }
 
 /// `disputes_existence` says that the answer disagrees with another follower's about whether the object exists.
@@ -222,6 +294,35 @@ mod tests {
             versions.admit_fresh(1, Some(3), 1, before).is_ok() && versions.admit(1, Some(3), 1).is_err()
         );
         assert!(versions.admit_fresh(1, None, 1, before).is_err());
+    }
+
+    #[test]
+    fn a_dated_absence_is_compared_with_any_followers_answer() {
+        let mut versions = Versions::default();
+        assert!(
+            versions.admit(1, Shown::AbsentAt(8), 0).is_ok()
+                && versions.admit(1, Shown::AbsentAt(2), 1).is_ok()
+        );
+        assert_eq!(versions.admit(1, Some(5), 1), Err(Older { follower: 0 }));
+        assert!(versions.admit(1, Some(9), 1).is_ok() && versions.admit(1, Shown::AbsentAt(8), 0).is_err());
+        assert!(
+            versions.admit(1, Shown::AbsentAt(10), 0).is_ok()
+                && versions.admit(1, Shown::AbsentAt(20), 0).is_ok()
+        );
+        assert!(versions.admit(1, Some(15), 1).is_err());
+
+        versions.admit_fresh(1, Some(5), 1, versions.known(1)).unwrap();
+        assert!(versions.admit(1, Some(5), 2).is_ok(), "a recovery has brought the object back");
+    }
+
+    #[test]
+    fn absences_and_written_items_do_not_push_each_other_out() {
+        let mut versions = Versions::default();
+        versions.admit(0, Shown::AbsentAt(9), 0).unwrap();
+        (10..200_000).for_each(|item| versions.admit(item, Some(item), 0).unwrap());
+        assert!(versions.admit(0, Some(5), 1).is_err());
+        (200_000..400_000).for_each(|item| versions.admit(item, Shown::AbsentAt(item), 0).unwrap());
+        assert!(versions.admit(199_999, Some(5), 1).is_err());
     }
 
     #[test]

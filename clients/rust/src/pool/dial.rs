@@ -201,8 +201,10 @@ impl Dialer {
             if let Some(name) = &self.name {
                 shared.send_packed_command(redis::cmd("CLIENT").arg("SETNAME").arg(name)).await?;
             }
-            // If the follower refuses tickets, its replies simply come in order.
-            shared.send_packed_command(redis::cmd("CLIENT").arg("TICKETS")).await?;
+            // If the follower refuses tickets, its replies simply come in order. If it refuses to date absences, it says nil.
+            let mut options = redis::pipe();
+            options.cmd("CLIENT").arg("TICKETS").cmd("CLIENT").arg("ABSENCES");
+            shared.send_packed_commands(&options, 0, 2).await?;
             let info: String = redis::cmd("INFO").query_async(&mut shared).await?;
             Ok((Connection { shared, tickets, _driver }, info))
         };

@@ -203,10 +203,10 @@ impl Reader<'_> {
     ) -> std::result::Result<(), Older> {
         let versions = &mut self.pool.reads().versions;
         for (at, (Routed { query, .. }, reply)) in part.iter().zip(replies).enumerate() {
-            let (item, version) = (query.item(), reply::version(reply));
+            let (item, shown) = (query.item(), reply::shown(reply));
             let outcome = match &before_fresh {
-                Some(before) => versions.admit_fresh(item, version, follower, before[at]),
-                None => versions.admit(item, version, follower),
+                Some(before) => versions.admit_fresh(item, shown, follower, before[at]),
+                None => versions.admit(item, shown, follower),
             };
             if outcome.is_err() && !self.pool.is_hot(query.id) {
                 return outcome;

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use liana_health::Waits;
 use liana_model::{Id, Millis, NodeId, ShardId};
-use liana_protocol::resp::{CommandBuilder, Frame, Framing};
+use liana_protocol::resp::{CommandBuilder, Frame, Framing, unquote};
 
 use super::clients::ClientIdentity;
 use super::lock;
@@ -103,11 +103,14 @@ impl CommandText {
     /// `encoded` must be one whole command.
     #[inline]
     pub fn new(encoded: &[u8]) -> CommandText {
-        if encoded.len() <= MAX_KEPT_WHOLE {
+        let is_inline = !encoded.starts_with(b"*");
+        if encoded.len() <= MAX_KEPT_WHOLE && !is_inline {
             return CommandText { encoded: encoded.into(), is_shortened: false };
         }
         let mut command = CommandBuilder::default();
-        for word in shortened(&split(encoded)) {
+        let inline_words = if is_inline { unquote(encoded).unwrap_or_default() } else { Vec::new() };
+        let words = if is_inline { inline_words.iter().map(Vec::as_slice).collect() } else { split(encoded) };
+        for word in shortened(&words) {
             command.data(word);
         }
         CommandText { encoded: command.encode().into(), is_shortened: true }

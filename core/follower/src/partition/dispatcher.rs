@@ -1,6 +1,7 @@
 //! Routes each message from a leader to the partition that it concerns.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use liana_model::{Millis, NodeId, ShardId};
@@ -18,6 +19,7 @@ pub struct Dispatcher {
     pub mux: Multiplexer<Input>,
     layout: PartitionLayout,
     directory: Arc<Mutex<FollowerDirectory>>,
+    is_clock_checked: Arc<AtomicBool>,
 }
 
 impl Dispatcher {
@@ -33,6 +35,7 @@ impl Dispatcher {
             ),
             layout,
             directory: shared.directory.clone(),
+            is_clock_checked: shared.is_clock_checked.clone(),
         }
     }
 
@@ -72,6 +75,10 @@ impl Dispatcher {
             }),
             ConnectionEvent::Message(Message::Followers(followers)) => {
                 lock(&self.directory).note(peer, Some(followers))
+            }
+            ConnectionEvent::Message(reading @ Message::ClockReading { .. }) => {
+                self.mux.handle_gossip(peer, &reading);
+                self.is_clock_checked.store(true, Relaxed);
             }
             ConnectionEvent::Message(other) => self.mux.handle_gossip(peer, &other),
             ConnectionEvent::Up => self.connection_changed(peer, true),

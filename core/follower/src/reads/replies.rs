@@ -65,7 +65,17 @@ impl ReadJob {
     fn encode(&self, query: &Query, state: ItemState) -> Option<Vec<u8>> {
         let least = if self.key.is_object() { state.bytes.len() + OBJECT_FRAMING } else { 0 };
         let mut bytes = Vec::with_capacity(least.max(REPLY_BYTES));
-        Reply::new(&mut bytes, self.protocol).answer(query, state.bytes).then_some(bytes)
+        Reply::new(&mut bytes, self.protocol)
+            .answer(query, state.bytes, self.absent_at(state))
+            .then_some(bytes)
+    }
+
+    #[inline]
+    fn absent_at(&self, state: ItemState) -> Option<Version> {
+        fail::fail_point!("absence-dated-early", |_| self
+            .dates_absences
+            .then_some(state.as_of.saturating_sub(1)));
+        self.dates_absences.then_some(state.as_of)
     }
 
     /// Answers with `replies`, one for each part, which were built from a leader's answers. `state` is one of

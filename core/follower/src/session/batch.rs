@@ -13,6 +13,7 @@ use liana_model::{Now, ShardId};
 use liana_protocol::resp::{CommandId, ReadRequest};
 use smallvec::SmallVec;
 
+use crate::reads::lost_floors::Witnesses;
 use crate::shared::{NodeView, PartitionView, ShardFreshness};
 
 /// How many items ahead the rest of an entry is prefetched.
@@ -49,6 +50,7 @@ pub(super) struct BatchedRead<'a> {
     pub request: &'a ReadRequest,
     /// The command's place in the input.
     pub span: &'a Range<usize>,
+    pub witnesses: Witnesses,
     /// The items of this read, followed by those of the later reads.
     prefetched: &'a [PrefetchedItem<'a>],
 }
@@ -101,11 +103,11 @@ impl Batch {
 
     /// Empties the batch, and prefetches the start of every entry. `prefetched` must be empty.
     #[inline]
-    pub fn take<'a, 'v: 'a>(
+    pub fn take<'a, 'v: 'a, 'n>(
         &'a mut self,
-        view: &'v NodeView,
+        view: &'v NodeView<'n>,
         prefetched: &'a mut PrefetchedItems<'v>,
-    ) -> impl Iterator<Item = BatchedRead<'a>> + use<'a> {
+    ) -> impl Iterator<Item = BatchedRead<'a>> + use<'a, 'v, 'n> {
         let reads = &self.reads[..self.len];
         let mut shards = self.shards.drain(..);
         self.len = 0;
@@ -123,7 +125,9 @@ impl Batch {
         let mut prefetched: &'a [PrefetchedItem<'a>] = &prefetched[..];
         prefetched.iter().take(PREFETCH_DISTANCE).for_each(PrefetchedItem::fetch);
         reads.iter().map(move |(request, span)| {
-            let read = BatchedRead { request, span, prefetched };
+            let entries = request.freshness.session.as_ref().map_or(&[][..], |token| token.witnesses());
+            let witnesses = Witnesses::judge(entries, |entry| view.fate_of(entry));
+            let read = BatchedRead { request, span, witnesses, prefetched };
             prefetched = &prefetched[request.items.len()..];
             read
         })

@@ -13,6 +13,9 @@
 //! - A connection is redirected at most once a second, and is served in between. Some clients route Liana's
 //!   commands at random, and would otherwise pay for a redirect and a new table on most reads. The limit also
 //!   breaks any loop between two followers that disagree about an owner.
+//!
+//! The cluster port also refuses a block of writes. Some clients split a block by slot without saying so, and each piece
+//! looks like a whole block here, so one could be saved while another is refused.
 
 use std::fmt::Write;
 
@@ -67,6 +70,13 @@ impl Session {
             ClusterRequest::KeySlot(slot) => _ = reply.integer(slot.into()),
         }
     }
+}
+
+pub(super) fn no_block_of_writes(view: &NodeView) -> Error {
+    let address = view.topology().node(view.me()).client.as_deref().expect("followers have one");
+    Code::ExecAbort.because(format!(
+        "the block was discarded, because a cluster client may have split it by slot; send blocks of writes with a plain client to the ordinary port, {address}"
+    ))
 }
 
 pub(super) fn answer_command(reply: &mut Reply, request: CommandRequest) {

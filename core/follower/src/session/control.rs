@@ -23,7 +23,9 @@ impl Session {
         match control {
             Control::Ping => _ = reply.status("PONG"),
             Control::Echo(message) => _ = reply.bulk(message),
-            Control::Auth(_) | Control::NoOp | Control::Tickets | Control::Quit => _ = reply.status("OK"),
+            Control::Auth(_) | Control::NoOp | Control::Tickets | Control::Absences | Control::Quit => {
+                _ = reply.status("OK")
+            }
             Control::Multi | Control::Exec | Control::Discard => _ = reply.status("OK"),
             Control::Command(request) => cluster::answer_command(reply, request),
             Control::Hello(..) => hello(reply, client, protocol, mode),
@@ -40,13 +42,14 @@ impl Session {
         }
     }
 
-    /// Applies `HELLO`, `TICKETS` and `QUIT`. A combination that is not allowed changes nothing.
+    /// Applies `HELLO`, `TICKETS`, `ABSENCES` and `QUIT`. A combination that is not allowed changes nothing.
     fn apply_connection_options(&mut self, control: &Control) -> Result<(), Error> {
         let mut protocol = self.protocol;
         let mut tickets = self.output.gives_tickets;
         match *control {
             Control::Hello(Some(wanted), ..) => protocol = wanted,
             Control::Tickets => tickets = true,
+            Control::Absences => self.dates_absences = true,
             Control::Quit => self.ended = true,
             _ => {}
         }

@@ -1,8 +1,10 @@
 //! Splits a session's input into commands, and keeps the input that cannot be taken yet.
 
+use std::sync::atomic::Ordering::Relaxed;
+
 use liana_model::Millis;
 use liana_protocol::buffer::discard;
-use liana_protocol::resp::{Code, Frame, Framing};
+use liana_protocol::resp::{Code, Error, Frame, Framing, WriteRequest, unquote};
 
 use super::accounting::RawCommand;
 use super::read_ahead::ReadAheadBuffer;
@@ -25,6 +27,9 @@ impl Session {
         if !self.is_open() {
             return;
         }
+        if !view.shared.is_clock_checked.load(Relaxed) {
+            self.undated_input_at = Some(thread.now.steady);
+        }
         if self.paused {
             return self.read_ahead_buffer.push(bytes, thread.now.steady);
         }
@@ -32,6 +37,13 @@ impl Session {
         self.catalog_check.outdate();
         self.seen_versions.prune(|shard| view.stable(shard));
         self.take_input(bytes, view, thread);
+    }
+
+    /// A write with a `ONCE` key must expire before its key does, even if this machine's clocks are stopped while it
+    /// waits. That needs the true time of its arrival, which a clock that no leader has checked may not have given.
+    pub(super) fn may_outlive_its_key(&self, write: &WriteRequest) -> bool {
+        fail::fail_point!("unchecked-clock-dates-write", |_| false);
+        write.once.is_some() && self.undated_input_at.is_some_and(|at| self.arrived_at <= at)
     }
 
     /// Continues with the stored input of a paused session, until the session must pause again.
@@ -102,8 +114,11 @@ impl Session {
         self.needed = 0;
         self.read_ahead_limit = FEW_COMMANDS;
         loop {
-            let length = match Framing::split(&input[taken..], &mut frame) {
-                Ok(length) | Err(Framing::Incomplete(length)) if length > self.size_limits.request => {
+            let framing = Framing::split(&input[taken..], &mut frame);
+            let length = match framing {
+                Ok(length) | Err(Framing::Incomplete(length) | Framing::Quoted(length))
+                    if length > self.size_limits.request =>
+                {
                     self.close_with_protocol_error(
                         &format!("a command may be at most {} bytes", self.size_limits.request),
                         input,
@@ -112,7 +127,7 @@ impl Session {
                     );
                     return input.len();
                 }
-                Ok(length) => length,
+                Ok(length) | Err(Framing::Quoted(length)) => length,
                 Err(Framing::Incomplete(needed)) => {
                     self.needed = needed;
                     return taken;
@@ -123,7 +138,11 @@ impl Session {
                 }
             };
             let command = RawCommand { words: &frame, input, start: taken, end: taken + length };
-            if !frame.is_empty() && !self.take_command(command, view, thread) {
+            let is_taken = match framing {
+                Ok(_) => frame.is_empty() || self.take_command(command, view, thread),
+                Err(_) => self.take_quoted_command(command, view, thread),
+            };
+            if !is_taken {
                 self.paused = true;
                 return taken;
             }
@@ -131,6 +150,26 @@ impl Session {
                 return input.len();
             }
             taken += length;
+        }
+    }
+
+    /// Like [`Session::take_command`], for an inline command whose words are not slices of the input.
+    #[cold]
+    fn take_quoted_command(
+        &mut self,
+        line: RawCommand,
+        view: &mut NodeView,
+        thread: &mut ThreadState,
+    ) -> bool {
+        match unquote(&line.input[line.start..line.end]) {
+            Ok(words) => {
+                let words = Vec::from_iter(words.iter().map(Vec::as_slice));
+                words.is_empty() || self.take_command(RawCommand { words: &words, ..line }, view, thread)
+            }
+            Err(reason) => {
+                self.close_with_protocol_error(reason, line.input, view, thread);
+                true
+            }
         }
     }
 
@@ -148,6 +187,11 @@ impl Session {
         self.ended = true;
         self.read_ahead_buffer = ReadAheadBuffer::default();
     }
+}
+
+pub(super) fn no_leader_yet() -> Error {
+    Code::Unavailable
+        .because("this follower had not reached a leader yet, so it cannot take a write with ONCE; try again")
 }
 
 impl ThreadState {

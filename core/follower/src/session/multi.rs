@@ -11,6 +11,8 @@ use liana_model::Millis;
 use liana_protocol::resp::{BlockBuilder, Code, Control, InvalidBlock, ParseError, ReadRequest, Request};
 
 use super::accounting::RawCommand;
+use super::cluster::no_block_of_writes;
+use super::input::no_leader_yet;
 use super::multi_block::QueuedBlock;
 use super::new_ids::NewIds;
 use super::reads::too_busy;
@@ -88,6 +90,8 @@ impl Session {
                 self.account_for(exec, thread);
             }
             return self.answer_reads(block, view, thread);
+        } else if self.config.is_cluster_port {
+            self.reply().error(&no_block_of_writes(view));
         } else {
             self.submit_block(block.writes, view, thread);
         }
@@ -101,6 +105,7 @@ impl Session {
         match writes.finish(view.topology(), |placement, once| new_ids.place(placement, once, view, thread)) {
             Err(reason) => _ = self.reply().error(&reason.error(None)),
             Ok(request) if self.sheds_write(&request, thread) => _ = self.reply().error(&too_busy()),
+            Ok(request) if self.may_outlive_its_key(&request) => _ = self.reply().error(&no_leader_yet()),
             Ok(request) => self.submit_write(Box::new(request), blocks_later_reads, new_ids, view, thread),
         }
     }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use liana_model::catalog::Catalog;
 use liana_model::cluster::{NodeSpec, Topology};
+use liana_model::gaps::Fate;
 use liana_model::owners::SlotOwners;
-use liana_model::token::Token;
+use liana_model::token::{Entry, Token};
 use liana_model::token_keys::TokenKeys;
 use liana_model::{NodeId, RegionId, ShardId, Version};
 
@@ -77,6 +78,16 @@ impl<'a> NodeView<'a> {
 
     pub(crate) fn sign(&self, token: Token) -> String {
         self.shared.sign(token, self.topology())
+    }
+
+    /// Like [`Shared::fate_of`], but takes no lock unless the shard's view is withdrawn.
+    #[inline]
+    pub(crate) fn fate_of(&self, entry: &Entry) -> Fate {
+        let shard = entry.shard().filter(|shard| self.topology().shards().contains(shard));
+        match shard.and_then(|shard| Some(self.of(shard)?.shard(shard))) {
+            Some(shard) => shard.versions.fate_of(entry.version, entry.stamp),
+            None => self.shared.fate_of(entry),
+        }
     }
 
     pub(crate) fn owners(&self, region: RegionId) -> &SlotOwners {

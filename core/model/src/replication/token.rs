@@ -32,7 +32,8 @@
 //!
 //! An exact entry is also [evidence](crate::gaps) if its write has been lost, and a later entry must not hide that. So an
 //! entry replaces an earlier one of its shard only if the same primary handed out both, or once the follower that signs
-//! the token has seen that the shard has both. An entry that is known to be lost is never folded. A floor is no evidence.
+//! the token has seen that the shard has both. An entry that is known to be lost is never folded. A floor is no evidence
+//! by itself, so it counts as lost if any of the token's exact entries is.
 //!
 //! # The text
 //!
@@ -52,7 +53,7 @@ use crate::{RegionId, ShardId, Version};
 const MAX_TEXT: usize = 1024;
 const MAX_JOINED: usize = 16 << 10;
 /// The most exact entries. With a floor for each of 32 regions as well, a token stays within [`MAX_TEXT`].
-const MAX_EXACT: usize = 24;
+pub const MAX_EXACT: usize = 24;
 const SIGNATURE_BYTES: usize = size_of::<Signature>();
 /// Added to a region's number to make the key of its floor. Shards are numbered far below it.
 const FLOOR: u16 = 0x8000;
@@ -157,6 +158,22 @@ impl Token {
         self.version_at(FLOOR + u16::from(home))
     }
 
+    /// The same floor as an entry, if there is one.
+    pub fn floor_entry(&self, home: RegionId) -> Option<Entry> {
+        self.entries_of(FLOOR + u16::from(home)).first().copied()
+    }
+
+    /// The entries by which the token's floors are judged: all the exact ones, or none if it has no floor.
+    #[inline]
+    pub fn witnesses(&self) -> &[Entry] {
+        match self.entries.last() {
+            Some(last) if last.key >= FLOOR => {
+                &self.entries[..self.entries.partition_point(|it| it.key < FLOOR)]
+            }
+            _ => &[],
+        }
+    }
+
     /// The highest of the token's floors, or 0.
     pub fn highest_floor(&self) -> Version {
         self.entries.iter().filter(|entry| entry.key >= FLOOR).map(|entry| entry.version).max().unwrap_or(0)
@@ -235,6 +252,12 @@ impl Token {
 }
 
 impl Entry {
+    /// The shard of an exact entry. A floor has none.
+    #[inline]
+    pub fn shard(&self) -> Option<ShardId> {
+        (self.key < FLOOR).then_some(self.key)
+    }
+
     fn write(&self, bytes: &mut Vec<u8>) {
         let key = if self.stamp.is_some() { STAMPED + self.key } else { self.key };
         bytes.extend_from_slice(&key.to_le_bytes());

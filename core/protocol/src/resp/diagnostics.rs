@@ -17,7 +17,7 @@ pub enum SlowLogRequest {
     Reset,
 }
 
-/// The subcommands of `CLIENT`, apart from `CLIENT TICKETS`.
+/// The subcommands of `CLIENT`, apart from `CLIENT TICKETS` and `CLIENT ABSENCES`.
 #[derive(Debug, PartialEq, Eq)]
 pub enum ClientRequest<'w> {
     /// `CLIENT SETNAME` or `CLIENT SETINFO`.

@@ -2,6 +2,8 @@
 
 use smallvec::SmallVec;
 
+use super::quotes::{is_quote, needs_unquoting};
+
 /// These limits are well above what any valid command needs. So a command that is merely too large gets its own error,
 /// and leaves the connection usable.
 const MAX_WORDS: usize = 1 << 15;
@@ -17,6 +19,8 @@ pub type Frame<'a> = SmallVec<[&'a [u8]; 64]>;
 pub enum Framing {
     /// The command has not all arrived. Try again when the input has at least this many bytes.
     Incomplete(usize),
+    /// The command is a line of this many bytes, whose words must be copied out by [`unquote`](super::unquote).
+    Quoted(usize),
     /// The input is malformed, so the next command cannot be found. The connection must be closed with this message.
     Broken(&'static str),
 }
@@ -92,10 +96,11 @@ fn split_inline<'a>(input: &'a [u8], frame: &mut Frame<'a>) -> Result<usize, Fra
         Some(end) => {
             frame.extend(input[..end].split(u8::is_ascii_whitespace).filter(|word| !word.is_empty()));
             // A web page can make a browser send HTTP here, with commands in the body.
-            if frame.last().is_some_and(|word| word.starts_with(b"HTTP/")) {
+            if frame.last().is_some_and(|word| word.starts_with(b"HTTP/") && !is_quote(word[word.len() - 1]))
+            {
                 return Err(Framing::Broken("this port speaks the Redis protocol, not HTTP"));
             }
-            Ok(end + 1)
+            if needs_unquoting(&input[..end]) { Err(Framing::Quoted(end + 1)) } else { Ok(end + 1) }
         }
         None if input.len() < MAX_INLINE => Err(Framing::Incomplete(input.len() + 1)),
         None => Err(Framing::Broken("the line is too long")),
@@ -118,6 +123,13 @@ mod tests {
         }
         assert_eq!(Framing::split(&input, &mut frame), Ok(input.len()));
         assert_eq!(frame[..], [b"ECHO", &[b'\n'; 100][..]]);
+    }
+
+    #[test]
+    fn quotes_neither_hide_a_request_of_http_nor_make_data_look_like_one() {
+        let split = |line: &'static str| Framing::split(line.as_bytes(), &mut Frame::new());
+        assert!(matches!(split("POST /'a' HTTP/1.1\r\n"), Err(Framing::Broken(_))));
+        assert_eq!(split("ECHO 'on HTTP/2'\r\n"), Err(Framing::Quoted(18)));
     }
 
     #[test]

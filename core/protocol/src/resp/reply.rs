@@ -1,5 +1,6 @@
 //! Writes replies in RESP2 or RESP3.
 
+use liana_model::Version;
 use liana_model::list::{Link, List};
 use liana_model::object::Object;
 use liana_model::query::{Query, Selection};
@@ -30,11 +31,11 @@ impl<'a> Reply<'a> {
     }
 
     /// Answers a query from an item's state. Returns false, and writes nothing, if the state holds too little of its
-    /// list.
+    /// list. An absent object is nil, unless `absent_at` gives a version of its shard to report with it.
     #[inline]
-    pub fn answer(&mut self, query: &Query, state: &[u8]) -> bool {
+    pub fn answer(&mut self, query: &Query, state: &[u8], absent_at: Option<Version>) -> bool {
         if matches!(query, Query::Object) {
-            self.object(state);
+            self.object(state, absent_at);
             return true;
         }
         let list = List::decode(state);
@@ -50,10 +51,13 @@ impl<'a> Reply<'a> {
     }
 
     #[inline]
-    fn object(&mut self, state: &[u8]) {
-        match Object::decode(state) {
-            Some(object) => self.raw(b"*3\r\n").integer(object.version).bulk(object.kind).bulk(object.data),
-            None => self.nil(),
+    fn object(&mut self, state: &[u8], absent_at: Option<Version>) {
+        match (Object::decode(state), absent_at) {
+            (Some(object), _) => {
+                self.raw(b"*3\r\n").integer(object.version).bulk(object.kind).bulk(object.data)
+            }
+            (None, Some(version)) => self.raw(b"*3\r\n").integer(version).nil().nil(),
+            (None, None) => self.nil(),
         };
     }
 

@@ -48,6 +48,8 @@ pub enum Control<'w> {
     NoOp,
     /// `CLIENT TICKETS`: from now on, a command that must wait is answered with a ticket.
     Tickets,
+    /// `CLIENT ABSENCES`: from now on, an absent object's reply has a version at which it was absent.
+    Absences,
     /// The other subcommands of `CLIENT`.
     Client(ClientRequest<'w>),
     /// `SLOWLOG`: the follower's recent slow commands.
@@ -118,7 +120,7 @@ impl<'w> Request<'w> {
         match self {
             Request::Read
             | Request::Feed(_)
-            | Request::Control(Tickets | LinkTypes | Topology | Cluster(_) | Locate(_) | Info) => {
+            | Request::Control(Tickets | Absences | LinkTypes | Topology | Cluster(_) | Locate(_) | Info) => {
                 Access::Read
             }
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
@@ -207,6 +209,7 @@ fn client<'w>(arguments: &mut Arguments<'_, 'w>) -> Parsed<Control<'w>> {
     let word = arguments.word("the subcommand")?;
     match Keyword::new(word).as_bytes() {
         b"TICKETS" => Ok(Control::Tickets),
+        b"ABSENCES" => Ok(Control::Absences),
         _ => diagnostics::client(word, arguments).map(Control::Client),
     }
 }

@@ -23,7 +23,7 @@ pub enum Command {
     Read(SentRead),
     Write(SentWrite),
     Feed(SentFeedRead),
-    /// `HELLO 3` or `CLIENT TICKETS`. No fault excuses an error.
+    /// `HELLO 3`, `CLIENT TICKETS` or `CLIENT ABSENCES`. No fault excuses an error.
     Handshake,
     /// `MULTI`, or one of a block's writes. Its `EXEC` is a [`Command::Write`].
     Queued,

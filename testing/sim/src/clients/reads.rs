@@ -226,6 +226,12 @@ fn identify(
     model: &Model,
 ) -> Checked<Version> {
     let mut states = items.states(key).iter();
+    if let [Reply::Integer(version), Reply::Nil, Reply::Nil] = reply.parts() {
+        let then = states.rfind(|state| state.version <= *version);
+        let was_absent = then.is_some_and(|state| matches!(state.value, Value::Nothing));
+        check!(was_absent, Promise::OneOrder, "{key:?} was not absent at the version in {reply:?}");
+        return identify(key, query, &Reply::Nil, (min_version, promise), items, model);
+    }
     let state = match (reply, reply.parts()) {
         (Reply::Nil, _) => {
             states.find(|state| state.version >= min_version && matches!(state.value, Value::Nothing))

@@ -142,6 +142,9 @@ impl Traffic {
         if !cluster.clients.is_open(*client, &cluster.world) || self.random.one_in(50) {
             cluster.clients.disconnect(*client, &mut cluster.world);
             *client = cluster.connect(*follower);
+            if client.is_multiple_of(2) {
+                cluster.clients.date_absences(*client, &mut cluster.world);
+            }
             // A third of the connections take tickets.
             if client.is_multiple_of(3) {
                 cluster.clients.enable_tickets(*client, &mut cluster.world);

@@ -1,6 +1,6 @@
 //! Runs the Rust client's hedging policy against followers that stall and fall behind at random.
 
-use liana_client::hedging::{Budget, Known, Monitor, Progress, RETRIES_BEFORE_FRESH, TICK, Versions};
+use liana_client::hedging::{Budget, Known, Monitor, Progress, RETRIES_BEFORE_FRESH, Shown, TICK, Versions};
 use liana_follower::ClientId;
 use liana_model::cluster::{ClusterSpec, Role, Survive};
 use liana_model::command::{ObjectEdit, Operation};
@@ -10,7 +10,7 @@ use liana_sim::history::Value;
 use liana_sim::world::Setup;
 use liana_sim::{Checked, Cluster, Micros};
 
-use crate::fixtures::{get, put};
+use crate::fixtures::{get, put, save};
 
 const FOLLOWERS: usize = 3;
 const IDS: Id = 6;
@@ -119,14 +119,11 @@ impl HedgingClient {
         let Some(at) = self.calls.iter().position(|call| call.commands.contains(&command)) else { return };
         let mut call = self.calls.swap_remove(at);
         let id = call.read.items[0].0.id;
-        let version = match (reply, reply.parts()) {
-            (Reply::Nil, _) => None,
-            (_, [Reply::Integer(version), ..]) => Some(*version),
-            _ => return,
-        };
+        let Some(shown) = shown(reply) else { return };
+        let version = if let Shown::Version(version) = shown { Some(version) } else { None };
         let outcome = match call.read.options.fresh {
-            true => self.versions.admit_fresh(id, version, command.0 as u16, call.before_fresh),
-            false => self.versions.admit(id, version, command.0 as u16),
+            true => self.versions.admit_fresh(id, shown, command.0 as u16, call.before_fresh),
+            false => self.versions.admit(id, shown, command.0 as u16),
         };
         let Err(older) = outcome else { return self.check_returned(id, version, call.min_version, cluster) };
         self.discards += 1;
@@ -150,8 +147,17 @@ impl HedgingClient {
     }
 }
 
-/// Returns how many reads were hedged, and how many answers were discarded.
-fn read_among_faults(seed: u64) -> Checked<(u32, u32)> {
+fn shown(reply: &Reply) -> Option<Shown> {
+    match (reply, reply.parts()) {
+        (Reply::Nil, _) => Some(Shown::Nil),
+        (_, [Reply::Integer(version), Reply::Nil, _]) => Some(Shown::AbsentAt(*version)),
+        (_, [Reply::Integer(version), ..]) => Some(Shown::Version(*version)),
+        _ => None,
+    }
+}
+
+/// The first `dating` followers date their absences. Returns how many reads were hedged, and how many answers were discarded.
+fn read_among_faults(seed: u64, dating: usize) -> Checked<(u32, u32)> {
     let mut random = fastrand::Rng::with_seed(seed);
     let spec = ClusterSpec::uniform(1, 1, FOLLOWERS + 1, Survive::Nothing);
     let mut cluster = Cluster::ready(Setup { spec, ..Setup::standard(1, Survive::Nothing) })?;
@@ -159,6 +165,9 @@ fn read_among_faults(seed: u64) -> Checked<(u32, u32)> {
     let writer = cluster.connect(followers.pop().expect("there is one more than the client uses"));
     let mut client =
         HedgingClient::new(followers.iter().map(|&follower| cluster.connect(follower)).collect());
+    for &connection in &client.connections[..dating] {
+        cluster.clients.date_absences(connection, &mut cluster.world);
+    }
     for step in 0..2000 {
         if step % 100 == 0 {
             followers.iter().for_each(|&follower| cluster.world.resume(follower));
@@ -187,11 +196,43 @@ fn read_among_faults(seed: u64) -> Checked<(u32, u32)> {
 #[test]
 fn a_hedging_client_sees_its_own_writes_and_never_goes_back() -> Checked {
     for seed in 0..30 {
-        let (hedges, discards) = read_among_faults(seed)?;
+        let (hedges, discards) = read_among_faults(seed, 0)?;
         assert!(
             hedges > 0 && discards > 0,
             "seed {seed} hedged {hedges} reads, and discarded {discards} answers"
         );
+    }
+    Ok(())
+}
+
+/// During an upgrade, only some followers date their absences.
+#[test]
+fn a_hedging_client_never_goes_back_however_many_followers_date_absences() -> Checked {
+    for seed in 0..30 {
+        let (hedges, discards) = read_among_faults(seed, 1 + seed as usize % FOLLOWERS)?;
+        assert!(hedges > 0 && discards > 0, "seed {seed}");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_client_that_has_only_seen_an_object_absent_discards_it_from_a_follower_that_is_behind() -> Checked {
+    let spec = ClusterSpec::uniform(1, 1, 2, Survive::Nothing);
+    let mut cluster = Cluster::ready(Setup { spec, ..Setup::standard(1, Survive::Nothing) })?;
+    let [current, behind] = [1, 2];
+    save(&mut cluster, behind, put(1, "old"))?;
+    cluster.read(behind, get(1))?;
+    cluster.world.isolate(&[behind]);
+    save(&mut cluster, current, Operation::Object { id: 1, if_version: None, edit: ObjectEdit::Delete })?;
+
+    let mut versions = Versions::default();
+    for (follower, is_admitted) in [(current, true), (behind, false)] {
+        let reply = cluster.call(follower, |cluster, client| {
+            cluster.clients.date_absences(client, &mut cluster.world);
+            cluster.send_read(client, get(1))
+        })?;
+        let shown = shown(&reply).expect("both followers answer");
+        assert_eq!(versions.admit(1, shown, follower).is_ok(), is_admitted, "{shown:?}");
     }
     Ok(())
 }

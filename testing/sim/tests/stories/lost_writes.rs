@@ -1,5 +1,6 @@
 //! A server goes back to an old disk, or is recovered, and only a token or a position in the feed remembers a lost write.
 
+use liana_follower::StreamPolicy;
 use liana_model::recovery::CopyState;
 use liana_model::{Id, Version};
 use liana_sim::clients::Reply;
@@ -205,7 +206,6 @@ fn the_token_of_a_lost_write_is_refused_although_the_session_wrote_elsewhere_muc
 
 /// The token has no room for so many exact entries, so it folds the oldest into a floor.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn the_token_of_a_lost_write_is_refused_although_the_session_has_written_to_many_shards() -> Checked {
     let mut setup = single_server();
     setup.spec.shards = 32;
@@ -228,9 +228,42 @@ fn the_token_of_a_lost_write_is_refused_although_the_session_has_written_to_many
     Ok(())
 }
 
+/// The follower streams only the shards that it is asked for, so it knows nothing of the token's exact entries at first.
+#[test]
+fn a_floor_is_refused_only_after_a_loss_although_the_follower_has_no_stream_of_its_witnesses() -> Checked {
+    for (is_lost, is_cached) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut setup = single_server();
+        (setup.spec.shards, setup.stream_policy) = (32, StreamPolicy::OnDemand { linger: 10_000 });
+        let (mut cluster, id) = start_cluster(setup)?;
+        write(&mut cluster, id, "kept", "")?;
+        cluster.run_for(SECOND)?;
+        let mut disks = back_up(&cluster, &[HOME.leader]);
+        let mut token = String::new();
+        for shard in 0..32 {
+            let written = cluster.ids_on(shard).next().expect("ids do not run out");
+            (_, token) = write(&mut cluster, written, "later", &token)?;
+        }
+        cluster.run_for(SECOND)?;
+        if !is_lost {
+            disks = back_up(&cluster, &[HOME.leader]);
+        }
+        cluster.world.kill(HOME.follower);
+        restore_old_disks(&mut cluster, disks)?;
+        cluster.world.start(HOME.follower)?;
+        cluster.run_for(5 * SECOND)?;
+        assert!(!(is_cached && is_refused(&mut cluster, id, "")?));
+        assert_eq!(is_refused(&mut cluster, id, &token)?, is_lost);
+
+        // A new exact entry for the shard does not vouch for the floor.
+        let other = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
+        (_, token) = write(&mut cluster, other, "after", &token)?;
+        assert_eq!(is_refused(&mut cluster, id, &token)?, is_lost);
+    }
+    Ok(())
+}
+
 /// The position joins a new change's id to a lost change's stamp, as if a fast clock had given both the same version.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_stamp_shows_that_a_position_is_lost_after_hundreds_of_failovers() -> Checked {
     let (mut cluster, id) = start_cluster(three_regions())?;
     let change = |cluster: &mut Cluster, data: &str| -> Checked<String> {

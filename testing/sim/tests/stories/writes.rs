@@ -134,7 +134,6 @@ fn a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_no_stream() -
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_just_started_with_a_fast_clock() -> Checked
 {
     stop_follower_without_stream(true)

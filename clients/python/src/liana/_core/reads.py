@@ -126,10 +126,11 @@ class Reads:
         for number, at in enumerate(share):
             reply = replies[number]
             item, version = queries[at].item, reply and reply[0]
+            is_absent = reply is None or reply[1] is None
             if before_fresh:
-                newer = self._versions.admit_fresh(item, version, origin, before_fresh[at])
+                newer = self._versions.admit_fresh(item, version, origin, before_fresh[at], is_absent)
             else:
-                newer = self._versions.admit(item, version, origin)
+                newer = self._versions.admit(item, version, origin, is_absent)
             if newer:
                 return newer
         return None

@@ -34,7 +34,7 @@ def torn_positions(queries: Sequence[Query[Any]], replies: Sequence[Any]) -> lis
     versions: dict[Hashable, int | None] = {}
     torn = set()
     for query, reply in zip(queries, replies, strict=True):
-        version = reply[0] if reply else None
+        version = reply[0] if reply and reply[1] is not None else None
         if versions.setdefault(query.item, version) != version:
             torn.add(query.item)
     return [at for at, query in enumerate(queries) if query.item in torn]

@@ -1,7 +1,10 @@
 """The newest version that the client has returned of each item, so that it never returns an older one.
 
 Followers differ only in items that were written a moment ago, so the lowest versions are forgotten first.
-An absent object has no version to compare. One connection never goes back, though. So "absent" is accepted
+An absent object comes with a version of its shard at which it was absent. That is always recent, so absences
+have a table of their own, where they cannot push out the written items.
+
+A follower without CLIENT ABSENCES says only nil. One connection never goes back, though. So nil is accepted
 after a version only from the connection that returned that version, and the same holds the other way round.
 """
 
@@ -14,51 +17,81 @@ KEPT = 16_384
 RETRIES_BEFORE_FRESH = 2
 
 # What is known of an item has three parts:
-# 1. Its state, which is twice its version, plus one if the object was absent after that version.
+# 1. Its state, which is four times its version, plus _ABSENT_AFTER or _ABSENT_AT for an absent object.
 # 2. The origin that first showed that state.
 # 3. The last state from any other origin. An answer from the same origin need only reach this state, because
 #    overlapping reads may finish out of order.
 Known = tuple[int, Origin, int]
 _UNKNOWN: Known = (0, Origin("", 0), 0)
+# The object was absent at some time after the version, or at that version itself. Both states are odd.
+_ABSENT_AFTER, _ABSENT_AT = 1, 3
+
+
+class _Table(dict[Hashable, Known]):
+    # The highest state that has been forgotten. No lower one is worth recording.
+    _forgotten = 0
+
+    def record(self, item: Hashable, known: Known) -> None:
+        if known[0] > self._forgotten or item in self:
+            self[item] = known
+        if len(self) > 2 * KEPT:
+            self._forgotten = sorted(state for state, _, _ in self.values())[KEPT]
+            for old in [item for item, known in self.items() if known[0] <= self._forgotten]:
+                del self[old]
 
 
 class Versions:
     def __init__(self) -> None:
-        self._known: dict[Hashable, Known] = {}
-        # The highest state that has been forgotten. No lower one is worth recording.
-        self._forgotten = 0
+        self._known = _Table()
+        self._absent = _Table()
 
     def known(self, item: Hashable) -> Known:
-        return self._known.get(item, _UNKNOWN)
+        known = self._known.get(item, _UNKNOWN)
+        absent = self._absent.get(item, _UNKNOWN) if self._absent else _UNKNOWN
+        return absent if absent[0] > known[0] else known
 
-    def admit(self, item: Hashable, version: int | None, origin: Origin) -> Origin | None:
+    def admit(
+        self, item: Hashable, version: int | None, origin: Origin, is_absent: bool = False
+    ) -> Origin | None:
         """Records an answer. If it may be older than an earlier answer, returns that answer's origin."""
-        known, first_origin, inherited = self._known.get(item, _UNKNOWN)
-        state = (known and known | 1) if version is None else 2 * version
-        if state == known or (inherited <= state < known and origin == first_origin):
+        now = known, first_origin, inherited = self.known(item)
+        state = (known and known | _ABSENT_AFTER) if version is None else 4 * version + is_absent * _ABSENT_AT
+        if state == known:
             return None
-        if state < known or (known and state % 2 != known % 2 and origin != first_origin):
+        if state < known:
+            is_still_absent = state % 2 and known % 2
+            return (
+                None if is_still_absent or (inherited <= state and origin == first_origin) else first_origin
+            )
+        if (
+            known
+            and state % 2 != known % 2
+            and _ABSENT_AFTER in (state % 4, known % 4)
+            and origin != first_origin
+        ):
             return first_origin
-        self._record(item, state, origin)
+        self._record(item, now, state, origin)
         return None
 
     def admit_fresh(
-        self, item: Hashable, version: int | None, origin: Origin, before: Known
+        self, item: Hashable, version: int | None, origin: Origin, before: Known, is_absent: bool = False
     ) -> Origin | None:
         """Like `admit`, but for a FRESH read, which overrules what was known when it was sent."""
         now = known, first_origin, _ = self.known(item)
-        state = (known and known | 1) if version is None else 2 * version
+        state = (known and known | _ABSENT_AFTER) if version is None else 4 * version + is_absent * _ABSENT_AT
         if now != before and version is None and state != known:
             return first_origin
         if now == before or state > known:
-            self._record(item, state, origin)
+            self._record(item, now, state, origin)
         return None
 
-    def _record(self, item: Hashable, state: int, origin: Origin) -> None:
-        if state <= self._forgotten and item not in self._known:
-            return
-        known, first_origin, inherited = self.known(item)
-        self._known[item] = (state, origin, inherited if origin == first_origin else min(known, state))
-        if len(self._known) > 2 * KEPT:
-            self._forgotten = sorted(state for state, _, _ in self._known.values())[KEPT]
-            self._known = {item: known for item, known in self._known.items() if known[0] > self._forgotten}
+    def _record(self, item: Hashable, now: Known, state: int, origin: Origin) -> None:
+        known, first_origin, inherited = now
+        if state < known:
+            self._known.pop(item, None)
+            self._absent.pop(item, None)
+        table = self._known
+        # The first absence of an object that was there shows a write.
+        if state % 4 == _ABSENT_AT and (item not in table or table[item][0] % 2):
+            table = self._absent
+        table.record(item, (state, origin, min(inherited if origin == first_origin else known, state)))

@@ -39,6 +39,10 @@ pub struct PartitionState {
     freshness_queues: Vec<FreshnessQueue>,
     /// The shards whose freshness queues the next flush must check.
     shards_to_check: BTreeSet<ShardId>,
+    /// The reads whose tokens' [witnesses](crate::reads::lost_floors) cannot be judged yet, and the shards whose streams
+    /// have been requested for them since the last tick.
+    awaiting_witnesses: Vec<ReadJob>,
+    witness_shards: BTreeSet<ShardId>,
     deep_pipelines: DeepPipelines,
     recent_floors: RecentFloors,
     misses: Misses,
@@ -75,6 +79,8 @@ impl PartitionState {
             auditor: Auditor::new(nonce, now),
             freshness_queues,
             shards_to_check: BTreeSet::new(),
+            awaiting_witnesses: Vec::new(),
+            witness_shards: BTreeSet::new(),
             deep_pipelines: DeepPipelines::default(),
             recent_floors: RecentFloors::default(),
             misses: Misses::default(),

@@ -4,6 +4,7 @@
 use std::collections::VecDeque;
 
 use liana_health::Stage;
+use liana_model::gaps::Fate;
 use liana_model::list::List;
 use liana_model::{Millis, NodeId, Now};
 use liana_protocol::resp::Code;
@@ -11,6 +12,7 @@ use liana_protocol::resp::Code;
 use super::PartitionState;
 use crate::admission::LARGE_ANSWER;
 use crate::job::{AnswerContent, ReadJob};
+use crate::reads::lost_floors::Witnesses;
 use crate::reads::{not_fresh_enough, unanswered};
 use crate::shared::{Gauge, PartitionView};
 use crate::source::shard_is_lost;
@@ -56,12 +58,16 @@ impl PartitionState {
 
     /// Admits a read that is fresh enough, and then answers it from the cache or from a leader.
     pub(super) fn read(&mut self, read: ReadJob, view: &PartitionView) {
-        if view.shard(read.shard).has_lost(&read.token) {
-            let reason = format!(
-                "the session token covers a write that shard {} has lost, as when it is restored from old disks; start a new session",
-                read.shard
-            );
-            return read.fail(&Code::Unavailable.because(reason), &mut self.context);
+        match self.fate_of_token(&read, view) {
+            Fate::Settled => {}
+            Fate::Unknown => return self.await_witnesses(read),
+            Fate::Lost => {
+                let reason = format!(
+                    "the session token covers a write that has been lost, as when old disks are restored, so it cannot read shard {}; start a new session",
+                    read.shard
+                );
+                return read.fail(&Code::Unavailable.because(reason), &mut self.context);
+            }
         }
         let Some(read) = self.admit(read, view) else { return };
         // A hit that came here only because its partition's cache was being changed is not shed on account of
@@ -71,6 +77,37 @@ impl PartitionState {
         } else {
             self.shed(&read)
         }
+    }
+
+    #[inline]
+    fn fate_of_token(&self, read: &ReadJob, view: &PartitionView) -> Fate {
+        let shard = view.shard(read.shard);
+        let own = read.token.iter().take_while(|entry| entry.shard().is_some()).count();
+        if shard.has_lost(&read.token[..own]) {
+            return Fate::Lost;
+        }
+        let Some(floor) = read.token.get(own) else { return Fate::Settled };
+        let witnesses = Witnesses::judge(&read.token, |entry| self.context.shared.fate_of(entry));
+        witnesses.fate_of(floor.version, &shard.versions.gaps)
+    }
+
+    /// Opens the streams of the witnesses' shards, and keeps the read until the next tick.
+    #[cold]
+    fn await_witnesses(&mut self, mut read: ReadJob) {
+        if read.deadline <= self.context.now.steady {
+            let reason = "the session token covers writes from before a restart, on shards that cannot be reached; try again";
+            return read.fail(&Code::Unavailable.because(reason), &mut self.context);
+        }
+        if self.awaiting_witnesses.len() >= MAX_AWAITING_FRESHNESS {
+            return self.shed(&read);
+        }
+        for shard in read.token.iter().filter_map(|entry| entry.shard()) {
+            if self.witness_shards.insert(shard) {
+                self.context.need_stream(shard);
+            }
+        }
+        read.enter(Stage::Freshness, self.context.now);
+        self.awaiting_witnesses.push(read);
     }
 
     fn shed(&mut self, read: &ReadJob) {
@@ -144,6 +181,10 @@ impl PartitionState {
         }
         for read in self.large_hits.take_if(is_late).iter() {
             self.shed(read);
+        }
+        self.witness_shards.clear();
+        for read in std::mem::take(&mut self.awaiting_witnesses) {
+            self.check_freshness(read, view);
         }
     }
 

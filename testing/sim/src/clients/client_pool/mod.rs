@@ -92,6 +92,17 @@ impl Clients {
         }
     }
 
+    /// Asks for a version with each absent object on the connection.
+    pub fn date_absences(&mut self, client: ClientId, world: &mut World) {
+        self.send(
+            client,
+            CommandBuilder::default().data("CLIENT").data("ABSENCES"),
+            Command::Handshake,
+            None,
+            world,
+        );
+    }
+
     /// Whether the client is still connected. A connection closes when its follower's process ends.
     pub fn is_open(&self, client: ClientId, world: &World) -> bool {
         self.connections.get(&client).is_some_and(|connection| connection.is_open(world))

@@ -105,3 +105,33 @@ fn a_leader_whose_clock_is_past_every_certificates_expiry_still_makes_new_connec
     dev.fault("start a-follower-1");
     eventually("the follower connects again", || connections() > before);
 }
+
+/// Nobody can outvote a standalone server's clock, so it sets a link's default time.
+#[test]
+fn a_lone_clock_that_was_ahead_is_reported_and_harms_no_version_given_time_or_key() {
+    let env = TestEnv::with_fault_injection();
+    let server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    db.call::<()>("LINK.DEFINE likes");
+    let first_try = db.write_with_retries("OBJ.ADD post once ONCE key");
+    drop(server);
+    shift_clock(&env.path("data"), YEAR);
+
+    let server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    assert!(error_of_a_new_links_time(&mut db, 9) > YEAR / 2);
+    let (_, ahead, _) = db.write_with_retries("LINK.ADD 1 likes 2 TIME 5");
+    assert!(!server.output().contains("ahead of the clock"));
+    drop(server);
+    shift_clock(&env.path("data"), 0);
+
+    let server = env.serve("");
+    let mut db = Client::connect(&env.address());
+    assert!(db.write_with_retries("LINK.ADD 1 likes 3 TIME 6").1 > ahead);
+    let (_, _, links): List = db.call("LINK.RANGE 1 likes 0 2");
+    assert_eq!(Vec::from_iter(links.iter().map(|link| (link.0, link.1))), [(3, 6), (2, 5)]);
+    assert!(error_of_a_new_links_time(&mut db, 9).abs() < 3600);
+    let retry = db.write_with_retries("OBJ.ADD post once ONCE key");
+    assert_eq!((retry.0, retry.1), (first_try.0, first_try.1));
+    eventually("the server warns", || server.output().contains("s ahead of the clock"));
+}

@@ -14,6 +14,7 @@ use liana_store::{Replica, TICK};
 
 use super::disk_queues::{DiskSenders, MaintenanceTask};
 use super::shared::{Failure, LeaderNode};
+use super::version_lead::VersionLead;
 use crate::clock::{self, Ticker};
 use crate::disk::{DataFolder, EvidenceFile, SpaceMonitor, TokenKeyFiles, spare_copies};
 use crate::metrics::REPORT_INTERVAL;
@@ -32,6 +33,7 @@ pub struct Supervisor<'a> {
     report_ticker: Ticker,
     /// The workers' statistics at the last report, from which the counters' increments are computed.
     last_stats: Stats,
+    version_lead: VersionLead,
 }
 
 impl<'a> Supervisor<'a> {
@@ -52,6 +54,7 @@ impl<'a> Supervisor<'a> {
             is_stopping: false,
             report_ticker: Ticker::new(REPORT_INTERVAL),
             last_stats: Stats::default(),
+            version_lead: VersionLead::default(),
         }
     }
 
@@ -175,17 +178,21 @@ impl<'a> Supervisor<'a> {
             && self.node.leaders.iter().all(|leader| leader.lock().store().has_quarantined_all_damage())
     }
 
-    fn publish_report(&self, stats: &Stats) {
+    fn publish_report(&mut self, stats: &Stats) {
         let context = self.node.context;
         // A standalone server serves no client before its first history, so if it has none now, it has lost its
         // history and needs a recovery, not a bootstrap.
         let mut has_history = context.is_standalone || stats.copies_quarantined > 0;
         let mut replicas = Vec::new();
+        let mut newest = 0;
         for leader in &self.node.leaders {
             let leader = leader.lock();
             has_history |= leader.store().replicas().any(|replica| replica.history() != HistoryId::NONE);
             replicas.extend(leader.report(clock::now()));
+            newest =
+                leader.store().replicas().map(|replica| replica.watermark().version).fold(newest, u64::max);
         }
+        self.version_lead.check(newest, clock::now());
         replicas.sort_by_key(|replica| replica.shard);
         let damage = DamageReport {
             found: context.metrics.damage.found.get(),

@@ -43,6 +43,8 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Telling a torn write from a lost one](synced-position.md): recording how far the write-ahead log was synced, without a second fsync.
 - [Repairing a bad block in a RocksDB table that many shards share](damaged-tables.md): patching the table, and why shards do not get files of their own.
 - [`FRESH` reads go through the log](fresh-reads.md): why they commit a barrier, and use neither a lease nor a read-index.
+- [A token's floor is judged by its exact entries](witnesses-of-floors.md): noticing a lost write that a token no longer names, and when a read must wait for that.
+- [An absent object gets its shard's version, on request](versions-of-absences.md): why there are no tombstones, and why the clients keep absences apart.
 - [Keeping a pipeline's writes in order](order-of-writes.md): one route for each item, when to give up on a write, and how soon writes resume after a failover.
 - [The first design for choosing a follower's source](choosing-a-source.md): judging staleness without comparing clocks. Superseded.
 - [When a follower is behind: serve stale data, refuse, or wait](serving-stale-data.md): where promises 4, 7 and 8 conflict. Superseded.
@@ -167,24 +169,22 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [Further guarantees](../testing/promises/PROMISES.md#further-guarantees): G1, G2, G4, G10, G11, G14, G15, G17, G22, G25, G26, G31, G32, G34, G35, G36, G37, G39
 - [Tools and clients](../testing/promises/PROMISES.md#tools-and-clients): T8, T17, T18
 
-### Open, or fixed in part (65)
+### Open, or fixed in part (58)
 
 They are grouped by why they are open. Where an entry's first bug is fixed, the group is that of the case which it leaves.
 
-#### Shown to be impossible (11)
+#### Shown to be impossible (9)
 
 - [Disks from before a change of voters elected a second primary](bugs/former-voters-elect.md)
 - [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bugs/two-processes-one-voter.md)
-- [A grown server that no peer reaches starts a second graph on an empty disk](bugs/grown-server-unreached.md)
 - [Limits that broke a promise and had no script](bugs/limits-without-a-script.md)
 - [A loss passed for a fork if its witness had been down](bugs/loss-passes-for-fork.md)
 - [A purge that a salvage brings back deletes a later link whose old row is back too](bugs/returned-purge-deletes-old-row.md)
-- [A follower that woke from a long freeze or a suspend made a `ONCE` write again](bugs/frozen-follower-repeats-once-write.md)
 - [A lost position in the feed passed if a new change got its version](bugs/lost-position-reused.md)
 - [Three kinds of fork stopped the present voters](bugs/forks-stop-present-voters.md)
 - [A replaced history stops a recovered shard whose voter has restarted](bugs/replaced-history-stops-restarted-shard.md)
 
-#### Tried, and not fixed (26)
+#### Tried, and not fixed (22)
 
 - [The replay of a salvaged log applied a write that had never been committed](bugs/replay-applies-replaced-entry.md)
 - [The replay discarded a recovered shard's rows if its log had lost its header](bugs/replay-trusts-log-without-header.md)
@@ -195,7 +195,6 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [A copy that has lost rows of its outbox numbers the end of its log wrongly](bugs/lost-outbox-rows-shift-numbers.md)
 - [A recovery that loses a key or a placement lets a retry be made again](bugs/recovery-loses-once-keys.md)
 - [A recovery from an unverified copy makes a write that had been refused](bugs/unverified-copy-makes-refused-write.md)
-- [A token's floor hides a lost write](bugs/floor-hides-lost-write.md)
 - [A recovery leaves out acknowledged writes that it cannot decide](bugs/recovery-drops-undecided-writes.md)
 - [A copy that has lost a cursor takes the next delivery for one behind a gap](bugs/lost-cursor-drops-next-delivery.md)
 - [A recovery restores a deleted object from a stale feed](bugs/stale-feed-restores-deleted-object.md)
@@ -203,9 +202,6 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [In an unverified copy, a delivery stops at a move out of a missing list](bugs/unverified-copy-stops-at-move.md)
 - [A late recovery order reaches a node that has not heard of the other recovery](bugs/late-order-reaches-uninformed-node.md)
 - [A shard on old disks serves until its probe has had its turn](bugs/old-disk-serves-until-probe.md)
-- [A follower whose clocks were stopped repeats a write whose shard had no stream](bugs/stopped-follower-without-stream-repeats-write.md)
-- [A lost cursor passes once 256 failovers have followed its version](bugs/lost-cursor-passes-after-many-failovers.md)
-- [A client returns a deleted object that it had only ever seen absent](bugs/client-forgets-absence.md)
 - [A move between very distant regions still fails some blocks](bugs/move-fails-very-distant-blocks.md)
 - [A stopping leader's handover fails blocks between distant regions](bugs/stopping-leader-fails-distant-blocks.md)
 - [Blocks that wait for new ids make other clients' links end in `UNKNOWN`](bugs/paced-ids-stall-other-links.md)
@@ -213,9 +209,8 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [A bulk load waits in its socket for longer than five seconds](bugs/bulk-load-waits-in-socket.md)
 - [On slow disks, changes reach a waiting consumer many seconds late](bugs/slow-streams-are-left-out.md)
 
-#### No time to try (16)
+#### No time to try (15)
 
-- [Remote leaders that get no CPU look like a partition](bugs/starved-leaders-look-like-partition.md)
 - [A snapshot stalls for ten seconds if its receiver was briefly unheard](bugs/dropped-chunk-answers-stall-snapshot.md)
 - [A late stream from the local leader makes a region that is cut off hold its reads](bugs/late-local-stream-holds-reads.md)
 - [A follower that has just started holds its reads again when its first stream opens](bugs/first-stream-leaves-reads-held.md)
@@ -253,7 +248,7 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 
 - [With slow disks, reads were shed for longer than promise 4 allows](bugs/long-shedding-on-slow-disks.md)
 
-### Fixed (300)
+### Fixed (309)
 
 Many of these fixes are in force only once format 10 is finalised. A few of the bugs were in the tests, and many came with an earlier fix.
 
@@ -283,10 +278,12 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [The simulator took a replica that had been deleted for a survivor](bugs/checker-counts-deleted-replica.md)
 - [The simulator counts a sole voter's term that never reached its disk](bugs/checker-counts-unsynced-primary.md)
 - [The simulator blames a block that a fork has coordinated](bugs/checker-misses-forked-coordinator.md)
+- [A client returns a deleted object that it had only ever seen absent](bugs/client-forgets-absence.md)
 - [A client returned an older value after a `FRESH` read](bugs/client-goes-back-after-fresh-read.md)
 - [A client could send a write again in another region, where it took effect twice](bugs/client-writes-twice-in-another-region.md)
 - [Clients accepted a revoked certificate](bugs/clients-accept-revoked-certificates.md)
 - [A reading of a leader's clock from before a stop set a follower's time back](bugs/clock-reply-from-before-stop.md)
+- [A cluster client split a block by slot, and half of it was saved](bugs/cluster-client-splits-block.md)
 - [The loss of a region, or a cold start, collapsed a large cluster](bugs/collapse-at-scale.md)
 - [A restarted primary compared its proposals only once with each peer](bugs/compared-proposals-go-stale.md)
 - [A block's condition did not see the block's own `OBJ.ADD`](bugs/condition-misses-added-object.md)
@@ -335,6 +332,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [Reads of the feed between writes made a small pipeline take 13 s](bugs/feed-reads-delay-writes.md)
 - [Of five voters, the primary's successor did not take over its probes](bugs/fifth-voter-does-not-probe.md)
 - [One `READ` of 30 KB made a leader build an answer of 240 MB](bugs/filtered-reads-have-no-budget.md)
+- [A token's floor hides a lost write](bugs/floor-hides-lost-write.md)
 - [`liana follow` kept another column's values after two columns had exchanged their names for a while](bugs/follow-columns-swapped-back.md)
 - [The fence of `liana follow` fell behind after a clock had been fast](bugs/follow-fence-lags-fast-clock.md)
 - [A year of five digits stopped `liana follow`](bugs/follow-five-digit-year.md)
@@ -360,6 +358,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A disk with lost writes hid them by forking](bugs/fork-hides-earlier-loss.md)
 - [A former primary acknowledged a retype while its link lacked a side](bugs/former-primary-acknowledges-superseded-retype.md)
 - [A follower that woke from a freeze closed its readers' connections too](bugs/freeze-closes-readers.md)
+- [A follower that woke from a long freeze or a suspend made a `ONCE` write again](bugs/frozen-follower-repeats-once-write.md)
 - [A disk that was full for a moment could stop a leader for good](bugs/full-disk-deadlocks-stalled-write.md)
 - [A start on a full disk forgot a very large batch that it could not finish](bugs/full-disk-forgets-large-batch.md)
 - [The tests of full disks passed without running](bugs/full-disk-tests-skipped.md)
@@ -367,6 +366,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A node took more than five seconds to exit after SIGTERM](bugs/grace-period-leaves-no-time-to-exit.md)
 - [A grown server went on with a second graph if the certificates named no role](bugs/grown-server-ignores-older-certificates.md)
 - [A server that had grown started a second graph on an empty disk](bugs/grown-server-second-graph.md)
+- [A grown server that no peer reaches starts a second graph on an empty disk](bugs/grown-server-unreached.md)
 - [Two handovers in a row failed a write during a move of voters](bugs/handovers-back-to-back.md)
 - [Writes that waited behind a block were not counted, and took a follower to gigabytes](bugs/held-writes-exhaust-follower.md)
 - [`HOME` for a region without shards was homed in another](bugs/home-without-shards.md)
@@ -385,6 +385,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [`liana import` dropped quotes from text, and swallowed rows of a file with tabs](bugs/import-drops-quotes.md)
 - [`liana import` refused a row whose first column began with a byte order mark](bugs/import-refuses-byte-order-mark.md)
 - [A moving shard stayed without a primary, if its new voter was rebuilding and had the longer log](bugs/incoming-voter-never-campaigns.md)
+- [An inline command's quotes were saved as data](bugs/inline-commands-keep-quotes.md)
 - [Former voters did not wait for a leader that was joining when they were copied](bugs/joining-leader-not-awaited.md)
 - [A fork that had been judged stopped the shard when a replica reconnected after the clocks had gone back](bugs/judged-fork-is-shown-again.md)
 - [`OBJ.ADD ... HOME a ONCE` was homed in another region after a home had moved](bugs/keyed-add-homed-elsewhere.md)
@@ -401,6 +402,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A read error that passed after more than 30 seconds cost the rows](bugs/long-read-error.md)
 - [A salvaged copy was not rebuilt from a complete log of over 4 MiB](bugs/long-salvaged-log-not-replayed.md)
 - [A lost cursor of Liana's own clients passed if a new change got its id](bugs/lost-cursor-passes.md)
+- [A lost cursor passes once 256 failovers have followed its version](bugs/lost-cursor-passes-after-many-failovers.md)
 - [Misses whose source had just been cut off were told that it was too busy](bugs/lost-source-called-busy.md)
 - [`MAXAGE` returned stale data after a busy follower was paused](bugs/maxage-after-pause.md)
 - [`MAXAGE` returned stale data after a follower's machine was suspended](bugs/maxage-after-suspend.md)
@@ -522,9 +524,11 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [Sixteen stalled followers took a leader to a gigabyte](bugs/stalled-followers-exhaust-leader.md)
 - [A region that stood in for a drained one lost its own new objects to that region](bugs/stand-in-adds-to-shards-that-leave.md)
 - [A standalone server that waited for a mistyped leader refused the remedy](bugs/standalone-refuses-trust-disk.md)
+- [Remote leaders that get no CPU look like a partition](bugs/starved-leaders-look-like-partition.md)
 - [A follower's thread that got no CPU left its cache serving stale hits](bugs/starved-thread-leaves-stale-hits.md)
 - [The status did not say which leader restarted voters were waiting for](bugs/status-hides-awaited-leader.md)
 - [`liana status` passes although two leaders cannot connect to each other](bugs/status-misses-unconnected-leaders.md)
+- [A follower whose clocks were stopped repeats a write whose shard had no stream](bugs/stopped-follower-without-stream-repeats-write.md)
 - [A stranger's chain of certificates freezes a node, or takes it to gigabytes](bugs/stranger-certificate-chains.md)
 - [Unfinished handshakes hold memory that no budget counts](bugs/stranger-partial-handshakes.md)
 - [Strangers get logged-in clients disconnected](bugs/strangers-disconnect-clients.md)

@@ -13,6 +13,6 @@
 **Review.** An independent reviewer ran the Python reproduction again, and it held. No new attack was tried.
 
 **Review.** A second reviewer put the Python and TypeScript clients through a fallback, after `FRESH`, `MAXAGE`, `SESSION` and plain reads of updated, created and deleted objects and of lists, cached or not.
-Of 80 cases, 76 kept their answer or were refused. In the others, an object that the client had only ever seen absent came back, which is [a stated limit](../../docs/use/hedging.md#monotonic-reads-across-followers), and [still open](client-forgets-absence.md).
+Of 80 cases, 76 kept their answer or were refused. In the others, an object that the client had only ever seen absent came back, which was [fixed later](client-forgets-absence.md).
 
 **Review.** A third reviewer put the Rust client through 24 such cases. All kept their answer or were refused, but for one of that stated limit.

@@ -1,7 +1,5 @@
 # A token's floor hides a lost write
 
-**Status: fixed for a session that writes to at most 24 shards, and open for others.** The test of the open case is `lost_writes::the_token_of_a_lost_write_is_refused_although_the_session_has_written_to_many_shards`.
-
 **How it shows.** A session writes to one shard, and 100 s later to another. The server goes back to an old disk, and no node remembers either write. A read of the second item with the token gets `UNAVAILABLE`, but one of the first gets the older value.
 The same happens if the session writes to 31 other shards at once.
 
@@ -28,4 +26,5 @@ The bound of 24 entries is unchanged, so a token stays within 1,024 characters. 
 
 The count is right, since 65^1,024 is about 2^6,167. So no token can say *exactly* which shards a session has written. But that does not show that no fix is possible.
 In the second execution that shard has lost a write too, although another session's, and nothing promises an answer there. A token that refuses more than it must, once it has found any loss, is not ruled out.
-So the case is open, and not impossible.
+
+**Second fix.** [A lost entry taints the token's floors](../witnesses-of-floors.md). The test is `the_token_of_a_lost_write_is_refused_although_the_session_has_written_to_many_shards`.

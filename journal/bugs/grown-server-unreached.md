@@ -1,6 +1,6 @@
 # A grown server that no peer reaches starts a second graph on an empty disk
 
-**Status: impossible to fix.** The script is `known/grown_server_starts_second_graph_while_peers_are_away.py`.
+**The contract demands this.** `known/grown_server_hides_second_graph_while_peers_are_away.py` checks what it does promise: the server says that it bootstraps, stops at a peer's first contact, and never bootstraps with `--cluster`.
 
 **How it shows.** A standalone server has grown into three regions. It loses its disk, and starts with its old command line while its peers are down. All 100 saved objects read as absent, even with `FRESH`.
 

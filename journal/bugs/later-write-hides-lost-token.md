@@ -17,7 +17,7 @@ or if a barrier has not reached it. An entry of another history is never lost, s
 2. The stamp does not depend on any clock.
 3. Only a term in which most voters had restarted can have lost a write. A shard keeps 65,536 of those, beside the last 256 ordinary terms.
 
-**What is left.** [A floor is no evidence](floor-hides-lost-write.md), by design. An entry becomes one only if the token has 24 newer entries, and the follower that folds it does not know of the loss.
+**What is left.** [A floor is no evidence](floor-hides-lost-write.md) by itself. An entry becomes one only if the token has 24 newer entries, and the follower that folds it does not know of the loss.
 A token from before format 10 has no stamp, and only a gap exposes it.
 
 **What was considered.** To refuse the write instead would not have covered joined tokens. No rule for a new primary's first version can put it above the lost ones, since nothing on the old disk says how fast the lost clock was.

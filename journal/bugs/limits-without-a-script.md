@@ -9,7 +9,8 @@
 
 The first has [an argument of its own](lost-position-reused.md#a-position-that-no-change-has-had). For the next two, a node sees the same in both executions.
 
-**`lone_wrong_clock_dates_links.py`.** A standalone server starts, and its clock says Tuesday. In one execution it is Monday, and in the other it is Tuesday. It has no other source of time, and in the second it must date a link Tuesday.
+**A lone wrong clock.** A standalone server starts, and its clock says Tuesday. In one execution it is Monday, and in the other it is Tuesday. It has no other source of time, and in the second it must date a link Tuesday.
+The contract promises no more. `a_lone_clock_that_was_ahead_is_reported_and_harms_no_version_given_time_or_key` checks the rest, and the warning that a leader logs when stored versions are ahead of its clock.
 
 **`old_majority_serves_until_a_witness_is_reached.py`.** A shard's three voters start, and reach a second region, which was down, but not the third. In one execution they were stopped just after their disks were copied, and in the other they acknowledged
 a write, which only the third region still has, and were then given the copies. Every byte that they can read or receive is the same. In the first, `survive = "node"` lets the region take writes while another is away.

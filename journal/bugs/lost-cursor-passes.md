@@ -11,7 +11,7 @@ if a position comes with another stamp than the replica has for its version. `XI
 
 **Considered.** A hash of the position's change needs no help from the server. But it passes if both histories make the same change, as a repeated delete does, and checking it takes another read for each shard and page.
 
-**What is left.** A position has no stamp before format 10, or if it was saved by an earlier client. A stamp is [not checked once 256 ordinary failovers have followed its version](lost-cursor-passes-after-many-failovers.md), nor by a disk from before format 10.
+**What is left.** A position has no stamp before format 10, or if it was saved by an earlier client. A stamp is not checked by a disk from before format 10.
 Two primaries draw the same nonce with a chance of one in 2^32.
 
 **Tests.** The story `a_stamp_shows_that_a_position_is_lost_although_a_new_change_has_its_id` with the planted defect `feed-ignores-stamp`, and a test of "another history" for each client and for `liana changes`.

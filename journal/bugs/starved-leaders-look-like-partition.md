@@ -1,6 +1,7 @@
 # Remote leaders that get no CPU look like a partition
 
-**Status: open.** The test is `stale_followers::a_follower_does_not_serve_its_stale_copy_after_a_heal_while_remote_leaders_get_no_cpu`.
+**This is within the contract.** A paused leader is a fault, so the five seconds of promise 4 had not begun. `a_follower_serves_no_stale_copy_once_starved_remote_leaders_are_heard_again` demands no stale answer
+from five seconds after they resume, even if they then run for only a tenth of each second.
 
 **How it shows.** A region has missed a write. The network heals while the other regions' leaders get no CPU. Six seconds later its follower still serves the stale copy. Promise 4 allows only `OVERLOADED` for a lack of CPU.
 

@@ -1,7 +1,5 @@
 # A follower whose clocks were stopped repeats a write whose shard had no stream
 
-**Status: fixed, except [for a follower that has just started with a fast clock](#what-is-left).**
-
 **How it shows.** A follower takes a keyed write for a shard of which it has no stream, as is common with over 256 shards. A hypervisor stops all of its clocks for 20 minutes.
 The client makes the write through another follower, and then writes a newer value. The first follower wakes, opens the stream, and makes the write again.
 
@@ -17,7 +15,13 @@ The client makes the write through another follower, and then writes a newer val
 Only the first write after a follower's restart was ever refused. A fast primary refuses no more, since a follower caps each watermark's time at its own.
 The fix also held with three leaders, with the other follower down, and with the connections unbroken. By reading, a relayed write needs nothing more, since the shard that relays it checks this expiry first.
 
-## What is left
+## With a fast clock
 
-A follower starts with a clock that is 20 minutes fast, and takes a write before it has reached any node. Its clocks then stop for 20 minutes. The write seems not to have waited, and is made again
-(`writes::a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_just_started_with_a_fast_clock`). A follower that refused keyed writes until its clock had been checked might avoid that, and was not built.
+A follower starts with a clock that is 20 minutes fast, and takes a write before it has reached any node. Its clocks then stop for 20 minutes. The write seemed not to have waited, and was made again.
+
+**Fix.** A follower answers `UNAVAILABLE` to a keyed write that arrived before any leader had told it the time. A check for the token keys in the cache partition would have been shorter. But those keys come a round trip before the time,
+and a write with a token or a link type waits in its session for the first leader, so it would have passed.
+
+**Test.** `a_write_does_not_outlive_its_key_in_a_stopped_follower_that_had_just_started_with_a_fast_clock`.
+
+**Cost.** Such a write used to wait, and must now be retried. A follower is not ready until it has the time.

@@ -44,6 +44,9 @@ A later history that counts no more recoveries is a *sibling*. A replica [refuse
 Old disks with no witness look like a power cut, so only the operator can say what has happened. `liana recover --restored` could have promoted a working replica directly, but writes that were acknowledged between the listing and the
 promotion would have been lost. It stops the shards on every leader first, and they are then lost like any other.
 
+The first version, commit c194f2a5, was a trap for restored first leaders that were cut off. Their operator saw a whole cluster, and after the heal the new history superseded the present voters'. A recovery starts above every term that it knows of, so
+the present voters now refuse a history whose terms are of an era before their own, as they do a sibling.
+
 ## What is left
 
 - A fork without a write still stops the shard if its clocks were from before the move, since the config then does not take it for a fork.

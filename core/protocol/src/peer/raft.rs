@@ -86,11 +86,16 @@ pub struct ProposalHashes {
 impl GroupMessage {
     /// The sender's history, if the message depends on it.
     pub fn history(&self) -> Option<HistoryId> {
+        self.history_and_term().map(|(history, _)| history)
+    }
+
+    /// That history, and a term that it has reached. The term is 0 in the status of an empty replica.
+    pub fn history_and_term(&self) -> Option<(HistoryId, u64)> {
         match self {
-            GroupMessage::Raft(message) => Some(message.history),
-            GroupMessage::Snapshot(chunk) => Some(chunk.history),
-            GroupMessage::Status(status) => Some(status.position.history),
-            GroupMessage::SendSnapshot(order) => Some(order.history),
+            GroupMessage::Raft(message) => Some((message.history, message.term)),
+            GroupMessage::Snapshot(chunk) => Some((chunk.history, chunk.term)),
+            GroupMessage::Status(status) => Some((status.position.history, status.position.entry.term)),
+            GroupMessage::SendSnapshot(order) => Some((order.history, order.term)),
             GroupMessage::RequestHandover
             | GroupMessage::Syncing { .. }
             | GroupMessage::CompareProposals(_)

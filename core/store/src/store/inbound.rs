@@ -8,7 +8,8 @@ use liana_protocol::peer::raft::GroupMessage;
 
 use super::Store;
 use crate::engine::Result;
-use crate::replica::Context;
+use crate::replica::recovery::siblings::HistoryVerdict;
+use crate::replica::{Context, Replica};
 
 impl Store {
     /// Passes a peer's message to the shard's replica. The message is dropped if this store has no such replica.
@@ -24,12 +25,14 @@ impl Store {
         if self.node.topology.node(from).role != Role::Leader || !self.admit_format(&message)? {
             return Ok(());
         }
-        if let Some(history) = message.history() {
-            self.follow_history(shard, history)?;
-            if let Some(replica) = self.replica(shard).filter(|replica| replica.must_refuse_history(history))
-            {
-                replica.send(from, GroupMessage::HistoryRefused(history), connections);
-                return Ok(());
+        if let Some((history, term)) = message.history_and_term() {
+            match self.hear_of_history(shard, history, term)? {
+                HistoryVerdict::Accept => {}
+                HistoryVerdict::Wait => return Ok(()),
+                HistoryVerdict::Refuse => {
+                    self.replicas[&shard].send(from, GroupMessage::HistoryRefused(history), connections);
+                    return Ok(());
+                }
             }
         }
         self.share_append_window(from, shard, now);
@@ -49,6 +52,23 @@ impl Store {
         Ok(())
     }
 
+    /// A leader has named a history of the shard, and a term that it has reached. The replica follows a later one, or stops.
+    fn hear_of_history(&mut self, shard: ShardId, history: HistoryId, term: u64) -> Result<HistoryVerdict> {
+        let verdict =
+            self.replica(shard).map_or(HistoryVerdict::Accept, |it| it.judge_history(history, term));
+        match verdict {
+            HistoryVerdict::Accept => self.follow_history(shard, history)?,
+            HistoryVerdict::Wait => {}
+            HistoryVerdict::Refuse => {
+                self.replicas.entry(shard).and_modify(Replica::mark_diverged);
+                if self.is_writable() {
+                    self.needs_flush.insert(shard);
+                }
+            }
+        }
+        Ok(verdict)
+    }
+
     /// Raft sends a peer more of the log when it hears from that peer, so this is the moment to
     /// [limit how much](crate::replica::replication::flow_control).
     fn share_append_window(&mut self, peer: NodeId, shard: ShardId, now: Now) {
@@ -65,7 +85,7 @@ impl Store {
 
     /// Takes a position that another shard's leader has seen. That may show a loss, or a later history.
     pub fn observe_leaders_position(&mut self, shard: ShardId, position: ShardPosition) -> Result<()> {
-        self.follow_history(shard, position.history)?;
+        self.hear_of_history(shard, position.history, position.entry.term)?;
         // That shard has applied a fork's writes under numbers that this one will use for others.
         if let Some(replica) = self.replicas.get_mut(&shard).filter(|replica| replica.is_fork(&position)) {
             replica.mark_diverged();

@@ -1123,3 +1123,39 @@ fn a_fork_without_a_write_is_a_loss_only_if_the_shard_lacks_an_earlier_write_of_
     }
     Ok(())
 }
+
+/// The restored leaders know of no other node, so their operator sees nothing amiss.
+#[test]
+fn a_recovery_that_knew_nothing_of_a_move_does_not_supersede_the_present_voters() -> Checked {
+    for survive in [Survive::Nothing, Survive::Node] {
+        let (mut cluster, old_disks, id) = grown_from(survive)?;
+        let (region, former) = (cluster.world.region(0), old_disks[0].0);
+        let followers = cluster.world.tier(Role::Follower);
+        let (inside, outside) = (followers[0], followers[followers.len() - 1]);
+        save(&mut cluster, outside, put(id, "new"))?;
+        let first_file = Topology::new(one_region(survive).spec).expect("the file is valid");
+        cluster.world.isolate(&region);
+        cluster.world.kill(inside);
+        cluster.world.restore_cluster_file(inside, first_file.into());
+        restore_old_disks(&mut cluster, old_disks)?;
+        cluster.world.start(inside)?;
+        cluster.run_for(5 * SECOND)?;
+        let outcome =
+            cluster.world.run_operator_command(former, "is told that its disk is old", |workers| {
+                liana_leader::operator::declare_restored(workers, Some(SHARD))
+            })?;
+        assert_eq!(outcome, Ok(()));
+        let copy = find_copy(&cluster, former, SHARD, CopyState::Live).expect("the old disk is intact");
+        cluster.recover(SHARD, (former, copy), &region)?;
+        cluster.run_for(5 * SECOND)?;
+        save(&mut cluster, inside, put(id, "restored"))?;
+
+        cluster.world.heal()?;
+        let [present, _] = list_branches(&mut cluster, id)?;
+        assert_eq!(find_copy(&cluster, present.0, SHARD, CopyState::Live), Some(present.1));
+        cluster.recover(SHARD, present, &cluster.world.nodes())?;
+        cluster.await_healthy()?;
+        assert_eq!(data_or_error(cluster.read(inside, get_fresh(id))?), "new");
+    }
+    Ok(())
+}

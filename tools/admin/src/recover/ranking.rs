@@ -32,7 +32,7 @@ fn union(one: TimeSpan, other: TimeSpan) -> TimeSpan {
 fn shows_divergence(copies: &[ShardCopy], witnesses: &[Witness]) -> bool {
     copies.iter().any(|ShardCopy { report, .. }| {
         witnesses.iter().any(|seen| {
-            report.position.history.is_sibling_of(seen.position.history)
+            report.position.is_on_sibling_of(&seen.position)
                 || report.failovers.relation(&report.position, &seen.position) == Relation::Diverged
         })
     })
@@ -42,8 +42,8 @@ fn shows_divergence(copies: &[ShardCopy], witnesses: &[Witness]) -> bool {
 fn missing_writes(copy: &CopyReport, witness: &Witness) -> Option<TimeSpan> {
     let own = &copy.position;
     let seen = &witness.position;
-    // A history's id is the time at which it began, and a sibling has none of its writes.
-    if own.history.is_sibling_of(seen.history) {
+    // A history's id is the time at which it began, and a sibling may lack all of its writes.
+    if own.is_on_sibling_of(seen) {
         return Some(TimeSpan { from_us: Some(seen.history.0.min(witness.wall_us)), to_us: witness.wall_us });
     }
     // A copy that has lost all of its rows still knows its position, but has only what its log restores.
@@ -80,10 +80,11 @@ pub fn put_best_first(copies: &mut [ShardCopy], loss: Loss) {
     // say nothing about each other, and their lengths little, since elections and heartbeats add empty entries.
     let counts_changes = loss == Loss::Divergence && copies.iter().all(|copy| copy.report.changes.is_some());
     // No date chooses between siblings, so one that has refused to give way ranks with the latest history.
-    let latest = copies.iter().map(|copy| copy.report.position.history).max().unwrap_or_default();
+    let positions = copies.iter().map(|copy| copy.report.position);
+    let latest = positions.max_by_key(|it| (it.history, it.entry)).unwrap_or_default();
     let history_rank = |copy: &CopyReport| {
-        let history = copy.position.history;
-        if copy.state == CopyState::Live && history.is_sibling_of(latest) { latest } else { history }
+        let has_refused = copy.state == CopyState::Live && copy.position.is_on_sibling_of(&latest);
+        if has_refused { latest.history } else { copy.position.history }
     };
     let progress = |copy: &ShardCopy| {
         let CopyReport { last_entry, .. } = copy.report;

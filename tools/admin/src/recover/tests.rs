@@ -231,3 +231,14 @@ fn of_two_sibling_histories_the_one_with_more_changes_is_recommended_and_each_la
     let assessment = assess(Loss::Divergence, nodes);
     assert_eq!(ranking(&assessment), [("working", Some((200, 210))), ("late", Some((100, 190)))]);
 }
+
+#[test]
+fn a_recovery_that_knew_nothing_of_the_present_voters_is_not_recommended_for_its_date() {
+    let mut present = CopyReport { changes: Some(30), ..copy(at(2, 90, 190)) };
+    present.position.entry.term += liana_model::cluster::TERMS_PER_ERA;
+    present.last_entry = present.position.entry;
+    let position = ShardPosition { history: HistoryId(5).successor(200 * SECOND), ..at(2, 50, 210) };
+    let restored = CopyReport { changes: Some(10), ..copy(position) };
+    let assessment = assess(Loss::Divergence, vec![voter("restored", restored), voter("present", present)]);
+    assert_eq!(ranking(&assessment), [("present", Some((200, 210))), ("restored", Some((0, 190)))]);
+}

@@ -34,4 +34,4 @@ pub mod own_proposals;
 pub mod quarantined;
 pub mod quorum;
 mod restart;
-mod siblings;
+pub mod siblings;

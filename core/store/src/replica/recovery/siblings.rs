@@ -3,10 +3,12 @@
 //! A later history supersedes an earlier one because an operator has seen the earlier one's copies, and has accepted the loss.
 //! That is not true of a sibling, whose higher id says only that its order arrived later. So a replica whose history may have
 //! acknowledged writes does not follow a sibling. It reports a [loss](super::loss), and makes the sibling's replicas report one.
-//! The next recovery sees both histories, and supersedes both.
+//! The next recovery sees both histories, and supersedes both. A recovery among restored former voters, which knew nothing
+//! of the present ones, is refused in the same way.
 //!
 //! A history answers nothing until a majority of its voters have joined it. Until then it has nothing to lose, and gives way.
 
+use liana_model::cluster::TERMS_PER_ERA;
 use liana_model::format::Format;
 use liana_model::history::HistoryId;
 
@@ -14,16 +16,38 @@ use crate::engine::decode;
 use crate::replica::Replica;
 use crate::state::EntryPayload;
 
+/// What a replica makes of a history that a peer has named.
+#[derive(Clone, Copy)]
+pub enum HistoryVerdict {
+    /// The history is not later than the replica's, or it supersedes the replica's.
+    Accept,
+    /// To follow it could lose writes that no operator was shown.
+    Refuse,
+    /// Only a peer that has some of the history can tell.
+    Wait,
+}
+
 impl Replica {
-    /// Whether following `later` could lose writes that no operator was shown. The ids that a program of an older format gives
-    /// out do not count recoveries.
-    pub(crate) fn must_refuse_history(&self, later: HistoryId) -> bool {
-        fail::fail_point!("sibling-supersedes-by-date", |_| false);
-        later > self.history()
-            && later.is_sibling_of(self.history())
-            && self.node.topology.format() >= Format::FLEET
+    /// `term` is one that the history has reached, or 0 if the peer is empty. A program of an older format does not count
+    /// recoveries, and would not understand a refusal.
+    pub(crate) fn judge_history(&self, history: HistoryId, term: u64) -> HistoryVerdict {
+        fail::fail_point!("sibling-supersedes-by-date", |_| HistoryVerdict::Accept);
+        if history <= self.history() || self.node.topology.format() < Format::FLEET {
+            return HistoryVerdict::Accept;
+        }
+        if history.is_sibling_of(self.history())
             && self.state.has_had_earlier_history()
             && self.may_have_been_joined()
+        {
+            return HistoryVerdict::Refuse;
+        }
+        // A recovery starts above every term that its operator was shown, and above the last move in its node's config.
+        let era_of_voters = self.node.topology.placement(self.shard).arrived.term / TERMS_PER_ERA;
+        match term / TERMS_PER_ERA < era_of_voters && self.includes_last_move(self.applied()) {
+            false => HistoryVerdict::Accept,
+            true if term == 0 => HistoryVerdict::Wait,
+            true => HistoryVerdict::Refuse,
+        }
     }
 
     /// A voter may have acknowledged writes, and have forgotten in a crash that it had applied the entry which made it one.

@@ -64,7 +64,7 @@ mod timeouts;
 pub use assignment::{ShardSet, WorkerAssignment};
 pub use event::{Event, ReplyAddress};
 pub use large_entries::LargeEntryQueue;
-pub use read::{FeedView, Reader, ShardView, StoredItem};
+pub use read::{CursorHolder, FeedView, Reader, ShardView, StoredItem};
 pub use replica::CursorVerdict;
 pub use replica::Replica;
 pub use replica::snapshot::chunk_read::{ChunkRead, ChunkReadResult};

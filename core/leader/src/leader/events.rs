@@ -33,6 +33,7 @@ impl Leader {
             }
             Event::Reset { shard } => {
                 self.outbox.abandon(shard, &mut self.router);
+                self.inquiries.note_new_copy();
                 self.blocks.abandon(shard, &mut self.router);
                 self.stop_serving(shard);
             }

@@ -1,11 +1,11 @@
-//! Asks every other shard what its outbox cursor has seen of a shard whose voters may have gone back to old disks.
+//! Asks another shard, through its log, what its outbox cursor has seen of a shard whose voters may have gone back to old disks.
 //!
-//! A cursor may be the only witness of lost writes, and no delivery may come its way for a long time. So a primary that
-//! [has reason to doubt](liana_store::Replica::must_probe_cursors) its history sends each shard a *probe*: a delivery of
-//! no writes, with a number that no cursor expects. The destination changes nothing, and answers as it would any delivery.
+//! A *probe* is a delivery of no writes, with a number that no cursor expects. The destination changes nothing, and answers as
+//! it would any delivery. A primary probes the few cursors that [an inquiry](super::inquiries) has left in doubt: those of a
+//! fork, of a history that it may have replaced, or without a position.
 //!
-//! There is a probe for each pair of shards, so they are paced. The shard serves meanwhile, since it could otherwise not
-//! start while any other shard is away.
+//! Format 10 has no inquiries, and so a probe for each pair of shards. That is why probes are paced, and why the shard serves
+//! meanwhile.
 //!
 //! The catalog's shard has no outbox. What the other shards know of its lost history is the link types that they have
 //! stored, so after a recovery its probes ask for the highest of those.
@@ -154,15 +154,14 @@ impl Probes {
 
     fn begin(&mut self, source: ShardId, term: u64, router: &mut Router) {
         let topology = &router.topology;
-        // Two shards whose only copies share a disk go back in time together.
-        let is_only_here = |shard| topology.placement(shard).holders().all(|node| node == router.me);
         let catalog = topology.catalog_shard();
-        let shares_fate = |other| source != catalog && is_only_here(source) && is_only_here(other);
+        let replica = router.store.replica(source).expect("the source has its primary here");
+        let must_probe = |other| source == catalog || replica.must_probe(other);
         let destinations =
-            topology.shards().filter(|&other| ![source, catalog].contains(&other) && !shares_fate(other));
+            topology.shards().filter(|&other| ![source, catalog].contains(&other) && must_probe(other));
         let before = self.unanswered.len();
         self.unanswered.extend(destinations.map(|destination| (destination, source)));
-        let restarts = router.store.replica(source).map_or(0, Replica::restarts_of_voters);
+        let restarts = replica.restarts_of_voters();
         let progress =
             Progress { term, restarts, unanswered: self.unanswered.len() - before, highest_type: 0 };
         if progress.unanswered == 0 {

@@ -72,8 +72,7 @@ fn the_reply_waits_while_a_lost_inverse_write_is_sent_again() {
 #[test]
 fn an_inverse_write_whose_confirmation_is_lost_is_sent_twice_and_applied_once() {
     let mut cluster = Cluster::three_regions();
-    cluster.loses =
-        |message| matches!(message, Message::Outcome { outcome: Outcome::OutboxApplied { .. }, .. });
+    cluster.loses = |message| matches!(message, Message::Outcome { outcome: Outcome::Delivered(_), .. });
     let bob = propose_friendship(&mut cluster);
     assert_eq!(cluster.take_outcome(FOLLOWER), None);
 

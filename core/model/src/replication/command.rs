@@ -10,7 +10,9 @@ use super::access::Cost;
 pub(super) use super::access::WRITE_HEADER_BYTES;
 pub use super::once::Write;
 pub use super::operation::{AdminCommand, Digest, Fence, LinkEdit, ObjectEdit, Operation, link_digest};
-pub use super::outbox::{InverseWrite, Lineage, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest};
+pub use super::outbox::{
+    BareMove, Delivered, InverseWrite, Lineage, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest,
+};
 pub use super::outcome::{Outcome, Receipt, Refusal};
 use crate::pipeline::Pipelining;
 use crate::purge::PurgeStep;

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::operation::WriteIndex;
+use super::outbox::Delivered;
 use crate::cut::LateWrite;
 use crate::history::ShardPosition;
 use crate::{NodeId, ShardId, TypeId, Version};
@@ -74,6 +75,8 @@ pub enum Outcome {
         /// As for `OutboxApplied`.
         versions: Vec<(u64, Version)>,
     },
+    /// Replaces `OutboxApplied` and `OutboxNeedsData` from [`Format::FLEET`](crate::format::Format::FLEET) on.
+    Delivered(Delivered),
 }
 
 /// What a client is told of a committed write, and what its token must cover.
@@ -173,7 +176,8 @@ impl Rejection {
             | Outcome::PartRejected { .. }
             | Outcome::HighestType(_)
             | Outcome::LateWrites(_)
-            | Outcome::OutboxNeedsData { .. } => None,
+            | Outcome::OutboxNeedsData { .. }
+            | Outcome::Delivered(_) => None,
         }
     }
 }

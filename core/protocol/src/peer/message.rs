@@ -13,7 +13,7 @@
 //! | Scans | `Scan` | `Scanned` |
 //! | The change feed | `ReadFeed` | `FeedPage`, `StampedFeedPage`, `FeedEnd` |
 //!
-//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `Propose` and `Outcome`. They send `TokenKeys` to every
+//! Leaders send each other `Group`, `SharedHeartbeat`, `DiskSpace`, `Introduction`, `Mark`, `CursorInquiry`, `CursorAnswer`, `Propose` and `Outcome`. They send `TokenKeys` to every
 //! peer. Any node may send `Ping`, `Epoch`, `ClusterConfig`, `ClockRequest` and `ClockReading`.
 //! Any node may also send `Certificate`. A leader [enforces](super::authorize_follower) what a follower may send.
 
@@ -30,6 +30,7 @@ use liana_model::token_keys::TokenKey;
 use liana_model::{Key, Millis, NodeId, ShardId, Version};
 use serde::{Deserialize, Serialize};
 
+use super::cursors::{CursorAnswer, CursorInquiry};
 use super::introduction::Introduction;
 use super::raft::{GroupMessage, SharedHeartbeat};
 use super::stream::{Health, StreamEvent};
@@ -291,6 +292,12 @@ pub enum Message {
         /// The stamps of the query's position, and of the page's entries.
         stamps: PageStamps,
     },
+
+    /// A leader asks another what its outbox cursors have seen of some shards, from
+    /// [`Format::FLEET`](liana_model::format::Format::FLEET) on.
+    CursorInquiry(CursorInquiry),
+    /// One worker's reply to one question of a `CursorInquiry`.
+    CursorAnswer(CursorAnswer),
 }
 
 impl Message {

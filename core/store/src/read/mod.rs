@@ -3,11 +3,13 @@
 //! [`items`] serves cache misses, [`scan`] serves backups and checks, [`feed`] serves `XREAD`, and [`purges`] finds
 //! the links that a purge must delete. [`crate::state::lists`] explains the rows of a list.
 
+mod cursors;
 mod feed;
 mod items;
 mod purges;
 mod scan;
 
+pub use self::cursors::CursorHolder;
 pub use self::feed::FeedView;
 pub use self::items::{Reader, StoredItem};
 pub use self::scan::ShardView;

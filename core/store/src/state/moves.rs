@@ -2,13 +2,20 @@
 //!
 //! A retype is a few bytes, but moves up to 64 KiB. With that data, one block would put 64 MB into an outbox, ahead of every
 //! other client's inverse writes. The destination has the same data in its own old list, so it is sent only a digest.
+//!
+//! A destination that has lost the link in a recovery asks for the data. If the source has replaced that since, it sends a
+//! [bare move](BareMove). The retype must then not be acknowledged, but its reply may be held by an
+//! earlier primary. So the cursor records the move, and every confirmation names it.
 
 use liana_model::ShardId;
-use liana_model::command::{InverseWrite, LinkAssignment, OutboxPayload, Receipt, link_digest};
+use liana_model::command::{
+    BareMove, InverseWrite, Lineage, LinkAssignment, OutboxPayload, Receipt, link_digest,
+};
 use liana_model::format::Format;
 
 use super::applier::Applier;
 use super::entry::{CommandResult, PendingInverse};
+use super::outbox_cursor::OutboxCursor;
 use crate::engine::Result;
 
 /// Data up to this size is sent, since it is not much larger than the rest of its row.
@@ -33,6 +40,23 @@ impl Applier<'_> {
         };
         let sequence = self.push_to_outbox(to, OutboxPayload::Move { inverse: write.clone(), digest });
         CommandResult::AwaitsInverse(PendingInverse { receipt, to, sequence, write, is_whole_row: false })
+    }
+
+    /// Records a completed move, which is the cursor's last row, if it only removes the old link.
+    pub fn record_if_bare(
+        &self,
+        completed: &InverseWrite,
+        lineage: Option<&Lineage>,
+        cursor: &mut OutboxCursor,
+    ) {
+        fail::fail_point!("bare-move-not-recorded", |_| ());
+        if let Some(lineage) = lineage
+            && self.applied.format >= Format::FLEET
+            && completed.assignments.len() == 1
+        {
+            let bare = BareMove { sequence: cursor.received, replaced_by: lineage.position.version };
+            cursor.bare_move = Some(bare.and(cursor.bare_move));
+        }
     }
 
     /// Gives a move its data from this shard's old list. Returns false if the list has other data or none, and the source

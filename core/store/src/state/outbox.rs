@@ -49,7 +49,7 @@
 use std::collections::BTreeMap;
 
 use liana_model::command::{
-    InverseWrite, Lineage, OutboxPayload, OutboxWrite, Outcome, Receipt, VersionRequest,
+    Delivered, InverseWrite, Lineage, OutboxPayload, OutboxWrite, Outcome, Receipt, VersionRequest,
 };
 use liana_model::format::Format;
 use liana_model::history::ShardPosition;
@@ -194,6 +194,7 @@ impl Applier<'_> {
                         versions.push((cursor.received, self.apply_repair(inverse)?));
                     }
                     OutboxPayload::Move { inverse, .. } => {
+                        self.record_if_bare(&inverse, lineage, &mut cursor);
                         cursor.source_version = cursor.source_version.max(inverse.source_version);
                         versions.extend(self.apply_inverse_write(inverse)?.map(|it| (cursor.received, it)));
                         self.rows.write_feed_ahead()?;
@@ -213,12 +214,28 @@ impl Applier<'_> {
             self.rows.put(self.prefix.outbox_cursor(from), cursor.encode());
             self.applied.highest_cursor = self.applied.highest_cursor.max(cursor.received);
         }
+        let outcome = self.confirmation(&cursor, versions, needs_data);
+        Ok(if parts.is_empty() { outcome.into() } else { CommandResult::AppliedParts(outcome, parts) })
+    }
+
+    fn confirmation(
+        &self,
+        cursor: &OutboxCursor,
+        versions: Vec<(u64, Version)>,
+        needs_data: bool,
+    ) -> Outcome {
         let (through, watermark) = (cursor.received, self.applied.watermark.version);
-        let outcome = match needs_data {
+        match needs_data {
+            _ if self.applied.format >= Format::FLEET => Outcome::Delivered(Delivered {
+                through,
+                watermark,
+                versions,
+                needs_data,
+                bare_move: cursor.bare_move,
+            }),
             true => Outcome::OutboxNeedsData { through, watermark, versions },
             false => Outcome::OutboxApplied { through, watermark, versions },
-        };
-        Ok(if parts.is_empty() { outcome.into() } else { CommandResult::AppliedParts(outcome, parts) })
+        }
     }
 
     /// Makes the inverse write's assignments, each of which sets or removes one link. Returns a version if the write

@@ -1,8 +1,9 @@
 //! A destination's record of what it has had from one source's [outbox](super::outbox).
 
-use bytes::Bytes;
+use std::ops::Deref;
+
 use liana_model::Version;
-use liana_model::command::Lineage;
+use liana_model::command::{BareMove, Lineage};
 use liana_model::history::ShardPosition;
 use serde::{Deserialize, Serialize};
 
@@ -26,25 +27,35 @@ pub struct OutboxCursor {
     /// rest of them may be renumbered again, so the next jump keeps it. If this is set, it follows `source` in the row.
     #[serde(skip)]
     pub follows_first_numbers: bool,
+    /// The last move of the source's present history that came without its link. If there is one, it ends the row.
+    #[serde(skip)]
+    pub bare_move: Option<BareMove>,
 }
 
 impl OutboxCursor {
     /// An absent row gives the cursor of a source that has delivered nothing.
-    pub(crate) fn decode(row: Option<Bytes>) -> Result<OutboxCursor> {
+    pub(crate) fn decode(row: Option<impl Deref<Target = [u8]>>) -> Result<OutboxCursor> {
         let Some(row) = row else { return Ok(OutboxCursor::default()) };
         match postcard::take_from_bytes(&row) {
             Ok(((cursor, position), rest)) => {
-                Ok(OutboxCursor { source: Some(position), follows_first_numbers: rest == [1], ..cursor })
+                let follows_first_numbers = rest.first() == Some(&1);
+                let bare_move = rest.get(1..).filter(|rest| !rest.is_empty()).map(decode).transpose()?;
+                Ok(OutboxCursor { source: Some(position), follows_first_numbers, bare_move, ..cursor })
             }
             Err(_) => decode(&row),
         }
     }
 
     pub(super) fn encode(&self) -> Vec<u8> {
-        let row = match self.source {
-            Some(position) if self.follows_first_numbers => postcard::to_stdvec(&(self, position, true)),
-            Some(position) => postcard::to_stdvec(&(self, position)),
-            None => postcard::to_stdvec(self),
+        let row = match (self.source, self.bare_move) {
+            (Some(position), Some(bare_move)) => {
+                postcard::to_stdvec(&(self, position, self.follows_first_numbers, bare_move))
+            }
+            (Some(position), None) if self.follows_first_numbers => {
+                postcard::to_stdvec(&(self, position, true))
+            }
+            (Some(position), None) => postcard::to_stdvec(&(self, position)),
+            (None, _) => postcard::to_stdvec(self),
         };
         row.expect("a cursor always encodes")
     }
@@ -61,6 +72,7 @@ impl OutboxCursor {
             if !lineage.follows(&earlier) {
                 return Err(earlier);
             }
+            self.bare_move.take_if(|_| lineage.position.history != earlier.history);
             if lineage.position.history != earlier.history && confirmed < self.received {
                 // The numbers follow the versions, so the new history's versions may be lower too.
                 self.source_version = 0;

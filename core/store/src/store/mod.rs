@@ -10,6 +10,7 @@
 //! - [`damage`], [`operator`], [`recover`]: quarantines copies, and carries out `liana bootstrap` and `liana recover`.
 //! - [`reminders`]: what followers tell a restarted replica, and the key that shows it to be true.
 //! - [`outsiders`]: dials the leaders that must confirm the cluster config after a restart.
+//! - [`inquiries`]: asks the leaders what their cursors have seen of a shard whose voters have restarted.
 //! - [`disk_space`]: refuses new data when the disks are nearly full.
 //! - [`probes`]: holds writes back until another shard's cursor has been checked.
 //! - [`read_waits`]: how long the node has been waiting for its reads.
@@ -21,6 +22,7 @@ mod format;
 pub(crate) mod heartbeats;
 mod inbound;
 mod incarnations;
+mod inquiries;
 mod operator;
 mod outsiders;
 mod prefetch;

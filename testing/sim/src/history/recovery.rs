@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::catalog::Catalog;
 use liana_model::command::{ObjectEdit, Operation};
-use liana_model::history::ShardPosition;
+use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::list::List;
 use liana_model::object::Object;
 use liana_model::query::{MAX_LIMIT, Query};
@@ -40,6 +40,11 @@ impl ReplicaChecker {
         };
         let truth = log.and_then(|log| log.get(position.entry.index as usize));
         truth.is_some_and(|truth| truth.is_at(position))
+    }
+
+    /// The shard's present true history.
+    pub fn history(&self, shard: ShardId) -> HistoryId {
+        self.histories[usize::from(shard)]
     }
 
     /// Starts a new true history. Call this as soon as `store` has recovered from the copy in `report`.

@@ -410,17 +410,22 @@ fn the_retry_of_a_retype_is_not_acknowledged_while_its_link_lacks_a_side() -> Ch
 /// to. The successor is then cut off, before the other links' rows and the one that sets the link right have all arrived.
 #[test]
 fn a_former_primary_does_not_acknowledge_a_retype_while_its_link_lacks_a_side() -> Checked {
-    retype_across_a_handover(Pause::None)
+    retype_across_a_handover(Pause::None, 1)
+}
+
+#[test]
+fn a_former_primary_does_not_acknowledge_the_retry_of_a_retype_while_its_link_lacks_a_side() -> Checked {
+    retype_across_a_handover(Pause::None, 2)
 }
 
 #[test]
 fn a_former_primary_that_was_paused_with_its_follower_acknowledges_no_one_sided_retype() -> Checked {
-    retype_across_a_handover(Pause::Processes)
+    retype_across_a_handover(Pause::Processes, 1)
 }
 
 #[test]
 fn a_former_primary_that_was_suspended_with_its_follower_acknowledges_no_one_sided_retype() -> Checked {
-    retype_across_a_handover(Pause::Machines)
+    retype_across_a_handover(Pause::Machines, 1)
 }
 
 #[test]
@@ -429,7 +434,6 @@ fn a_former_primary_that_applied_a_retype_late_does_not_acknowledge_it_to_a_susp
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_former_primary_that_was_briefly_suspended_with_its_follower_acknowledges_no_one_sided_retype() -> Checked
 {
     retype_across_short_suspensions(true)
@@ -512,7 +516,8 @@ enum Pause {
     Machines,
 }
 
-fn retype_across_a_handover(pause: Pause) -> Checked {
+/// The reply that is checked is that of the retype's last attempt.
+fn retype_across_a_handover(pause: Pause, attempts: usize) -> Checked {
     let setup = Setup::standard(2, Survive::Node);
     let (mut cluster, link) = lost_links_in(setup, 300)?;
     let topology = cluster.world.topology().clone();
@@ -525,7 +530,12 @@ fn retype_across_a_handover(pause: Pause) -> Checked {
     let send = |cluster: &mut Cluster, operation| send_write(cluster, follower, operation);
     cluster.clients.allow_failures();
     cluster.world.block_packets(&[former], &leaders_in(1));
-    let retype = send(&mut cluster, link(0, FRIEND, LinkEdit::Retype(LIKES)));
+    let write = cluster.model.registry.register(link(0, FRIEND, LinkEdit::Retype(LIKES)), true).unwrap();
+    let commands = Vec::from_iter((0..attempts).map(|_| {
+        let client = cluster.connect(follower);
+        cluster.send_write(client, write, None)
+    }));
+    let retype = cluster.keep_reply(commands[attempts - 1]);
     cluster.run_for(20 * MS)?;
     let sequence =
         cluster.world.store(former).and_then(|store| store.replica(SHARD)).unwrap().outbox_backlog(1).issued;

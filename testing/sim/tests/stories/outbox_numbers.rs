@@ -1,6 +1,8 @@
 //! A shard that has lost writes uses its outbox numbers again, and only another shard's cursor can show that. The model
 //! fails a story in which a link is acknowledged without its other side.
 
+mod inquiries;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use liana_model::cluster::{ClusterSpec, Edit, Role, Survive};
@@ -18,6 +20,10 @@ use crate::damage_fixtures::*;
 use crate::fixtures::*;
 
 const FOLLOWER: NodeId = 2;
+
+fn in_each_format(story: impl FnMut(Format) -> Checked) -> Checked {
+    [Format::SAFEGUARDS, Format::FLEET].into_iter().try_for_each(story)
+}
 
 /// Two leaders, each with the only copies of its shards. The source's leader does not have the catalog.
 struct Story {
@@ -167,8 +173,10 @@ fn pass_the_cursor(format: Format, restarts: bool) -> Checked<Story> {
 
 #[test]
 fn a_cursor_shows_the_loss_even_if_the_forks_numbers_have_passed_it() -> Checked {
-    [false, true].into_iter().try_for_each(|restarts| {
-        pass_the_cursor(Format::SAFEGUARDS, restarts)?.assert_next_link_shows_the_loss()
+    in_each_format(|format| {
+        [false, true]
+            .into_iter()
+            .try_for_each(|restarts| pass_the_cursor(format, restarts)?.assert_next_link_shows_the_loss())
     })
 }
 
@@ -196,25 +204,27 @@ fn a_cursor_shows_the_loss_although_nothing_is_delivered_to_it() -> Checked {
 /// The follower reaches both shards, so it sends the links, which the source could number but not deliver.
 #[test]
 fn a_fork_acknowledges_no_link_for_a_cursor_that_it_cannot_reach() -> Checked {
-    for waives_outsiders in [false, true] {
-        let mut story = Story::new(Format::SAFEGUARDS)?;
-        story.roll_back(|story| {
-            story.save_links(story.destination, 2)?;
-            story.cluster.world.block_packets(&[story.source_leader], &[story.other_leader]);
-            if waives_outsiders {
-                story.cluster.world.waive_outsiders();
+    in_each_format(|format| {
+        for waives_outsiders in [false, true] {
+            let mut story = Story::new(format)?;
+            story.roll_back(|story| {
+                story.save_links(story.destination, 2)?;
+                story.cluster.world.block_packets(&[story.source_leader], &[story.other_leader]);
+                if waives_outsiders {
+                    story.cluster.world.waive_outsiders();
+                }
+                Ok(())
+            })?;
+            assert!(!waives_outsiders || story.cluster.world.primary_of(story.source).is_some());
+            for _ in 0..3 {
+                assert!(!story.link_to(story.destination)?);
             }
-            Ok(())
-        })?;
-        assert!(!waives_outsiders || story.cluster.world.primary_of(story.source).is_some());
-        for _ in 0..3 {
-            assert!(!story.link_to(story.destination)?);
+            story.cluster.world.reconnect_all();
+            let id = story.id();
+            assert_refuses(&mut story.cluster, id)?;
         }
-        story.cluster.world.reconnect_all();
-        let id = story.id();
-        assert_refuses(&mut story.cluster, id)?;
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 #[test]
@@ -238,7 +248,11 @@ fn a_purge_does_not_wait_for_the_probe_of_a_shard_that_it_does_not_need() -> Che
 /// Each destination costs an entry in its log, and the elections of a large cluster fail if all of them come at once.
 #[test]
 fn after_a_cold_start_each_of_many_leaders_probes_few_shards_at_a_time_and_all_in_the_end() -> Checked {
-    let spec = ClusterSpec { shards: 40, ..ClusterSpec::uniform(1, 40, 1, Survive::Node) };
+    let spec = ClusterSpec {
+        format: Format::SAFEGUARDS,
+        shards: 40,
+        ..ClusterSpec::uniform(1, 40, 1, Survive::Node)
+    };
     let mut cluster = Cluster::ready(Setup { spec, ..single_server() })?;
     let leaders = cluster.world.tier(Role::Leader);
     leaders.iter().for_each(|&leader| cluster.world.kill(leader));
@@ -395,7 +409,9 @@ fn an_answer_to_a_probe_from_before_the_voters_restarted_again_does_not_count() 
 /// The learner has run since the cluster was new, so no restart of its own gives it a reason.
 #[test]
 fn a_learner_that_becomes_the_voter_takes_over_the_unfinished_probes() -> Checked {
-    let (mut cluster, _) = start_cluster(Setup::standard(3, Survive::Nothing))?;
+    let mut setup = Setup::standard(3, Survive::Nothing);
+    setup.spec.format = Format::SAFEGUARDS;
+    let (mut cluster, _) = start_cluster(setup)?;
     let must_probe = |cluster: &Cluster, node| {
         cluster.world.store(node).and_then(|it| it.replica(SHARD)).is_some_and(|it| it.must_probe_cursors())
     };
@@ -417,7 +433,14 @@ fn a_learner_that_becomes_the_voter_takes_over_the_unfinished_probes() -> Checke
 /// The three could have had a term of their own, and the primary may die before it has probed.
 #[test]
 fn a_fifth_voter_must_probe_once_three_others_have_restarted_without_an_election() -> Checked {
-    let spec = ClusterSpec { shards: 3, copies: 2, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
+    let (cluster, fifth) = restart_three_of_five_voters(Format::SAFEGUARDS)?;
+    assert!(cluster.world.store(fifth).unwrap().replica(SHARD).unwrap().must_probe_cursors());
+    Ok(())
+}
+
+/// Returns the voter that has neither restarted nor is the primary.
+fn restart_three_of_five_voters(format: Format) -> Checked<(Cluster, NodeId)> {
+    let spec = ClusterSpec { format, shards: 3, copies: 2, ..ClusterSpec::uniform(3, 2, 1, Survive::Region) };
     let (mut cluster, _) = start_cluster(Setup { spec, ..three_regions() })?;
     let primary = cluster.world.primary_of(SHARD).unwrap();
     let mut peers = cluster.world.topology().group(SHARD).voters.clone();
@@ -429,8 +452,7 @@ fn a_fifth_voter_must_probe_once_three_others_have_restarted_without_an_election
     peers.iter().try_for_each(|&peer| cluster.world.start(peer))?;
     cluster.run_for(5 * SECOND)?;
     assert_eq!(cluster.world.primary_of(SHARD), Some(primary));
-    assert!(cluster.world.store(fifth).unwrap().replica(SHARD).unwrap().must_probe_cursors());
-    Ok(())
+    Ok((cluster, fifth))
 }
 
 /// `liana recover` ranks the branches of a shard by their changes.
@@ -513,49 +535,55 @@ fn a_cursor_that_is_ahead_of_a_primary_with_a_slow_disk_shows_no_loss() -> Check
 
 #[test]
 fn a_cursor_from_many_elections_ago_shows_no_loss() -> Checked {
-    let mut story = Story::new(Format::SAFEGUARDS)?;
-    story.save_links(story.destination, 1)?;
-    for _ in 0..8 {
-        story.cluster.world.kill(story.source_leader);
-        story.cluster.world.start(story.source_leader)?;
-        story.cluster.await_healthy()?;
-    }
-    story.save_links(story.destination, 1)?;
-    story.cluster.audit()
+    in_each_format(|format| {
+        let mut story = Story::new(format)?;
+        story.save_links(story.destination, 1)?;
+        for _ in 0..8 {
+            story.cluster.world.kill(story.source_leader);
+            story.cluster.world.start(story.source_leader)?;
+            story.cluster.await_healthy()?;
+        }
+        story.save_links(story.destination, 1)?;
+        story.cluster.audit()
+    })
 }
 
 #[test]
 fn links_still_reach_a_cursor_whose_term_the_source_has_forgotten() -> Checked {
-    let mut story = Story::new(Format::SAFEGUARDS)?;
-    story.save_links(story.destination, 1)?;
-    let Story { cluster, source_leader, source, .. } = &mut story;
-    for _ in 0..1100 {
-        cluster.world.kill(*source_leader);
-        cluster.world.start(*source_leader)?;
-        let has_committed =
-            |cluster: &Cluster| cluster.health(*source_leader, *source) == Some(Health::Current);
-        assert!(cluster.run_until(5 * SECOND, has_committed)?);
-    }
-    cluster.await_healthy()?;
-    story.save_links(story.destination, 1)?;
-    story.cluster.audit()
+    in_each_format(|format| {
+        let mut story = Story::new(format)?;
+        story.save_links(story.destination, 1)?;
+        let Story { cluster, source_leader, source, .. } = &mut story;
+        for _ in 0..1100 {
+            cluster.world.kill(*source_leader);
+            cluster.world.start(*source_leader)?;
+            let has_committed =
+                |cluster: &Cluster| cluster.health(*source_leader, *source) == Some(Health::Current);
+            assert!(cluster.run_until(5 * SECOND, has_committed)?);
+        }
+        cluster.await_healthy()?;
+        story.save_links(story.destination, 1)?;
+        story.cluster.audit()
+    })
 }
 
 #[test]
 fn a_recovery_that_could_not_reach_a_cursor_from_the_future_still_delivers_its_links() -> Checked {
-    let mut story = Story::new(Format::SAFEGUARDS)?;
-    set_all_clocks(&mut story.cluster, 3600 * SECOND as i64)?;
-    story.wipe_and_recover(&[story.source_leader, story.other_leader])?;
-    story.save_links(story.destination, 3)?;
+    in_each_format(|format| {
+        let mut story = Story::new(format)?;
+        set_all_clocks(&mut story.cluster, 3600 * SECOND as i64)?;
+        story.wipe_and_recover(&[story.source_leader, story.other_leader])?;
+        story.save_links(story.destination, 3)?;
 
-    set_all_clocks(&mut story.cluster, 0)?;
-    story.wipe_and_recover(&[story.source_leader])?;
-    story.save_links(story.destination, 3)
+        set_all_clocks(&mut story.cluster, 0)?;
+        story.wipe_and_recover(&[story.source_leader])?;
+        story.save_links(story.destination, 3)
+    })
 }
 
 /// Recovers the source with a fast clock, and again with a right one while the leader of its cursor is down.
-fn replace_history_that_was_ahead() -> Checked<Story> {
-    let mut story = Story::new(Format::SAFEGUARDS)?;
+fn replace_history_that_was_ahead(format: Format) -> Checked<Story> {
+    let mut story = Story::new(format)?;
     set_all_clocks(&mut story.cluster, 200 * SECOND as i64)?;
     story.wipe_and_recover(&[story.source_leader, story.other_leader])?;
     story.save_links(story.destination, 3)?;
@@ -570,58 +598,64 @@ fn replace_history_that_was_ahead() -> Checked<Story> {
 /// first case may the source restart meanwhile.
 #[test]
 fn a_replaced_history_does_not_stop_the_shard_once_the_clock_has_passed_its_id() -> Checked {
-    for returns_early in [true, false] {
-        let mut story = replace_history_that_was_ahead()?;
-        if returns_early {
-            story.cluster.world.kill(story.source_leader);
-            story.cluster.world.start(story.source_leader)?;
-        } else {
+    in_each_format(|format| {
+        for returns_early in [true, false] {
+            let mut story = replace_history_that_was_ahead(format)?;
+            if returns_early {
+                story.cluster.world.kill(story.source_leader);
+                story.cluster.world.start(story.source_leader)?;
+            } else {
+                story.cluster.run_for(200 * SECOND)?;
+            }
+            story.cluster.world.start(story.other_leader)?;
             story.cluster.run_for(200 * SECOND)?;
+            story.save_links(story.destination, 3)?;
         }
-        story.cluster.world.start(story.other_leader)?;
-        story.cluster.run_for(200 * SECOND)?;
-        story.save_links(story.destination, 3)?;
-    }
-    Ok(())
+        Ok(())
+    })
 }
 
 #[test]
 fn a_catalog_that_has_lost_its_link_types_gives_their_numbers_only_to_those_who_ask() -> Checked {
-    let mut story = Story::new(Format::SAFEGUARDS)?;
-    story.save_links(story.neighbour, 2)?;
-    let Story { cluster, other_leader, .. } = &mut story;
-    wipe(cluster, &[*other_leader])?;
-    cluster.run_for(5 * SECOND)?;
-    recover_all(cluster, *other_leader, CopyState::Rebuilding)?;
+    in_each_format(|format| {
+        let mut story = Story::new(format)?;
+        story.save_links(story.neighbour, 2)?;
+        let Story { cluster, other_leader, .. } = &mut story;
+        wipe(cluster, &[*other_leader])?;
+        cluster.run_for(5 * SECOND)?;
+        recover_all(cluster, *other_leader, CopyState::Rebuilding)?;
 
-    assert!(cluster.define_lost_types(FOLLOWER)?);
-    story.save_links(story.neighbour, 1)?;
-    story.cluster.audit()
+        assert!(cluster.define_lost_types(FOLLOWER)?);
+        story.save_links(story.neighbour, 1)?;
+        story.cluster.audit()
+    })
 }
 
 #[test]
 fn a_catalog_that_is_lost_again_waits_for_the_shard_that_has_stored_a_later_type() -> Checked {
-    let mut story = Story::new(Format::SAFEGUARDS)?;
-    story.lose_catalog()?;
-    assert_eq!(story.define("new")?, None);
-    let edit = LinkEdit::Add { time: None, data: "of the lost type".into() };
-    let link = Operation::Link { id1: story.id(), kind: NEW, id2: 1, edit };
-    assert_eq!(story.cluster.write(FOLLOWER, link)?.code(), None);
+    in_each_format(|format| {
+        let mut story = Story::new(format)?;
+        story.lose_catalog()?;
+        assert_eq!(story.define("new")?, None);
+        let edit = LinkEdit::Add { time: None, data: "of the lost type".into() };
+        let link = Operation::Link { id1: story.id(), kind: NEW, id2: 1, edit };
+        assert_eq!(story.cluster.write(FOLLOWER, link)?.code(), None);
 
-    story.cluster.world.kill(story.source_leader);
-    story.lose_catalog()?;
-    assert_eq!(story.define("too-early")?.as_deref(), Some("UNAVAILABLE"));
-    story.cluster.world.start(story.source_leader)?;
-    story.cluster.run_for(5 * SECOND)?;
-    assert_eq!(story.define("newer")?, None);
-    assert!(story.cluster.catalog().unwrap().find(b"newer").unwrap().id > NEW.id);
-    Ok(())
+        story.cluster.world.kill(story.source_leader);
+        story.lose_catalog()?;
+        assert_eq!(story.define("too-early")?.as_deref(), Some("UNAVAILABLE"));
+        story.cluster.world.start(story.source_leader)?;
+        story.cluster.run_for(5 * SECOND)?;
+        assert_eq!(story.define("newer")?, None);
+        assert!(story.cluster.catalog().unwrap().find(b"newer").unwrap().id > NEW.id);
+        Ok(())
+    })
 }
 
 /// The source's leader is replaced while the other is cut off. Its old machine then returns beside that other one, which
 /// applies a link of its fork. Returns the story after the heal, with the new leader as the source's.
-fn deliver_link_of_fork() -> Checked<Story> {
-    let mut story = Story::new(Format::SAFEGUARDS)?;
+fn deliver_link_of_fork(format: Format) -> Checked<Story> {
+    let mut story = Story::new(format)?;
     std::mem::swap(&mut story.source_leader, &mut story.other_leader);
     (story.source, story.destination) = (1, story.source);
     let (former, other, destination) = (story.source_leader, story.other_leader, story.destination);
@@ -652,12 +686,14 @@ fn deliver_link_of_fork() -> Checked<Story> {
 
 #[test]
 fn a_shard_whose_fork_has_reached_another_shards_cursor_stays_recovered() -> Checked {
-    let mut story = deliver_link_of_fork()?;
-    let nodes = story.cluster.world.nodes();
-    assert!(story.cluster.lost_shards(&nodes).contains(&story.source));
-    story.recover(CopyState::Live, &nodes)?;
-    assert!(!story.cluster.lost_shards(&nodes).contains(&story.source));
-    story.save_links(story.destination, 2)
+    in_each_format(|format| {
+        let mut story = deliver_link_of_fork(format)?;
+        let nodes = story.cluster.world.nodes();
+        assert!(story.cluster.lost_shards(&nodes).contains(&story.source));
+        story.recover(CopyState::Live, &nodes)?;
+        assert!(!story.cluster.lost_shards(&nodes).contains(&story.source));
+        story.save_links(story.destination, 2)
+    })
 }
 
 /// Every primary of five voters probes, also while the voters change.
@@ -697,7 +733,7 @@ fn five_voters_that_fail_over_and_move_finish_their_probes_and_show_no_loss() ->
 #[test]
 #[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_replaced_history_does_not_stop_a_restarted_shard_once_the_clock_has_passed_its_id() -> Checked {
-    let mut story = replace_history_that_was_ahead()?;
+    let mut story = replace_history_that_was_ahead(Format::FLEET)?;
     story.cluster.run_for(200 * SECOND)?;
     story.cluster.world.kill(story.source_leader);
     story.cluster.world.start(story.source_leader)?;
@@ -710,9 +746,8 @@ fn a_replaced_history_does_not_stop_a_restarted_shard_once_the_clock_has_passed_
 
 /// The source's leader has over a hundred shards, each of which must probe as many. The cursor's shard comes last.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
 fn a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits_for_its_turn() -> Checked {
-    let mut story = Story::with_shards(Format::SAFEGUARDS, 255)?;
+    let mut story = Story::with_shards(Format::FLEET, 255)?;
     let (id, topology) = (story.id(), story.cluster.world.topology().clone());
     let is_far = |&shard: &ShardId| topology.group(shard).voters == [story.other_leader];
     let last = topology.shards().filter(|&shard| shard != topology.catalog_shard()).rfind(is_far);

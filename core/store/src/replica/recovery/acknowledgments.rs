@@ -8,6 +8,7 @@ use liana_protocol::peer::raft::RaftMessage;
 
 use crate::raft::PeerProgress;
 use crate::replica::Replica;
+use crate::state::Members;
 
 impl Replica {
     /// Makes a recovering peer's response acknowledge nothing. Raft would then send the same entries a second time, so
@@ -24,10 +25,14 @@ impl Replica {
         if primary.recovering_peers.is_empty() {
             return;
         }
+        let must_be_intact = match self.awaits_cursors(|voter| primary.recovering_peers.contains(voter)) {
+            true => Members::default(),
+            false => self.voters_for_unanimity(),
+        };
         let mut acknowledgments = primary.recovering_peers.acknowledgments_that_count(
             self.raft.commit_index(),
             self.members(),
-            &self.voters_for_unanimity(),
+            &must_be_intact,
             |node| self.raft.matched(node),
         );
         acknowledgments.retain(|&(peer, index)| index > self.raft.matched(peer));

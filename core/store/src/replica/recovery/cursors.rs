@@ -1,16 +1,18 @@
 //! Judges what another shard's [outbox cursor](crate::state::OutboxCursor) says of this shard, which may show a
 //! [loss](super::loss).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
 
 use liana_model::cluster::LogPosition;
 use liana_model::command::Lineage;
+use liana_model::format::Format;
 use liana_model::history::{Relation, ShardPosition};
-use liana_model::{Now, ShardId};
-use liana_protocol::peer::Health;
+use liana_model::{NodeId, Now, ShardId};
+use liana_protocol::peer::{Health, SeenCursor};
 
 use super::evidence::CursorAhead;
+use super::inquiry::Inquiry;
 use crate::replica::Replica;
 
 /// A history's id is the time at which it began. One that is this far in the future came from a wrong clock.
@@ -33,9 +35,16 @@ pub enum CursorVerdict {
 /// only if they have restarted, and have then held an election, or have left their primary without a majority.
 #[derive(Default)]
 pub struct Continuity {
-    /// Counts such restarts. Each outdates the answers to earlier probes, even within a term.
+    /// Counts such restarts. Each outdates the earlier answers about cursors, even within a term.
     restarts: u64,
-    /// No such restart is known since every cursor was found to show no loss.
+    /// The last boot nonce of each voter, by which a restart counts only once.
+    boot_nonces: BTreeMap<NodeId, u64>,
+    has_uncounted_start: bool,
+    /// It is `None` until the leaders are first asked after such a restart.
+    pub(super) inquiry: Option<Inquiry>,
+    /// The cursors that the leaders have reported, and that could not be accepted. The primary probes their shards.
+    doubtful: Vec<SeenCursor>,
+    /// In format 10, which has no inquiries: no such restart is known since every shard has answered a probe.
     is_probed: bool,
     /// Until then, the shards whose cursors have been found so.
     probed: BTreeSet<ShardId>,
@@ -43,11 +52,57 @@ pub struct Continuity {
     is_unbroken: bool,
 }
 
+impl Continuity {
+    /// A voter has shown that it is recovering.
+    pub fn note_start(&mut self, voter: NodeId, boot_nonce: u64) {
+        self.has_uncounted_start |= self.boot_nonces.insert(voter, boot_nonce) != Some(boot_nonce);
+    }
+
+    /// What has been heard of the cursors no longer counts.
+    fn forget_answers(&mut self) {
+        self.restarts += 1;
+        self.inquiry = None;
+        self.is_probed = false;
+        self.probed.clear();
+    }
+}
+
 impl Replica {
-    /// Whether the other shards' cursors must be asked if they show a loss, once this replica is the primary.
+    /// Whether any other shard's cursor must be probed, once this replica is the primary.
     pub fn must_probe_cursors(&self) -> bool {
         fail::fail_point!("cursors-not-probed", |_| false);
-        !self.continuity.is_probed
+        self.must_probe_every_cursor() || !self.continuity.doubtful.is_empty()
+    }
+
+    /// Whether the destination's is one of those cursors.
+    pub fn must_probe(&self, destination: ShardId) -> bool {
+        // Two shards whose only copies share a disk go back in time together.
+        let is_only_here =
+            |shard| self.node.topology.placement(shard).holders().all(|node| node == self.node.id);
+        (self.must_probe_every_cursor() && !(is_only_here(self.shard) && is_only_here(destination)))
+            || self.continuity.doubtful.iter().any(|it| it.destination == destination)
+    }
+
+    fn must_probe_every_cursor(&self) -> bool {
+        self.node.topology.format() < Format::FLEET && !self.continuity.is_probed
+    }
+
+    /// Takes a cursor that a leader has reported. Returns its position, if that must be observed.
+    pub(crate) fn weigh_cursor(&mut self, cursor: SeenCursor, now: Now) -> Option<ShardPosition> {
+        let verdict = cursor.position.map(|position| self.judge_cursor(&position, now));
+        if verdict != Some(CursorVerdict::Accept) && !self.continuity.doubtful.contains(&cursor) {
+            self.continuity.doubtful.push(cursor);
+        }
+        // A fork's delivery matters only if the destination's present voters have applied it, which the probe will show.
+        cursor.position.filter(|position| verdict == Some(CursorVerdict::Observe) && !self.is_fork(position))
+    }
+
+    /// Most doubtful cursors are only ahead of what a candidate has applied, and need no probe once it has caught up.
+    pub(super) fn review_doubtful_cursors(&mut self, now: Now) {
+        let mut doubtful = std::mem::take(&mut self.continuity.doubtful);
+        doubtful
+            .retain(|it| it.position.is_none_or(|it| self.judge_cursor(&it, now) != CursorVerdict::Accept));
+        self.continuity.doubtful = doubtful;
     }
 
     /// Probes that began at another count must begin again.
@@ -70,6 +125,7 @@ impl Replica {
 
     pub(crate) fn note_cursor_probed(&mut self, destination: ShardId) {
         self.continuity.probed.insert(destination);
+        self.continuity.doubtful.retain(|cursor| cursor.destination != destination);
     }
 
     pub(crate) fn note_cursors_probed(&mut self, term: u64, restarts: u64) {
@@ -80,6 +136,7 @@ impl Replica {
     /// The cluster is new, so no cursor exists.
     pub(crate) fn note_bootstrapped(&mut self) {
         self.continuity.is_probed = true;
+        self.continuity.inquiry = Some(Inquiry::new());
     }
 
     /// An operator has just begun a history from this replica.
@@ -90,23 +147,28 @@ impl Replica {
     /// The config names other voters, with which a later history could begin without this replica.
     /// A learner sees no elections, so it does not know whether the voters that it succeeds have had probes to finish.
     pub(crate) fn note_other_voters(&mut self, was_voter: bool) {
-        self.continuity.is_probed &= was_voter;
+        if !was_voter {
+            self.continuity.forget_answers();
+        }
         self.continuity.is_unbroken = false;
     }
 
     /// A voter that has restarted is a candidate, or has voted for this replica, or this primary has no majority without such
     /// voters. All voters of a new cluster count as restarted, so the time before the first entry is left out.
     pub(crate) fn note_restarted_voters(&mut self) {
-        if self.applied().index > 0 {
-            self.continuity = Continuity { restarts: self.continuity.restarts + 1, ..Continuity::default() };
+        if std::mem::take(&mut self.continuity.has_uncounted_start) && self.applied().index > 0 {
+            self.continuity.forget_answers();
+            self.continuity.is_unbroken = false;
         }
     }
 
     /// If a majority of three voters restarts without an election, only the primary is left, and it notices that. Of more,
     /// another may have been away with the primary, and may succeed it before its probes are finished.
     pub(crate) fn doubt_probes_of_large_group(&mut self) {
-        if self.continuity.is_probed && !self.is_primary() && self.members().all_voters().count() > 3 {
-            self.continuity.is_probed = false;
+        let has_asked = self.continuity.is_probed || self.continuity.inquiry.is_some();
+        let follows_another = self.primary().is_some() && !self.is_primary();
+        if has_asked && follows_another && self.members().all_voters().count() > 3 {
+            self.continuity.forget_answers();
         }
     }
 

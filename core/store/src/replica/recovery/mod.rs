@@ -17,6 +17,7 @@
 //! - [`restart`]: when a restarted replica stops recovering, and when it may answer reads.
 //! - [`own_proposals`]: why a former primary compares the end of its log with its peers.
 //! - [`loss`], [`evidence`], [`cursors`] and [`quarantined`]: how replicas find out that their shard is lost.
+//! - [`inquiry`]: why restarted voters hear every leader's cursors before they go on.
 //! - [`borrowed`]: how a voter takes a learner's entries without hiding such a loss.
 //! - [`forks`]: when a branch that former voters have written is such a loss.
 //! - [`siblings`]: why two recoveries that knew nothing of each other are one too.
@@ -28,6 +29,7 @@ mod borrowed;
 pub mod cursors;
 pub mod evidence;
 mod forks;
+pub mod inquiry;
 mod loss;
 mod outsiders;
 pub mod own_proposals;

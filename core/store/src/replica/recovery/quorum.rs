@@ -63,6 +63,11 @@ impl VoteTally {
         self.grants.insert(from, grant);
     }
 
+    /// Whether the voter has said, in a grant of this term, that it is recovering.
+    pub fn is_recovering(&self, voter: NodeId, term: u64) -> bool {
+        self.grants.get(&voter).is_some_and(|grant| grant.term == term && grant.recovery_nonce.is_some())
+    }
+
     /// The grants that Raft may be shown. A majority of `must_be_intact` must be intact for unanimity to count.
     pub fn grants_that_count(
         &self,

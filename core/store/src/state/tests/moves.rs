@@ -1,9 +1,10 @@
 //! A retype of a large link whose inverse lies on another shard.
 
-use liana_model::command::{OutboxPayload, OutboxWrite};
+use liana_model::command::{BareMove, OutboxPayload, OutboxWrite};
 use liana_model::list::List;
 
 use super::*;
+use crate::OutboxCursor;
 
 const MUTED_BY: u16 = 4;
 const MUTES: LinkType = LinkType { id: 3, inverse: Some(MUTED_BY) };
@@ -79,6 +80,38 @@ fn a_superseded_move_is_made_if_the_destination_has_the_data_and_is_confirmed_in
         assert_eq!(List::decode(&new_list).count, u64::from(has_data));
         if has_data {
             assert_is_moved(&source, &destination);
+        }
+    }
+}
+
+#[test]
+fn from_format_11_on_every_later_confirmation_names_a_bare_move() {
+    for (format, has_data) in [(Format::SAFEGUARDS, false), (Format::FLEET, true), (Format::FLEET, false)] {
+        let (source, mut destination) = retyped(has_data);
+        destination.apply_entry(EntryPayload { format, ..EntryPayload::default() });
+        let (from, to, first) = (source.number(), destination.number(), source.state.last_sequence());
+        let mut write: OutboxWrite =
+            source.batch.load(source.state.prefix.outbox_write(to, first)).unwrap().unwrap();
+        let OutboxPayload::Move { inverse, .. } = &mut write.payload else { panic!() };
+        inverse.assignments[1].value = None;
+
+        let bare = BareMove { sequence: first, replaced_by: source.state.position().version };
+        for writes in [vec![write], Vec::new()] {
+            let lineage = source.state.lineage(to, None).into();
+            match destination.apply(Command::Delivery { from, confirmed: first - 1, first, writes, lineage })
+            {
+                CommandResult::Final(Outcome::Delivered(delivered)) if format == Format::FLEET => {
+                    assert_eq!(
+                        (delivered.through, delivered.bare_move),
+                        (first, (!has_data).then_some(bare))
+                    );
+                }
+                CommandResult::Final(Outcome::OutboxApplied { .. }) if format == Format::SAFEGUARDS => {
+                    let row = destination.batch.get(destination.state.prefix.outbox_cursor(from)).unwrap();
+                    assert_eq!(OutboxCursor::decode(row).unwrap().bare_move, None);
+                }
+                other => panic!("format {format} answers {other:?}"),
+            }
         }
     }
 }

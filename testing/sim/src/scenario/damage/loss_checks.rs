@@ -266,6 +266,45 @@ pub fn find_survivors(cluster: &Cluster, absent: &[(NodeId, u32, ShardId)]) -> V
     survivors
 }
 
+/// Lists the positions on a true history that these leaders' outbox cursors have, as survivors of their sources.
+pub fn find_cursors(leaders: &[NodeId], cluster: &Cluster) -> Vec<Survivor> {
+    let world = &cluster.world;
+    let mut cursors = Vec::new();
+    for &node in leaders {
+        for store in world.store(node).into_iter().flat_map(|stores| stores.iter()) {
+            let reader = store.reader();
+            for shard in world.topology().shards() {
+                let positions =
+                    store.replicas().filter_map(|it| it.outbox_cursor(&reader, shard).ok()?.source);
+                cursors.extend(positions.map(|position| Survivor {
+                    shard,
+                    node,
+                    position,
+                    follower_incarnation: None,
+                }));
+            }
+        }
+    }
+    cursors.retain(|it| cluster.replica_checker.is_on_true_history(it.shard, &it.position));
+    cursors
+}
+
+/// Demands that no shard has forked even for a moment, if one of these cursors has seen what it lost.
+pub fn check_cursors_came_first(cursors: &[Survivor], cluster: &Cluster) -> Checked {
+    for (&shard, &lost_index) in &cluster.model.data_loss.forked {
+        let evidence = cursors.iter().find(|it| {
+            (it.shard, it.position.history) == (shard, cluster.replica_checker.history(shard))
+                && it.position.entry.index >= lost_index
+        });
+        check!(
+            evidence.is_none(),
+            Promise::NoSilentLoss,
+            "shard {shard} has shown a fork at entry {lost_index}, despite the cursor {evidence:?}"
+        );
+    }
+    Ok(())
+}
+
 /// Demands that some copy of each lost shard still holds all that the best copy held just after the damage.
 pub fn check_best_copies(lost: &[ShardId], survivors: &[Survivor], cluster: &Cluster) -> Checked {
     let leaders = cluster.world.tier(Role::Leader).into_iter();

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use liana_model::cluster::Role;
+use liana_model::format::Format;
 use liana_model::{NodeId, RegionId, ShardId};
 use liana_store::Members;
 use liana_store::engine::MemoryEngine;
 
 use super::disk_damage::{DiskDamage, draw_block_in};
 use super::loss_checks::{
-    await_lost_shards, check_best_copies, check_forks, check_refusals, check_writes_to_forks,
-    find_absent_replicas, find_survivors,
+    await_lost_shards, check_best_copies, check_cursors_came_first, check_forks, check_refusals,
+    check_writes_to_forks, find_absent_replicas, find_cursors, find_survivors,
 };
 use super::repair::scrub_all;
 use crate::scenario::operator::Operator;
@@ -35,6 +36,7 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
     let leaders = scenario.cluster.world.tier(Role::Leader);
     let backups: BTreeMap<_, _> =
         leaders.iter().map(|&node| (node, scenario.cluster.world.back_up(node))).collect();
+    let mut hears_cursors = scenario.cluster.world.topology().format() >= Format::FLEET;
     let lost_period = scenario.random.in_range(SECOND..3 * SECOND);
     scenario.run_for(lost_period)?;
     scenario.read_everything()?;
@@ -49,6 +51,7 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
     // Old disks otherwise never fork while a leader that has seen more is away.
     if !away.is_empty() && scenario.operator.is_none() && scenario.random.one_in(2) {
         scenario.cluster.world.waive_outsiders();
+        hears_cursors = false;
     }
     let absent = find_absent_replicas(&scenario.cluster);
     apply_damage(shard, &damages, &backups, scenario)?;
@@ -56,6 +59,10 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
         restart_followers(&away, scenario)?;
     }
     let survivors = find_survivors(&scenario.cluster, &absent);
+    // To read a damaged disk here would find its damage early.
+    let mut witnesses = scenario.cluster.world.topology().staying_leaders().to_vec();
+    witnesses.retain(|node| hears_cursors && !damages.contains_key(node));
+    let cursors = find_cursors(&witnesses, &scenario.cluster);
     if away.is_empty() && scenario.random.one_in(3) {
         random_faults::run_with(random_faults::NON_DESTRUCTIVE_FAULTS, scenario)?;
     }
@@ -69,6 +76,7 @@ pub fn inject(scenario: &mut Scenario) -> Checked<Aftermath> {
         heal_except(&away, scenario)?;
     }
     let lost = await_lost_shards(&away, scenario)?;
+    check_cursors_came_first(&cursors, &scenario.cluster)?;
     let is_undetectable = check_forks(&lost, &survivors, &away, scenario)?;
     if is_undetectable {
         check_writes_to_forks(&lost, scenario)?;

@@ -1,0 +1,202 @@
+//! Asks every leader what its [outbox cursors](super::cursors) have seen of this shard, before restarted voters go on.
+//!
+//! Voters can lose a committed write only if most of them restart, and another shard's cursor may then be the only witness.
+//! So from [`Format::FLEET`] on there are two rules:
+//!
+//! 1. A candidate or a primary asks every leader once after it was opened, and again whenever it finds that voters have
+//!    restarted. It asks a leader that is out of reach when that one returns.
+//! 2. While the voters that have not restarted are no majority, nothing is elected or committed until every leader in reach
+//!    has answered. The first entry then [turns a position that the shard lacks into a verdict](super::evidence), before any
+//!    client sees that entry.
+//!
+//! Which leaders must be in reach is a matter for [`super::outsiders`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::cluster::{Role as Tier, Topology};
+use liana_model::format::Format;
+use liana_model::history::HistoryId;
+use liana_model::{Millis, NodeId, Now};
+use liana_protocol::peer::{Connections, CursorAnswer, CursorQuestion};
+
+use crate::raft::Role;
+use crate::read::CursorHolder;
+use crate::replica::Replica;
+
+/// A leader that takes this long to answer is named in the log.
+const SLOW_ANSWER: Millis = 5000;
+
+/// The leaders that have yet to answer a replica's present question.
+pub type Inquiry = BTreeMap<NodeId, UnheardLeader>;
+
+#[derive(Default)]
+pub struct UnheardLeader {
+    contact: Contact,
+    /// Those of its workers that have answered.
+    workers: BTreeSet<u32>,
+    /// It has answered once already, so nothing waits for it.
+    is_asked_again: bool,
+}
+
+#[derive(Default, PartialEq)]
+enum Contact {
+    #[default]
+    Untried,
+    OutOfReach,
+    /// At this time, on the present connection, which loses no message.
+    Asked(Millis),
+}
+
+impl Replica {
+    /// Whether the leader has answered for its cursors since this replica last had a reason to ask.
+    pub fn has_heard_cursors_of(&self, leader: NodeId) -> bool {
+        self.continuity.inquiry.as_ref().is_some_and(|unheard| !unheard.contains_key(&leader))
+    }
+
+    pub(crate) fn cursor_question(&self) -> CursorQuestion {
+        let restarts = self.restarts_of_voters().to_le_bytes();
+        let round = xxhash_rust::xxh3::xxh3_64_with_seed(&restarts, self.boot_nonce);
+        CursorQuestion { source: self.shard, history: self.history(), round }
+    }
+
+    /// The leaders to which the question must be sent now. It must be called on each tick.
+    pub(crate) fn take_leaders_to_ask(&mut self, connections: &mut Connections, now: Now) -> Vec<NodeId> {
+        self.review_doubtful_cursors(now);
+        let may_lead = matches!(self.raft.role(), Role::Candidate | Role::Primary) || self.is_sole_voter();
+        if !may_lead || self.inventory.diverged || !self.makes_inquiries() {
+            return Vec::new();
+        }
+        let node = &self.node;
+        let unheard = self.continuity.inquiry.get_or_insert_with(|| {
+            witnesses(&node.topology).map(|leader| (leader, UnheardLeader::default())).collect()
+        });
+        let (mut due, mut has_lost_contact) = (Vec::new(), false);
+        for (&leader, UnheardLeader { contact, .. }) in unheard {
+            if leader != node.id && !connections.want(leader) {
+                has_lost_contact |= std::mem::replace(contact, Contact::OutOfReach) != Contact::OutOfReach;
+            } else if !matches!(contact, Contact::Asked(_)) {
+                *contact = Contact::Asked(now.steady);
+                due.push(leader);
+            }
+        }
+        if has_lost_contact {
+            self.go_on_if_heard(connections);
+        }
+        due
+    }
+
+    /// Whether the group must not go on yet, if these of its voters have restarted.
+    pub(crate) fn awaits_cursors(&self, has_restarted: impl Fn(NodeId) -> bool) -> bool {
+        fail::fail_point!("election-before-cursors", |_| false);
+        let is_awaited = |it: &UnheardLeader| it.contact != Contact::OutOfReach && !it.is_asked_again;
+        !self.members().is_quorum(|voter| !has_restarted(voter))
+            && self.makes_inquiries()
+            && self.continuity.inquiry.as_ref().is_none_or(|unheard| unheard.values().any(is_awaited))
+    }
+
+    pub(crate) fn slow_witnesses(&self, now: Now) -> impl Iterator<Item = NodeId> {
+        let is_slow =
+            move |contact: &Contact| matches!(*contact, Contact::Asked(at) if now.since(at) > SLOW_ANSWER);
+        let unheard = self.continuity.inquiry.iter().filter(|_| !self.inventory.diverged).flatten();
+        unheard.filter(move |(_, it)| is_slow(&it.contact)).map(|(&leader, _)| leader)
+    }
+
+    /// Must be called once the answer's cursors have been judged.
+    pub(crate) fn note_cursor_answer(
+        &mut self,
+        leader: NodeId,
+        answer: &CursorAnswer,
+        connections: &mut Connections,
+    ) {
+        if !self.is_present_question(answer.question) {
+            return;
+        }
+        let Some(unheard) = &mut self.continuity.inquiry else { return };
+        let Some(UnheardLeader { workers, contact: Contact::Asked(_), .. }) = unheard.get_mut(&leader) else {
+            return;
+        };
+        workers.insert(answer.worker);
+        if workers.len() >= answer.workers as usize && !self.inventory.diverged {
+            unheard.remove(&leader);
+            self.go_on_if_heard(connections);
+        }
+    }
+
+    fn go_on_if_heard(&mut self, connections: &mut Connections) {
+        if !self.awaits_cursors(|_| true) {
+            self.share_evidence(connections);
+            self.count_early_votes();
+            self.count_recovering_acknowledgments();
+        }
+    }
+
+    /// A peer may apply the first entry before it hears the primary's verdict, so it must be able to reach its own.
+    fn share_evidence(&self, connections: &mut Connections) {
+        fail::fail_point!("cursor-not-shared-with-peers", |_| ());
+        if self.evidence.has_unreached_positions() {
+            self.send_status(|_| true, connections);
+        }
+    }
+
+    fn is_present_question(&self, question: CursorQuestion) -> bool {
+        fail::fail_point!("old-cursor-answer-counts", |_| true);
+        question == self.cursor_question()
+    }
+
+    /// The connection to the leader has changed, so a question or its answer may be lost.
+    pub(crate) fn repeat_question(&mut self, leader: NodeId) {
+        let Some(unheard) = &mut self.continuity.inquiry else { return };
+        fail::fail_point!("absent-leader-never-asked", |_| _ = unheard.remove(&leader));
+        if let Some(leader) = unheard.get_mut(&leader) {
+            *leader = UnheardLeader { is_asked_again: leader.is_asked_again, ..UnheardLeader::default() };
+        }
+    }
+
+    /// The leader may have another disk than the one for which it has answered.
+    pub(crate) fn ask_again(&mut self, leader: NodeId) {
+        fail::fail_point!("returned-disk-not-asked", |_| ());
+        if let Some(unheard) = &mut self.continuity.inquiry {
+            unheard
+                .entry(leader)
+                .or_insert(UnheardLeader { is_asked_again: true, ..UnheardLeader::default() });
+        }
+    }
+
+    /// Must be called before a config is adopted. An old disk's config may lack leaders that have long had shards.
+    pub(crate) fn follow_leaders(&mut self, next: &Topology) {
+        let known = &self.node.topology;
+        if let Some(unheard) = self.continuity.inquiry.as_mut().filter(|_| next.epoch() != known.epoch()) {
+            unheard.retain(|&leader, _| !next.is_removed(leader));
+            let added = witnesses(next).filter(|&leader| usize::from(leader) >= known.nodes().len());
+            unheard.extend(added.map(|leader| (leader, UnheardLeader::default())));
+        }
+    }
+
+    /// The replica's own copies, as witnesses for other shards.
+    pub fn cursor_holders(&self) -> impl Iterator<Item = CursorHolder> {
+        let unapplied = self.applied().index + 1..self.raft.last_index() + 1;
+        let quarantined = self.inventory.quarantined().iter().map(|copy| CursorHolder {
+            prefix: self.inventory.prefix_of(copy.number),
+            unapplied: 0..0,
+            is_quarantined: true,
+        });
+        quarantined.chain([CursorHolder { prefix: self.prefix(), unapplied, is_quarantined: false }])
+    }
+
+    /// The catalog has no outbox, and all the shards of a lone leader go back in time together. A new history
+    /// [can judge a cursor](Replica::judge_cursor) only once its voters have joined it.
+    fn makes_inquiries(&self) -> bool {
+        let topology = &self.node.topology;
+        topology.format() >= Format::FLEET
+            && self.shard != topology.catalog_shard()
+            && self.history() != HistoryId::NONE
+            && !self.members().awaits_voters
+            && witnesses(topology).any(|leader| leader != self.node.id)
+    }
+}
+
+/// A leader that is leaving may still have copies.
+fn witnesses(topology: &Topology) -> impl Iterator<Item = NodeId> {
+    let nodes = 0..topology.nodes().len() as NodeId;
+    nodes.filter(|&node| topology.node(node).role == Tier::Leader && !topology.is_removed(node))
+}

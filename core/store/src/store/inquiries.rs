@@ -1,0 +1,69 @@
+//! Collects the questions of the replicas' [inquiries](crate::replica::recovery::inquiry), and passes them the answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use liana_model::{NodeId, Now};
+use liana_protocol::peer::{Connections, CursorAnswer, CursorQuestion};
+
+use super::Store;
+use crate::engine::Result;
+use crate::timeouts::OUTSIDER_WARNING_TICKS;
+
+impl Store {
+    /// The questions that must now be sent to each leader, which may be this one. It must be called on each tick.
+    pub fn take_cursor_questions(
+        &mut self,
+        connections: &mut Connections,
+        now: Now,
+    ) -> BTreeMap<NodeId, Vec<CursorQuestion>> {
+        let mut questions = BTreeMap::<_, Vec<_>>::new();
+        for replica in self.replicas.values_mut() {
+            for leader in replica.take_leaders_to_ask(connections, now) {
+                questions.entry(leader).or_default().push(replica.cursor_question());
+            }
+        }
+        if self.ticks.is_multiple_of(OUTSIDER_WARNING_TICKS) {
+            self.warn_of_slow_witnesses(now);
+        }
+        questions
+    }
+
+    fn warn_of_slow_witnesses(&self, now: Now) {
+        let slow = self.replicas().flat_map(|replica| replica.slow_witnesses(now));
+        let names = BTreeSet::from_iter(slow.map(|leader| &*self.topology().node(leader).name));
+        if !names.is_empty() {
+            tracing::warn!(
+                unheard = Vec::from_iter(names).join(", "),
+                "these leaders are slow to read their outbox cursors, for which restarted voters wait; check their disks"
+            );
+        }
+    }
+
+    /// Judges the cursors, which are evidence whichever question they answer. That may replace the replica.
+    pub fn receive_cursors(
+        &mut self,
+        leader: NodeId,
+        answer: &CursorAnswer,
+        connections: &mut Connections,
+        now: Now,
+    ) -> Result<()> {
+        let shard = answer.question.source;
+        for &cursor in &answer.cursors {
+            if let Some(position) = self.replicas.get_mut(&shard).and_then(|it| it.weigh_cursor(cursor, now))
+            {
+                self.observe_leaders_position(shard, position)?;
+            }
+        }
+        let Some(replica) = self.replicas.get_mut(&shard) else { return Ok(()) };
+        replica.note_cursor_answer(leader, answer, connections);
+        if self.is_writable() {
+            self.needs_flush.insert(shard);
+        }
+        Ok(())
+    }
+
+    /// The leader has opened copies since it last answered, so every replica must ask it again.
+    pub fn ask_again(&mut self, leader: NodeId) {
+        self.replicas.values_mut().for_each(|replica| replica.ask_again(leader));
+    }
+}

@@ -464,7 +464,7 @@ ways of choosing a source, which [one rule](source-selection-rule.md) has since 
 ## An audit that can be repeated
 
 Every earlier auditor threw the recorder away, and none had covered blocks, the feed, purges, backups as a cut, `liana follow`, signed tokens or upgrades together under faults.
-This auditor listed the promises afresh, and wrote [a recorder and a checker that stay in the repository](../testing/audit). Its README maps each promise to a check, and lists those that it leaves to other tests.
+This auditor listed the promises afresh, and wrote a recorder and a checker, which were later [merged into another](one-history-checker.md). Its README at d155d02d maps each promise to a check, and lists those that it leaves to other tests.
 
 **The checker takes the order of writes from the change feed.** Versions in replies would order only the acknowledged writes, and only one side of each link. The feed also places the writes that ended
 in `UNKNOWN`, which are the interesting ones for blocks. The price is that the feed must itself be checked, in both directions: every acknowledged write is in it, and every entry was asked for, once.

@@ -1,1 +1,0 @@
-"""Runs clusters through faults, and writes down what clients send and get. It judges nothing."""

@@ -1,0 +1,67 @@
+"""Says which checks each kind of run makes.
+
+The checks of every profile are in judge.py. This folder adds those of the drills, each with the lie that
+shows that it can fail. A run fails if one of its `required` checks has no case, or passes after its lie.
+"""
+
+from collections import namedtuple
+
+import judge
+
+from checks import backups, feed, follow, loss, purges, writes
+
+Selection = namedtuple("Selection", "required optional")
+
+
+def checks_in(*modules):
+    return [check for module in modules for check in judge.CHECKS if check.__module__ == module.__name__]
+
+
+def without(checks, *excepted):
+    return [check for check in checks if check not in excepted]
+
+
+GENERAL = checks_in(judge)
+
+# These need a certain client or profile, or a coincidence that a short run may lack.
+INCIDENTAL = [
+    judge.a_client_never_goes_back,
+    judge.the_clients_relay_the_final_feed,
+    judge.a_home_region_writes_while_another_is_away,
+    judge.a_block_on_one_shard_is_one_step,
+]
+SPEED = [judge.most_writes_are_visible_within_a_second, judge.most_changes_reach_a_consumer_within_a_second]
+DURING_A_LONG_FAULT = [
+    judge.writes_resume_within_five_seconds,
+    judge.a_region_that_is_cut_off_answers,
+    writes.no_write_waits_for_the_heal,
+]
+AVAILABILITY = [
+    *DURING_A_LONG_FAULT,
+    judge.no_read_fails_in_a_healthy_cluster,
+    judge.no_write_fails_in_a_healthy_cluster,
+    judge.every_command_is_answered_within_five_seconds,
+]
+WITH_TOOLS = without(
+    checks_in(judge, writes, feed, purges, backups, follow),
+    *INCIDENTAL,
+    *SPEED,
+    feed.trimmed_names_its_stream,
+)
+WITHOUT_THE_FINAL_FEED = [
+    *without(checks_in(feed), feed.entry_ids_count_up),
+    judge.every_command_is_answered_within_five_seconds,
+    judge.nodes_and_tools_work,
+]
+
+SELECTIONS = {
+    "general": Selection([], GENERAL),
+    # A busy machine may be late or refuse, but must never give a wrong answer.
+    "safety": Selection(
+        without(GENERAL, *INCIDENTAL, *SPEED, *AVAILABILITY), [judge.a_block_on_one_shard_is_one_step]
+    ),
+    "tools": Selection(WITH_TOOLS, INCIDENTAL + SPEED),
+    "churn": Selection(without(WITH_TOOLS, *checks_in(follow), *DURING_A_LONG_FAULT), INCIDENTAL + SPEED),
+    "retention": Selection(WITHOUT_THE_FINAL_FEED, []),
+    "loss": Selection(checks_in(loss) + WITHOUT_THE_FINAL_FEED, []),
+}

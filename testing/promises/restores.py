@@ -1,0 +1,34 @@
+"""Restores some of a run's backups into standalone servers, and records what each holds."""
+
+import asyncio
+import shutil
+
+from faults import start_server, stop_server
+from wire import Log, code, connect, load
+
+
+async def read_restored(log, port, name, queries, token):
+    connection = await connect(log, {"name": "restored", "client": port}, "resp", "restored")
+    for start in range(0, len(queries), 200):
+        await connection.read(queries[start : start + 200], k="restored", backup=name)
+    # The restored server is another cluster, so it must refuse the first one's token.
+    await connection.raw("OBJ.GET", 1, "SESSION", token, k="bad input")
+    connection.close()
+
+
+def record(cluster, history, queries, most):
+    events = load(history, "steady*")
+    names = [event["name"] for event in events if event["k"] == "backup" and not event["status"]]
+    token = next(event["r"][0][2] for event in events if event["k"] == "write" and not code(event["r"]))
+    log, port, folder = Log(history / "restored.jsonl"), cluster.port + 980, history.parent
+    ports = ["--port", port, "--http-port", port + 1, "--cluster-port", port + 2, "--peer-port", port + 3]
+    command = [cluster.program, "serve", "--data", folder / "restored", "--memory", "128MiB", "--threads", 1]
+    for name in names[:: -(len(names) // -most) or 1]:
+        server = start_server(command + ports, folder / "restored.log", {})
+        try:
+            cluster.must("restore", "--connect", f"127.0.0.1:{port}", folder / "backups" / name)
+            asyncio.run(read_restored(log, port, name, queries, token))
+        finally:
+            stop_server(server)
+        shutil.rmtree(folder / "restored")
+    log.file.close()

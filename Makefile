@@ -16,7 +16,8 @@ LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
 
 export PATH := $(PATH):$(HOME)/.cargo/bin
 
-.PHONY: build demo help lint check test test-cluster-clients planted-defects upgrade-trial audit promises defects fuzz disk-trials model-check
+.PHONY: build demo help lint check test test-cluster-clients seeds planted-defects upgrade-trial promises defects fuzz disk-trials model-check
+.PHONY: step-compile step-seeds step-assertions step-dependencies step-protocols step-clients step-history step-disks step-known-issues
 .PHONY: dist test-dist bench bench-disk bench-stalls
 
 ##@ Build and try
@@ -52,18 +53,48 @@ lint: ## Check formatting, lints and the code's documentation
 check: lint ## Run the lints and the fast tests, which take under a minute once built
 	cargo test $(CARGO_FLAGS) --lib --test stories -- $(addprefix --skip ,$(SLOW_TESTS) $(LEFT_OUT))
 
-test: build lint ## Run the lints and every test, as CI does
-	@scripts/install.sh postgres
+# What does not depend on real time shares the cores. The Rust tests then have them all, and each suite has its own.
+test: ## Run the lints and every test, as CI does
+	@for purpose in build test venv postgres node go browser; do scripts/install.sh $$purpose || exit; done
+	@$(MAKE) --no-print-directory --jobs step-compile step-seeds step-assertions step-dependencies
 	cargo test $(CARGO_FLAGS) -- $(addprefix --skip ,$(LEFT_OUT))
+	@scripts/test/side-by-side.sh step-protocols step-clients step-history step-disks step-known-issues
+	$(if $(LEFT_OUT),@echo "NOT RUN without root: the tests of full disks and power cuts and of the known issues.")
+
+# The steps of `make test`. Those that run side by side build nothing, and each has ports of its own.
+
+step-compile: lint build
+	cargo test $(CARGO_FLAGS) --no-run
+
+step-seeds: build
 	target/release/liana-sim --seeds 0..2000
 	target/release/liana-sim --damage --seeds 0..500
-	target/release/liana-disk-trials damage --trials 20 --jobs 6
-	$(if $(LEFT_OUT),,target/release/liana-disk-trials power --trials 6 --jobs 3)
+
+step-assertions:
+	scripts/test/assertions.sh --seeds 0..200
+	scripts/test/assertions.sh --damage --seeds 0..50
+	scripts/test/planted-defects.sh --quick
+
+step-dependencies:
 	@scripts/test/dependencies.sh
-	@scripts/test/conformance.sh
-	@scripts/test/http.sh
-	@scripts/test/clients.sh
-	$(if $(LEFT_OUT),@echo "NOT RUN without root: the tests of full disks and power cuts and of the known issues.",@scripts/test/known-issues.sh)
+	@cd clients/typescript && npm ci --no-audit --no-fund
+
+step-protocols:
+	@PORT=14000 scripts/test/conformance.sh
+	@PORT=14000 scripts/test/http.sh
+
+step-clients:
+	@PORT=18000 scripts/test/clients.sh
+
+step-history:
+	python3 -B testing/promises/run.py target/release/liana short --seed 1 --port 24000
+
+step-disks:
+	target/release/liana-disk-trials damage --trials 20 --jobs 6 --port 22000
+	$(if $(LEFT_OUT),,target/release/liana-disk-trials power --trials 6 --jobs 3 --port 22000)
+
+step-known-issues:
+	$(if $(LEFT_OUT),,@scripts/test/known-issues.sh)
 
 ##@ Longer tests
 
@@ -73,6 +104,10 @@ test-cluster-clients: build ## Test all five Redis Cluster clients, including th
 test-dist: dist ## Install and run each part of a release, as root; it needs containers
 	@scripts/test/dist.sh
 
+seeds: ## Simulate 2,500 seeds that are new each day, with debug assertions and overflow checks
+	first=$$(date +%y%m%d0000) && scripts/test/assertions.sh --seeds $$first..$$((first + 2000)) && \
+	    scripts/test/assertions.sh --damage --seeds $$first..$$((first + 500))
+
 planted-defects: ## Show that the simulator catches each planted defect
 	@scripts/test/planted-defects.sh
 
@@ -80,15 +115,10 @@ upgrade-trial: build ## Upgrade a cluster from the previous format's build, and 
 	@scripts/build-previous.sh
 	@scripts/test/upgrade.sh
 
-audit: build ## Record clients' histories under faults, disk damage and load, and check them independently
-	@scripts/install.sh postgres
-	@scripts/build-previous.sh
-	testing/audit/audit.py $(AUDIT)
-
 promises: build ## Record clients' histories in many kinds of cluster, and check them against the list of promises
 	@scripts/test/promises.sh $(PROFILES)
 
-defects: build ## Run the reproduction of every defect that was ever found on real processes, as root
+defects: build ## Run the reproduction of every fixed bug on real processes, as root
 	@scripts/test/defects.sh $(DEFECTS)
 
 fuzz: build ## Send random tokens, client commands and peer messages

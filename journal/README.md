@@ -128,6 +128,8 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Model checking our changes to Raft](model-checking.md): a model of one shard, the bugs that it found, and what fails without each rule.
 - [`liana verify`: checking the promises from the clients' side](history-checker.md): how it checks every read, and the planted defects that it caught and missed.
 - [Independent audits of the promises](audit.md): each promise attacked by someone who had not written the code, and reviews of the tests that changed.
+- [One Python history checker in place of two](one-history-checker.md): where each check went, and why a backup need not be a prefix of the feed.
+- [What CI runs, and why it can fail](tests-that-can-fail.md): expected failures, debug assertions and planted defects, within its time.
 - [Bugs that were found, with their causes and fixes](bugs-found.md): what found each bug, and the failures for which we changed a test.
 - [Running a cluster on one machine: `liana dev`](local-cluster.md): how a TCP relay injects delays and network partitions.
 - [Running on real machines](real-machines.md): why 100 nodes carried less than 25, and what power cuts and wrong clocks found.

@@ -2,6 +2,7 @@
 # Shows that the simulator can fail. It turns on each defect of testing/sim/planted-defects.txt (or those named), and expects
 # the seeds or the stories of `make test` to catch it. JOBS defects run at once, one for each core by default.
 #
+# With --quick, as in `make test`, it tries only the defects that name a story, and that story must catch each.
 # With --check, it only makes sure that the list and the code name the same defects.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
@@ -15,14 +16,17 @@ if [ "${1:-}" = --check ]; then
     exit
 fi
 
-# A folder of its own keeps the fail points out of the ordinary build.
-export CARGO_TARGET_DIR=${CARGO_TARGET_DIR:-target}/planted-defects CARGO_PROFILE_RELEASE_LTO=off RUST_BACKTRACE=0
-flags=(--release --locked -p liana-sim --features planted-defects)
-cargo build --quiet "${flags[@]}"
-stories=$(cargo test "${flags[@]}" --test stories --no-run 2>&1 | sed -n 's/.*Executable.*(\(.*\))$/\1/p')
-[ -x "$stories" ] || { echo "error: the simulator's tests do not build" >&2 && exit 1; }
+. scripts/lib/checked-sim.sh
+build_checked_sim
+export RUST_BACKTRACE=0
 
-"$stories" >/dev/null || { echo "error: the stories fail with no defect, so a failure would prove nothing" >&2 && exit 1; }
+quick= baseline=()
+if [ "${1:-}" = --quick ]; then
+    quick=yes baseline=(--exact $(sed -n 's/^  *//p' $list))
+    set -- $(awk '/^ / { print name } { name = $1 }' $list)
+fi
+output=$("$stories" --quiet "${baseline[@]}") ||
+    { echo "$output"$'\n'"error: the stories fail with no defect, so a failure would prove nothing" >&2 && exit 1; }
 
 try_defect() {
     local seeds=(--seeds 0..2000) story caught
@@ -30,12 +34,12 @@ try_defect() {
     export LIANA_PLANTED_DEFECT=$1
     story=$(grep -A1 "^$1 " $list | sed -n 's/^  *//p')
     failed_story() { "$stories" --test-threads 1 "$@" 2>&1 | grep -m1 '^test .*FAILED$'; }
-    caught=$([ -n "$story" ] && failed_story --exact "$story") ||
-        caught=$("$CARGO_TARGET_DIR/release/liana-sim" "${seeds[@]}" --threads 1 --failures 1 2>&1 | grep -m1 '^seed ') ||
+    caught=$([ -n "$story" ] && failed_story --exact "$story") || [ -n "$quick" ] ||
+        caught=$("$sim" "${seeds[@]}" --threads 1 --failures 1 2>&1 | grep -m1 '^seed ') ||
         caught=$(failed_story) || true
     printf '%-34s %.150s\n' "$1" "${caught:-NOT CAUGHT}"
     [ -n "$caught" ]
 }
 export -f try_defect
-export list stories
+export list quick sim stories
 printf '%s\n' ${*:-$(listed)} | xargs -P "${JOBS:-$(nproc)}" -I {} bash -c 'try_defect {}'

@@ -14,7 +14,7 @@ use liana_model::list::Link;
 use liana_model::object::MAX_DATA;
 
 /// An entry is large if it may write more data than this.
-pub(crate) const LARGE_BYTES: usize = 2 << 20;
+const LARGE_BYTES: usize = 2 << 20;
 /// Outside a block, a merge into a larger object than this is refused once its entry has cost half a megabyte.
 const SINGLE_MERGE_BYTES: usize = 16 << 10;
 
@@ -47,8 +47,6 @@ pub(crate) struct LargeEntryTurn {
     is_queued: bool,
     /// The worker has applied a large entry, which the engine may not have yet.
     is_used: bool,
-    /// The replica that keeps the turn from one flush to the next, because it holds much of its entry's output.
-    pub kept_by: Option<ShardId>,
     /// The replicas whose next entry waits for the turn.
     pub waiting: BTreeSet<ShardId>,
 }
@@ -64,7 +62,7 @@ impl LargeEntryTurn {
         if !std::mem::replace(&mut self.is_queued, true) {
             workers.push_back(self.worker);
         }
-        let may_use = workers.front() == Some(&self.worker) && self.kept_by.is_none();
+        let may_use = workers.front() == Some(&self.worker);
         if may_use {
             self.is_used = true;
         } else {
@@ -73,14 +71,9 @@ impl LargeEntryTurn {
         may_use
     }
 
-    /// The shard's replica no longer keeps the turn, if it did.
-    pub fn release(&mut self, shard: ShardId) {
-        self.kept_by.take_if(|keeper| *keeper == shard);
-    }
-
-    /// Leaves the queue, unless a replica keeps the turn, or still waits for an unused one. The engine must not be behind.
+    /// Leaves the queue, unless a replica still waits for an unused turn. The engine must not be behind.
     pub fn pass_on(&mut self) {
-        if self.is_queued && self.kept_by.is_none() && (self.is_used || self.waiting.is_empty()) {
+        if self.is_queued && (self.is_used || self.waiting.is_empty()) {
             self.queue.workers().retain(|&worker| worker != self.worker);
             self.is_queued = false;
             self.is_used = false;

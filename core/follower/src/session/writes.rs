@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use liana_health::Stage;
 use liana_model::Now;
 use liana_model::access::Access;
-use liana_model::format::Format;
 use liana_protocol::resp::{Code, Error, WriteRequest};
 
 use super::block_order::{Cluster, Released};
@@ -101,12 +100,11 @@ impl Session {
         };
         job.propose_if_away(view.topology());
         let has_no_outage = |shard| view.shared.route_status(shard).outage.is_none();
-        let may_reroute = view.topology().format() >= Format::SAFEGUARDS;
         let cluster = Cluster {
             topology: view.topology(),
             me: view.me(),
             now: thread.now.steady,
-            may_reroute: &|shard| may_reroute && has_no_outage(shard),
+            may_reroute: &has_no_outage,
         };
         if let Some(job) = self.block_order.admit(job, &cluster, &view.shared.held_writes) {
             thread.jobs.push(PartitionJob(JobKind::Write(job)));

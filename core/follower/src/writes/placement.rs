@@ -5,7 +5,6 @@ use liana_model::access::Access;
 use liana_model::block::{BlockWrite, digest_at_delegate};
 use liana_model::cluster::Topology;
 use liana_model::command::Operation;
-use liana_model::format::Format;
 use liana_model::once::{Once, Placement, strong_digest};
 
 use crate::job::{Path, Placing, WantedHome, WriteJob};
@@ -34,8 +33,7 @@ impl WriteJob {
 
     /// If a new id is bound for a shard that has left its region, proposes shards that are at home, and returns true.
     pub(crate) fn propose_if_away(&mut self, topology: &Topology) -> bool {
-        // In an older format, the retry of a write that was made cannot be told from a first attempt.
-        if self.homes.is_empty() || topology.format() < Format::SAFEGUARDS {
+        if self.homes.is_empty() {
             return false;
         }
         if self.homes.iter().flatten().any(|home| home.lacks_shard(topology)) {

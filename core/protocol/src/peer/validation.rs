@@ -7,7 +7,6 @@ use liana_model::block::{self, Block, BlockWrite};
 use liana_model::catalog::LinkType;
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Command, LinkEdit, ObjectEdit, Operation};
-use liana_model::format::Format;
 use liana_model::list::Link;
 use liana_model::once::Placement;
 use liana_model::query::Query;
@@ -39,11 +38,7 @@ pub(super) fn is_valid(message: &Message, topology: &Topology) -> bool {
 /// Whether the proposal needs a format that this leader has not seen finalised. A replica of the previous release could
 /// not decode it. A working follower may have heard of the format first, so it must be allowed to try again.
 pub fn is_ahead_of_format(proposal: &Proposal, topology: &Topology) -> bool {
-    let Some(write) = proposal.command.as_write() else { return false };
-    let needs_safeguards = matches!(proposal.command, Command::Pipelined(..))
-        || write.once.is_some_and(|once| once.key_hash.is_some());
-    write.operation.access().format() > topology.format()
-        || (needs_safeguards && topology.format() < Format::SAFEGUARDS)
+    proposal.command.as_write().is_some_and(|write| write.operation.access().format() > topology.format())
 }
 
 fn is_slot_of(slot: Slot, shard: ShardId, topology: &Topology) -> bool {

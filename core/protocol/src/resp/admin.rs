@@ -2,7 +2,7 @@
 
 use liana_model::cluster::Topology;
 use liana_model::command::{AdminCommand, Fence, Operation};
-use liana_model::format::{Format, Formats};
+use liana_model::format::Formats;
 use liana_model::scan::{Cursor, Scan};
 use liana_model::{Key, NodeId, ShardId};
 
@@ -36,40 +36,22 @@ pub(super) fn admin_command(name: &[u8], arguments: &mut Arguments) -> Parsed<Op
         b"SHARD.PAUSE" => AdminCommand::Pause(arguments.number("the milliseconds")?),
         b"SHARD.FENCE" => AdminCommand::RaiseFence(fence(arguments)?),
         b"SHARD.WATCH" => {
-            require_safeguards("SHARD.WATCH", arguments)?;
             let list = Key::list(arguments.number("id1")?, arguments.link_type()?.id);
             AdminCommand::WatchLink(list, arguments.number("id2")?)
         }
-        b"SHARD.OPENCUT" => {
-            require_safeguards("SHARD.OPENCUT", arguments)?;
-            AdminCommand::OpenCut(arguments.number("the cut's number")?)
-        }
-        b"SHARD.HISTORY" => {
-            require_safeguards("SHARD.HISTORY", arguments)?;
-            AdminCommand::History
-        }
-        b"SHARD.READCUT" => {
-            require_safeguards("SHARD.READCUT", arguments)?;
-            AdminCommand::ReadCut {
-                view: arguments.number("the read view")?,
-                page: arguments.number("the page")?,
-            }
-        }
+        b"SHARD.OPENCUT" => AdminCommand::OpenCut(arguments.number("the cut's number")?),
+        b"SHARD.HISTORY" => AdminCommand::History,
+        b"SHARD.READCUT" => AdminCommand::ReadCut {
+            view: arguments.number("the read view")?,
+            page: arguments.number("the page")?,
+        },
         _ => AdminCommand::ReserveIds(arguments.number("the id")?),
     };
     arguments.end().map(|()| Operation::AdminCommand { shard: target, admin_command })
 }
 
 pub(super) fn fence(arguments: &mut Arguments) -> Parsed<Fence> {
-    require_safeguards("a fence", arguments)?;
     Ok(Fence { name: arguments.number("the fence's name")?, number: arguments.number("the fence's number")? })
-}
-
-pub(super) fn require_safeguards(subject: &str, arguments: &Arguments) -> Parsed<()> {
-    if arguments.topology.format() < Format::SAFEGUARDS {
-        return Err(invalid(format!("{subject} needs format 10; see liana upgrade finalize")));
-    }
-    Ok(())
 }
 
 pub(super) fn reconfigure(arguments: &mut Arguments) -> Parsed<Operation> {

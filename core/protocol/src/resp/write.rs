@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use liana_model::catalog::LinkType;
 use liana_model::command::{Fence, LinkEdit, ObjectEdit, Operation};
-use liana_model::format::Format;
 use liana_model::list::Link;
 use liana_model::once::{Once, secure_hash};
 use liana_model::purge::PurgeTarget;
@@ -76,9 +75,7 @@ fn definition(arguments: &mut Arguments) -> Parsed<Operation> {
     while let Some(word) = arguments.next() {
         match Keyword::new(word).as_bytes() {
             b"INVERSE" => set_once(&mut inverse, arguments.name("the inverse type")?.into(), word)?,
-            b"NUMBER" if arguments.topology.format() >= Format::SAFEGUARDS => {
-                set_once(&mut number, arguments.number("the type's number")?, word)?
-            }
+            b"NUMBER" => set_once(&mut number, arguments.number("the type's number")?, word)?,
             _ => return Err(unexpected(word)),
         }
     }
@@ -199,7 +196,6 @@ fn with_options(mut operation: Operation, arguments: &mut Arguments) -> Parsed<W
 }
 
 fn link_digests(arguments: &mut Arguments) -> Parsed<[u64; 2]> {
-    admin::require_safeguards("IFLINK", arguments)?;
     Ok([arguments.number("the link's digest")?, arguments.number("the inverse's digest")?])
 }
 

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use liana_model::change::Change;
 use liana_model::cluster::Topology;
 use liana_model::command::{Command, Digest, Operation, Outcome, Receipt, Refusal, Write};
-use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::lanes::Lane;
 use liana_model::pipeline::Handling;
@@ -18,7 +17,6 @@ use super::feed_state::FeedWriter;
 use super::members::Members;
 use super::outbox_backlog::OutboxBacklog;
 use super::prefetch::Rows;
-use super::recent_destinations::RecentDestinations;
 use super::unfinished_purges::Purges;
 use super::upcoming_ids::UpcomingIds;
 use crate::engine::{CopyPrefix, Result};
@@ -30,7 +28,6 @@ pub(super) struct Applier<'a> {
     pub members: &'a Members,
     pub backlogs: &'a mut BTreeMap<ShardId, OutboxBacklog>,
     pub backlog_checksum: &'a mut u64,
-    pub recent_destinations: &'a mut RecentDestinations,
     pub highest_type: &'a mut Option<TypeId>,
     pub watches_until: &'a mut Millis,
     pub types_reserved_in: &'a mut HistoryId,
@@ -43,8 +40,6 @@ pub(super) struct Applier<'a> {
     pub feed: &'a mut FeedWriter,
     /// How many bytes of stored data the entry's commands have processed. See [`MAX_COST`](super::MAX_COST).
     pub cost: &'a mut usize,
-    /// Further cost, which only decides when the flush ends, and so need not be the same in every release.
-    pub uncharged_cost: &'a mut usize,
 }
 
 impl Applier<'_> {
@@ -113,8 +108,7 @@ impl Applier<'_> {
         if shard != self.prefix.shard || (shard == self.topology.catalog_shard() && !fits_catalog) {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
         }
-        // The follower has the new format, so this shard will have it in a moment.
-        if self.applied.format < Format::SAFEGUARDS && operation.is_fence_or_watch() {
+        if self.applied.has_old_rules() && operation.is_fence_or_watch() {
             return Ok(Outcome::Refused(Refusal::Overloaded).into());
         }
         let operation = match operation {
@@ -187,8 +181,9 @@ impl Applier<'_> {
 
     /// Advances the watermark, and returns the version for the next write.
     pub fn next_version(&mut self) -> Version {
-        let AppliedState { format, history, outbox_start, last_id, watermark, .. } = self.applied;
-        watermark.version = if *format >= Format::SAFEGUARDS {
+        let has_lanes = !self.applied.has_old_rules();
+        let AppliedState { history, outbox_start, last_id, watermark, .. } = self.applied;
+        watermark.version = if has_lanes {
             Lane::of((*outbox_start > 0).then_some(*history), *last_id).next_after(watermark.version)
         } else {
             watermark.version.saturating_add(1)

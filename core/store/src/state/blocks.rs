@@ -2,7 +2,6 @@
 
 use liana_model::block::{self, Block, BlockPart, BlockWrite, WriteIndex};
 use liana_model::command::{Digest, OutboxPayload, Outcome, Refusal};
-use liana_model::format::Format;
 use liana_model::{Id, ShardId};
 
 use super::applier::Applier;
@@ -75,7 +74,7 @@ impl Applier<'_> {
             BlockWrite::Object { id, .. } if write.is_conditional() => Some(*id),
             _ => None,
         };
-        let is_in_force = self.applied.format >= Format::SAFEGUARDS;
+        let is_in_force = !self.applied.has_old_rules();
         writes.iter().filter_map(id_of).filter(|_| is_in_force).collect()
     }
 

@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use liana_model::block::{BlockPart, BlockWrite};
 use liana_model::command::{AdminCommand, Command, InverseWrite, LinkEdit, ObjectEdit, Operation, Outcome};
 use liana_model::cut::{CutMarker, LateWrite};
-use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::scan::ReadViewId;
 use liana_model::{Id, Millis, ShardId};
@@ -61,7 +60,7 @@ impl StateMachine {
                 _ => None,
             },
         };
-        let is_in_force = self.applied.format.max(payload.format) >= Format::SAFEGUARDS;
+        let is_in_force = !(self.applied.has_old_rules() && payload.format.is_retired());
         payload.commands.iter().filter_map(number_in).max().filter(|&it| is_in_force && it > self.cut.number)
     }
 

@@ -1,4 +1,4 @@
-//! A row for every term that a history has had, from [`Format::SAFEGUARDS`] on.
+//! A row for every term that a history has had, from format 10 on.
 //!
 //! The [failover log](liana_model::history::FailoverLog) is in memory, so it must forget. A witness of a loss may be away
 //! for any number of terms, and these rows judge its position then. They also say at which index each term ended, which
@@ -6,7 +6,6 @@
 
 use liana_model::Version;
 use liana_model::cluster::LogPosition;
-use liana_model::format::Format;
 use liana_model::history::{Relation, ShardPosition};
 use serde::{Deserialize, Serialize};
 
@@ -27,7 +26,7 @@ impl StateMachine {
     /// Must be called before the first entry of a later term is applied.
     pub(super) fn record_end_of_term(&self, batch: &mut WriteBatch) {
         fail::fail_point!("old-terms-forgotten", |_| ());
-        if self.applied.format >= Format::SAFEGUARDS {
+        if !self.applied.has_old_rules() {
             let ShardPosition { nonce, entry, version, .. } = self.position();
             let began_after = self.failover_log.last_end_before(Version::MAX).unwrap_or(0);
             let ended = EndedTerm { last_entry: entry, nonce, began_after };

@@ -7,7 +7,6 @@
 use liana_model::command::{
     Digest, InverseWrite, LinkEdit, Operation, OutboxPayload, Outcome, Receipt, VersionRequest, link_digest,
 };
-use liana_model::format::Format;
 use liana_model::{Id, Key, ShardId};
 
 use super::applier::Applier;
@@ -123,7 +122,7 @@ impl Applier<'_> {
 
     /// A recovery may have left the link on the other shard alone, where a delete must still find and remove it.
     fn deletes_either_side(&self, edit: &LinkEdit) -> bool {
-        *edit == LinkEdit::Delete && self.applied.format >= Format::SAFEGUARDS
+        *edit == LinkEdit::Delete && !self.applied.has_old_rules()
     }
 
     /// The entry's time, in Unix milliseconds.

@@ -29,7 +29,7 @@ impl Applier<'_> {
         mut write: InverseWrite,
         receipt: Receipt,
     ) -> CommandResult {
-        let is_in_force = self.applied.format >= Format::SAFEGUARDS;
+        let is_in_force = !self.applied.has_old_rules();
         let digest = match &mut write.assignments[..] {
             [_, LinkAssignment { value: Some((time, data)), .. }]
                 if is_in_force && data.len() > MAX_SENT_BYTES =>

@@ -10,7 +10,6 @@
 
 use liana_model::cluster::Topology;
 use liana_model::command::OutboxWrite;
-use liana_model::format::Format;
 use liana_model::history::{FailoverLog, HistoryId};
 use liana_model::{NodeId, TypeId, Version, new_ids};
 
@@ -68,9 +67,7 @@ impl StateMachine {
         self.restart_feed(batch);
         if self.prefix.shard == topology.catalog_shard() {
             self.keep_latest_config(topology, batch)?;
-            if topology.format() >= Format::SAFEGUARDS {
-                self.reserve_type_numbers(new.highest_type, batch)?;
-            }
+            self.reserve_type_numbers(new.highest_type, batch)?;
         }
         self.failover_log = FailoverLog::default();
         batch.clear(Space::Graph, self.prefix.ended_terms_from(0));

@@ -8,7 +8,6 @@ use liana_model::catalog::Catalog;
 use liana_model::change::{Change, Effect};
 use liana_model::command::{ObjectEdit, Outcome, Receipt, Refusal};
 use liana_model::feed::FeedChange;
-use liana_model::format::Format;
 use liana_model::object::{MAX_DATA, Object};
 use liana_model::{Id, Key, TypeId, Version, json};
 
@@ -63,17 +62,11 @@ impl Applier<'_> {
     /// Makes an edit of a committed block, whose conditions have been checked and whose merges have become updates.
     pub fn edit_object_unconditionally(&mut self, id: Id, edit: ObjectEdit) -> Result<Receipt> {
         let key = Key::object(id);
-        if let Some(old) = self.rows.merged_ahead(&self.prefix.item(key)) {
-            *self.cost += old.state_len / READS_PER_REWRITE;
-            let (version, kind) = (old.version, old.kind.clone());
-            return Ok(self.replace_object(key, Some(Object { version, kind: &kind, data: &[] }), edit));
-        }
         let state = self.rows.get(self.prefix.item(key))?.unwrap_or_default();
         *self.cost += state.len() / READS_PER_REWRITE;
         Ok(self.replace_object(key, Object::decode(&state), edit))
     }
 
-    /// The old object's data is not used.
     fn replace_object(&mut self, key: Key, old: Option<Object>, edit: ObjectEdit) -> Receipt {
         let (result, version) = match (edit, old) {
             (ObjectEdit::Put { kind, data, .. }, _) => {
@@ -124,7 +117,7 @@ impl Applier<'_> {
             let kind = state.slice_ref(object.kind);
             let data = state.slice_ref(object.data);
             self.record_in_feed(version, FeedChange::Put { id: key.id, kind, data });
-        } else if self.applied.format >= Format::SAFEGUARDS {
+        } else if !self.applied.has_old_rules() {
             self.applied.catalog_version = version;
         }
         self.changes.push(Change { key, version, effect: Effect::State(state) });

@@ -106,9 +106,6 @@ impl Applier<'_> {
 
     /// Saves a row for the shard `to`, and returns its sequence number.
     pub fn push_to_outbox(&mut self, to: ShardId, payload: OutboxPayload) -> u64 {
-        if self.applied.format < Format::SAFEGUARDS {
-            self.recent_destinations.add(to, self.applied.last_sequence);
-        }
         let backlog = self.backlogs.entry(to).or_insert(OutboxBacklog::empty_at(self.applied.last_sequence));
         let others = self.backlog_checksum.wrapping_sub(backlog.hash_of_end(to));
         backlog.issued = backlog.issued.saturating_add(1);
@@ -248,7 +245,7 @@ impl Applier<'_> {
             let is_add = assignment.value.is_some();
             has_removed |= self.set_or_remove_link(assignment, version)? && !is_add;
         }
-        let result = u64::from(has_removed && self.applied.format >= Format::SAFEGUARDS);
+        let result = u64::from(has_removed && !self.applied.has_old_rules());
         let answer = |FirstAttempt { result, version }| version | (result.min(1) * VersionRequest::FOUND);
         let (once, version) = match write.version_request {
             None => return Ok(None),

@@ -3,13 +3,12 @@
 //! A command that is refused, or finds nothing to do, puts an empty inverse write in the place of each row that it would
 //! have made. Nobody waits for those, so they go with the next delivery or heartbeat.
 //!
-//! The numbers are part of [`Format::SAFEGUARDS`], whose first release decided a damaged copy's log again.
+//! The numbers are part of format 10, whose first release decided a damaged copy's log again.
 
 use std::collections::BTreeSet;
 
 use liana_model::ShardId;
 use liana_model::command::{InverseWrite, Operation, OutboxPayload};
-use liana_model::format::Format;
 use liana_model::pipeline::Handling;
 use smallvec::SmallVec;
 
@@ -57,8 +56,7 @@ impl Applier<'_> {
     pub fn pad_outbox(&mut self, to: ShardId) {
         // Only a faulty peer names a destination that fails these checks.
         let own = self.prefix.shard;
-        if self.applied.format >= Format::SAFEGUARDS && to != own && self.holds_ids(own) && self.holds_ids(to)
-        {
+        if !self.applied.has_old_rules() && to != own && self.holds_ids(own) && self.holds_ids(to) {
             self.push_to_outbox(to, OutboxPayload::Inverse(InverseWrite::default()));
         }
     }

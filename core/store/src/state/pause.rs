@@ -1,12 +1,5 @@
-//! Pauses the writes that take effect on several shards at different moments, so that a backup can find a consistent cut.
-//!
-//! Each shard opens its read view at a point of its own log. A block or a purge that is under way at that moment could
-//! be in some views and not in others. So `liana backup` first pauses those writes on every shard, and waits for the
-//! outboxes to drain. All other writes go on, and followers send the refused ones again.
-//!
-//! A pause ends by itself, in case the tool dies. The tool does not rely on its length. It compares each shard's count of
-//! such writes before and after it has opened the views. From format 10 on, it takes a [`cut`](super::cut), which
-//! needs no pause.
+//! Pauses the writes that take effect on several shards at different moments, which are blocks and purges. All other writes
+//! go on, and followers send the refused ones again. A pause ends by itself, in case its operator's tool dies.
 
 use liana_model::Millis;
 use liana_model::command::{AdminCommand, InverseWrite, Outcome, Receipt};

@@ -8,7 +8,6 @@
 
 use liana_model::catalog::{Catalog, MAX_TYPES};
 use liana_model::cluster::Topology;
-use liana_model::format::Format;
 use liana_model::history::HistoryId;
 use liana_model::object::Object;
 use liana_model::{Key, TypeId};
@@ -20,7 +19,7 @@ use crate::engine::{CopyPrefix, Read, Result, Space, WriteBatch};
 impl Applier<'_> {
     /// Must be called for each write to a list of this type.
     pub fn note_type_used(&mut self, kind: TypeId) -> Result<()> {
-        if kind <= MAX_TYPES || self.applied.format < Format::SAFEGUARDS {
+        if kind <= MAX_TYPES || self.applied.has_old_rules() {
             return Ok(());
         }
         let highest = self.highest_type()?;

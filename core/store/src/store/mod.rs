@@ -316,7 +316,6 @@ impl Store {
             return Ok(std::mem::take(&mut self.events));
         }
         self.large_entry_turn.waiting.retain(|shard| self.needs_flush.contains(shard));
-        self.large_entry_turn.kept_by.take_if(|shard| !self.needs_flush.contains(shard));
         self.large_entry_turn.pass_on();
         let next_sync = self.sync + 1;
         // A replica that is still busy afterwards is marked again, and comes last.

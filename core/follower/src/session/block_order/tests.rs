@@ -21,7 +21,7 @@ fn block(ids: &[Id]) -> Operation {
     Operation::Block(Block(ids.iter().copied().map(delete).collect()))
 }
 
-/// Admits the write in a cluster of an old format, in which no write takes another path.
+/// Admits the write during an outage, in which no write takes another path.
 fn starts(order: &mut BlockOrder, reply_id: ReplyId, operation: Operation) -> bool {
     let request = Box::new(WriteRequest {
         operation,

@@ -204,7 +204,7 @@ impl Replica {
     /// Returns whether a destination's cursor can count this replica's writes, which is all that can be told of a cursor
     /// without a position. A cursor above every number that the primary can have used for it is evidence of a loss.
     pub(crate) fn check_cursor(&mut self, destination: ShardId, received: u64) -> bool {
-        let is_possible = received <= self.state.highest_possible_cursor(destination, &self.node.topology);
+        let is_possible = received <= self.state.outbox_backlog(destination).issued;
         if !is_possible && self.is_primary() && self.applied().term == self.raft.term() {
             let next_entry = LogPosition { term: self.raft.term(), index: self.raft.last_index() + 1 };
             let committed = self.raft.commit_index();
@@ -220,10 +220,10 @@ impl Replica {
 
     /// Forgets a cursor that was ahead only of what this replica had applied. It must be called after each entry.
     pub(crate) fn review_cursor_ahead(&mut self) {
-        let (state, topology) = (&self.state, &self.node.topology);
+        let state = &self.state;
         self.evidence.cursor_ahead.take_if(|cursor| {
             state.applied().index <= cursor.committed
-                && cursor.received <= state.highest_possible_cursor(cursor.destination, topology)
+                && cursor.received <= state.outbox_backlog(cursor.destination).issued
         });
     }
 }

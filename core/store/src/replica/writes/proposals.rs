@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use liana_model::Millis;
 use liana_model::cluster::LogPosition;
 use liana_model::command::{Command, RETYPES_PER_BATCH};
-use liana_model::format::Format;
 
 use crate::event::ReplyAddress;
 
@@ -16,9 +15,6 @@ const MAX_UNDECIDED_BYTES: usize = 8 << 20;
 /// A replica with this many undecided [retypes](Command::retypes) refuses further writes, since it may need a second to
 /// apply those. A refusal is a clearer answer than a timeout.
 const MAX_UNDECIDED_RETYPES: usize = 2000;
-/// Before [`Format::SAFEGUARDS`], an entry parses the input of all the merges in its blocks, however large that is. So
-/// it takes no further command once it has this many of them.
-const MERGES_PER_OLD_ENTRY: usize = 4;
 
 /// The commands of one entry.
 #[derive(Default)]
@@ -31,15 +27,12 @@ pub struct ProposalBatch {
     /// About how much memory the commands take.
     footprint: usize,
     retypes: usize,
-    merges_in_blocks: usize,
     pub appended_at: Option<Millis>,
 }
 
 impl ProposalBatch {
-    fn is_full(&self, format: Format) -> bool {
-        self.bytes >= ENTRY_BYTES
-            || self.retypes >= RETYPES_PER_BATCH
-            || (format < Format::SAFEGUARDS && self.merges_in_blocks >= MERGES_PER_OLD_ENTRY)
+    fn is_full(&self) -> bool {
+        self.bytes >= ENTRY_BYTES || self.retypes >= RETYPES_PER_BATCH
     }
 }
 
@@ -82,8 +75,8 @@ impl Proposals {
         self.bytes == 0
     }
 
-    pub fn push(&mut self, term: u64, format: Format, reply_to: Option<ReplyAddress>, command: Command) {
-        if self.queued.back().is_none_or(|(its_term, batch)| *its_term != term || batch.is_full(format)) {
+    pub fn push(&mut self, term: u64, reply_to: Option<ReplyAddress>, command: Command) {
+        if self.queued.back().is_none_or(|(its_term, batch)| *its_term != term || batch.is_full()) {
             self.queued.push_back((term, ProposalBatch::default()));
         }
         let (_, batch) = self.queued.back_mut().expect("a batch was just added");
@@ -94,7 +87,6 @@ impl Proposals {
         self.footprint += cost.footprint();
         batch.retypes += cost.retypes;
         self.retypes += cost.retypes;
-        batch.merges_in_blocks += command.merges_in_block();
         batch.commands.push(command);
         batch.reply_addresses.push(reply_to);
     }
@@ -157,9 +149,8 @@ impl Proposals {
 
 #[cfg(test)]
 mod tests {
-    use liana_model::block::{Block, BlockWrite};
     use liana_model::catalog::LinkType;
-    use liana_model::command::{LinkEdit, ObjectEdit, Operation, Write};
+    use liana_model::command::{LinkEdit, Operation, Write};
 
     use super::*;
 
@@ -171,7 +162,7 @@ mod tests {
     fn three_appended_entries() -> Proposals {
         let mut proposals = Proposals::default();
         for index in 5..=7 {
-            proposals.push(1, Format::FIRST, Some(client(index)), Command::Barrier);
+            proposals.push(1, Some(client(index)), Command::Barrier);
             let (term, batch) = proposals.pop_queued().unwrap();
             proposals.note_appended(LogPosition { term, index }, batch);
         }
@@ -194,23 +185,12 @@ mod tests {
         let retype = Command::Write(Write { operation, once: None, expires: 0 });
         let mut proposals = Proposals::default();
         while proposals.has_room_for(&retype) {
-            proposals.push(1, Format::FIRST, None, retype.clone());
+            proposals.push(1, None, retype.clone());
         }
         assert_eq!(proposals.retypes, MAX_UNDECIDED_RETYPES);
         assert!(proposals.has_room_for(&Command::Barrier));
         assert_eq!(proposals.pop_queued().unwrap().1.commands.len(), RETYPES_PER_BATCH);
         assert!(proposals.has_room_for(&retype));
-    }
-
-    #[test]
-    fn an_entry_of_an_old_format_takes_only_a_few_blocks_with_merges() {
-        let merge = BlockWrite::Object { id: 1, if_version: None, edit: ObjectEdit::Merge("{}".into()) };
-        let block = Write { operation: Operation::Block(Block(vec![merge])), once: None, expires: 0 };
-        for (format, expected) in [(Format::COMPACT_FEED, MERGES_PER_OLD_ENTRY), (Format::SAFEGUARDS, 100)] {
-            let mut proposals = Proposals::default();
-            (0..100).for_each(|_| proposals.push(1, format, None, Command::Write(block.clone())));
-            assert_eq!(proposals.pop_queued().unwrap().1.commands.len(), expected);
-        }
     }
 
     #[test]

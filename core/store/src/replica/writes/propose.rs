@@ -30,12 +30,6 @@ impl Replica {
         if self.members().awaits_voters && command != Command::Barrier {
             return Err(Refusal::NoPrimary);
         }
-        // The sender has heard of the new format before this node has, and will try again.
-        if matches!(command, Command::Delivery { .. } | Command::Pipelined(..) | Command::HighestType)
-            && self.format_for_entries() < Format::SAFEGUARDS
-        {
-            return Err(Refusal::NoPrimary);
-        }
         if let Command::Delivery { from, lineage, .. } = &command
             && self.node.topology.is_fork(*from, &lineage.position)
         {
@@ -46,7 +40,7 @@ impl Replica {
         {
             return Err(Refusal::Overloaded);
         }
-        self.proposals.push(primary.term, self.format_for_entries(), reply_to, command);
+        self.proposals.push(primary.term, reply_to, command);
         Ok(())
     }
 

@@ -16,7 +16,6 @@
 //! when a read set was mispredicted, when memory is short, and when the read met damage, which the replica then
 //! meets and handles itself. The cache belongs to the [`StateMachine`], so it goes when a snapshot replaces the state.
 
-mod merges;
 mod queue;
 mod read_set;
 mod rows;
@@ -26,8 +25,6 @@ use std::collections::VecDeque;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::list::List;
 
-pub use self::merges::MergeResult;
-use self::merges::MergesAhead;
 pub use self::queue::{FetchedRows, PrefetchQueue, PrefetchRead, PrefetchResults};
 use self::queue::{PrefetchMemory, Request, ReservedRow, WantedRows};
 use self::read_set::Lookup;
@@ -40,7 +37,6 @@ use crate::large_entries;
 #[derive(Default)]
 pub struct Lookahead {
     pub rows: RowCache,
-    pub merges: MergesAhead,
     /// The prepared entries, which are consecutive, and start with the next to be applied.
     entries: VecDeque<PreparedEntry>,
     entry_bytes: usize,
@@ -100,8 +96,6 @@ impl Lookahead {
     /// Releases the rows of the entry that has just been applied.
     pub(super) fn advance(&mut self) {
         let Some(applied) = self.entries.pop_front() else { return };
-        self.merges = MergesAhead::default();
-        self.rows.merged = Default::default();
         self.entry_bytes -= applied.bytes;
         self.new_objects -= applied.new_objects;
         for handle in applied.read_set {

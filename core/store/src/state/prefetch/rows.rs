@@ -6,12 +6,11 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hashbrown::HashTable;
-use liana_model::{Map, SeededState};
+use liana_model::SeededState;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use slab::Slab;
 
-use super::merges::MergedObject;
 use crate::engine::{RawKey, Result, Space, WriteBatch, decode};
 
 /// A cache that has grown past this many rows is freed when it empties.
@@ -30,8 +29,6 @@ pub struct RowCache {
     rows: Slab<Row>,
     index: HashTable<RowHandle>,
     value_bytes: usize,
-    /// See [`super::merges`].
-    pub(super) merged: Map<RawKey, MergedObject>,
 }
 
 struct Row {
@@ -116,9 +113,6 @@ impl RowCache {
 
     /// Passes a write on to the row, if the cache has the row.
     fn update(&mut self, key: &RawKey, value: impl FnOnce() -> Option<Bytes>) {
-        if !self.merged.is_empty() {
-            self.merged.remove(key);
-        }
         if let Some(handle) = self.find(key) {
             self.set(handle, value());
         }
@@ -148,11 +142,6 @@ impl<'a> Rows<'a> {
             Some(value) => Ok(value.clone()),
             None => self.batch.get(key),
         }
-    }
-
-    /// What is known of an object that the next entry merges into, unless the object has been written since.
-    pub fn merged_ahead(&self, key: &RawKey) -> Option<&MergedObject> {
-        self.cache.merged.get(key)
     }
 
     pub fn load<T: DeserializeOwned>(&self, key: RawKey) -> Result<Option<T>> {
@@ -193,7 +182,6 @@ impl<'a> Rows<'a> {
     }
 
     pub fn clear(&mut self, range: Range<RawKey>) {
-        self.cache.merged.retain(|key, _| !range.contains(key));
         let rows = self.cache.rows.iter().filter(|(_, row)| range.contains(&row.key));
         let cleared: Vec<_> = rows.map(|(at, _)| RowHandle(at as u32)).collect();
         for handle in cleared {

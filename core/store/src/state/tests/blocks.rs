@@ -7,7 +7,6 @@ use liana_model::object::Object;
 
 use super::*;
 use crate::engine::{DiskError, Read, Space, keys};
-use crate::state::PrefetchQueue;
 use crate::timeouts::ONCE_KEY_PERIOD;
 
 fn edit(id: Id, edit: ObjectEdit) -> BlockWrite {
@@ -117,55 +116,10 @@ fn the_limit_on_a_blocks_merges_counts_their_input_only_from_the_format_that_say
         let commands = vec![block(ids.iter().map(|&id| merge(id, "{}")).collect(), None)];
         let results = shard.apply_entry(EntryPayload { format, commands, ..EntryPayload::default() });
         assert_eq!(matches!(results[0], CommandResult::Final(Outcome::Invalid(_))), is_refused);
-        assert!(shard.state.last_entry_cost() > 16_000_000, "the flush must end after such an entry");
-    }
-}
-
-impl Shard {
-    /// Applies an entry as a replica does. Returns the results, and how many rows the last step read from the engine.
-    fn apply_in_steps(&mut self, payload: EntryPayload) -> (Vec<CommandResult>, u64) {
-        let position = LogPosition { term: 1, index: self.state.applied().index + 1 };
-        self.state.prepare(
-            position,
-            &postcard::to_stdvec(&payload).unwrap(),
-            &self.topology,
-            &mut PrefetchQueue::new(0, 1),
+        assert!(
+            !is_refused || shard.state.last_entry_cost() > 16_000_000,
+            "the flush must end after such an entry"
         );
-        while self.state.merge_ahead(&mut self.batch).unwrap().is_some() {}
-        let reads = self.batch.engine_reads();
-        (self.apply_entry(payload), self.batch.engine_reads() - reads)
-    }
-}
-
-#[test]
-fn merges_that_are_worked_out_ahead_have_the_same_outcomes_and_leave_the_entry_nothing_to_read() {
-    let shard = Shard::new(0);
-    let ids: Vec<Id> = (0..).filter(|&id| shard.topology.shard_of(id) == 0).take(20).collect();
-    let all = |patch| Vec::from_iter(ids.iter().map(|&id| merge(id, patch)));
-    let conflict = BlockWrite::Object { id: ids[0], if_version: Some(1), edit: ObjectEdit::Delete };
-    let entries = [
-        vec![all(r#"{"a":1}"#)],
-        vec![vec![put(ids[1], r#"{"b":2}"#), edit(ids[2], ObjectEdit::Delete)], all(r#"{"a":1}"#)],
-        vec![vec![put(ids[1], "not JSON")], all("{}")],
-        vec![[all(r#"{"a":1}"#), vec![conflict]].concat(), all(r#"{"b":2}"#)],
-        vec![[all(r#"{"a":1}"#), all(r#"{"b":2}"#)].concat()],
-        vec![all("not JSON")],
-    ];
-    for (number, blocks) in entries.into_iter().enumerate() {
-        let [mut plain, mut ahead] = [Shard::new(0), Shard::new(0)];
-        for shard in [&mut plain, &mut ahead] {
-            ids.iter().for_each(|&id| _ = shard.decide(vec![padded(id)], None));
-        }
-        let payload = || EntryPayload {
-            format: Format::COMPACT_FEED,
-            commands: blocks.iter().map(|writes| block(writes.clone(), None)).collect(),
-            ..EntryPayload::default()
-        };
-        let (results, reads) = ahead.apply_in_steps(payload());
-        assert_eq!(format!("{results:?}"), format!("{:?}", plain.apply_entry(payload())));
-        assert_eq!(ahead.state.last_entry_cost(), plain.state.last_entry_cost());
-        assert!(Space::STATE.into_iter().all(|space| ahead.rows_in(space) == plain.rows_in(space)));
-        assert!(number > 0 || reads == 0);
     }
 }
 

@@ -1,10 +1,11 @@
 #!/usr/bin/env bash
-# Saves a data folder that PROGRAM writes, as cli/tests/fixtures/format-N.tar.gz. Run it once for each new format. The fixture of
-# a released format must never be written again, because it stands for the folders that users have.
+# Saves a standalone server's folder and a cluster's folders that PROGRAM writes, in cli/tests/fixtures. Run it once, with the
+# last build of a format, when the next format is added. A fixture must never be written again, because it stands for the
+# folders that users have.
 #
-#   write-fixture.sh [PROGRAM]     target/release/liana by default
+#   write-fixture.sh PROGRAM FORMAT     FORMAT is the program's newest
 set -euo pipefail
-LIANA_FIXTURE_PROGRAM=$(realpath "${1:-${CARGO_TARGET_DIR:-target}/release/liana}")
-export LIANA_FIXTURE_PROGRAM
+LIANA_FIXTURE_PROGRAM=$(realpath "${1:?name a program}")
+export LIANA_FIXTURE_PROGRAM LIANA_FIXTURE_FORMAT=${2:?name its format}
 cd "$(dirname "$0")/.."
-cargo test --release --workspace --locked --test processes -- --ignored --exact fixtures::write_fixture
+cargo test --release --workspace --locked --test processes -- --ignored fixtures::write_fixture

@@ -18,11 +18,25 @@ use crate::harness::{Client, Process, TestEnv, read_until_closed, shift_clock};
 /// Fixtures are written in the year 2020, so that no machine that opens one finds its versions in the future.
 const WRITTEN_AT: i64 = 1_600_000_000;
 
-fn archive(format: Format) -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/format-{format}.tar.gz"))
+pub fn archive(kind: &str, format: Format) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/{kind}-{format}.tar.gz"))
 }
 
-fn tar(env: &TestEnv, flags: &str, archive: &Path, names: &[&str]) {
+pub fn frozen_formats() -> impl Iterator<Item = Format> {
+    (Format::FIRST.0..=Formats::PREVIOUS.newest.0).map(Format)
+}
+
+pub fn fixture_program() -> PathBuf {
+    std::env::var_os("LIANA_FIXTURE_PROGRAM").expect("a program is named").into()
+}
+
+/// Sets the clock of the node with this data folder to [`WRITTEN_AT`].
+pub fn date_back(data: &Path) {
+    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64;
+    shift_clock(data, WRITTEN_AT - now);
+}
+
+pub fn tar(env: &TestEnv, flags: &str, archive: &Path, names: &[&str]) {
     let status = Command::new("tar").arg(flags).arg(archive).args(names).current_dir(env.path(".")).status();
     assert!(status.unwrap().success());
 }
@@ -40,9 +54,9 @@ fn replies(env: &TestEnv) -> String {
 
 #[test]
 fn the_folder_of_every_known_format_gives_the_same_replies_before_and_after_it_is_upgraded() {
-    for format in (Format::FIRST.0..=Formats::PREVIOUS.newest.0).map(Format) {
+    for format in frozen_formats() {
         let env = TestEnv::new();
-        tar(&env, "-xzf", &archive(format), &[]);
+        tar(&env, "-xzf", &archive("format", format), &[]);
         let expected = fs::read_to_string(env.path("replies.txt")).unwrap();
         let identity = || fs::read_to_string(env.path("data/identity.toml")).unwrap();
 
@@ -73,11 +87,10 @@ fn the_folder_of_every_known_format_gives_the_same_replies_before_and_after_it_i
 #[test]
 #[ignore = "scripts/write-fixture.sh runs it"]
 fn write_fixture() {
-    let program = PathBuf::from(std::env::var_os("LIANA_FIXTURE_PROGRAM").expect("a program is named"));
+    let program = fixture_program();
     let env = TestEnv::with_fault_injection();
     fs::create_dir(env.path("data")).unwrap();
-    let now = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() as i64;
-    shift_clock(&env.path("data"), WRITTEN_AT - now);
+    date_back(&env.path("data"));
     let arguments = format!("serve --data data --port {}", env.port);
     let serve = || Process::spawn_program(&program, &env.path("."), &arguments).await_ready();
 
@@ -100,7 +113,7 @@ fn write_fixture() {
 
     let identity: toml::Table = fs::read_to_string(env.path("data/identity.toml")).unwrap().parse().unwrap();
     let format = identity["format"].clone().try_into().unwrap();
-    tar(&env, "-czf", &archive(format), &["data", "commands.txt", "replies.txt"]);
+    tar(&env, "-czf", &archive("format", format), &["data", "commands.txt", "replies.txt"]);
 }
 
 fn commands_that_read_everything(db: &mut Client, token: &str) -> String {

@@ -14,6 +14,7 @@ mod changes;
 mod check;
 mod clocks;
 mod cluster_clients;
+mod cluster_fixtures;
 mod dev;
 mod disk_damage;
 mod disk_failures;

@@ -28,6 +28,18 @@ fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
     db.write("LINK.ADD 1 likes 2");
     assert!(env.run(&status).contains("Every node knows format 11"));
 
+    let assert_refuses_peer = |formats: &str, name: &str, own_formats: &str| {
+        let mut old_node = TcpStream::connect(dev.node("a-leader-1").peer_listen.as_ref().unwrap()).unwrap();
+        writeln!(old_node, "LIANA/{formats} {} {name} a-leader-1 0", dev.cluster.id).unwrap();
+        let reply = read_until_closed(&mut old_node);
+        assert!(reply.starts_with(&format!("LIANA/{own_formats} ")), "the reply says why it is refused");
+        eventually("the refusal is logged", || {
+            dev.log("a-leader-1").contains(&format!("run a newer release on {name}"))
+        });
+    };
+    // This node knows format 10, but has been left out of a migration.
+    assert_refuses_peer("9-10", "c-follower-1", "10-11");
+
     dev.fault("kill c-follower-1");
     assert!(env.run_failing(&finalize).contains("node c-follower-1: no answer"));
     dev.fault("start c-follower-1");
@@ -46,12 +58,7 @@ fn a_new_format_begins_only_when_it_is_finalised_with_every_node_up() {
     dev.await_ready("b-leader-1");
     assert_eq!(formats(), [11; 6]);
 
-    let mut old_node = TcpStream::connect(dev.node("a-leader-1").peer_listen.as_ref().unwrap()).unwrap();
-    writeln!(old_node, "LIANA/10-10 {} b-follower-1 a-leader-1 0", dev.cluster.id).unwrap();
-    assert!(read_until_closed(&mut old_node).starts_with("LIANA/11-11 "), "the reply says why it is refused");
-    eventually("the refusal is logged", || {
-        dev.log("a-leader-1").contains("run a newer release on b-follower-1")
-    });
+    assert_refuses_peer("10-10", "b-follower-1", "11-11");
 }
 
 #[test]

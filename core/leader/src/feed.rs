@@ -214,5 +214,5 @@ fn readable_feed(store: &Store, shard: ShardId, now: Now) -> Option<FeedView> {
 }
 
 fn earlier_ends(store: &Store, shard: ShardId, now: Now) -> Option<Vec<EarlierEnd>> {
-    store.replica(shard)?.earlier_feed_ends(now)
+    Some(store.replica(shard)?.earlier_feed_ends(now))
 }

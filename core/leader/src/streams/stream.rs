@@ -333,7 +333,7 @@ impl Stream {
 
 /// The event that tells a follower, which knows the gaps up to `after`, of the others, if there are any.
 fn gaps_after(after: Version, replica: &Replica) -> Option<StreamEvent> {
-    Some(StreamEvent::Gaps { after, gaps: replica.version_gaps()?.news_after(after)? })
+    Some(StreamEvent::Gaps { after, gaps: replica.version_gaps().news_after(after)? })
 }
 
 /// The same, for a new subscriber. One that comes from another history must replace all the gaps that it knows.
@@ -341,5 +341,5 @@ fn gaps_for(from: &ShardPosition, replica: &Replica) -> Option<StreamEvent> {
     if from.version == 0 || replica.relation(from) == Relation::Reached {
         return gaps_after(from.version, replica);
     }
-    Some(StreamEvent::Gaps { after: 0, gaps: replica.version_gaps()?.clone() })
+    Some(StreamEvent::Gaps { after: 0, gaps: replica.version_gaps().clone() })
 }

@@ -3,7 +3,7 @@
 //! The row that records a copy's position may itself be unreadable, and even a position says nothing of the writes that
 //! the copy had acknowledged and not yet applied. So three more things are read:
 //!
-//! - A second copy of the position, which lies beside the log from [`Format::SAFEGUARDS`] on.
+//! - A second copy of the position, which lies beside the log.
 //! - The change feed, whose versions were all committed. It shows a loss if neither position can be read.
 //! - The last write in the log. It may never have been committed, so it shows no loss, but the copy is deleted only if the
 //!   rebuilt replica has that very entry.
@@ -11,7 +11,6 @@
 use liana_model::Version;
 use liana_model::cluster::{LogPosition, Topology};
 use liana_model::feed::FeedId;
-use liana_model::format::Format;
 use liana_model::history::{FailoverLog, ShardPosition};
 
 use super::QuarantinedCopy;
@@ -55,9 +54,7 @@ pub struct CommittedChange {
 /// Must reach the engine with or after the entries that the state machine has applied, and before the log drops them. A crash
 /// after a large entry can leave it behind, so it is only a lower bound.
 pub fn save_second_position(state: &StateMachine, batch: &mut WriteBatch) {
-    if state.format() >= Format::SAFEGUARDS {
-        batch.save(Space::Log, state.prefix().second_position(), &state.position());
-    }
+    batch.save(Space::Log, state.prefix().second_position(), &state.position());
 }
 
 /// How far a damaged copy has applied its log. The version is 0 if that cannot be read.
@@ -104,12 +101,8 @@ fn last_write(log: &[LogEntry], position: Option<ShardPosition>) -> Result<Optio
         let follows_version = highest_version.filter(|_| logged.index == index + 1);
         (index, highest_version) = (logged.index, follows_version);
         let Some(payload) = EntryPayload::decode(&logged.data)? else { continue };
-        // The entry takes one version, and each of its writes, which is longer than a byte, takes one more. That holds only
-        // without lanes and leaps, and the format that has them records where each term ended instead.
-        let most_versions = logged.data.len() as Version;
-        highest_version = follows_version
-            .filter(|_| payload.format < Format::SAFEGUARDS)
-            .map(|it| it.max(payload.wall_us).saturating_add(most_versions));
+        // Lanes and leaps leave no bound on the versions that an entry takes.
+        highest_version = None;
         if payload.commands.iter().any(|it| it.may_change_data()) || (position.is_none() && last.is_none()) {
             let entry = LogPosition { term: logged.term, index };
             last =
@@ -148,6 +141,7 @@ fn last_version_in_feed(rows: &ReadableRows, prefix: CopyPrefix) -> Result<Optio
 #[cfg(test)]
 mod tests {
     use liana_model::command::Command;
+    use liana_model::format::Format;
     use liana_model::lanes;
 
     use super::*;

@@ -49,9 +49,7 @@ impl Replica {
     fn lacks(&self, change: &CommittedChange) -> Result<bool> {
         fail::fail_point!("damaged-feed-not-evidence", |_| Ok(false));
         let CommittedChange { version, ref nonces } = *change;
-        if version > self.watermark().version
-            || self.version_gaps().is_some_and(|gaps| gaps.contains(version))
-        {
+        if version > self.watermark().version || self.version_gaps().contains(version) {
             return Ok(true);
         }
         let Some(nonces) = nonces else { return Ok(false) };
@@ -63,8 +61,8 @@ impl Replica {
         Ok(true)
     }
 
-    /// Whether the feed reaches back to where a copy's feed ended, and has no such change. An older format forgets its terms,
-    /// but its feed may outlast them. Every replica ends a row with the last change of an entry.
+    /// Whether the feed reaches back to where a copy's feed ended, and has no such change. Formats 8 and 9 forgot their
+    /// terms, but the feed may outlast them. Every replica ends a row with the last change of an entry.
     fn feed_lacks(&self, end: FeedId) -> Result<bool> {
         let is_covered = end > self.state.feed_info().trimmed_through;
         Ok(is_covered && self.raft.log().engine().get(Space::Feed, &self.prefix().feed_row(end))?.is_none())

@@ -61,6 +61,24 @@ fn a_sole_voter_on_an_old_disk_commits_nothing_before_it_has_the_cursors() -> Ch
     assert_refuses_without_a_fork(&mut story.cluster, story.source)
 }
 
+/// A sole voter answers reads without an election, and the leader that is down keeps it from having one.
+#[test]
+fn a_sole_voter_that_cannot_be_elected_refuses_reads_once_it_has_heard_a_cursor() -> Checked {
+    let spec = ClusterSpec { shards: 5, ..ClusterSpec::uniform(1, 3, 1, Survive::Nothing) };
+    let cluster = Cluster::ready(Setup { spec, ..single_server() })?;
+    let topology = cluster.world.topology();
+    let voter_of = |shard| topology.group(shard).voters[0];
+    let witness = voter_of(topology.catalog_shard());
+    let shard_of = |leader| topology.shards().find(|&shard| voter_of(shard) == leader).unwrap();
+    let (source, destination, absent) = (shard_of((witness + 1) % 3), shard_of(witness), (witness + 2) % 3);
+    let mut groups = Groups { follower: cluster.world.tier(Role::Follower)[0], cluster, source, destination };
+    groups.lose_link(|groups| {
+        groups.cluster.world.kill(absent);
+        Ok(())
+    })?;
+    assert_refuses_without_a_fork(&mut groups.cluster, groups.source)
+}
+
 #[test]
 fn a_primary_whose_peers_went_back_to_old_disks_commits_nothing_before_it_has_the_cursors() -> Checked {
     let mut groups = Groups::new(Format::FLEET)?;

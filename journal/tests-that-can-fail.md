@@ -10,6 +10,7 @@ One open bug was kept by hand in five places. [One list](../testing/known-issues
 |---|---|
 | A test gives no verdict | It fails the run. |
 | A Rust test passes | It fails the run. Those are deterministic, so the list is out of date. |
+| The replay of a seed passes | It is only reported. We first failed on this too, and three such tests passed within thirty commits that had not touched their bugs. To fail would invite deleting a bug that is still there. |
 | A script holds | It is only reported. Many are races, and to fail would make CI flaky. |
 
 The runner used to start no script after ten minutes, and called the rest errors. That limit would now fail every small machine, so it is gone.

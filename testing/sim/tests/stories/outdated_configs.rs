@@ -995,8 +995,9 @@ fn a_write_that_the_first_leaders_acknowledge_while_they_are_restored_and_cut_of
     let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
     fork_first_region(&mut cluster, old_disks, id, 0)?;
     cluster.world.heal()?;
-    cluster.await_healthy()?;
+    cluster.run_for(10 * SECOND)?;
     assert_eq!(data_or_error(cluster.read(FAR.follower, get_fresh(id))?), "on a fork", "the defect");
+    cluster.await_healthy()?;
     Ok(())
 }
 

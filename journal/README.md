@@ -40,6 +40,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Elections on slow disks](slow-syncs.md): keeping a slow fsync from ending an election, and keeping two candidates from splitting the vote.
 - [Telling a shard that lost its data from a new one](histories.md): why each shard has a history, how a damaged replica is repaired, and how a lost shard is recovered.
 - [Two branches with acknowledged writes stop the shard](two-branches.md): why no date chooses between forks or between recoveries, and how an operator declares a restore.
+- [Hearing the cursors before restarted voters go on](cursor-inquiries.md): one question for each leader, in place of a probe for each pair of shards.
 - [Telling a torn write from a lost one](synced-position.md): recording how far the write-ahead log was synced, without a second fsync.
 - [Repairing a bad block in a RocksDB table that many shards share](damaged-tables.md): patching the table, and why shards do not get files of their own.
 - [`FRESH` reads go through the log](fresh-reads.md): why they commit a barrier, and use neither a lease nor a read-index.
@@ -171,7 +172,7 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [Further guarantees](../testing/promises/PROMISES.md#further-guarantees): G1, G2, G4, G10, G11, G14, G15, G17, G22, G25, G26, G31, G32, G34, G35, G36, G37, G39
 - [Tools and clients](../testing/promises/PROMISES.md#tools-and-clients): T8, T17, T18
 
-### Open, or fixed in part (58)
+### Open, or fixed in part (56)
 
 They are grouped by why they are open. Where an entry's first bug is fixed, the group is that of the case which it leaves.
 
@@ -186,14 +187,13 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [Three kinds of fork stopped the present voters](bugs/forks-stop-present-voters.md)
 - [A replaced history stops a recovered shard whose voter has restarted](bugs/replaced-history-stops-restarted-shard.md)
 
-#### Tried, and not fixed (22)
+#### Tried, and not fixed (20)
 
 - [The replay of a salvaged log applied a write that had never been committed](bugs/replay-applies-replaced-entry.md)
 - [The replay discarded a recovered shard's rows if its log had lost its header](bugs/replay-trusts-log-without-header.md)
 - [A recovery decides the end of its log by a stale row](bugs/recovery-trusts-uncovered-row.md)
 - [A recovery makes a write that was refused for its cost](bugs/recovery-makes-costly-write.md)
 - [A recovery loses a conditional write that followed a refused write to a lost item](bugs/recovery-loses-condition-behind-refused-write.md)
-- [A former primary that was suspended with its follower acknowledges a retype whose link lacks a side](bugs/suspended-former-primary-acknowledges-retype.md)
 - [A copy that has lost rows of its outbox numbers the end of its log wrongly](bugs/lost-outbox-rows-shift-numbers.md)
 - [A recovery that loses a key or a placement lets a retry be made again](bugs/recovery-loses-once-keys.md)
 - [A recovery from an unverified copy makes a write that had been refused](bugs/unverified-copy-makes-refused-write.md)
@@ -203,7 +203,6 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [A stale cursor in an unverified copy makes a healthy shard repeat a row](bugs/stale-cursor-in-unverified-copy.md)
 - [In an unverified copy, a delivery stops at a move out of a missing list](bugs/unverified-copy-stops-at-move.md)
 - [A late recovery order reaches a node that has not heard of the other recovery](bugs/late-order-reaches-uninformed-node.md)
-- [A shard on old disks serves until its probe has had its turn](bugs/old-disk-serves-until-probe.md)
 - [A move between very distant regions still fails some blocks](bugs/move-fails-very-distant-blocks.md)
 - [A stopping leader's handover fails blocks between distant regions](bugs/stopping-leader-fails-distant-blocks.md)
 - [Blocks that wait for new ids make other clients' links end in `UNKNOWN`](bugs/paced-ids-stall-other-links.md)
@@ -250,7 +249,7 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 
 - [With slow disks, reads were shed for longer than promise 4 allows](bugs/long-shedding-on-slow-disks.md)
 
-### Fixed (309)
+### Fixed (311)
 
 Many of these fixes are in force only once format 10 is finalised. A few of the bugs were in the tests, and many came with an earlier fix.
 
@@ -424,6 +423,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A damaged copy could show a false loss after 1,024 terms](bugs/old-damaged-copy-shows-false-loss.md)
 - [With many shards, a disk that was rolled back by up to 100 seconds passed for intact](bugs/old-disk-passes-with-many-shards.md)
 - [Before format 10, one block of merges still stalled its worker](bugs/old-format-merges-stall-worker.md)
+- [A shard on old disks served until its probe had had its turn](bugs/old-disk-serves-until-probe.md)
 - [An old answer to a probe counted for a later round](bugs/old-probe-answer-counts.md)
 - [After 256 terms, the only witness of a loss was ignored and overwritten](bugs/old-witness-overwritten.md)
 - [Two different commands could share a `ONCE` digest, and the second was dropped](bugs/once-digests-collide.md)
@@ -538,6 +538,7 @@ Many of these fixes are in force only once format 10 is finalised. A few of the 
 - [A write ended in `UNKNOWN` after a handover, with no fault](bugs/successor-takes-results.md)
 - [A retype whose data was gone removed, for a moment, the link that it replaced](bugs/superseded-move-removes-replaced-link.md)
 - [Many retypes whose data is gone from both shards hold up an outbox](bugs/superseded-moves-stall-the-outbox.md)
+- [A former primary that was suspended with its follower acknowledged a retype whose link lacked a side](bugs/suspended-former-primary-acknowledges-retype.md)
 - [The systemd unit gave up on a node after five seconds](bugs/systemd-gives-up.md)
 - [A miss that had waited through a fault was told that its leader was too busy](bugs/timed-out-miss-says-overloaded.md)
 - [A write that timed out made the follower shed later writes to healthy shards](bugs/timed-out-turn-sheds-later-writes.md)

@@ -4,7 +4,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data and wrong answers
 
-- If the only cursor that shows a loss is on a shard whose voters have gone back too, and which is later recovered from a learner, [it is judged only at a delivery or a restart](bugs/cursor-consulted-only-by-delivery.md).
 - After one real recovery, [the inverse of a removed link stayed](bugs/recovery-forgets-lost-ranges.md), which was not traced. `liana check` finds such a link.
 
 ## Refusals and delays
@@ -19,7 +18,6 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 - In seed 174050253, at c1588989 and in format 10, a write got `OVERLOADED` after 3.4 s behind a keyed block and its retry, while the cluster config was changing. That breaks promise 6. It resembles [the shedding after a slow turn](bugs/slow-turn-sheds-writes-that-could-finish.md), but was not traced to it.
 - In seed 174067904, at c1588989, a command got `UNAVAILABLE` after the faults had healed, because its link type was unknown and no fresh copy of the catalog could be reached. It was not traced.
 - A keyed add [whose shards have moved between many retries](bugs/refused-add-keeps-its-placement.md) can need more round trips than its deadline allows.
-- In a primary's first 5 s, [a retype whose data is gone from both shards](bugs/former-primary-acknowledges-superseded-retype.md) holds up the other links between them.
 - A conditional block on 1,000 large objects [reads a gigabyte on its worker's thread](bugs/conditional-block-exhausts-leaders.md), and [a recovery renumbers its outbox](bugs/recovery-pauses-workers.md) while the workers are paused. Other shards wait for both.
 - A flood of large merges or ranges [made up to 0.5% of another client's reads late](../docs/benchmarks.md#overload-and-greedy-neighbours).
 - On a slow disk, a leader [needs 7 s to open 255 shards](bugs/slow-opening.md), and longer after a rollback or a salvage.

@@ -8,4 +8,5 @@ It was found after [an earlier fix](outbox-numbers-used-again.md).
 - **Tests.** `a_cursor_shows_the_loss_although_nothing_is_delivered_to_it`, and the planted defect *cursors-not-probed*.
 - **Cost.** After a cold start, one small command for each pair of shards, at up to 640 a second for each worker. After a restart of one leader, the same for its own primaries. A single server sends none.
 - **Not chosen.** The shard could refuse until every shard has answered. One shard that is away would then keep all others from starting.
-- **Left.** A probe asks a shard's present voters. If they have gone back in time too, and that shard is later recovered from a learner, its cursor is judged at the next delivery or the next restart.
+- **What the probes missed.** A probe asks a shard's present voters. Suppose that they have gone back in time too, and answer while the learner's disk is away. If that shard was later recovered from the learner, the source served on.
+  A story reproduced that in format 10. In format 11, [every copy's cursors are heard](../cursor-inquiries.md), and a leader that has restarted is asked again (`a_cursor_that_only_the_destinations_learner_has_kept_shows_the_loss`).

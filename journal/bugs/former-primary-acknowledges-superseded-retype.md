@@ -1,6 +1,6 @@
 # A former primary acknowledged a retype while its link lacked a side
 
-**It is fixed**, unless [two steady clocks stop briefly](suspended-former-primary-acknowledges-retype.md).
+**It is fixed.** This rule failed if two steady clocks stopped briefly, so format 11 has [one without a clock](suspended-former-primary-acknowledges-retype.md).
 
 **How it showed.** A recovery had lost one side of a large link. It was retyped, and a `LINK.ADD` replaced its data. The primary could not reach the other shard, and handed its own over.
 When it reached that shard again, it acknowledged the retype, and a `FRESH` read of the new inverse list was empty.

@@ -1,6 +1,6 @@
-# A shard on old disks serves until its probe has had its turn
+# A shard on old disks served until its probe had had its turn
 
-**Status: open, after one attempt.** The test is `outbox_numbers::a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits_for_its_turn`.
+**It is fixed in format 11.** A cluster in format 10 keeps the delay until it is finalised.
 
 **How it shows.** Two leaders have 255 shards, and one goes back to an old disk. Only a cursor on the other shows the loss. A `FRESH` read gets the old value 5 s later, although that leader can be reached. The shard refuses within 40 s more.
 
@@ -8,4 +8,6 @@
 
 **Failed attempt.** A primary refused writes and barriers until all of its probes had been answered. The story then passed, and twelve others failed. One shard that is away then stops every restarted one, and a restart takes as long as a pass of the probes.
 
-**Not tried.** Leaders could exchange all of their cursors for each other's shards when they connect, which needs a new message.
+**Fix.** Restarted voters [ask every leader for its cursors](../cursor-inquiries.md) before they elect or commit.
+
+**Test.** `a_shard_on_an_old_disk_does_not_serve_while_its_probe_waits_for_its_turn`, which now runs in format 11, since the fix needs a new message. The planted defect is *election-before-cursors*.

@@ -68,9 +68,13 @@ expect_old_program_to_refuse() {
     [ "$(bytes_and_times "$data")" = "$before" ] || fail "the old program touched $data"
 }
 
-# With an empty folder, nothing tells the old program that it is too old until it greets its peers.
+# A leader with an empty folder still has its record of the config, beside the cluster file. Without that too, nothing tells
+# the old program that it is too old until it greets its peers.
 expect_peers_to_refuse_old_program() {
-    "$old" serve --cluster "$dev/cluster.toml" --node "$1" --data "$scratch/empty" 2>"$scratch/refusal" &
+    ! timeout 10 "$old" serve --cluster "$dev/cluster.toml" --node "$1" --data "$scratch/empty" 2>"$scratch/refusal" || fail "it ran"
+    grep 'the cluster is in format' "$scratch/refusal" || fail "it ignored its record: $(cat "$scratch/refusal")"
+    cp "$dev/cluster.toml" "$scratch/first.toml"
+    "$old" serve --cluster "$scratch/first.toml" --node "$1" --data "$scratch/empty" 2>"$scratch/refusal" &
     for _ in $(seq 100); do grep -q 'run a newer release on this node' "$scratch/refusal" && break; sleep 0.1; done
     kill $! && wait $!
     grep -m1 'run a newer release on this node' "$scratch/refusal" || fail "its peers did not refuse it"

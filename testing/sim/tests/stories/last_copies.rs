@@ -130,12 +130,25 @@ fn a_learner_exposes_an_old_disk_without_a_feed_although_the_item_has_been_writt
 
 /// Damages the position of [`FAR`]'s copy, after the others have perhaps gone back to disks that lack the last write.
 fn lose_position(cluster: &mut Cluster, id: Id, others_have_last_write: bool) -> Checked {
+    lose_positions(cluster, id, others_have_last_write, false)
+}
+
+fn lose_positions(
+    cluster: &mut Cluster,
+    id: Id,
+    others_have_last_write: bool,
+    loses_second: bool,
+) -> Checked {
     let old_disks = back_up(cluster, &[HOME.leader, NEAR.leader]);
     save(cluster, HOME.follower, put(id, "the last write"))?;
     cluster.run_for(SECOND)?;
     let progress = rows(cluster, FAR.leader, SHARD, Space::Graph).remove(0);
+    let second = cluster.world.store(FAR.leader).unwrap().replica(SHARD).unwrap().prefix().second_position();
     cluster.world.kill(FAR.leader);
     flip_bit(cluster, FAR.leader, Space::Graph, &progress);
+    if loses_second {
+        flip_bit(cluster, FAR.leader, Space::Log, &second);
+    }
 
     if !others_have_last_write {
         restore_old_disks(cluster, old_disks)?;
@@ -188,6 +201,23 @@ fn a_damaged_copy_without_a_position_exposes_old_disks() -> Checked {
         set_clocks(&mut cluster, skew)?;
         lose_position(&mut cluster, id, false)?;
         assert!(cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD), "the defect: the shard serves");
+    }
+    Ok(())
+}
+
+/// The copy is kept in any case, and its feed shows the loss if it has one.
+#[test]
+fn a_damaged_copy_without_either_position_is_kept_and_its_feed_exposes_old_disks() -> Checked {
+    for (has_feed, skew) in [(true, 0), (true, -100), (false, 0), (false, -100)] {
+        let mut setup = three_regions();
+        if !has_feed {
+            setup.leader.store.feed.age = 0;
+        }
+        let (mut cluster, id) = start_cluster(setup)?;
+        set_clocks(&mut cluster, skew)?;
+        lose_positions(&mut cluster, id, false, true)?;
+        assert!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged).is_some());
+        assert!(!has_feed || cluster.lost_shards(&cluster.world.nodes()).contains(&SHARD));
     }
     Ok(())
 }

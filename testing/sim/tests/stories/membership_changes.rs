@@ -58,7 +58,9 @@ fn finish_move_and_expect(cluster: &mut Cluster, id: Id, data: &str) -> Checked 
 #[test]
 fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_campaign_in_the_old_group() -> Checked
 {
-    for (restarts, waives_outsiders) in [(false, false), (true, false), (true, true)] {
+    for (restarts, waives_outsiders, starts_alone) in
+        [(false, false, false), (true, false, false), (true, true, false), (true, true, true)]
+    {
         let (mut cluster, id) = start_cluster(Setup::standard(2, Survive::Node))?;
         let slow_voter = 1;
         let old_peers = [0, 2];
@@ -89,6 +91,12 @@ fn a_voter_that_has_logged_a_whole_move_and_applied_none_of_it_does_not_campaign
         if restarts {
             cluster.world.kill(slow_voter);
             cluster.world.start(slow_voter)?;
+        }
+        if starts_alone {
+            // Its election is then due before its peers can tell it how far its log is committed.
+            cluster.world.isolate(&[slow_voter]);
+            cluster.run_for(5 * SECOND)?;
+            cluster.world.reconnect(&OLD, &OLD);
         }
         save(&mut cluster, NEW_FOLLOWER, put(id, "written by the new group"))?;
         cluster.run_for(30 * SECOND)?;

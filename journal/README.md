@@ -60,6 +60,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Where a leader records the config](config-records.md): a change that no shipped deployment could finish.
 - [Growing from one process to five regions](growth.md): `ONCE` keys that outlive their homes, a former sole voter, and failure domains.
 - [Upgrading with no outage](upgrades.md): one format number, why each log entry carries it, and how the encodings are frozen.
+- [Retiring formats 8 and 9](retired-formats.md): a migration that lets Raft make the logs equal, and the rules that old entries keep.
 - [TLS, passwords and limits on clients](security.md): securing the ports without slowing a cache hit, and what TLS costs.
 - [Signing session tokens](signed-tokens.md): where the key lives, what the signature costs, and seeding the hash tables.
 - [Outvoting a wrong clock](wrong-clocks.md): everything that depends on the time, and a second cause of slow reads that was no clock's fault.
@@ -229,6 +230,8 @@ They are grouped by why they are open. Where an entry's first bug is fixed, the 
 - [An add for a region that is home to no shard is refused, with no fault](bugs/region-without-shards-refuses-adds.md)
 
 #### Only before format 10 (10)
+
+These have ended, since [no node serves in those formats](retired-formats.md).
 
 - [Before format 10, a shard on an old disk overlooks a cursor if it restarts again](bugs/old-format-restart-forgets-numbers.md)
 - [Before format 10, a witness that is older than 256 terms and the feed is ignored](bugs/old-format-forgets-terms.md)

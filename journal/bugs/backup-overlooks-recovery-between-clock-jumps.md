@@ -1,6 +1,6 @@
 # A backup in format 9 overlooks a recovery between two jumps of the clocks
 
-**Status: open**, in formats 8 and 9. Format 10, in which a shard names its history, is not affected. The script is `tools/old_format_backup_overlooks_recovery_between_clock_jumps.py`.
+**Status: ended**, since [no node serves in formats 8 and 9](../retired-formats.md). Commit d155d02d has its test. Format 10, in which a shard names its history, is not affected. The script is `tools/old_format_backup_overlooks_recovery_between_clock_jumps.py`.
 
 **How it shows.** Every clock is 15 s ahead when a backup begins. The clocks are put right, the shards are recovered from an older copy, and the clocks are then ahead again.
 The backup exits with 0, and has none of 60 objects that were acknowledged before it began.

@@ -1,6 +1,6 @@
 # Before format 10, a witness that is older than 256 terms and the feed is ignored
 
-**Status: open until format 10 is finalised.** The test is `last_copies::a_learner_exposes_an_old_disk_that_an_older_format_and_its_feed_have_both_forgotten`.
+**Status: ended**, since [no node serves in formats 8 and 9](../retired-formats.md). Commit d155d02d has its test. The test is `last_copies::a_learner_exposes_an_old_disk_that_an_older_format_and_its_feed_have_both_forgotten`.
 
 **How it shows.** A sole voter goes back to an old disk, has 300 terms, and trims its feed. Its learner returns with a lost write and keeps that copy, but the shard goes on serving.
 

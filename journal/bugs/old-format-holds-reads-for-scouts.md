@@ -1,6 +1,6 @@
 # Before format 10, two regions of a large cluster that are cut off together refuse reads
 
-**Status: open until format 10 is finalised.**
+**Status: ended**, since [no node serves in formats 8 and 9](../retired-formats.md). Commit d155d02d has its test.
 
 **How it showed.** At 640513e4, seed 100003786 broke promise 7 with `OVERLOADED this follower is catching up`. Its cluster had format 9, and its followers took turns among the remote leaders, as those of a large cluster do.
 Seed 130001794 at a9dea504 is the same case, with only one leader left waiting for its turn.

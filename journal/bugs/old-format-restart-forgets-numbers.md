@@ -1,6 +1,6 @@
 # Before format 10, a shard on an old disk overlooks a cursor if it restarts again
 
-**Status: open until format 10 is finalised.** The test is `outbox_numbers::a_cursor_of_an_older_format_shows_the_loss_even_if_the_fork_has_passed_it_and_restarted`.
+**Status: ended**, since [no node serves in formats 8 and 9](../retired-formats.md). Commit d155d02d has its test. The test is `outbox_numbers::a_cursor_of_an_older_format_shows_the_loss_even_if_the_fork_has_passed_it_and_restarted`.
 
 **How it shows.** A sole voter goes back to an old disk, uses higher outbox numbers for other shards, and restarts before it can reach the cursor that shows its loss. No write is dropped, but the loss is never reported.
 

@@ -1,6 +1,6 @@
 # Before format 10, two regions that are cut off together refuse a shard, if one has a newer replica that has restarted
 
-**Status: open until format 10 is finalised.**
+**Status: ended**, since [no node serves in formats 8 and 9](../retired-formats.md). Commit d155d02d has its test.
 
 **How it showed.** At d587dc31, seed 140007315 broke promise 7 with `OVERLOADED this follower is catching up`. Its cluster had format 9. Two of four regions were cut off together, and the leaders of both had just restarted.
 The follower's own replicas could answer, but those in the other region were a few entries ahead, and could not.

@@ -4,7 +4,7 @@
 use liana_model::block::{Block, BlockWrite};
 use liana_model::command::ObjectEdit;
 use liana_model::feed::{FeedEntry, FeedId};
-use liana_model::format::Format;
+use liana_model::format::{Format, Formats};
 use liana_model::once::Once;
 use liana_model::purge::PurgeTarget;
 
@@ -86,7 +86,7 @@ fn rows_of(shard: &Shard, range: std::ops::Range<crate::engine::RawKey>) -> Vec<
 
 #[test]
 fn the_rows_of_each_format_are_frozen() {
-    for format in [Format::FIRST, Format::COMPACT_FEED, Format::SAFEGUARDS] {
+    for format in (Format::FIRST.0..=Formats::PREVIOUS.newest.0).map(Format) {
         let shards = run(format);
         let rows = shards.iter().flat_map(|shard| rows_of(shard, shard.state.prefix.all()));
         let text: String = rows.map(|(key, value)| format!("{} {}\n", hex(&key), hex(&value))).collect();

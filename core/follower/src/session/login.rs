@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use liana_model::command::Operation;
-use liana_protocol::peer::needs_admin;
 use liana_protocol::resp::{
     Access, Code, Control, Error, Login, MAX_LOGIN_DELAY, ParseError, Password, ReadRequest, Request, Users,
     failed_login_delay,
@@ -35,7 +34,7 @@ impl Session {
 
     /// The password that must accompany the operation to the leader.
     pub(super) fn admin_password_for(&self, operation: &Operation) -> Option<Box<Password>> {
-        self.login.admin_password.as_ref().filter(|_| needs_admin(operation)).cloned()
+        self.login.admin_password.as_ref().filter(|_| operation.access().needs_admin()).cloned()
     }
 
     /// Refuses a wrong password after a delay. Until then it returns false, so the session pauses with the command

@@ -60,7 +60,13 @@ fn a_deep_pipeline_is_shed_for_a_write_that_ran_out_of_time_and_not_for_a_slow_v
         let JobKind::Write(first) = thread.jobs.drain(..).next().unwrap().0 else { panic!("not a write") };
         let mut trace = Trace::default();
         trace.waits.enter(Stage::WriteQueue, 3000);
-        session.finish_write(first.reply_id, error_reply(&code.because("of the test")), &trace, thread);
+        session.finish_write(
+            first.reply_id,
+            error_reply(&code.because("of the test")),
+            Some(code),
+            &trace,
+            thread,
+        );
         session.resume(&mut NodeView::open(&shared, 0), thread);
 
         assert_eq!(thread.jobs.is_empty(), sheds, "{code:?}");

@@ -116,10 +116,12 @@ impl Session {
         &mut self,
         reply_id: ReplyId,
         reply: Vec<u8>,
+        error: Option<Code>,
         trace: &Trace,
         thread: &mut ThreadState,
     ) {
-        let is_given_up = is_given_up(&reply);
+        // These writes have failed for lack of time. One that was refused for what it found has been served.
+        let is_given_up = matches!(error, Some(Code::Unknown | Code::Unavailable | Code::Overloaded));
         if trace.waits.total() >= WRITE_TIMEOUT - TIME_TO_COMMIT && is_given_up {
             self.shed_backlog(thread.now);
         }
@@ -191,12 +193,6 @@ impl Session {
         self.defines.remove(&reply_id);
         self.own_writes.remove(&reply_id);
     }
-}
-
-/// Whether the write has failed for lack of time. One that was refused for what it found has been served.
-fn is_given_up(reply: &[u8]) -> bool {
-    let has_code = |code: &Code| reply[1..].starts_with(code.as_str().as_bytes());
-    reply.starts_with(b"-") && [Code::Unknown, Code::Unavailable, Code::Overloaded].iter().any(has_code)
 }
 
 fn too_deep() -> Error {

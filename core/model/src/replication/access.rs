@@ -169,10 +169,6 @@ impl Operation {
         self.access().cost().footprint()
     }
 
-    pub(super) fn retypes(&self) -> usize {
-        self.access().cost().retypes
-    }
-
     /// How many ids the operation hands out.
     pub fn new_ids(&self) -> usize {
         self.access().cost().new_ids
@@ -204,14 +200,6 @@ impl BlockWrite {
     /// Whether the write parses and rewrites a stored object.
     pub fn is_merge(&self) -> bool {
         self.access().cost.merges > 0
-    }
-
-    pub(super) fn is_retype(&self) -> bool {
-        self.access().cost.retypes > 0
-    }
-
-    pub(super) fn size(&self) -> usize {
-        self.access().cost.bytes
     }
 
     /// The length of the write's data, which counts towards [`MAX_BYTES`](crate::block::MAX_BYTES).

@@ -7,7 +7,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::access::Cost;
-pub(super) use super::access::WRITE_HEADER_BYTES;
 pub use super::once::Write;
 pub use super::operation::{AdminCommand, Digest, Fence, LinkEdit, ObjectEdit, Operation, link_digest};
 pub use super::outbox::{
@@ -126,21 +125,5 @@ impl Command {
     /// See [`Cost::bytes`].
     pub fn size(&self) -> usize {
         self.cost().bytes
-    }
-}
-
-impl OutboxWrite {
-    /// What the row counts towards the limits of a delivery, and of the destination's log.
-    #[inline]
-    pub fn cost(&self) -> Cost {
-        match &self.payload {
-            OutboxPayload::Inverse(inverse) | OutboxPayload::Repair(inverse) => {
-                Cost::of_bytes(inverse.size())
-            }
-            OutboxPayload::Move { inverse, .. } => Cost { retypes: 1, ..Cost::of_bytes(inverse.size()) },
-            OutboxPayload::Relayed(write) => write.operation.access().cost(),
-            OutboxPayload::PurgeDelete(_) => Cost::of_write(0),
-            OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.access().cost).sum(),
-        }
     }
 }

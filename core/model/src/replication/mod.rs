@@ -23,7 +23,6 @@ pub mod token;
 pub mod token_keys;
 
 mod operation;
-#[allow(clippy::wildcard_enum_match_arm)]
 mod outbox;
 mod outcome;
 mod write_routing;

@@ -4,8 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::access::{Cost, WRITE_HEADER_BYTES};
+use super::once::Write;
+use super::operation::Digest;
+use super::outcome::Receipt;
 use crate::block::BlockPart;
-use crate::command::{Digest, Receipt, WRITE_HEADER_BYTES, Write};
 use crate::cut::CutMarker;
 use crate::history::ShardPosition;
 use crate::purge::PurgeDelete;
@@ -154,28 +157,28 @@ impl OutboxWrite {
         OutboxWrite { payload, first_number: None }
     }
 
-    /// See [`Command::retypes`](crate::command::Command::retypes).
-    pub fn retypes(&self) -> usize {
+    /// What the row counts towards the limits of a delivery, and of the destination's log.
+    #[inline]
+    pub fn cost(&self) -> Cost {
         match &self.payload {
-            OutboxPayload::BlockPart(part) => {
-                part.writes.iter().filter(|(_, write)| write.is_retype()).count()
+            OutboxPayload::Inverse(inverse) | OutboxPayload::Repair(inverse) => {
+                Cost::of_bytes(inverse.size())
             }
-            OutboxPayload::Relayed(write) => write.operation.retypes(),
-            OutboxPayload::Move { .. } => 1,
-            _ => 0,
+            OutboxPayload::Move { inverse, .. } => Cost { retypes: 1, ..Cost::of_bytes(inverse.size()) },
+            OutboxPayload::Relayed(write) => write.operation.access().cost(),
+            OutboxPayload::PurgeDelete(_) => Cost::of_write(0),
+            OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.access().cost).sum(),
         }
     }
 
-    /// About how many bytes the row takes in a message or a log.
+    /// See [`Cost::retypes`].
+    pub fn retypes(&self) -> usize {
+        self.cost().retypes
+    }
+
+    /// See [`Cost::bytes`].
     pub fn size(&self) -> usize {
-        match &self.payload {
-            OutboxPayload::Inverse(inverse)
-            | OutboxPayload::Repair(inverse)
-            | OutboxPayload::Move { inverse, .. } => inverse.size(),
-            OutboxPayload::Relayed(write) => write.operation.size(),
-            OutboxPayload::PurgeDelete(_) => WRITE_HEADER_BYTES,
-            OutboxPayload::BlockPart(part) => part.writes.iter().map(|(_, write)| write.size()).sum(),
-        }
+        self.cost().bytes
     }
 }
 

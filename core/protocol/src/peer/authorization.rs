@@ -11,7 +11,7 @@ use std::fmt;
 
 use liana_model::NodeId;
 use liana_model::cluster::Topology;
-use liana_model::command::{Command, Operation};
+use liana_model::command::Command;
 
 use super::message::{AdminProposal, Message, Proposal};
 use super::validation;
@@ -67,16 +67,6 @@ fn authorize_kind(from: NodeId, message: &Message, users: Option<&Users>) -> Res
     }
 }
 
-/// Whether only an admin may ask for the operation.
-pub fn needs_admin(operation: &Operation) -> bool {
-    use Operation::*;
-    match operation {
-        Add { .. } | NewId | Place(_) | Object { .. } | Link { .. } | Block(_) | Purge(_) => false,
-        Fenced { .. } => false,
-        Define { .. } | DefineLost { .. } | AdminCommand { .. } | Reconfigure { .. } => true,
-    }
-}
-
 fn authorize_proposal(
     from: NodeId,
     proposal: &Proposal,
@@ -86,7 +76,7 @@ fn authorize_proposal(
         // The outcome goes to the origin, which would mistake it for that of its own request.
         _ if proposal.origin != from => Err(Forbidden::LeadersOnly),
         Command::Write(write) | Command::Pipelined(write, _)
-            if needs_admin(&write.operation) && !is_admin() =>
+            if write.operation.access().needs_admin() && !is_admin() =>
         {
             Err(Forbidden::NeedsAdmin)
         }

@@ -26,7 +26,7 @@ pub mod timing;
 mod validation;
 mod visitor;
 
-pub use authorization::{Forbidden, authorize_follower, needs_admin};
+pub use authorization::{Forbidden, authorize_follower};
 pub use codec::{Malformed, decode, decode_from_follower, encode};
 pub use connections::{ConnectionEvent, Connections, Outgoing};
 pub use cursors::{CursorAnswer, CursorInquiry, CursorQuestion, SeenCursor};

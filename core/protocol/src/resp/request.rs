@@ -2,7 +2,6 @@
 
 use liana_model::catalog::Catalog;
 use liana_model::cluster::Topology;
-use liana_model::command::Operation;
 use liana_model::token::Token;
 use liana_model::token_keys::TokenKeys;
 use liana_model::{Id, ShardId};
@@ -116,7 +115,6 @@ impl<'w> Request<'w> {
     #[inline]
     pub fn access(&self) -> Access {
         use Control::*;
-        use Operation::{Add, Link, NewId, Object, Purge};
         match self {
             Request::Read
             | Request::Feed(_)
@@ -126,11 +124,7 @@ impl<'w> Request<'w> {
             Request::Control(Ping | Echo(_) | Hello(..) | Auth(_) | NoOp | Command(_) | Quit) => Access::Read,
             Request::Control(Multi | Exec | Discard | MergeTokens(_)) => Access::Read,
             Request::Control(Client(request)) if !matches!(request, ClientRequest::List(_)) => Access::Read,
-            Request::Write(write)
-                if matches!(write.operation, Add { .. } | NewId | Object { .. } | Link { .. } | Purge(_)) =>
-            {
-                Access::Write
-            }
+            Request::Write(write) if !write.operation.access().needs_admin() => Access::Write,
             _ => Access::Admin,
         }
     }

@@ -13,13 +13,13 @@ use liana_protocol::resp::Password;
 
 use crate::admission::{Admission, LARGE_ANSWER};
 use crate::job::{Answer, AnswerContent, ClientId, HitCounts, JobKind, PartitionJob, ReplyId};
+use crate::kept_items::KeptItems;
 use crate::monitoring::{Activity, Trace};
 use crate::shared::{PartitionLayout, PartitionView, RouteStatus, Shared, Usage};
 use crate::source::seen_versions::{CONNECTION_ITEMS, FOLLOWER_ITEMS, SeenVersion, SeenVersions};
 use crate::source::{HeartbeatRequests, Outage, Source};
 use crate::subscriptions::ActiveShards;
 use crate::timeouts::INACTIVE_HEARTBEAT_EVERY;
-use crate::writes::KeptItems;
 
 /// Once this many bytes have been answered in one iteration, further large reads wait for the next tick.
 const ANSWER_BYTES_PER_ITERATION: usize = 16 << 20;

@@ -44,6 +44,7 @@
 //! | `writes` | The path of a write, and the order of a connection's writes. |
 //! | `auditor` | The background comparison of the cache with the leaders. |
 //! | `context` | The state that all parts of one partition use. |
+//! | `kept_items` | What a follower keeps of the items that it has written, in case it falls back. |
 //! | `shared` | The memory that all threads use, including the caches. |
 //! | `overload` | When to shed load, and which commands to refuse. |
 //! | `admission` | Fair queueing of the connections' misses for each leader. |
@@ -55,10 +56,13 @@
 
 mod admission;
 mod auditor;
+mod charges;
 mod context;
 mod feed;
 mod job;
+mod kept_items;
 mod monitoring;
+mod mutex;
 mod overload;
 mod partition;
 mod random;

@@ -6,17 +6,22 @@
 //! The streams first share the reply's bytes equally. If that leaves most of the bytes unused, the streams that have
 //! more entries share the rest in a second round, so one busy shard among many idle ones is still read in large pages.
 
+use std::collections::BTreeMap;
+
 use liana_model::feed::{EarlierEnd, FeedEntry, FeedPage, PageStamps};
 use liana_model::{Millis, Now, Version};
 use liana_protocol::peer::Message;
 use liana_protocol::resp::{Code, Error, FeedCommand, stream_name};
 
+use super::reply;
 use super::stream::{Progress, Stream};
-use super::{Requests, reply};
 use crate::context::PartitionContext;
-use crate::job::FeedJob;
-use crate::reads::catalog_check::{self, CheckedCatalog};
+use crate::job::{CheckedCatalog, FeedJob};
+use crate::reads::catalog_check;
 use crate::timeouts::{FEED_STRAGGLER_WAIT, READ_TIMEOUT};
+
+/// For each request that awaits its page, its barrier or the catalog: the number of its command, and the index of its stream in it.
+pub(super) type Requests = BTreeMap<u64, (u64, usize)>;
 
 pub(super) struct PendingCommand {
     number: u64,

@@ -35,19 +35,15 @@ use liana_model::Version;
 use liana_model::feed::{EarlierEnd, FeedPage, PageStamps};
 use liana_protocol::resp::{Code, Error};
 
-use self::command::PendingCommand;
+use self::command::{PendingCommand, Requests};
 use crate::context::PartitionContext;
-use crate::job::{AnswerContent, FeedJob, error_reply};
-use crate::reads::catalog_check::CheckedCatalog;
+use crate::job::{AnswerContent, CheckedCatalog, FeedJob, error_reply};
 
 /// A partition sheds further commands once its unanswered ones are this many, or name this many streams together.
 const MAX_COMMANDS: usize = 8192;
 const MAX_STREAMS: usize = 65_536;
 /// Once a partition's commands hold this many bytes of entries, they stop waiting for their other streams.
 const MAX_HELD_BYTES: usize = 8 << 20;
-
-/// For each request that awaits its page, its barrier or the catalog: the number of its command, and the index of its stream in it.
-type Requests = BTreeMap<u64, (u64, usize)>;
 
 /// A partition's unanswered reads of the feed.
 #[derive(Default)]

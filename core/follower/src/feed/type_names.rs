@@ -10,7 +10,7 @@ use liana_model::catalog::Catalog;
 use liana_model::feed::{FeedChange, FeedEntry};
 use liana_model::{TypeId, Version};
 
-use crate::reads::catalog_check::CheckedCatalog;
+use crate::job::CheckedCatalog;
 
 #[derive(Default)]
 pub(super) struct TypeNames {

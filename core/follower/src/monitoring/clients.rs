@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use liana_model::Millis;
 use liana_protocol::resp::{CommandId, Protocol};
 
-use super::lock;
+use crate::mutex::lock;
 
 /// The longest name that is kept.
 const MAX_NAME_BYTES: usize = 128;

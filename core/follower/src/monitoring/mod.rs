@@ -7,7 +7,7 @@ mod commands;
 mod slow_log;
 mod status;
 
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
 
 pub(crate) use activity::micros;
 pub use activity::{Activity, HedgeCounts, ShedCounts};
@@ -30,8 +30,4 @@ impl Diagnostics {
     pub fn new(thresholds: SlowLogThresholds) -> Diagnostics {
         Diagnostics { thresholds, ..Diagnostics::default() }
     }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().expect("a panic ends the process")
 }

@@ -11,7 +11,7 @@ use liana_model::{Id, Millis, NodeId, ShardId};
 use liana_protocol::resp::{CommandBuilder, Frame, Framing, unquote};
 
 use super::clients::ClientIdentity;
-use super::lock;
+use crate::mutex::lock;
 
 const MAX_ENTRIES: usize = 1024;
 /// An entry shows this many words of its command, and this many bytes of each, as in Redis.

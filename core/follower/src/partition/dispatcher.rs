@@ -10,8 +10,9 @@ use liana_protocol::peer::{
 };
 
 use super::{Input, Output};
+use crate::mutex::lock;
 use crate::shared::directory::FollowerDirectory;
-use crate::shared::{PartitionLayout, Shared, lock};
+use crate::shared::{PartitionLayout, Shared};
 
 /// Connects all of a follower's partitions to the node's one connection to each leader.
 pub struct Dispatcher {

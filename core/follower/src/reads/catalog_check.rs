@@ -4,17 +4,11 @@
 //! The feed and scans must get past it. A type is defined before it is used, so it never was if a `FRESH` read of the
 //! catalog lacks it, and that read began after the link was seen.
 
-use std::sync::Arc;
-
-use liana_model::catalog::Catalog;
 use liana_model::{Key, Millis};
 use liana_protocol::resp::Protocol;
 
 use crate::context::PartitionContext;
 use crate::job::{ClientId, JobKind, PartitionJob, ReadJob, RequiredFreshness};
-
-/// The result of a check. It is `None` if the catalog could not be read in time.
-pub(crate) type CheckedCatalog = Option<Arc<Catalog>>;
 
 /// Begins a check for a command of `client`. Returns the request that its [`JobKind::CatalogChecked`] will name.
 pub(crate) fn begin(client: ClientId, arrived_at: Millis, context: &mut PartitionContext) -> u64 {

@@ -6,19 +6,12 @@
 
 use liana_model::Key;
 
-use super::state::Session;
+use super::state::{Session, UnsentVersion};
 use crate::job::ReplyId;
 use crate::source::seen_versions::SeenVersion;
 
 /// Beyond this many, a version counts as seen at once. That can only make the follower refuse a read.
 const MAX_UNSENT_VERSIONS: usize = 1024;
-
-pub(super) struct UnsentVersion {
-    /// The reply cannot be sent until every pending reply before this one has been filled.
-    waits_until: ReplyId,
-    key: Key,
-    seen: SeenVersion,
-}
 
 impl Session {
     /// Notes a version in a reply that waits for every pending reply before `waits_until`.

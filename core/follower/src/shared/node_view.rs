@@ -13,7 +13,8 @@ use liana_model::{NodeId, RegionId, ShardId, Version};
 
 use super::lock::ReadGuards;
 use super::usage::Gauge;
-use super::{PartitionView, Schema, Shared, lock};
+use super::{PartitionView, Schema, Shared};
+use crate::mutex::lock;
 
 /// Read access to every partition's cache, and to the schema.
 ///

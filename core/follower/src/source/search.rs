@@ -7,7 +7,7 @@ use liana_protocol::peer::Connections;
 
 use super::replica::{Replica, reaches};
 use super::{HeartbeatRequests, Scouts, Source};
-use crate::shared::lock;
+use crate::mutex::lock;
 use crate::timeouts::{ASK_PRIMARY_AFTER, FALL_BACK_AFTER, HEARTBEAT_EVERY, SILENT_AFTER};
 
 /// After an election the replicas become current in any order, so one heartbeat does not make a find.

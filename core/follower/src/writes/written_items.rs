@@ -2,7 +2,7 @@
 //!
 //! The writer, and every HTTP connection, must go on seeing an acknowledged write. If the write went through another
 //! region, the region's own replica may never get it. So the follower caches the items that it writes while its stream is
-//! remote, and after a fallback it answers from those entries. It also [keeps](super::kept_items) what it learns of them, in case they are evicted.
+//! remote, and after a fallback it answers from those entries. It also [keeps](crate::kept_items) what it learns of them, in case they are evicted.
 
 use liana_model::access::{Access, Action, SingleAccess, Target};
 use liana_model::{Key, ShardId, Version};

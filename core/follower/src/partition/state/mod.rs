@@ -13,10 +13,10 @@ mod tests;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use liana_model::{Key, Now, ShardId};
+use bytes::Bytes;
+use liana_model::{Key, NodeId, Now, ShardId, Version};
 use liana_protocol::peer::{ConnectionEvent, Connections, Message, StreamEvent};
 
-use self::stream::Fill;
 use crate::admission::LargeHits;
 use crate::auditor::Auditor;
 use crate::context::PartitionContext;
@@ -59,6 +59,17 @@ pub struct PartitionState {
     /// This partition owns the catalog's shard, and must fetch the catalog: it has no copy yet, or may have
     /// missed a change.
     needs_catalog: bool,
+}
+
+/// A fill that has been cached, and whose readers are still to be answered.
+struct Fill {
+    from: NodeId,
+    key: Key,
+    depth: u64,
+    state: Bytes,
+    /// The shard's watermark when the fill arrived. The stream may have advanced by the time that the readers
+    /// are answered.
+    as_of: Version,
 }
 
 impl PartitionState {

@@ -1,24 +1,12 @@
 //! Applies the events of a shard's stream to the cache, in the order in which they arrive.
 
-use bytes::Bytes;
 use liana_model::change::Change;
 use liana_model::history::ShardPosition;
-use liana_model::{Key, Millis, NodeId, Now, ShardId, Version, Watermark};
+use liana_model::{Key, Millis, NodeId, Now, ShardId, Watermark};
 use liana_protocol::peer::{Message, StreamEvent};
 
-use super::PartitionState;
+use super::{Fill, PartitionState};
 use crate::shared::{Gauge, ItemState, PartitionView};
-
-/// A fill that has been cached, and whose readers are still to be answered.
-pub(super) struct Fill {
-    from: NodeId,
-    key: Key,
-    depth: u64,
-    state: Bytes,
-    /// The shard's watermark when the fill arrived. The stream may have advanced by the time that the readers
-    /// are answered.
-    as_of: Version,
-}
 
 impl PartitionState {
     pub(super) fn on_stream_event(

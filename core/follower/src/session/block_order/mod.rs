@@ -36,8 +36,8 @@ use smallvec::SmallVec;
 use self::pace::Pace;
 pub(super) use self::reroute::Cluster;
 use self::reroute::reroute;
+use crate::charges::{Charge, Charges};
 use crate::job::{Path, Placing, ReplyId, WriteJob};
-use crate::shared::{Charge, Charges};
 
 /// A connection's unanswered writes, by the objects and links that they name.
 ///

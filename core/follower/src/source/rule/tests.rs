@@ -3,6 +3,7 @@
 use liana_model::Millis;
 use liana_model::cluster::{ClusterSpec, Survive, Topology};
 use liana_model::history::{HistoryId, ShardPosition};
+use liana_model::{NodeId, Version};
 use liana_protocol::peer::Health::{Behind, Current};
 use liana_protocol::peer::{Connections, Health, HeartbeatEntry};
 

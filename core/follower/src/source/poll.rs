@@ -1,0 +1,34 @@
+//! Moves a shard's stream to the replica that the [rule] has chosen.
+
+use std::sync::Mutex;
+
+use liana_model::Now;
+use liana_model::subscriptions::Subscriptions;
+use liana_protocol::peer::Connections;
+
+use super::{HeartbeatRequests, Scouts, Source, Stream, rule};
+
+impl Source {
+    /// Requests the heartbeats that are due, and moves the stream if the rule says so. Call this on each
+    /// tick, and after any event that the rule depends on. `subscriptions` must cover every valid entry of
+    /// the shard in the cache.
+    pub fn poll(
+        &mut self,
+        subscriptions: &Subscriptions,
+        requests: &mut HeartbeatRequests,
+        scouts: &Mutex<Scouts>,
+        connections: &mut Connections,
+        now: Now,
+    ) {
+        if self.route(now).is_some() {
+            self.routed_at = now.steady;
+        }
+        self.request_heartbeats(requests, scouts, connections, now);
+        match (rule::choose(self, now), self.stream) {
+            (None, _) => {}
+            (Some(choice), Stream::Open { from }) if choice.node == from => {}
+            (Some(choice), Stream::Opening { choice: awaited, .. }) if choice == awaited => {}
+            (Some(choice), _) => self.subscribe(choice, subscriptions.clone(), connections),
+        }
+    }
+}

@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::Topology;
 use super::group::Group;
 use super::voter_changes::{Arrival, VoterChanges};
+pub use crate::position::LogPosition;
 use crate::{NodeId, RegionId, ShardId};
 
 /// The desired state of a cluster, beyond what its first cluster file says.
@@ -66,15 +66,6 @@ pub struct Placement {
     pub voter_changes: VoterChanges,
 }
 
-/// Identifies a committed Raft entry. A log holds the entry if its own last position is no lower.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct LogPosition {
-    /// The term in which the entry was proposed.
-    pub term: u64,
-    /// The entry's index in the log.
-    pub index: u64,
-}
-
 impl ConfigChanges {
     /// Whether the region may hold primaries.
     pub fn is_active(&self, region: RegionId) -> bool {
@@ -109,9 +100,9 @@ impl Placement {
     }
 
     /// Removes the old replicas from the placement, now that the shard's group matches its target as of the `arrival`.
-    pub(super) fn finish_move(&mut self, arrival: Arrival, config: &Topology) {
+    pub(super) fn finish_move(&mut self, arrival: Arrival, shards: usize) {
         self.from = Vec::new();
-        self.voter_changes.record(arrival, config.shards().count());
+        self.voter_changes.record(arrival, shards);
         fail::fail_point!("arrival-not-recorded", |_| self.arrived = LogPosition::default());
         self.arrived = arrival.entry;
     }

@@ -99,7 +99,7 @@ impl Topology {
         }
         let changes = &mut draft.changes;
         for (&shard, &arrival) in arrivals {
-            changes.shards[usize::from(shard)].finish_move(arrival, self);
+            changes.shards[usize::from(shard)].finish_move(arrival, self.shards().count());
         }
         let mut moving = changes.shards.iter().filter(|shard| shard.is_moving()).count();
         for (shard, target) in wanted_moves {

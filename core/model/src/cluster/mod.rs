@@ -41,4 +41,6 @@ pub use machine::Machine;
 pub use spec::{ClusterSpec, NodeSpec, Role, Survive};
 pub use topology::Topology;
 pub use validation::InvalidCluster;
-pub use voter_changes::{Arrival, TERMS_PER_ERA, VoterChanges};
+pub use voter_changes::{Arrival, VoterChanges};
+
+pub use crate::position::TERMS_PER_ERA;

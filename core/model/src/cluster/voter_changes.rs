@@ -11,12 +11,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::changes::LogPosition;
 use crate::Version;
-use crate::history::ShardPosition;
+use crate::position::{LogPosition, ShardPosition, TERMS_PER_ERA};
 
-/// How many terms an era has.
-pub const TERMS_PER_ERA: u64 = 1_000_000_000;
 /// The shards share these, since a config must fit in a message. A fork that has stayed hidden through more changes than
 /// its shard's share may be taken for a loss, which is safe.
 const CHANGES_KEPT: usize = 1 << 16;

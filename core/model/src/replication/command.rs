@@ -9,10 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::access::Cost;
 pub use super::once::Write;
 pub use super::operation::{AdminCommand, Digest, Fence, LinkEdit, ObjectEdit, Operation, link_digest};
-pub use super::outbox::{
-    BareMove, Delivered, InverseWrite, Lineage, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest,
-};
-pub use super::outcome::{Outcome, Receipt, Refusal};
+pub use super::outbox::{InverseWrite, Lineage, LinkAssignment, OutboxPayload, OutboxWrite, VersionRequest};
+pub use super::outcome::{BareMove, Delivered, Outcome, Receipt, Refusal};
 use crate::pipeline::Pipelining;
 use crate::purge::PurgeStep;
 use crate::{ShardId, TypeId};

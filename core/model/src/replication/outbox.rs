@@ -37,38 +37,6 @@ pub struct Lineage {
     pub cut: CutMarker,
 }
 
-/// A destination's answer to a delivery, from [`Format::FLEET`](crate::format::Format::FLEET) on.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Delivered {
-    /// Every write up to this sequence number is committed.
-    pub through: u64,
-    /// A copy of the destination has those writes once its watermark reaches this version.
-    pub watermark: Version,
-    /// The sequence number and version of each write that had a [`VersionRequest`], and that this delivery applied.
-    pub versions: Vec<(u64, Version)>,
-    /// The next row is a [move](OutboxPayload::Move) of a link that the destination lacks, so it must come with the data.
-    pub needs_data: bool,
-    /// The last move that the destination has passed without its link, whoever delivered it.
-    pub bare_move: Option<BareMove>,
-}
-
-/// A move whose data was gone from both shards. Its link lacks a side until the write that replaced the data has arrived.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BareMove {
-    /// The move's sequence number.
-    pub sequence: u64,
-    /// The source had replaced the data by this version, and that of every earlier such move.
-    pub replaced_by: Version,
-}
-
-impl BareMove {
-    /// Covers both moves. Two primaries may deliver at once, so the later move need not have the later version.
-    pub fn and(self, other: Option<BareMove>) -> BareMove {
-        let BareMove { sequence, replaced_by } = other.unwrap_or(self);
-        BareMove { sequence: sequence.max(self.sequence), replaced_by: replaced_by.max(self.replaced_by) }
-    }
-}
-
 /// The kinds of work that a shard can hand to another.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum OutboxPayload {

@@ -64,6 +64,7 @@ fn is_valid_proposal(proposal: &Proposal, topology: &Topology) -> bool {
     }
 }
 
+#[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
     match operation {
         Operation::Add { kind, data } => is_valid_object(kind, data),
@@ -90,6 +91,7 @@ fn is_valid_operation(operation: &Operation, topology: &Topology) -> bool {
     }
 }
 
+#[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 fn is_valid_block(block: &Block, topology: &Topology) -> bool {
     let is_valid_write = |write: &BlockWrite| match write {
         BlockWrite::Add { shard, kind, data } => {
@@ -106,6 +108,7 @@ fn is_valid_block(block: &Block, topology: &Topology) -> bool {
         && block.has_conditions_on_one_shard(topology)
 }
 
+#[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 fn is_valid_object_edit(id: Id, edit: &ObjectEdit) -> bool {
     id <= MAX_NUMBER
         && match edit {
@@ -121,6 +124,7 @@ fn is_valid_object(kind: &str, data: &[u8]) -> bool {
 }
 
 /// Whether the types are defined is not checked, because a leader may have no replica of the catalog.
+#[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
 fn is_valid_link_edit(id1: Id, kind: LinkType, id2: Id, edit: &LinkEdit) -> bool {
     // The type 0 would name an object instead of a list.
     let is_type = |kind: LinkType| kind.id != 0 && kind.inverse != Some(0);

@@ -98,13 +98,7 @@ impl Applier<'_> {
         let (shard, inverse_shard) =
             self.topology.shards_for(&operation).unwrap_or((self.prefix.shard, None));
         // No id lies on the catalog's shard, so an `OBJ.ADD` there would search for one for ever.
-        let fits_catalog = matches!(
-            operation,
-            Operation::Define { .. }
-                | Operation::DefineLost { .. }
-                | Operation::AdminCommand { .. }
-                | Operation::Reconfigure { .. }
-        );
+        let fits_catalog = operation.access().needs_admin();
         if shard != self.prefix.shard || (shard == self.topology.catalog_shard() && !fits_catalog) {
             return Ok(Outcome::Invalid("the write was sent to the wrong shard".into()).into());
         }
@@ -131,6 +125,7 @@ impl Applier<'_> {
         }
     }
 
+    #[deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
     fn write_single(
         &mut self,
         operation: Operation,

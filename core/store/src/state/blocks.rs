@@ -1,11 +1,14 @@
 //! Decides a block on its coordinator, and applies a block's part on any shard. [`liana_model::block`] has the design.
 
+// A new kind of write must not get a silent default.
+#![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
 use liana_model::block::{self, Block, BlockPart, BlockWrite, WriteIndex};
 use liana_model::command::{Digest, OutboxPayload, Outcome, Refusal};
 use liana_model::{Id, ShardId};
 
 use super::applier::Applier;
-use super::conditions::Verdict;
+use super::conditions::{Verdict, ids_with_conditions};
 use super::entry::{CommandResult, PendingBlock};
 use crate::engine::Result;
 
@@ -70,12 +73,8 @@ impl Applier<'_> {
 
     /// The conditions are checked before the block's new objects have ids, so those must not get one of these.
     fn ids_with_conditions(&self, writes: &[(WriteIndex, BlockWrite)]) -> Vec<Id> {
-        let id_of = |(_, write): &(WriteIndex, BlockWrite)| match write {
-            BlockWrite::Object { id, .. } if write.is_conditional() => Some(*id),
-            _ => None,
-        };
         let is_in_force = !self.applied.has_old_rules();
-        writes.iter().filter_map(id_of).filter(|_| is_in_force).collect()
+        ids_with_conditions(writes).filter(|_| is_in_force).collect()
     }
 
     /// Puts the part in the outbox, in the same batch as the coordinator's own writes. Returns its sequence number.

@@ -149,6 +149,7 @@ impl Applier<'_> {
 
     /// Fills in what the shard has chosen for the write. Returns `None` if the write has given no item a value, unless it
     /// is a delete: the view may still have what that has not found.
+    #[deny(clippy::wildcard_enum_match_arm)]
     fn as_made(&self, write: BlockWrite, result: u64) -> Option<BlockWrite> {
         match write {
             BlockWrite::Add { kind, data, .. } => {
@@ -162,7 +163,14 @@ impl Applier<'_> {
             BlockWrite::NewId { .. } => None,
             BlockWrite::Object { edit: ObjectEdit::Update(_), .. }
             | BlockWrite::Link { edit: LinkEdit::Retype(_), .. } => (result == 1).then_some(write),
-            write => Some(write),
+            BlockWrite::Object {
+                edit: ObjectEdit::Put { .. } | ObjectEdit::Merge(_) | ObjectEdit::Delete,
+                ..
+            }
+            | BlockWrite::Link {
+                edit: LinkEdit::Add { .. } | LinkEdit::AddIf { .. } | LinkEdit::Delete,
+                ..
+            } => Some(write),
         }
     }
 

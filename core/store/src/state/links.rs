@@ -4,6 +4,9 @@
 //! shard's lists are made at once. The rest go, in the same batch, into the [outbox](super::outbox) as one inverse
 //! write.
 
+// A new kind of write must not get a silent default.
+#![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
 use liana_model::command::{
     Digest, InverseWrite, LinkEdit, Operation, OutboxPayload, Outcome, Receipt, VersionRequest, link_digest,
 };
@@ -26,9 +29,12 @@ impl Applier<'_> {
     ) -> Result<CommandResult> {
         let (id1, kind, _) = link;
         let named_list = Key::list(id1, kind.id);
-        let is_add = matches!(edit, LinkEdit::Add { .. } | LinkEdit::AddIf { .. });
+        let (is_add, is_retype) = match edit {
+            LinkEdit::Add { .. } | LinkEdit::AddIf { .. } => (true, false),
+            LinkEdit::Retype(_) => (false, true),
+            LinkEdit::Delete => (false, false),
+        };
         let is_repair = edit.is_repair();
-        let is_retype = matches!(edit, LinkEdit::Retype(_));
         let may_be_one_sided = self.deletes_either_side(&edit);
         let (local, mut remote): (Assignments, Assignments) = self
             .assignments_for(link, edit)?
@@ -81,7 +87,10 @@ impl Applier<'_> {
 
     /// Returns the conflict, if the edit has a condition that a side of the link on this shard does not meet.
     pub fn link_conflict(&self, link: LinkId, edit: &LinkEdit) -> Result<Option<Outcome>> {
-        let LinkEdit::AddIf { expected, .. } = *edit else { return Ok(None) };
+        let expected = match *edit {
+            LinkEdit::AddIf { expected, .. } => expected,
+            LinkEdit::Add { .. } | LinkEdit::Delete | LinkEdit::Retype(_) => return Ok(None),
+        };
         for (side, expected) in both_directions(link, None).iter().zip(expected) {
             if self.is_local(side.list.id) && !self.is_as_expected(side.list, side.id2, expected)? {
                 return Ok(Some(Outcome::Conflict(self.list_version(side.list)?)));

@@ -3,6 +3,9 @@
 //! A deleted object leaves no tombstone. Versions rise across the whole shard, so the next write to the same id needs
 //! no memory of the last.
 
+// A new kind of write must not get a silent default.
+#![deny(clippy::wildcard_enum_match_arm, clippy::match_wildcard_for_single_variants)]
+
 use bytes::Bytes;
 use liana_model::catalog::Catalog;
 use liana_model::change::{Change, Effect};
@@ -54,7 +57,8 @@ impl Applier<'_> {
                 Ok(data) => ObjectEdit::Update(data),
                 Err(outcome) => return Ok(outcome),
             },
-            (edit, _) => edit,
+            (edit @ (ObjectEdit::Put { .. } | ObjectEdit::Update(_) | ObjectEdit::Delete), _)
+            | (edit @ ObjectEdit::Merge(_), None) => edit,
         };
         Ok(Outcome::Done(self.replace_object(key, old, edit)))
     }

@@ -10,7 +10,7 @@ use crate::Version;
 pub const TERMS_PER_ERA: u64 = 1_000_000_000;
 
 /// A history is recognized as a sibling if it lacks at most this many of the other's recoveries. The count wraps, and the ids of
-/// formats before [`Format::FLEET`] have an arbitrary one, so distant counts say nothing.
+/// formats before [`Format::FLEET`](crate::format::Format::FLEET) have an arbitrary one, so distant counts say nothing.
 const MAX_RECOVERIES_MISSED: u8 = 7;
 
 /// Identifies a committed Raft entry. A log holds the entry if its own last position is no lower.

@@ -11,7 +11,7 @@ use crate::cut::LateWrite;
 use crate::history::ShardPosition;
 use crate::{NodeId, ShardId, TypeId, Version};
 
-/// What came of a [`Command`].
+/// What came of a [`Command`](crate::command::Command).
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Outcome {
     /// The command is committed and applied.

@@ -52,7 +52,7 @@ use crate::{RegionId, ShardId, Version};
 /// The longest text of one token, and of several that a client has joined.
 const MAX_TEXT: usize = 1024;
 const MAX_JOINED: usize = 16 << 10;
-/// The most exact entries. With a floor for each of 32 regions as well, a token stays within [`MAX_TEXT`].
+/// The most exact entries. With a floor for each of 32 regions as well, a token stays within `MAX_TEXT`.
 pub const MAX_EXACT: usize = 24;
 const SIGNATURE_BYTES: usize = size_of::<Signature>();
 /// Added to a region's number to make the key of its floor. Shards are numbered far below it.

@@ -12,7 +12,7 @@ use crate::event::ReplyAddress;
 const ENTRY_BYTES: usize = 128 << 10;
 /// A replica with this many bytes of undecided commands refuses further commands.
 const MAX_UNDECIDED_BYTES: usize = 8 << 20;
-/// A replica with this many undecided [retypes](Command::retypes) refuses further writes, since it may need a second to
+/// A replica with this many undecided [retypes](liana_model::access::Cost::retypes) refuses further writes, since it may need a second to
 /// apply those. A refusal is a clearer answer than a timeout.
 const MAX_UNDECIDED_RETYPES: usize = 2000;
 

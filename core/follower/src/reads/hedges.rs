@@ -55,6 +55,7 @@ pub(super) struct SentHedge {
     pub(super) source: Option<NodeId>,
     /// The follower's watermark when the hedge was sent.
     pub(super) from: Version,
+    dates_absences: bool,
     sent_at: Millis,
 }
 
@@ -75,7 +76,9 @@ impl SentHedge {
     pub(super) fn is_usable(&self, state: &[u8], answer: &HedgeAnswer, watermark: Version) -> bool {
         let version = self.version_of(state, answer);
         fail::fail_point!("hedge-ahead-of-stream", |_| version <= watermark.max(answer.watermark));
-        version <= watermark
+        // An absence's version is only an upper bound. The object may have been created by then, unless the shard stood still.
+        let reports_bound = self.dates_absences && self.key.is_object() && state.is_empty();
+        version <= if reports_bound { watermark.min(self.from) } else { watermark }
     }
 }
 
@@ -165,7 +168,15 @@ impl Hedges {
         let sent_at = context.now.steady;
         self.sent.insert(
             request,
-            SentHedge { shard: read.shard, key, waiting_at, source, from: from.version, sent_at },
+            SentHedge {
+                shard: read.shard,
+                key,
+                waiting_at,
+                source,
+                from: from.version,
+                dates_absences: read.dates_absences,
+                sent_at,
+            },
         );
     }
 }

@@ -128,3 +128,25 @@ fn a_follower_goes_back_to_its_paired_leader_after_that_has_restarted() -> Check
     assert_eq!(new_sources(&mut cluster), [SECOND_COPY, PAIRED]);
     Ok(())
 }
+
+/// The second copy's watermark is that of its answer, and not that of its read.
+#[test]
+fn an_absence_is_not_dated_after_a_write_that_overtook_the_second_copys_read() -> Checked {
+    for read_ms in [500, 700, 900] {
+        let (mut cluster, _) = two_copies(1)?;
+        let id = cluster.ids_on(SHARD).nth(1).expect("ids do not run out");
+        let healthy = cluster.world.setup().latencies;
+        cluster.world.set_latencies(PAIRED, Latencies { read: 2 * SECOND, ..healthy });
+        cluster.world.set_latencies(SECOND_COPY, Latencies { read: read_ms * MS, ..healthy });
+        let client = cluster.connect(FOLLOWER);
+        cluster.clients.date_absences(client, &mut cluster.world);
+        let read = cluster.send_read(client, get(id));
+        cluster.keep_reply(read);
+        cluster.run_for(80 * MS)?;
+        [PAIRED, SECOND_COPY].into_iter().for_each(|node| cluster.world.set_latencies(node, healthy));
+        save(&mut cluster, HOME_FOLLOWER, put(id, "during"))?;
+        // The checker compares the reply's version with the object's history.
+        assert_eq!(cluster.reply(read)?.code(), None);
+    }
+    Ok(())
+}

@@ -12,6 +12,7 @@ use crate::harness::{
     Client, DevCluster, Process, RecordedWrites, TestEnv, eventually, holds_graph, incompressible,
     lose_unsynced, peak_mebibytes, quarantine_folders, record_syncs, scrape,
 };
+use crate::unapplied_writes::saved_writes;
 
 /// Zeroes 4 KiB in the middle of each of the store's files with this extension, except for small ones.
 /// The Raft log's tables are spared: every start reads them, so the test could not show that damage to the graph is found.
@@ -272,14 +273,14 @@ fn recover_lost_table_from_log(has_unfinished_table: bool) {
 
 /// The store syncs every two seconds while it is idle. If it does so just before the power is cut, the log has nothing left
 /// to apply and the case has not arisen, so it is set up again.
-fn intact_object_after_recovery(last: impl Fn(&mut Client, u64, u64)) -> Option<String> {
+fn intact_object_after_recovery(last: impl Fn(&mut Client, u64, u64)) -> (Option<String>, Vec<String>) {
     (0..10).find_map(|_| recover_end_of_log(&last)).expect("the last write's effect was always synced")
 }
 
 /// Makes the `last` write of a standalone server, and cuts the power before the store has synced its effect. One block of
-/// a table is damaged too. `last` is given an object in that block and an intact one, whose data after a recovery is returned.
-/// Returns `None` unless it was the recovery that applied the write.
-fn recover_end_of_log(last: impl FnOnce(&mut Client, u64, u64)) -> Option<Option<String>> {
+/// a table is damaged too. `last` is given an object in that block and an intact one, whose data after a recovery is returned
+/// with the commands that are listed as unapplied. Returns `None` if the copy had applied the write.
+fn recover_end_of_log(last: impl FnOnce(&mut Client, u64, u64)) -> Option<(Option<String>, Vec<String>)> {
     let env = TestEnv::with_fault_injection();
     let data = env.path("data");
     fs::create_dir(&data).unwrap();
@@ -319,24 +320,30 @@ fn recover_end_of_log(last: impl FnOnce(&mut Client, u64, u64)) -> Option<Option
     env.run(&format!("check --connect {}", env.address()));
     let mut db = Client::connect(&env.address());
     assert_eq!(db.data(format!("{lost} FRESH")), None);
-    plans.contains("The end of its log").then(|| db.data(format!("{intact} FRESH")))
+    assert!(plans.contains("unapplied-writes"), "{plans}");
+    let unapplied = saved_writes(&env).into_iter().filter(|line| line["was_applied"] == false);
+    let writes = unapplied.flat_map(|line| line["writes"].as_array().unwrap().clone());
+    let commands = writes.map(|write| write["command"].as_str().unwrap().to_owned()).collect();
+    plans.contains("its newest writes to any id").then(|| (db.data(format!("{intact} FRESH")), commands))
 }
 
 #[test]
 fn a_recovery_does_not_make_a_block_that_a_lost_object_had_refused() {
-    let data = intact_object_after_recovery(|db, lost, intact| {
+    let (data, listed) = intact_object_after_recovery(|db, lost, intact| {
         let writes = [format!("OBJ.PUT {lost} item 2 IFVERSION 0"), format!("OBJ.PUT {intact} item 2")];
         assert_eq!(db.block::<redis::Value>(writes).unwrap_err().code(), Some("CONFLICT"));
     });
     assert_eq!(data.as_deref(), Some("1"));
+    assert_eq!(listed, ["OBJ.PUT", "OBJ.PUT"]);
 }
 
 #[test]
-fn a_recovery_keeps_a_block_that_deletes_a_lost_object_and_merges_into_an_intact_one() {
-    let data = intact_object_after_recovery(|db, lost, intact| {
+fn a_recovery_lists_a_block_that_deletes_a_lost_object_and_merges_into_an_intact_one() {
+    let (data, listed) = intact_object_after_recovery(|db, lost, intact| {
         db.block::<redis::Value>([format!("OBJ.DEL {lost}"), format!("OBJ.MERGE {intact} 2")]).unwrap();
     });
-    assert_eq!(data.as_deref(), Some("2"));
+    assert_eq!(data.as_deref(), Some("1"));
+    assert_eq!(listed, ["OBJ.DEL", "OBJ.MERGE"]);
 }
 
 fn graph_tables(env: &TestEnv) -> impl Iterator<Item = PathBuf> {

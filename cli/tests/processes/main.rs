@@ -48,4 +48,5 @@ mod tickets;
 mod tokens;
 mod tools_beside_writers;
 mod tools_under_faults;
+mod unapplied_writes;
 mod upgrade;

@@ -2,7 +2,7 @@
 
 use liana_model::ShardId;
 use liana_model::history::{HistoryId, ShardPosition};
-use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery};
+use liana_model::recovery::{BacklogEnd, CopyNumber, CopyReport, Declined, Recovery};
 use serde::{Deserialize, Serialize};
 
 /// A GET returns one [`Inventory`] for each node that the process holds.
@@ -28,6 +28,9 @@ pub struct Inventory {
     pub seen: Vec<SeenPosition>,
     /// The paths of the folders in which a leader keeps the originals of damaged files.
     pub damaged_folders: Vec<String>,
+    /// The path of the folder in which a leader has saved writes that a recovery did not apply, if it has one.
+    #[serde(default)]
+    pub unapplied_writes: Option<String>,
 }
 
 /// The furthest point of a shard's history that a follower has been shown.
@@ -42,7 +45,7 @@ pub struct SeenPosition {
 }
 
 /// A change that an operator's command asks one leader to make.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Order {
     /// The nonce in the inventory on which the order is based. An order that is delayed or replayed therefore
@@ -53,13 +56,20 @@ pub struct Order {
 }
 
 /// The changes that only an operator may ask for, because each could lose data if it were made by mistake.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Action {
     /// Starts this history on every empty replica, in a new cluster.
     Bootstrap(HistoryId),
     /// Starts a new history of a lost shard from one copy.
     Recover(Recovery),
+    /// Saves the writes that wait in some outboxes, so that a recovery can skip them. Its outcome is [`Outcome::Backlogs`].
+    SaveBacklogs {
+        /// The shard and the number of each copy whose outbox is read.
+        copies: Vec<(ShardId, CopyNumber)>,
+        /// The shards that are about to be recovered.
+        destinations: Vec<ShardId>,
+    },
     /// Deletes a quarantined copy.
     Discard {
         /// The copy's shard.
@@ -72,7 +82,7 @@ pub enum Action {
 }
 
 /// A leader's reply to an [`Order`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Outcome {
     /// The order has been carried out, and synced to the disk.
@@ -81,6 +91,8 @@ pub enum Outcome {
     Restarted,
     /// The order is unsafe or makes no sense. Nothing has changed.
     Declined(Declined),
+    /// The writes have been saved, and their backlogs end here.
+    Backlogs(Vec<BacklogEnd>),
 }
 
 impl Inventory {

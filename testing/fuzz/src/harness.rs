@@ -165,10 +165,11 @@ impl Harness {
                 above_cursor: copies.iter().map(|copy| copy.highest_cursor).max().unwrap(),
                 above_type: copies.iter().map(|copy| copy.highest_type).max().unwrap(),
                 accepted_damage: Unreadable::digest(&[]),
+                remedies: Default::default(),
             };
             // The leader declines if the shard is not lost.
             let workers = &mut Vec::from_iter(&mut self.leaders[0].workers);
-            _ = operator::recover(workers, order, self.thread_state.now).unwrap();
+            _ = operator::recover(workers, order, self.thread_state.now, &mut drop).unwrap();
         }
     }
 

@@ -50,6 +50,7 @@ mod planted_defect;
 mod random;
 mod recovery;
 mod scenario;
+mod set_aside;
 mod time;
 mod violation;
 

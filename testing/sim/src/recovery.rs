@@ -6,7 +6,9 @@ use liana_health::ShardState;
 use liana_model::catalog::Catalog;
 use liana_model::command::Operation;
 use liana_model::history::{HistoryId, ShardPosition};
-use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery, Unreadable};
+use liana_model::recovery::{
+    CopyNumber, CopyReport, Declined, Recovery, Remedies, UnappliedWrite, Unreadable,
+};
 use liana_model::{Key, NodeId, ShardId};
 use liana_store::Replica;
 use liana_store::Store;
@@ -43,28 +45,32 @@ impl Cluster {
 
     /// Does what `liana recover` does when it can reach only the nodes in `reachable`, and checks the first
     /// state of the new history. Every client is disconnected, and the clients forget what they saw of the
-    /// old history.
+    /// old history. Returns the writes that the nodes have listed for the operator.
     pub fn recover(
         &mut self,
         shard: ShardId,
         (node, copy): (NodeId, CopyNumber),
         reachable: &[NodeId],
-    ) -> Checked {
+    ) -> Checked<Vec<UnappliedWrite>> {
+        let mut listed = Vec::new();
         let mut order = self.recovery_order(shard, copy, reachable)?;
         let true_position =
             self.world.disk(node).ignoring_damage(|| self.find_copy(node, shard, copy))?.position;
         // The recovery may find damage that the report did not list. The operator then accepts the new
         // report.
+        let logged = self.readable_commands(node, shard, copy);
         let report = loop {
             let report = self.find_copy(node, shard, copy)?;
             order.accepted_damage = Unreadable::digest(&report.unreadable);
-            match self.world.recover(node, order)? {
+            order.remedies = self.remedies_for(&report, reachable, &mut listed)?;
+            match self.world.recover(node, &order, &mut listed)? {
                 Ok(()) => break report,
                 Err(Declined::MoreDamage) if self.find_copy(node, shard, copy)? != report => {}
                 Err(declined) => violated!(Promise::NoSilentLoss, "{node} declines {order:?}: {declined}"),
             }
         };
-        self.check_counters(node, order)?;
+        self.check_counters(node, &order)?;
+        self.check_set_aside(node, (&order, &report), logged, &listed)?;
 
         let store =
             self.world.store(node).and_then(|it| it.of(shard)).expect("the node has recovered the shard");
@@ -74,7 +80,7 @@ impl Cluster {
         })?;
         self.clients.disconnect_all(&mut self.world);
         self.clients.observations.forget(|key| self.model.shard_of(key) == shard);
-        Ok(())
+        Ok(listed)
     }
 
     /// An order to start a history above every history, term and version that the reachable nodes know of.
@@ -95,6 +101,7 @@ impl Cluster {
             above_type: 0,
             above_cursor: cursors.max().unwrap_or(0),
             accepted_damage: 0,
+            remedies: Remedies::default(),
         })
     }
 
@@ -142,7 +149,7 @@ impl Cluster {
 
     /// The new history must start above everything that the operator was told of. If the clocks agree, its
     /// versions and ids must also be above the lost ones, which no node remembers.
-    fn check_counters(&self, node: NodeId, order: Recovery) -> Checked {
+    fn check_counters(&self, node: NodeId, order: &Recovery) -> Checked {
         let replica = self.world.store(node).and_then(|store| store.replica(order.shard));
         let replica = replica.expect("the node has recovered the shard");
         let ShardPosition { history, entry, version, .. } = replica.position();

@@ -250,6 +250,7 @@ mod tests {
                 changes: None,
                 unreadable: Vec::new(),
                 doubt: Default::default(),
+                set_aside: 0,
             });
             node
         };

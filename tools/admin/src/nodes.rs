@@ -12,6 +12,8 @@ use liana_security::Credentials;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// An order that waits for minutes is repeated this often, so that it fails soon if its shard begins to work.
+const KEY_WAIT_INTERVAL: Duration = Duration::from_secs(5);
 const INVENTORY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A recovery applies the copy's whole log before the node answers.
 const ORDER_TIMEOUT: Duration = Duration::from_secs(240);
@@ -114,6 +116,11 @@ impl Nodes {
 
     /// Returns once the node has carried out the action and synced it.
     pub(crate) async fn order(&self, node: &SurveyedNode, action: Action) -> Result<()> {
+        self.outcome_of(node, action).await.map(drop)
+    }
+
+    /// As [`Nodes::order`], for an action that has a result.
+    pub(crate) async fn outcome_of(&self, node: &SurveyedNode, action: Action) -> Result<Outcome> {
         let Member { name, http, .. } = &node.member;
         let order = Order { boot_nonce: node.inventory.boot_nonce, action };
         let send = || self.node_client.post_within(ORDER_TIMEOUT, http, ORDERS_PATH, &order);
@@ -125,12 +132,21 @@ impl Nodes {
             tokio::time::sleep(RETRY_INTERVAL).await;
             outcome = send().await;
         }
+        if let Ok(Outcome::Declined(reason @ Declined::KeysInUse(_))) = outcome {
+            eprintln!(
+                "Waiting, because on {name} {reason}. To go ahead now, run this again with --allow-duplicates."
+            );
+        }
+        while let Ok(Outcome::Declined(Declined::KeysInUse(left))) = outcome {
+            tokio::time::sleep(KEY_WAIT_INTERVAL.min(Duration::from_millis(left))).await;
+            outcome = send().await;
+        }
         match outcome {
-            Ok(Outcome::Done) => Ok(()),
             Ok(Outcome::Restarted) => {
                 bail!("{name} restarted while this command was running; run the command again")
             }
             Ok(Outcome::Declined(reason)) => bail!("{name} declined: {reason}"),
+            Ok(done) => Ok(done),
             Err(reason) => Err(anyhow!("{name} may not have acted ({reason}); run the command again")),
         }
     }

@@ -4,7 +4,7 @@
 //! engine's next sync. The store carries the order out, and its events inform the rest of the worker at the next flush.
 
 use liana_model::history::HistoryId;
-use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery};
+use liana_model::recovery::{BacklogEnd, CopyNumber, CopyReport, Declined, Recovery, UnappliedWrite};
 use liana_model::{Now, ShardId};
 use liana_store::engine::Result;
 use liana_store::{OperatorResult, PendingRecovery};
@@ -30,6 +30,23 @@ pub fn copies(workers: &[&mut Leader]) -> Result<Vec<CopyReport>> {
     Ok(copies)
 }
 
+/// Lists what these copies hold for the `destinations`. See [`liana_store::Store::list_backlogs`].
+pub fn list_backlogs(
+    workers: &mut [&mut Leader],
+    copies: &[(ShardId, CopyNumber)],
+    destinations: &[ShardId],
+    list: &mut dyn FnMut(UnappliedWrite),
+) -> Result<std::result::Result<Vec<BacklogEnd>, Declined>> {
+    let mut all = Vec::new();
+    for &copy in copies {
+        match worker_of(workers, copy.0).router.store.list_backlogs(copy, destinations, list)? {
+            Ok(ends) => all.extend(ends),
+            declined => return Ok(declined),
+        }
+    }
+    Ok(Ok(all))
+}
+
 /// Begins to start a new history of a shard from one of this node's copies. The workers may run again until
 /// [`finish_recovery`]. See [`liana_store::Store::begin_recovery`].
 pub fn begin_recovery(
@@ -46,12 +63,18 @@ pub fn finish_recovery(workers: &mut [&mut Leader], recovery: PendingRecovery, n
 }
 
 /// Takes all the steps of a recovery at once, for a caller whose workers have no threads.
-pub fn recover(workers: &mut [&mut Leader], order: Recovery, now: Now) -> OperatorResult {
+pub fn recover(
+    workers: &mut [&mut Leader],
+    order: Recovery,
+    now: Now,
+    list: &mut dyn FnMut(UnappliedWrite),
+) -> OperatorResult {
     let mut recovery = match begin_recovery(workers, order, now)? {
         Ok(recovery) => recovery,
         Err(declined) => return Ok(Err(declined)),
     };
-    recovery.repair_copy(now)?;
+    recovery.repair_copy(now, list)?;
+    recovery.note_writes_saved();
     finish_recovery(workers, recovery, now)
 }
 

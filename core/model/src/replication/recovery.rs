@@ -3,8 +3,9 @@
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::LogPosition;
+use crate::command::{Command, OutboxWrite};
 use crate::history::{FailoverLog, HistoryId, ShardPosition};
-use crate::{Id, ShardId, TypeId, Version};
+use crate::{Id, Millis, ShardId, TypeId, Version};
 
 /// Distinguishes the copies of one shard on one node.
 pub type CopyNumber = u8;
@@ -69,6 +70,9 @@ pub struct CopyReport {
     /// What a recovery from the copy could not rely on.
     #[serde(default)]
     pub doubt: Doubt,
+    /// How many more entries with writes its log holds, which a recovery would list and not apply.
+    #[serde(default)]
+    pub set_aside: u64,
 }
 
 /// What a recovery cannot rely on, because the copy has lost rows or may have. Each variant includes the one before it.
@@ -81,8 +85,62 @@ pub enum Doubt {
     /// The log holds commands and not their outcomes. Without the rows that first decided a write, one that was refused could
     /// be made. So the log is not run.
     Log,
-    /// Nor does the copy know which writes it has exchanged with other shards.
-    LogAndDeliveries,
+    /// The copy may also have forgotten `ONCE` keys, or the writes that it has had from other shards, and so could make a write
+    /// twice. See [`Remedies`].
+    LogAndBookkeeping,
+}
+
+/// What an operator has chosen to do about a copy's [`Doubt`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Remedies {
+    /// The doubt that the operator was shown.
+    pub accepted: Doubt,
+    /// The recovery need not wait until the forgotten `ONCE` keys have run out.
+    pub allows_duplicates: bool,
+    /// What the other shards hold for this one. It may have been applied already, so the new history's cursors start behind it.
+    pub skipped: Vec<BacklogEnd>,
+}
+
+/// The last row that a copy of one shard holds in its outbox for another shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BacklogEnd {
+    /// The source shard.
+    pub from: ShardId,
+    /// The destination shard.
+    pub to: ShardId,
+    /// The history of the source's copy.
+    pub history: HistoryId,
+    /// The row's sequence number.
+    pub sequence: u64,
+}
+
+/// What a recovery lists for the operator, and does not make.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum UnappliedWrite {
+    /// A command in the log of the recovered copy.
+    Logged {
+        /// The recovered shard.
+        shard: ShardId,
+        /// The index of the command's entry.
+        index: u64,
+        /// The Unix time of that entry, in microseconds.
+        wall_us: u64,
+        /// The copy had applied the entry, so it lacks the write only if that was in a lost row.
+        was_applied: bool,
+        /// It may have been refused, or never committed.
+        command: Command,
+    },
+    /// A row in another shard's outbox, which may have been applied before the loss.
+    Skipped {
+        /// The source shard.
+        from: ShardId,
+        /// The recovered shard.
+        to: ShardId,
+        /// The row's sequence number.
+        sequence: u64,
+        /// The row.
+        write: OutboxWrite,
+    },
 }
 
 /// A part of a copy that cannot be read.
@@ -112,10 +170,13 @@ pub enum Unreadable {
 }
 
 impl Unreadable {
-    /// A hash of a copy's list of unreadable parts. `Unverified` is left out, since only a restart changes it.
+    /// A hash of a copy's list of unreadable parts. `Unverified` counts as `Bookkeeping`, so that the hash stays the same when
+    /// the copy's outbox is made readable for another shard's recovery.
     pub fn digest(parts: &[Unreadable]) -> u64 {
-        let ranges: Vec<_> = parts.iter().filter(|part| **part != Unreadable::Unverified).collect();
-        xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&ranges).expect("the parts always encode"))
+        let (bookkeeping, mut kept): (Vec<&Unreadable>, _) =
+            parts.iter().partition(|part| matches!(part, Unreadable::Bookkeeping | Unreadable::Unverified));
+        kept.extend(bookkeeping.first().map(|_| &Unreadable::Bookkeeping));
+        xxhash_rust::xxh3::xxh3_64(&postcard::to_stdvec(&kept).expect("the parts always encode"))
     }
 }
 
@@ -123,7 +184,7 @@ impl Unreadable {
 ///
 /// The new history starts above the highest history, term and version that any node has reported for the shard, so old
 /// tokens stay valid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Recovery {
     /// The lost shard.
     pub shard: ShardId,
@@ -142,6 +203,9 @@ pub struct Recovery {
     pub above_type: TypeId,
     /// The [`Unreadable::digest`] of the parts that the operator was shown, and so has agreed to lose.
     pub accepted_damage: u64,
+    /// An intact copy needs none.
+    #[serde(default)]
+    pub remedies: Remedies,
 }
 
 /// Why a node refused an operator's order. Nothing has changed.
@@ -178,4 +242,10 @@ pub enum Declined {
          start with no data by running `liana recover --all --empty --accept-loss`"
     )]
     Reconfigured,
+    /// The shard must stay stopped for this much longer, or else a retry could be made a second time.
+    #[error("the copy may have lost ONCE keys, which clients may use for {} more seconds", .0.div_ceil(1000))]
+    KeysInUse(Millis),
+    /// A recovery would delete the only record of some writes.
+    #[error("the node cannot save the unapplied writes in its data folder; its log says why")]
+    WritesNotSaved,
 }

@@ -25,7 +25,7 @@
 //! 1. The tool asks every node for a [report](mod@report) of its copies, and the operator chooses one, quarantined or
 //!    not.
 //! 2. That copy's node [promotes](mod@promote) it: the copy gets a higher history id, and becomes its group's only
-//!    voter.
+//!    voter. If the copy has lost rows, its log is [set aside](set_aside) first.
 //! 3. Every other replica that hears of the higher id quarantines its own copy as *superseded*, and is rebuilt.
 //! 4. The shard takes writes again once a membership change has brought the other voters back.
 //!
@@ -35,10 +35,12 @@ mod inventory;
 mod promote;
 mod replay;
 mod report;
+mod set_aside;
 mod traces;
 
 pub(crate) use inventory::{Inventory, QuarantinedCopy};
 pub(crate) use promote::RepairedCopy;
 pub(crate) use replay::{can_replay_whole_log, needs_scratch_copy};
 pub(crate) use report::{report, unreadable_parts};
+pub(crate) use set_aside::{doubt, list_log, list_outbox, runs_log};
 pub(crate) use traces::{CommittedChange, LoggedWrite, Traces, read_position, save_second_position};

@@ -7,6 +7,7 @@ use liana_model::command::Command;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::recovery::{CopyReport, CopyState, Doubt, Unreadable};
 
+use super::set_aside::{count_entries_with_writes, doubt};
 use super::{Inventory, can_replay_whole_log, read_position};
 use crate::engine::{CopyPrefix, Read, ReadableRows, Result, Space};
 use crate::raft::{LogEntry, log};
@@ -39,7 +40,7 @@ fn describe(
 ) -> Result<CopyReport> {
     let state = StateMachine::open(rows, prefix, topology)?;
     let position = read_position(rows, prefix, topology)?;
-    let doubt = doubt(rows, (prefix, is_unverified))?;
+    let doubt = doubt(rows, (prefix, is_unverified), topology)?;
     let (start, tail) = if doubt == Doubt::None {
         (position.entry, log::read_tail(rows, prefix, position.entry.index)?)
     } else if rows.has_rows(Space::Graph, &prefix.all())? {
@@ -50,7 +51,7 @@ fn describe(
     };
     // The second copy of the position has no time, but a version is close to one.
     let wall_us = if position == state.position() { state.watermark().wall_us } else { position.version };
-    let last_entry = tail.last().map(|entry| LogPosition { term: entry.term, index: entry.index });
+    let last_entry = tail.last().map_or(start, |entry| LogPosition { term: entry.term, index: entry.index });
     Ok(CopyReport {
         shard: prefix.shard,
         number: prefix.copy,
@@ -58,7 +59,7 @@ fn describe(
         position: ShardPosition { history, ..position },
         wall_us,
         unapplied: tail.len() as u64,
-        last_entry: last_entry.unwrap_or(start),
+        last_entry,
         term: log::read_term(rows, prefix)?,
         highest_cursor: state.highest_cursor(),
         highest_type: state.highest_type(rows)?,
@@ -66,6 +67,7 @@ fn describe(
         changes: Some(count_changes(rows, &state, &tail)?),
         unreadable: unreadable_parts(rows, (prefix, is_unverified))?,
         doubt,
+        set_aside: count_entries_with_writes(rows, prefix, last_entry.index)?,
     })
 }
 
@@ -89,19 +91,6 @@ fn may_change_graph(command: &Command) -> bool {
             false
         }
     }
-}
-
-/// What a recovery from the copy could not rely on.
-pub fn doubt(rows: &ReadableRows, (prefix, is_unverified): (CopyPrefix, bool)) -> Result<Doubt> {
-    fail::fail_point!("damaged-log-run", |_| Ok(Doubt::None));
-    let has_lost = |range| is_unverified || !rows.skipped_in(Space::Graph, &range).is_empty();
-    Ok(if !has_lost(prefix.all()) || can_replay_whole_log(rows, (prefix, is_unverified))? {
-        Doubt::None
-    } else if has_lost(prefix.outbox_cursor(0)..prefix.outbox().end) {
-        Doubt::LogAndDeliveries
-    } else {
-        Doubt::Log
-    })
 }
 
 /// Translates the copy's unreadable keys into what an operator would lose by choosing it. That is nothing if the log

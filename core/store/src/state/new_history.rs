@@ -11,9 +11,10 @@
 use liana_model::cluster::Topology;
 use liana_model::command::OutboxWrite;
 use liana_model::history::{FailoverLog, HistoryId};
+use liana_model::recovery::BacklogEnd;
 use liana_model::{NodeId, TypeId, Version, new_ids};
 
-use super::{Members, OutboxBacklog, StateMachine, outbox_backlog};
+use super::{Members, OutboxBacklog, OutboxCursor, StateMachine, outbox_backlog};
 use crate::engine::{Result, Space, WriteBatch};
 
 /// A replica that could not be reached may have a slightly higher outbox cursor than any that was reported.
@@ -77,6 +78,25 @@ impl StateMachine {
         batch.save(Space::Graph, self.prefix.failover_log(), &self.failover_log);
         batch.save(Space::Graph, self.prefix.members(), &self.members);
         self.save_applied_state(batch);
+        Ok(())
+    }
+
+    /// Moves the cursors past these backlogs, whose rows a copy with older cursors would apply again.
+    pub fn skip_backlogs(&mut self, ends: &[BacklogEnd], batch: &mut WriteBatch) -> Result<()> {
+        fail::fail_point!("doubtful-cursor-trusted", |_| Ok(()));
+        for end in ends.iter().filter(|end| end.to == self.prefix.shard) {
+            let key = self.prefix.outbox_cursor(end.from);
+            let mut cursor = OutboxCursor::decode(batch.get(key.clone())?)?;
+            // A cursor from an earlier history of the source says nothing of the present numbers.
+            if cursor.source.is_some_and(|source| source.history < end.history) {
+                cursor = OutboxCursor::default();
+            }
+            if cursor.received < end.sequence {
+                let skipped = OutboxCursor { received: end.sequence, follows_first_numbers: false, ..cursor };
+                batch.put(Space::Graph, key, skipped.encode());
+                self.applied.highest_cursor = self.applied.highest_cursor.max(end.sequence);
+            }
+        }
         Ok(())
     }
 

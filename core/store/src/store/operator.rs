@@ -111,7 +111,7 @@ mod tests {
     use liana_model::cluster::{ClusterSpec, Survive, Topology};
     use liana_model::format::Format;
     use liana_model::object::Object;
-    use liana_model::recovery::{Recovery, Unreadable};
+    use liana_model::recovery::{Recovery, Remedies, Unreadable};
     use liana_model::{Key, Now};
 
     use super::*;
@@ -121,7 +121,10 @@ mod tests {
     impl Store {
         fn recover(&mut self, order: Recovery, now: Now) -> OperatorResult {
             match self.begin_recovery(order, now)? {
-                Ok(recovery) => self.finish_recovery(recovery, now),
+                Ok(mut recovery) => {
+                    recovery.note_writes_saved();
+                    self.finish_recovery(recovery, now)
+                }
                 Err(declined) => Ok(Err(declined)),
             }
         }
@@ -148,6 +151,7 @@ mod tests {
             above_cursor: 0,
             above_type: 0,
             accepted_damage: Unreadable::digest(&listed.unreadable),
+            remedies: Remedies { accepted: listed.doubt, ..Remedies::default() },
         }
     }
 
@@ -232,7 +236,8 @@ mod tests {
 
         let mut recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
         assert!(engine.1.swap(0, Relaxed) < 10);
-        recovery.repair_copy(Now::default()).unwrap();
+        recovery.repair_copy(Now::default(), &mut drop).unwrap();
+        recovery.note_writes_saved();
         assert!(engine.1.swap(0, Relaxed) > 900);
         assert_eq!(store.finish_recovery(recovery, Now::default()).unwrap(), Ok(()));
         assert!(engine.1.swap(0, Relaxed) < 10);

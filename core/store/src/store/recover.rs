@@ -1,18 +1,21 @@
 //! Carries out `liana recover`, in three steps, so that the node's workers need not wait while a large copy is read.
 //!
 //! 1. [`Store::begin_recovery`] checks the order, and pins the copy.
-//! 2. [`PendingRecovery::repair_copy`] reads and repairs the copy, on any thread.
+//! 2. [`PendingRecovery::repair_copy`] reads and repairs the copy, on any thread. It also lists the writes that the new
+//!    history may lack, which the caller must save.
 //! 3. [`Store::finish_recovery`] checks the order again, and [promotes](crate::copies) the copy.
 
+#[cfg(test)]
+mod set_aside_tests;
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use liana_model::Now;
 use liana_model::cluster::Topology;
-use liana_model::recovery::{Declined, Recovery, Unreadable};
+use liana_model::recovery::{BacklogEnd, CopyNumber, Declined, Doubt, Recovery, UnappliedWrite, Unreadable};
+use liana_model::{Now, ShardId};
 use liana_protocol::peer::Health;
 
 use super::operator::has_quarantined;
@@ -21,6 +24,7 @@ use crate::copies::{self, Inventory, RepairedCopy};
 use crate::engine::{CopyPrefix, Engine, RawKey, ReadableRows, Result, Space, WriteBatch};
 use crate::raft::MAX_COUNTER;
 use crate::replica::Replica;
+use crate::timeouts::LOST_KEYS_OUTLIVED_AFTER;
 
 /// A recovery that has begun. It must be given to [`Store::finish_recovery`], unless the store is dropped.
 pub struct PendingRecovery {
@@ -30,6 +34,11 @@ pub struct PendingRecovery {
     prefix: CopyPrefix,
     is_quarantined: bool,
     is_unverified: bool,
+    /// Whether it was so before its unreadable ranges were made readable again.
+    was_unverified: bool,
+    doubt: Doubt,
+    /// Set once the caller has saved the writes that the promotion will clear from the log.
+    are_writes_saved: bool,
     /// Where a long log is replayed.
     scratch: Option<CopyPrefix>,
     /// The damage that the operator has accepted, and that the copy still has.
@@ -46,7 +55,9 @@ impl PendingRecovery {
 
     /// Does the work whose time grows with the copy's size. A live copy may still change, so it is left to the last
     /// step. It is intact, and so needs no scan.
-    pub fn repair_copy(&mut self, now: Now) -> Result<()> {
+    ///
+    /// `list` is given the writes in the copy's log that the new history may lack.
+    pub fn repair_copy(&mut self, now: Now, list: &mut dyn FnMut(UnappliedWrite)) -> Result<()> {
         if self.is_quarantined {
             self.repaired = ReadableRows::with(&*self.engine, |rows| {
                 if self.has_more_damage(rows)? {
@@ -55,7 +66,12 @@ impl PendingRecovery {
                 Ok(Some((self.repair(rows, now)?, self.skipped(rows))))
             })?;
         }
-        Ok(())
+        copies::list_log(&*self.engine, (self.prefix, self.is_unverified), &self.topology, list)
+    }
+
+    /// Says that the listed writes are durable. The recovery is declined without this.
+    pub fn note_writes_saved(&mut self) {
+        self.are_writes_saved = true;
     }
 
     fn repair(&self, rows: &ReadableRows, now: Now) -> Result<RepairedCopy> {
@@ -79,6 +95,9 @@ impl PendingRecovery {
         if self.scratch.is_none() && copies::needs_scratch_copy(rows, copy)? {
             return Ok(true);
         }
+        if copies::doubt(rows, (self.prefix, self.was_unverified), &self.topology)? > self.doubt {
+            return Ok(true);
+        }
         let parts = copies::unreadable_parts(rows, copy)?;
         Ok(!parts.iter().all(|part| self.accepted.contains(part)))
     }
@@ -97,6 +116,19 @@ impl Store {
             return Ok(Err(declined));
         }
         self.batch.write()?;
+        let replica = self.replicas.get_mut(&order.shard).expect("it was checked");
+        let (prefix, was_unverified) =
+            (replica.inventory().prefix_of(order.copy), replica.inventory().is_unverified(order.copy));
+        let doubt = ReadableRows::with(&**self.batch.engine(), |rows| {
+            copies::doubt(rows, (prefix, was_unverified), &self.node.topology)
+        })?;
+        if doubt > order.remedies.accepted {
+            return Ok(Err(Declined::MoreDamage));
+        }
+        let keys_last_for = LOST_KEYS_OUTLIVED_AFTER.saturating_sub(replica.stopped_for(now));
+        if doubt == Doubt::LogAndBookkeeping && keys_last_for > 0 && !allows_duplicates(&order) {
+            return Ok(Err(Declined::KeysInUse(keys_last_for)));
+        }
         let Some(accepted) = self.accept_damage(&order)? else {
             return Ok(Err(Declined::MoreDamage));
         };
@@ -104,26 +136,30 @@ impl Store {
         let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
         inventory.pinned = Some(order.copy);
         Ok(Ok(PendingRecovery {
-            order,
             engine: self.batch.engine().clone(),
             topology: self.node.topology.clone(),
-            prefix: inventory.prefix_of(order.copy),
+            prefix,
             is_quarantined: inventory.live().copy != order.copy,
             is_unverified: inventory.is_unverified(order.copy),
             scratch,
             accepted,
             repaired: None,
+            was_unverified,
+            doubt,
+            are_writes_saved: false,
+            order,
         }))
     }
 
     /// Starts the new history, unless the shard has begun to work meanwhile, or more damage has been found.
     pub fn finish_recovery(&mut self, recovery: PendingRecovery, now: Now) -> OperatorResult {
-        let (order, scratch) = (recovery.order, recovery.scratch);
+        let (order, scratch) = (recovery.order.clone(), recovery.scratch);
         if let Some(replica) = self.replicas.get_mut(&order.shard) {
             replica.inventory_mut().pinned = None;
             self.needs_flush.insert(order.shard);
         }
-        if let Err(declined) = self.check_recovery(&order, now) {
+        let saved = if recovery.are_writes_saved { Ok(()) } else { Err(Declined::WritesNotSaved) };
+        if let Err(declined) = self.check_recovery(&order, now).and(saved) {
             self.delete_scratch_copy(scratch);
             return Ok(Err(declined));
         }
@@ -145,6 +181,35 @@ impl Store {
         self.open_replica(promoted)?;
         self.replicas.entry(order.shard).and_modify(Replica::note_history_begun);
         Ok(Ok(()))
+    }
+
+    /// Lists the rows that a copy's outbox holds for shards that are about to be recovered with doubtful cursors, and returns
+    /// where those backlogs end.
+    pub fn list_backlogs(
+        &mut self,
+        (shard, number): (ShardId, CopyNumber),
+        destinations: &[ShardId],
+        list: &mut dyn FnMut(UnappliedWrite),
+    ) -> Result<std::result::Result<Vec<BacklogEnd>, Declined>> {
+        let has_copy =
+            |replica: &&Replica| replica.prefix().copy == number || has_quarantined(replica, number);
+        let Some(replica) = self.replica(shard).filter(has_copy) else {
+            return Ok(Err(Declined::NoSuchCopy));
+        };
+        let (prefix, is_unverified) =
+            (replica.inventory().prefix_of(number), replica.inventory().is_unverified(number));
+        let (is_quarantined, engine) = (has_quarantined(replica, number), self.batch.engine().clone());
+        // This copy's own recovery would deliver any intact rows that an unreadable range hides, so they must be found now.
+        let hidden =
+            ReadableRows::with(&*engine, |rows| match copies::runs_log(rows, (prefix, is_unverified))? {
+                false if is_quarantined => Ok(rows.skipped_in(Space::Graph, &prefix.outbox())),
+                _ => Ok(Vec::new()),
+            })?;
+        if !hidden.is_empty() && !self.is_writable() {
+            return Ok(Err(Declined::ReadOnly));
+        }
+        self.make_readable(prefix, &hidden)?;
+        copies::list_outbox(&*engine, prefix, destinations, self.topology(), list).map(Ok)
     }
 
     /// Reserves a prefix for the replay of a long log, before any row is written there.
@@ -193,29 +258,36 @@ impl Store {
                 !ranges.is_empty() && copies::can_replay_whole_log(rows, (prefix, is_unverified))?;
             Ok((copies::unreadable_parts(rows, (prefix, is_unverified))?, ranges, is_replayable))
         })?;
+        damage.extend(is_unverified.then_some(Unreadable::Unverified));
         if Unreadable::digest(&damage) != order.accepted_damage {
             return Ok(None);
         }
-        // A damaged copy must stop changing. And if the promotion does not follow, it must not pass for an intact one.
+        // A damaged copy must stop changing.
         self.quarantine_reported_damage()?;
         // The replay restores every row, so no stale one need be kept.
         if is_replayable {
             return Ok(Some(damage));
         }
-        if !ranges.is_empty() {
-            let inventory = self.replicas.get_mut(&order.shard).expect("it was checked").inventory_mut();
-            inventory.mark_unverified(order.copy);
-            inventory.save(&mut self.batch);
-            self.write_and_sync()?;
-            ranges.iter().try_for_each(|range| engine.accept_loss(Space::Graph, range.clone()))?;
-        }
+        self.make_readable(prefix, &ranges)?;
         damage.retain(|part| !matches!(part, Unreadable::Items { .. } | Unreadable::Links { .. }));
         Ok(Some(damage))
     }
 
+    /// If no promotion follows, the copy must not pass for an intact one.
+    fn make_readable(&mut self, copy: CopyPrefix, ranges: &[Range<RawKey>]) -> Result<()> {
+        if ranges.is_empty() {
+            return Ok(());
+        }
+        let inventory = self.replicas.get_mut(&copy.shard).expect("it was checked").inventory_mut();
+        inventory.mark_unverified(copy.copy);
+        inventory.save(&mut self.batch);
+        self.write_and_sync()?;
+        ranges.iter().try_for_each(|range| self.batch.engine().accept_loss(Space::Graph, range.clone()))
+    }
+
     /// Returns `None` if the promotion's own reads find damage that has not been accepted.
     fn prepare_promotion(&self, mut recovery: PendingRecovery, now: Now) -> Result<Option<WriteBatch>> {
-        let order = recovery.order;
+        let order = recovery.order.clone();
         let replica = &self.replicas[&order.shard];
         let mut inventory = replica.inventory().clone();
         if inventory.live().copy != order.copy {
@@ -240,7 +312,9 @@ impl Store {
         if replica.prefix().copy != order.copy && !has_quarantined(replica, order.copy) {
             return Err(Declined::NoSuchCopy);
         }
-        if order.above_term.max(order.above_version).max(order.above_cursor) >= MAX_COUNTER - 1 {
+        let highest_cursor =
+            order.remedies.skipped.iter().map(|end| end.sequence).fold(order.above_cursor, u64::max);
+        if order.above_term.max(order.above_version).max(highest_cursor) >= MAX_COUNTER - 1 {
             return Err(Declined::OutOfRange);
         }
         if order.above_history < replica.history() {
@@ -252,4 +326,9 @@ impl Store {
             _ => Ok(()),
         }
     }
+}
+
+fn allows_duplicates(order: &Recovery) -> bool {
+    fail::fail_point!("lost-keys-not-outlived", |_| true);
+    order.remedies.allows_duplicates
 }

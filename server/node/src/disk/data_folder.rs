@@ -23,6 +23,8 @@ pub(super) const STORE: &str = "store";
 pub(super) const NEXT_STORE: &str = "store.next";
 /// The prefix of the folders in which a repair keeps the damaged originals of the files that it has replaced.
 pub(super) const DAMAGED_PREFIX: &str = "damaged-";
+/// The folder of the writes that recoveries have not applied.
+const UNAPPLIED_WRITES: &str = "unapplied-writes";
 /// The saved cluster config. The file's name is part of the disk format.
 const CONFIG: &str = "shape.toml";
 const NEW_CONFIG: &str = "shape.tmp";
@@ -130,6 +132,11 @@ impl DataFolder {
         let names =
             self.names().unwrap_or_default().into_iter().filter(|name| name.starts_with(DAMAGED_PREFIX));
         names.map(|name| self.path.join(name).display().to_string()).collect()
+    }
+
+    /// The folder exists only once a recovery has needed it.
+    pub fn unapplied_writes(&self) -> PathBuf {
+        self.path.join(UNAPPLIED_WRITES)
     }
 
     fn is_empty(&self) -> std::io::Result<bool> {
@@ -250,6 +257,7 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
             NEW_CONFIG,
             BOOTSTRAP_PENDING,
             REPLACED,
+            UNAPPLIED_WRITES,
             WRITE_PROBE,
             LOST_AND_FOUND,
         ];

@@ -63,6 +63,7 @@ mod scheduler;
 mod shared;
 mod startup;
 mod supervisor;
+mod unapplied_writes;
 mod version_lead;
 mod worker;
 mod worker_set;

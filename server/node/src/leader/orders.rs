@@ -4,12 +4,14 @@ use std::time::Duration;
 
 use liana_health::admin::{Action, Inventory, Order, Outcome};
 use liana_leader::operator;
-use liana_model::recovery::Recovery;
+use liana_model::ShardId;
+use liana_model::recovery::{CopyNumber, Declined, Recovery};
 use liana_store::engine::{DiskError, Result};
 use liana_store::{OperatorResult, TICK};
 
 use super::disk_queues::DiskSenders;
 use super::shared::LeaderNode;
+use super::unapplied_writes::UnappliedFile;
 use crate::admin::Request;
 use crate::clock;
 use crate::disk::DataFolder;
@@ -55,6 +57,7 @@ impl<'a> OrderHandler<'a> {
 
     fn inventory(&self) -> Result<Inventory> {
         let (topology, me) = (self.node.topology(), self.node.context.me);
+        let unapplied_writes = self.folder.unapplied_writes();
         Ok(Inventory {
             node: topology.node(me).name.clone(),
             boot_nonce: self.boot_nonce,
@@ -62,6 +65,7 @@ impl<'a> OrderHandler<'a> {
             copies: self.node.with_all_workers(|workers| operator::copies(workers))?,
             seen: Vec::new(),
             damaged_folders: self.folder.damaged_folders(),
+            unapplied_writes: unapplied_writes.exists().then(|| unapplied_writes.display().to_string()),
         })
     }
 
@@ -70,13 +74,16 @@ impl<'a> OrderHandler<'a> {
             return Ok(Outcome::Restarted);
         }
         let node = self.node;
-        let result = match order.action {
+        let result = match order.action.clone() {
             Action::Bootstrap(history) => {
                 node.with_all_workers(|workers| operator::bootstrap(workers, history))
             }
             Action::Recover(recovery) => self.recover(recovery),
             Action::DeclareRestored(only) => {
                 node.with_all_workers(|workers| operator::declare_restored(workers, only))
+            }
+            Action::SaveBacklogs { copies, destinations } => {
+                return self.save_backlogs(&copies, &destinations);
             }
             Action::Discard { shard, copy } => {
                 node.with_all_workers(|workers| operator::discard(workers, shard, copy))
@@ -87,6 +94,18 @@ impl<'a> OrderHandler<'a> {
         Ok(outcome)
     }
 
+    fn save_backlogs(&self, copies: &[(ShardId, CopyNumber)], destinations: &[ShardId]) -> Result<Outcome> {
+        let mut file = UnappliedFile::new(self.folder.unapplied_writes(), "outboxes");
+        let ends = self.node.with_all_workers(|workers| {
+            operator::list_backlogs(workers, copies, destinations, &mut |write| file.add(write))
+        })?;
+        Ok(match ends {
+            Ok(ends) if file.save() => Outcome::Backlogs(ends),
+            Ok(_) => Outcome::Declined(Declined::WritesNotSaved),
+            Err(declined) => Outcome::Declined(declined),
+        })
+    }
+
     /// Reading the copy may take minutes, so the workers are paused only before and after it.
     fn recover(&self, order: Recovery) -> OperatorResult {
         let node = self.node;
@@ -95,7 +114,12 @@ impl<'a> OrderHandler<'a> {
             Ok(recovery) => recovery,
             Err(declined) => return Ok(Err(declined)),
         };
-        recovery.repair_copy(clock::now())?;
+        let mut file =
+            UnappliedFile::new(self.folder.unapplied_writes(), &format!("log-{}", recovery.order().shard));
+        recovery.repair_copy(clock::now(), &mut |write| file.add(write))?;
+        if file.save() {
+            recovery.note_writes_saved();
+        }
         node.with_all_workers(|workers| {
             if node.outcome.get().is_some() {
                 return Err(DiskError::Failed("the store was closed during a recovery".into()));

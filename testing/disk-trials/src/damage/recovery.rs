@@ -100,7 +100,8 @@ pub fn recover(cluster: &Cluster, loader: &mut Loader) -> TrialResult<RecoveryOu
     // While a leader is too busy with a repair to list its copies, the command changes nothing and suggests
     // `--ignore-unreachable`. Retry until every leader has answered.
     let attempt = || {
-        let output = cluster.run_connected("recover --all --empty --accept-loss --json")?;
+        let output =
+            cluster.run_connected("recover --all --empty --accept-loss --allow-duplicates --json")?;
         if output.stderr.contains("--ignore-unreachable") { Ok(None) } else { Ok(Some(output)) }
     };
     let output = cluster.trial.wait_for(attempt)?;

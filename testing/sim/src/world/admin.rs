@@ -3,7 +3,7 @@
 use liana_health::{Member, Report, Status};
 use liana_leader::{Leader, operator};
 use liana_model::history::ShardPosition;
-use liana_model::recovery::{CopyNumber, CopyReport, Declined, Recovery};
+use liana_model::recovery::{BacklogEnd, CopyNumber, CopyReport, Declined, Recovery, UnappliedWrite};
 use liana_model::{NodeId, ShardId};
 use liana_store::{OperatorResult, Store};
 
@@ -33,12 +33,40 @@ impl World {
         seen.into_iter().find(|seen| seen.shard == shard).map(|it| it.position)
     }
 
-    /// Tells a running leader to start a new history from one of its copies. The leader may decline.
-    pub fn recover(&mut self, node: NodeId, order: Recovery) -> Checked<Result<(), Declined>> {
+    /// Tells a running leader to start a new history from one of its copies. The leader may decline. It adds the writes that
+    /// it would save to `listed`.
+    pub fn recover(
+        &mut self,
+        node: NodeId,
+        order: &Recovery,
+        listed: &mut Vec<UnappliedWrite>,
+    ) -> Checked<Result<(), Declined>> {
         let now = self.clocks(node);
         self.run_operator_command(node, &format!("is given {order:?}"), |workers| {
-            operator::recover(workers, order, now)
+            operator::recover(workers, order.clone(), now, &mut |write| listed.push(write))
         })
+    }
+
+    /// Tells a running leader to list what one of its copies holds for the shard `to`.
+    pub fn list_backlog(
+        &mut self,
+        node: NodeId,
+        copy: &CopyReport,
+        to: ShardId,
+        listed: &mut Vec<UnappliedWrite>,
+    ) -> Checked<Vec<BacklogEnd>> {
+        let (copies, mut ends) = ([(copy.shard, copy.number)], Vec::new());
+        // A leader with a full disk may decline, and the operator then goes ahead without it.
+        _ = self.run_operator_command(
+            node,
+            &format!("lists the backlog of {copies:?} for shard {to}"),
+            |workers| {
+                let result =
+                    operator::list_backlogs(workers, &copies, &[to], &mut |write| listed.push(write))?;
+                Ok(result.map(|found| ends = found))
+            },
+        )?;
+        Ok(ends)
     }
 
     /// Tells a running leader to delete one of its copies. The leader may decline.

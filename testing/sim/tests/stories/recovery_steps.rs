@@ -2,7 +2,8 @@
 
 use liana_leader::operator;
 use liana_model::NodeId;
-use liana_model::recovery::{CopyState, Declined, Recovery, Unreadable};
+use liana_model::recovery::{CopyState, Declined, Recovery, Remedies, Unreadable};
+use liana_sim::world::BadBlock;
 use liana_sim::{Checked, Cluster, SECOND};
 use liana_store::PendingRecovery;
 use liana_store::engine::Space;
@@ -10,10 +11,10 @@ use liana_store::engine::Space;
 use crate::damage_fixtures::*;
 use crate::fixtures::*;
 
-/// Takes the first step of a recovery from the node's quarantined copy.
-fn begin_recovery(cluster: &mut Cluster, node: NodeId) -> Checked<PendingRecovery> {
+/// An order to recover from the node's quarantined copy.
+fn order_for(cluster: &Cluster, node: NodeId) -> Checked<Recovery> {
     let copy = cluster.world.copies(node, SHARD)?.remove(1);
-    let order = Recovery {
+    Ok(Recovery {
         shard: SHARD,
         copy: copy.number,
         above_history: copy.position.history,
@@ -22,8 +23,13 @@ fn begin_recovery(cluster: &mut Cluster, node: NodeId) -> Checked<PendingRecover
         above_cursor: 0,
         above_type: 0,
         accepted_damage: Unreadable::digest(&copy.unreadable),
-    };
-    let now = cluster.world.clocks(node);
+        remedies: Remedies { accepted: copy.doubt, ..Remedies::default() },
+    })
+}
+
+/// Takes the first step of that recovery.
+fn begin_recovery(cluster: &mut Cluster, node: NodeId) -> Checked<PendingRecovery> {
+    let (order, now) = (order_for(cluster, node)?, cluster.world.clocks(node));
     let mut pending = None;
     let begun = cluster.world.run_operator_command(node, "begins a recovery", |workers| {
         Ok(operator::begin_recovery(workers, order, now)?.map(|recovery| pending = Some(recovery)))
@@ -82,7 +88,8 @@ fn a_recovery_that_counted_on_the_log_is_declined_if_the_log_is_damaged_meanwhil
 
     let mut recovery = begin_recovery(&mut cluster, HOME.leader)?;
     flip_bit(&mut cluster, HOME.leader, Space::Log, &last_entry);
-    recovery.repair_copy(cluster.world.clocks(HOME.leader)).expect("the disk works");
+    recovery.repair_copy(cluster.world.clocks(HOME.leader), &mut drop).expect("the disk works");
+    recovery.note_writes_saved();
     assert_eq!(finish_recovery(&mut cluster, HOME.leader, recovery)?, Err(Declined::MoreDamage));
     Ok(())
 }
@@ -100,9 +107,45 @@ fn a_copy_stays_while_a_recovery_reads_it_and_is_not_promoted_if_the_shard_works
 
     cluster.run_for(10 * SECOND)?;
     assert_eq!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged), Some(recovery.order().copy));
-    recovery.repair_copy(cluster.world.clocks(FAR.leader)).expect("the disk works");
+    recovery.repair_copy(cluster.world.clocks(FAR.leader), &mut drop).expect("the disk works");
+    recovery.note_writes_saved();
     assert_eq!(finish_recovery(&mut cluster, FAR.leader, recovery)?, Err(Declined::ShardIsWorking));
     cluster.run_for(5 * SECOND)?;
     assert_eq!(find_copy(&cluster, FAR.leader, SHARD, CopyState::Damaged), None);
     cluster.audit()
+}
+
+#[test]
+fn a_salvaged_shard_stays_stopped_until_its_keys_have_run_out_whatever_the_wall_clock_says() -> Checked {
+    let (mut cluster, id) = start_cluster(single_server())?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+    cluster.world.lose_manifest(HOME.leader, &[]);
+    cluster.world.start(HOME.leader)?;
+    cluster.run_for(SECOND)?;
+    set_all_clocks(&mut cluster, 3600 * SECOND as i64)?;
+    cluster.run_for(340 * SECOND)?;
+
+    let order = order_for(&cluster, HOME.leader)?;
+    let early = cluster.world.recover(HOME.leader, &order, &mut Vec::new())?;
+    assert!(matches!(early, Err(Declined::KeysInUse(..=20_000))), "{early:?}");
+    cluster.run_for(20 * SECOND)?;
+    assert_eq!(cluster.world.recover(HOME.leader, &order, &mut Vec::new())?, Ok(()));
+    Ok(())
+}
+
+/// Before its bootstrap, the shard counts as lost too.
+#[test]
+fn the_time_in_which_a_shard_has_served_does_not_count_towards_outliving_its_keys() -> Checked {
+    let (mut cluster, id) = start_cluster(without_log_tail(single_server()))?;
+    cluster.run_for(400 * SECOND)?;
+    save(&mut cluster, HOME.follower, put(id, "saved"))?;
+    cluster.run_for(SECOND)?;
+    let graph = rows(&cluster, HOME.leader, SHARD, Space::Graph);
+    cluster.world.damage(HOME.leader, BadBlock::between(Space::Graph, &graph[1], &graph[graph.len() - 1]));
+    cluster.world.scrub(HOME.leader);
+    assert_refuses(&mut cluster, id)?;
+
+    let early = cluster.world.recover(HOME.leader, &order_for(&cluster, HOME.leader)?, &mut Vec::new())?;
+    assert!(matches!(early, Err(Declined::KeysInUse(340_000..))), "{early:?}");
+    Ok(())
 }

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use liana_model::Id;
-use liana_model::command::{ObjectEdit, Operation};
-use liana_model::recovery::{CopyState, Unreadable};
+use liana_model::command::{LinkEdit, ObjectEdit, Operation};
+use liana_model::recovery::{CopyState, UnappliedWrite, Unreadable};
+use liana_sim::clients::LIKES;
 use liana_sim::world::BadBlock;
 use liana_sim::{Checked, Cluster, SECOND};
 use liana_store::engine::{Batch, CopyPrefix, Engine, RawKey, Read, Space};
@@ -16,11 +17,12 @@ fn row(space: Space, key: &RawKey) -> BadBlock {
     BadBlock::between(space, key, key)
 }
 
-fn salvage_and_recover(cluster: &mut Cluster, missing: &[BadBlock]) -> Checked {
+fn salvage_and_recover(cluster: &mut Cluster, missing: &[BadBlock]) -> Checked<Vec<UnappliedWrite>> {
     cluster.world.lose_manifest(HOME.leader, missing);
     cluster.world.start(HOME.leader)?;
     cluster.run_for(5 * SECOND)?;
     let nodes = cluster.world.nodes();
+    let mut listed = Vec::new();
     for shard in cluster.lost_shards(&nodes) {
         let copies = cluster.world.copies(HOME.leader, shard)?;
         let copy = copies
@@ -28,9 +30,9 @@ fn salvage_and_recover(cluster: &mut Cluster, missing: &[BadBlock]) -> Checked {
             .filter(|it| it.state == CopyState::Damaged)
             .max_by_key(|it| it.position.version)
             .expect("the story has set that up");
-        cluster.recover(shard, (HOME.leader, copy.number), &nodes)?;
+        listed.extend(cluster.recover(shard, (HOME.leader, copy.number), &nodes)?);
     }
-    cluster.await_healthy()
+    cluster.await_healthy().map(|()| listed)
 }
 
 fn bring_back(cluster: &mut Cluster, space: Space, key: RawKey, value: impl AsRef<[u8]>) {
@@ -164,7 +166,14 @@ fn a_salvaged_copy_keeps_the_rows_that_are_ahead_of_its_position_and_lists_its_w
     let lost = row(Space::Graph, &object_row(&cluster, id));
     cluster.world.kill(HOME.leader);
     bring_back(&mut cluster, Space::Graph, progress, stale);
-    salvage_and_recover(&mut cluster, &[lost])?;
+    let listed = salvage_and_recover(&mut cluster, &[lost])?;
+    let is_lost_write = |write: &UnappliedWrite| match write {
+        UnappliedWrite::Logged { command, .. } => {
+            command.as_write().is_some_and(|it| it.operation == put(id, "in a lost table"))
+        }
+        UnappliedWrite::Skipped { .. } => false,
+    };
+    assert!(listed.iter().any(is_lost_write));
     assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "nil");
     assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(other))?), "later");
     Ok(())
@@ -185,5 +194,30 @@ fn the_log_of_a_recovered_shard_is_not_replayed_although_its_header_is_lost() ->
     bring_back(&mut cluster, Space::Log, prefix.log_entry(1), first);
     salvage_and_recover(&mut cluster, &[row(Space::Log, &header)])?;
     assert_eq!(data_or_error(cluster.read(HOME.follower, get_fresh(id))?), "kept");
+    Ok(())
+}
+
+#[test]
+fn a_salvaged_copy_without_its_cursors_skips_and_lists_what_other_shards_still_hold_for_it() -> Checked {
+    const CURSOR_TABLE: u8 = 4;
+    let mut setup = single_server();
+    setup.spec.shards = 2;
+    let (mut cluster, id) = start_cluster(setup)?;
+    let is_ordered_elsewhere =
+        |&id2: &Id| cluster.world.topology().shards_for_link(id, LIKES, id2).0 != SHARD;
+    let id2 = (1..100).find(is_ordered_elsewhere).expect("each shard orders some links");
+    let edit = LinkEdit::Add { time: Some(1), data: "liked".into() };
+    save(&mut cluster, HOME.follower, Operation::Link { id1: id, kind: LIKES, id2, edit })?;
+    let graph = rows(&cluster, HOME.leader, SHARD, Space::Graph);
+    let cursors =
+        Vec::from_iter(graph.iter().filter(|key| key[3] == CURSOR_TABLE).map(|key| row(Space::Graph, key)));
+    cluster.world.kill(HOME.leader);
+    cluster.world.disk(HOME.leader).sync(usize::MAX);
+
+    let listed = salvage_and_recover(&mut cluster, &cursors)?;
+    assert!(listed.iter().any(|write| matches!(write, UnappliedWrite::Skipped { to: SHARD, .. })));
+    cluster.run_for(5 * SECOND)?;
+    let replica = cluster.world.store(HOME.leader).and_then(|store| store.replica(SHARD));
+    assert_eq!(replica.expect("the leader has the shard").feed_info().length, 0, "a row was applied twice");
     Ok(())
 }

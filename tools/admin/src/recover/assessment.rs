@@ -4,7 +4,7 @@ use liana_health::{ShardState, ShardStatus, Status};
 use liana_model::ShardId;
 use liana_model::cluster::Role;
 use liana_model::history::HistoryId;
-use liana_model::recovery::{CopyReport, CopyState, Loss, Recovery, Unreadable};
+use liana_model::recovery::{CopyReport, CopyState, Loss, Recovery, Remedies, Unreadable};
 use serde::Serialize;
 
 use super::copy::{ShardCopy, Witness};
@@ -22,7 +22,10 @@ pub struct Assessment {
     pub without_primary: Vec<ShardId>,
     /// The quarantined copies of shards that are not lost.
     pub quarantined: Vec<ShardCopy>,
-    pub damaged_folders: Vec<DamagedFolder>,
+    /// The originals of damaged files.
+    pub damaged_folders: Vec<NodeFolder>,
+    /// The writes that recoveries have not applied.
+    pub unapplied_writes: Vec<NodeFolder>,
     pub unreachable: Vec<UnreachableNode>,
 }
 
@@ -43,9 +46,9 @@ pub struct LostShard {
     template: Recovery,
 }
 
-/// A folder in which a node keeps the originals of damaged files.
+/// A folder that a node keeps for the operator.
 #[derive(Debug, Serialize)]
-pub struct DamagedFolder {
+pub struct NodeFolder {
     pub node: String,
     pub path: String,
 }
@@ -58,7 +61,7 @@ impl Assessment {
         let mut quarantined: Vec<_> = copies(survey, |it| is_quarantined(it.state) && !is_lost(it.shard));
         quarantined.sort_by_key(|copy| copy.report.shard);
         let damaged_folders = survey.answered.iter().flat_map(|SurveyedNode { member, inventory }| {
-            let folder = |path: &String| DamagedFolder { node: member.name.clone(), path: path.clone() };
+            let folder = |path: &String| NodeFolder { node: member.name.clone(), path: path.clone() };
             inventory.damaged_folders.iter().map(folder)
         });
         Assessment {
@@ -73,6 +76,7 @@ impl Assessment {
                 .collect(),
             quarantined,
             damaged_folders: damaged_folders.collect(),
+            unapplied_writes: unapplied_writes(survey),
             unreachable: survey.unreachable.clone(),
         }
     }
@@ -102,16 +106,29 @@ impl LostShard {
     }
 
     /// The order that recovers the shard from this copy.
-    pub fn recovery_from(&self, copy: &CopyReport) -> Recovery {
-        Recovery { copy: copy.number, accepted_damage: Unreadable::digest(&copy.unreadable), ..self.template }
+    pub fn recovery_from(&self, copy: &CopyReport, allows_duplicates: bool) -> Recovery {
+        let remedies = Remedies { accepted: copy.doubt, allows_duplicates, skipped: Vec::new() };
+        Recovery {
+            copy: copy.number,
+            accepted_damage: Unreadable::digest(&copy.unreadable),
+            remedies,
+            ..self.template
+        }
     }
+}
+
+pub fn unapplied_writes(survey: &Survey) -> Vec<NodeFolder> {
+    let folder = |SurveyedNode { member, inventory }: &SurveyedNode| {
+        Some(NodeFolder { node: member.name.clone(), path: inventory.unapplied_writes.clone()? })
+    };
+    survey.answered.iter().filter_map(folder).collect()
 }
 
 fn is_quarantined(state: CopyState) -> bool {
     matches!(state, CopyState::Damaged | CopyState::Superseded)
 }
 
-fn copies(survey: &Survey, is_wanted: impl Fn(&CopyReport) -> bool) -> Vec<ShardCopy> {
+pub fn copies(survey: &Survey, is_wanted: impl Fn(&CopyReport) -> bool) -> Vec<ShardCopy> {
     let mut found = Vec::new();
     for SurveyedNode { member, inventory } in &survey.answered {
         found.extend(inventory.copies.iter().filter(|report| is_wanted(report)).map(|report| ShardCopy {
@@ -151,6 +168,7 @@ fn recovery_template(
         shard,
         copy: 0,
         accepted_damage: 0,
+        remedies: Remedies::default(),
         above_history: HistoryId::covering(positions().map(|it| it.history)),
         above_term: terms.max().unwrap_or(0),
         above_version: positions().map(|it| it.version).max().unwrap_or(0),

@@ -14,6 +14,7 @@
 //! follower, can therefore tell that its own data is obsolete.
 
 mod assessment;
+mod backlogs;
 mod copy;
 mod plan;
 mod progress;
@@ -27,8 +28,10 @@ mod tests;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
+use liana_health::admin::Action;
 use liana_health::name_shards;
 use liana_http::survey::ask_each;
+use liana_model::recovery::BacklogEnd;
 use liana_security::Credentials;
 use serde::Serialize;
 
@@ -81,13 +84,16 @@ impl Args {
         if self.restored {
             restored::declare(&self.request, self.accept_loss, &nodes, &mut status, &mut survey).await?;
         }
-        let assessment = Assessment::new(&status, &survey);
+        let mut assessment = Assessment::new(&status, &survey);
         let Some(steps) = self.request.plan(&assessment)? else {
             self.print_text(&text::listing(&assessment, &self.command()));
             return self.print_json(&assessment, &[], false);
         };
         self.print_text(&text::steps(&steps, &assessment, self.accept_loss));
-        let result = self.carry_out(&nodes, &survey, &steps).await;
+        let result = self.carry_out(&nodes, &survey, &assessment, &steps).await;
+        if self.accept_loss {
+            assessment.unapplied_writes = assessment::unapplied_writes(&nodes.survey().await?);
+        }
         self.print_json(&assessment, &steps, result.is_ok())?;
         result?;
         if !steps.is_empty() {
@@ -103,21 +109,18 @@ impl Args {
         Ok(())
     }
 
-    async fn carry_out(&self, nodes: &Nodes, survey: &Survey, steps: &[Step]) -> Result<()> {
+    async fn carry_out(
+        &self,
+        nodes: &Nodes,
+        survey: &Survey,
+        assessment: &Assessment,
+        steps: &[Step],
+    ) -> Result<()> {
         ensure!(self.accept_loss || steps.is_empty(), "nothing was changed; add --accept-loss to go ahead");
-        let mut by_node = BTreeMap::<_, Vec<_>>::new();
-        for step in steps {
-            by_node.entry(&step.copy.node).or_default().push(step);
-        }
-        let send_orders = async |(name, steps): (&String, Vec<&Step>)| {
-            let node = survey.answered.iter().find(|node| node.member.name == *name);
-            let node = node.expect("every copy comes from a node that answered");
-            for step in steps {
-                nodes.order(node, step.action).await.with_context(|| format!("shard {}", step.shard()))?;
-            }
-            Ok(())
-        };
-        ask_each(by_node.into_iter().collect(), send_orders).await.into_iter().collect::<Result<()>>()?;
+        let (last, first) = steps.iter().partition(|step| step.doubts_bookkeeping());
+        send_orders(nodes, survey, first, &[]).await?;
+        let skipped = backlogs::save(nodes, steps, assessment, self.request.ignore_unreachable).await?;
+        send_orders(nodes, survey, last, &skipped).await?;
         if self.no_wait { Ok(()) } else { progress::await_service(nodes, steps, &self.connect).await }
     }
 
@@ -137,4 +140,29 @@ impl Args {
         }
         Ok(())
     }
+}
+
+async fn send_orders(
+    nodes: &Nodes,
+    survey: &Survey,
+    steps: Vec<&Step>,
+    skipped: &[BacklogEnd],
+) -> Result<()> {
+    let mut by_node = BTreeMap::<_, Vec<_>>::new();
+    for step in steps {
+        by_node.entry(&step.copy.node).or_default().push(step);
+    }
+    let send = async |(name, steps): (&String, Vec<&Step>)| {
+        let node = survey.answered.iter().find(|node| node.member.name == *name);
+        let node = node.expect("every copy comes from a node that answered");
+        for step in steps {
+            let mut action = step.action.clone();
+            if let Action::Recover(order) = &mut action {
+                order.remedies.skipped.extend(skipped.iter().filter(|end| end.to == step.shard()));
+            }
+            nodes.order(node, action).await.with_context(|| format!("shard {}", step.shard()))?;
+        }
+        Ok(())
+    };
+    ask_each(by_node.into_iter().collect(), send).await.into_iter().collect()
 }

@@ -4,10 +4,11 @@ use anyhow::{Context, Result, bail, ensure};
 use liana_health::admin::Action;
 use liana_health::name_shards;
 use liana_model::ShardId;
-use liana_model::recovery::{CopyNumber, CopyState};
+use liana_model::recovery::{CopyNumber, CopyState, Doubt};
 use serde::Serialize;
 
 use super::assessment::{Assessment, LostShard};
+use super::backlogs;
 use super::copy::ShardCopy;
 
 pub const NO_COPY_ADVICE: &str =
@@ -35,6 +36,10 @@ pub struct Request {
     /// Go ahead although some leaders do not answer. They may hold better copies
     #[arg(long, requires = "action", conflicts_with = "discard")]
     pub ignore_unreachable: bool,
+    /// Do not wait up to six minutes for the ONCE keys that a damaged copy may have lost. A write that a client retries
+    /// may then be made twice
+    #[arg(long, env = "LIANA_ALLOW_DUPLICATES")]
+    pub allow_duplicates: bool,
     /// Delete the copies that a recovery has superseded, or only those that match --shard, --from and --copy. With
     /// --from, also delete the damaged copies that the node has quarantined
     #[arg(long)]
@@ -55,6 +60,11 @@ impl Step {
 
     pub fn recovers(&self) -> bool {
         matches!(self.action, Action::Recover(_))
+    }
+
+    /// Whether the step recovers a copy that may have forgotten its `ONCE` keys and its cursors.
+    pub fn doubts_bookkeeping(&self) -> bool {
+        self.recovers() && self.copy.report.doubt == Doubt::LogAndBookkeeping
     }
 }
 
@@ -95,7 +105,7 @@ impl Request {
         let mut steps = Vec::new();
         for lost in &wanted {
             if let Some(copy) = self.choose_copy(lost)? {
-                let action = Action::Recover(lost.recovery_from(&copy.report));
+                let action = Action::Recover(lost.recovery_from(&copy.report, self.allow_duplicates));
                 steps.push(Step { copy: copy.clone(), action });
             }
         }
@@ -105,6 +115,7 @@ impl Request {
             "no copy of {} survives; {NO_COPY_ADVICE}",
             name_shards(&shards)
         );
+        backlogs::check_order(&steps, assessment)?;
         Ok(steps)
     }
 

@@ -1,11 +1,12 @@
 use liana_health::admin::{Action, Inventory, SeenPosition};
-use liana_health::{Member, ShardStatus, Status};
+use liana_health::{Member, ShardState, ShardStatus, Status};
 use liana_model::cluster::{LogPosition, Role};
 use liana_model::format::Format;
 use liana_model::history::{FailoverLog, HistoryId, ShardPosition};
-use liana_model::recovery::{CopyReport, CopyState, Loss, Unreadable};
+use liana_model::recovery::{CopyReport, CopyState, Doubt, Loss, Unreadable};
 
 use super::assessment::Assessment;
+use super::backlogs;
 use super::copy::TimeSpan;
 use super::plan::Request;
 use crate::nodes::{Survey, SurveyedNode, UnreachableNode};
@@ -34,6 +35,7 @@ fn copy(position: ShardPosition) -> CopyReport {
         changes: None,
         unreadable: Vec::new(),
         doubt: Default::default(),
+        set_aside: 0,
     }
 }
 
@@ -87,7 +89,7 @@ fn the_furthest_copy_is_recommended_and_the_new_history_starts_above_what_a_foll
     assert_eq!(ranking(&assessment), [("far", Some((90, 95))), ("old", Some((40, 95)))]);
 
     let steps = all().plan(&assessment).unwrap().unwrap();
-    let Action::Recover(recovery) = steps[0].action else { panic!("the step is not a recovery") };
+    let Action::Recover(recovery) = &steps[0].action else { panic!("the step is not a recovery") };
     assert_eq!((recovery.above_term, recovery.above_version), (2, 95 * SECOND));
 }
 
@@ -100,16 +102,55 @@ fn entries_that_a_copy_has_not_applied_yet_are_not_counted_as_lost() {
 }
 
 #[test]
-fn the_plan_says_that_the_end_of_a_damaged_copys_log_puts_writes_to_other_ids_in_doubt() {
-    let warns = |unapplied, unreadable| {
-        let report = CopyReport { unapplied, unreadable, ..copy(at(1, 90, 90)) };
+fn the_listing_and_the_plan_count_the_entries_that_are_set_aside() {
+    for (doubt, set_aside) in [(Doubt::None, 0), (Doubt::Log, 0), (Doubt::LogAndBookkeeping, 3)] {
+        let report = CopyReport { doubt, set_aside, ..copy(at(1, 90, 90)) };
         let assessment = assess(Loss::Majority, vec![voter("voter", report)]);
-        let steps = all().plan(&assessment).unwrap().unwrap();
-        super::text::steps(&steps, &assessment, false).contains("A write there, to any id")
-    };
-    let lost = vec![Unreadable::Items { first: 7, last: 7 }];
-    assert!(warns(1, lost.clone()));
-    assert!(!warns(0, lost) && !warns(1, Vec::new()));
+        let plan = super::text::steps(&all().plan(&assessment).unwrap().unwrap(), &assessment, false);
+        for text in [&plan, &super::text::listing(&assessment, "")] {
+            assert_eq!(text.contains("writes to any id (log entries: 3)"), set_aside > 0);
+        }
+        assert_eq!(plan.contains("its log is not run"), doubt >= Doubt::Log);
+        assert_eq!(plan.contains("six minutes"), doubt == Doubt::LogAndBookkeeping);
+    }
+}
+
+/// Shard 0 is lost, and has a copy with doubtful cursors. Shard 1 has this status, and two copies. Shard 2 is the catalog.
+fn beside_a_source(source: ShardStatus) -> (Assessment, Survey) {
+    let damaged =
+        CopyReport { state: CopyState::Damaged, doubt: Doubt::LogAndBookkeeping, ..copy(at(1, 9, 9)) };
+    let of_source = |index| CopyReport { shard: 1, unapplied: 1, ..copy(at(1, index, index)) };
+    let answered =
+        vec![voter("damaged", damaged), voter("ahead", of_source(8)), voter("behind", of_source(7))];
+    let mut status = Status::new(&[]);
+    let lost = ShardStatus { loss: Some(Loss::Majority), ..ShardStatus::default() };
+    status.shards =
+        vec![lost, ShardStatus { shard: 1, ..source }, ShardStatus { shard: 2, ..ShardStatus::default() }];
+    let survey = Survey { answered, unreachable: Vec::new() };
+    (Assessment::new(&status, &survey), survey)
+}
+
+#[test]
+fn a_copy_with_doubtful_cursors_is_not_recovered_before_a_source_that_has_a_log_to_run() {
+    let (assessment, _) =
+        beside_a_source(ShardStatus { loss: Some(Loss::Majority), ..ShardStatus::default() });
+    let only = |shard| Request { shard: Some(shard), ..Request::default() };
+    let is_allowed = |request: Request| request.plan(&assessment).is_ok();
+    assert_eq!([only(0), only(1), all()].map(is_allowed), [false, true, true]);
+}
+
+#[test]
+fn a_backlog_is_read_from_the_furthest_copy_and_is_unknown_while_it_may_lie_in_a_log() {
+    for (state, expected) in [(ShardState::Healthy, vec![]), (ShardState::NoPrimary, vec![1])] {
+        let (assessment, survey) = beside_a_source(ShardStatus { state, ..ShardStatus::default() });
+        let (copies, unknown) =
+            backlogs::sources(&all().plan(&assessment).unwrap().unwrap(), &assessment, &survey);
+        assert_eq!(
+            Vec::from_iter(copies.iter().map(|copy| &*copy.node)),
+            ["damaged", "ahead"][..2 - expected.len()]
+        );
+        assert_eq!(unknown, expected);
+    }
 }
 
 #[test]
@@ -197,7 +238,7 @@ fn a_follower_that_claims_an_impossible_position_cannot_prevent_a_recovery() {
     let forged = ShardPosition { history: HistoryId(u64::MAX), version: u64::MAX, ..at(2, 95, 95) };
     let assessment = assess(Loss::Divergence, vec![voter("intact", copy(at(1, 40, 40))), follower(forged)]);
     let steps = all().plan(&assessment).unwrap().unwrap();
-    let Action::Recover(recovery) = steps[0].action else { panic!("the step is not a recovery") };
+    let Action::Recover(recovery) = &steps[0].action else { panic!("the step is not a recovery") };
     assert_eq!((recovery.above_history, recovery.above_version), (HistoryId(5), 40 * SECOND));
 }
 
@@ -209,16 +250,6 @@ fn a_copy_whose_log_cannot_take_it_back_to_its_position_lacks_the_writes_up_to_t
     let [far, ruin] = &assessment.lost[0].copies[..] else { panic!("there are two copies") };
     assert_eq!(far.missing_writes, Some(TimeSpan { from_us: Some(90 * SECOND), to_us: 500 * SECOND }));
     assert_eq!(ruin.missing_writes, Some(TimeSpan { from_us: None, to_us: 500 * SECOND }));
-}
-
-#[test]
-fn a_copy_that_lacks_items_is_said_to_lose_the_writes_that_it_cannot_decide() {
-    for (part, is_said) in [(Unreadable::Items { first: 1, last: 2 }, true), (Unreadable::Log, false)] {
-        let damaged =
-            CopyReport { state: CopyState::Damaged, unreadable: vec![part], ..copy(at(1, 10, 100)) };
-        let assessment = assess(Loss::Majority, vec![voter("a", damaged)]);
-        assert_eq!(super::text::listing(&assessment, "").contains("writes to other ids"), is_said);
-    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use liana_model::command::{Command, ObjectEdit, Operation, Write};
 use liana_model::format::Format;
 use liana_model::history::{HistoryId, ShardPosition};
 use liana_model::object::Object;
+use liana_model::recovery::Remedies;
 use liana_model::{Id, Key, Millis};
 
 use super::*;
@@ -126,7 +127,7 @@ fn open(disk: &Arc<Disk>) -> Store {
     Store::open(disk.clone(), topology().into(), (0, crate::ShardSet::all()), 1, Settings::default()).unwrap()
 }
 
-fn order() -> Recovery {
+pub(super) fn order() -> Recovery {
     Recovery {
         shard: SALVAGED.shard,
         copy: SALVAGED.copy,
@@ -136,6 +137,11 @@ fn order() -> Recovery {
         above_cursor: 0,
         above_type: 0,
         accepted_damage: Unreadable::digest(&[]),
+        remedies: Remedies {
+            accepted: Doubt::LogAndBookkeeping,
+            allows_duplicates: true,
+            skipped: Vec::new(),
+        },
     }
 }
 
@@ -143,7 +149,8 @@ fn repair(store: &mut Store) -> PendingRecovery {
     let report = store.copies().unwrap().into_iter().find(|it| (it.shard, it.number) == (0, SALVAGED.copy));
     let order = Recovery { accepted_damage: Unreadable::digest(&report.unwrap().unreadable), ..order() };
     let mut recovery = store.begin_recovery(order, Now::default()).unwrap().ok().unwrap();
-    recovery.repair_copy(Now::default()).unwrap();
+    recovery.repair_copy(Now::default(), &mut drop).unwrap();
+    recovery.note_writes_saved();
     recovery
 }
 

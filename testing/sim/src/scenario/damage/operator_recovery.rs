@@ -1,7 +1,7 @@
 //! An operator recovers the lost shards, from any copy and not only the best one, while faults may continue.
 
 use liana_model::cluster::Role;
-use liana_model::recovery::{CopyReport, CopyState};
+use liana_model::recovery::{CopyReport, CopyState, UnappliedWrite};
 use liana_model::{NodeId, ShardId};
 use liana_store::engine::keys_of_replica;
 
@@ -119,7 +119,13 @@ fn recover(shard: ShardId, reachable: &[NodeId], has_faults: bool, scenario: &mu
             scenario.cluster.world.damage(node, block.within(&keys));
         }
     }
-    scenario.cluster.recover(shard, (node, copy.number), reachable)?;
+    let listed = scenario.cluster.recover(shard, (node, copy.number), reachable)?;
+    if listed.iter().any(|write| matches!(write, UnappliedWrite::Logged { was_applied: false, .. })) {
+        scenario.totals.count_outcome("recoveries that set aside the end of a log");
+    }
+    if listed.iter().any(|write| matches!(write, UnappliedWrite::Skipped { .. })) {
+        scenario.totals.count_outcome("recoveries that skipped a backlog");
+    }
     if is_catalog {
         scenario.cluster.world.forget_lost_config();
     }

@@ -28,6 +28,7 @@ pub fn listing(assessment: &Assessment, command: &str) -> String {
     sections.extend(without_primary(assessment));
     sections.extend(quarantined(assessment, command));
     sections.extend(damaged_folders(assessment));
+    sections.extend(unapplied_writes(assessment));
     sections.extend(unreachable(assessment));
     sections.extend(next_steps(assessment, command));
     sections.join("\n\n")
@@ -105,6 +106,16 @@ fn damaged_folders(assessment: &Assessment) -> Option<String> {
     let lines = assessment.damaged_folders.iter().map(|it| format!("\n  {}: {}", it.node, it.path));
     let heading = "These folders keep the originals of damaged files. Everything readable in them is already in the copies.\n\
         Delete them by hand once every shard serves:";
+    Some(format!("{heading}{}", lines.collect::<String>()))
+}
+
+pub(super) fn unapplied_writes(assessment: &Assessment) -> Option<String> {
+    if assessment.unapplied_writes.is_empty() {
+        return None;
+    }
+    let lines = assessment.unapplied_writes.iter().map(|it| format!("\n  {}: {}", it.node, it.path));
+    let heading = "These folders list the writes that a recovery has not applied. Some may have been acknowledged, and some refused.\n\
+        The runbook's \"Unapplied writes\" says how to read them. Delete them by hand afterwards:";
     Some(format!("{heading}{}", lines.collect::<String>()))
 }
 

@@ -35,9 +35,9 @@ pub fn losses(copy: &ShardCopy, max_parts: usize) -> String {
     if unreadable.len() > max_parts {
         parts.push(format!("{} more parts", unreadable.len() - max_parts));
     }
-    let hides_items = |part: &Unreadable| !matches!(part, Unreadable::Bookkeeping | Unreadable::Log);
-    if unreadable.iter().any(hides_items) {
-        parts.push("perhaps some of its newest writes to other ids, if it cannot decide them".into());
+    if let entries @ 1.. = copy.report.set_aside {
+        parts
+            .push(format!("its newest writes to any id (log entries: {entries}), which are saved in a file"));
     }
     if parts.is_empty() { "nothing that any node has seen".into() } else { parts.join("; ") }
 }
@@ -65,7 +65,7 @@ fn part(part: &Unreadable) -> String {
             format!("unreadable links of long lists with {}", ids(first, last))
         }
         Unreadable::Bookkeeping => {
-            "unreadable ONCE keys, feed entries, or writes on their way to or from this shard (some may be made twice)".into()
+            "unreadable ONCE keys, feed entries, or writes on their way to or from this shard".into()
         }
         Unreadable::Unverified => {
             "an unknown number of rows, perhaps none: the copy cannot be verified".into()

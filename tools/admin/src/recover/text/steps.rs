@@ -1,9 +1,9 @@
 //! Describes what a plan will do, and what the operator must do afterwards.
 
 use liana_health::name_shards;
-use liana_model::recovery::{CopyReport, Unreadable};
+use liana_model::recovery::Doubt;
 
-use super::listing::without_primary;
+use super::listing::{unapplied_writes, without_primary};
 use super::phrases::{UNSEEN_WRITES_WARNING, losses, time, title};
 use crate::recover::assessment::Assessment;
 use crate::recover::plan::Step;
@@ -22,24 +22,32 @@ pub fn steps(steps: &[Step], assessment: &Assessment, is_confirmed: bool) -> Str
         } else if copy.is_empty() {
             format!("  Start {shard} empty, on {}. This loses everything that it held.", copy.node)
         } else {
-            let (losses, doubt) = (losses(copy, usize::MAX), doubt_about_log(&copy.report));
-            format!("  Recover {shard} from {source}. This loses {losses}.{doubt}")
+            format!("  Recover {shard} from {source}. This loses {}.", losses(copy, usize::MAX))
         }
     };
     let heading = if is_confirmed { "Carrying out:" } else { "With --accept-loss, this command would:" };
-    format!("{heading}\n{}", steps.iter().map(line).collect::<Vec<_>>().join("\n"))
+    format!("{heading}\n{}", steps.iter().map(line).chain(doubts(steps)).collect::<Vec<_>>().join("\n"))
 }
 
-/// The log holds commands and not their outcomes, so those that a copy has yet to apply are decided without its lost rows.
-fn doubt_about_log(report: &CopyReport) -> String {
-    if report.unapplied == 0 || report.unreadable.iter().all(|part| *part == Unreadable::Log) {
-        return String::new();
-    }
-    format!(
-        "\n    The end of its log (entries: {}) is applied without the lost rows. A write there, to any id, may be lost in whole or \
-         in part\n    although it was acknowledged, or be made although it was refused.",
-        report.unapplied
-    )
+/// What is done in place of a guess, for the copies that have lost rows.
+fn doubts(steps: &[Step]) -> impl Iterator<Item = String> {
+    let notes = [
+        (
+            Doubt::Log,
+            "the copy may have lost rows, so its log is not run. The node saves the log's writes in a file.",
+        ),
+        (
+            Doubt::LogAndBookkeeping,
+            "the copy may have forgotten which writes it has made. Those that other shards still hold for it are skipped, and \
+             saved too.\nUnless you add --allow-duplicates, the recovery waits until the shard has been lost for six minutes, \
+             when its ONCE keys have run out.",
+        ),
+    ];
+    notes.into_iter().filter_map(|(doubt, note)| {
+        let concerned = steps.iter().filter(|step| step.recovers() && step.copy.report.doubt >= doubt);
+        let shards: Vec<_> = concerned.map(Step::shard).collect();
+        (!shards.is_empty()).then(|| format!("In {}, {note}", name_shards(&shards)))
+    })
 }
 
 /// What the operator should know and do after the steps.
@@ -51,6 +59,7 @@ pub fn summary(steps: &[Step], assessment: &Assessment, connect: &str, has_waite
     let state = if has_waited { "Serving again" } else { "Recovery has begun" };
     let mut lines = vec![format!("\n{state}: {}.", name_shards(&recovered))];
     lines.push(UNSEEN_WRITES_WARNING.into());
+    lines.extend(unapplied_writes(assessment));
     if recovered.contains(&assessment.catalog_shard) {
         lines.push(
             "The catalog was recovered, so check LINK.TYPES. Lists refer to their types by number, and a missing type gets \

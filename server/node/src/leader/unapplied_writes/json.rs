@@ -1,0 +1,144 @@
+//! Describes a logged command, or a row of an outbox, in the client's terms.
+//!
+//! As in the HTTP API, ids and versions are strings, and data that is not UTF-8 is `data_base64`. A link type is given by its
+//! number, because its name is in the catalog, which may be lost too.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use liana_model::block::BlockWrite;
+use liana_model::command::{
+    Command, LinkAssignment, LinkEdit, ObjectEdit, Operation, OutboxPayload, OutboxWrite,
+};
+use liana_model::purge::PurgeTarget;
+use liana_model::recovery::UnappliedWrite;
+use liana_model::{Id, TypeId};
+use serde_json::{Value, json};
+
+/// Returns `None` if there is nothing in the write that a client could make again.
+pub fn line(write: UnappliedWrite) -> Option<Value> {
+    let (line, writes) = match write {
+        UnappliedWrite::Logged { shard, index, wall_us, was_applied, command } => {
+            let line = json!({ "shard": shard, "index": index, "unix_ms": wall_us / 1000, "was_applied": was_applied });
+            (line, of_command(command))
+        }
+        UnappliedWrite::Skipped { from, to, sequence, write } => {
+            (json!({ "shard": to, "from_shard": from, "sequence": sequence.to_string() }), of_row(write))
+        }
+    };
+    (!writes.is_empty()).then(|| with(line, "writes", Some(writes)))
+}
+
+fn of_command(command: Command) -> Vec<Value> {
+    match command {
+        Command::Write(write) | Command::Pipelined(write, _) => of_operation(write.operation),
+        Command::OutboxWrites { writes, .. } | Command::Delivery { writes, .. } => {
+            writes.into_iter().flat_map(of_row).collect()
+        }
+        // An unfinished purge takes its steps again by itself.
+        Command::PurgeSteps(_)
+        | Command::Barrier
+        | Command::TrimOutbox { .. }
+        | Command::HighestType
+        | Command::ReserveTypes(_) => Vec::new(),
+    }
+}
+
+fn of_row(row: OutboxWrite) -> Vec<Value> {
+    match row.payload {
+        OutboxPayload::Inverse(inverse) | OutboxPayload::Repair(inverse) => {
+            inverse.assignments.into_iter().map(of_assignment).collect()
+        }
+        OutboxPayload::Move { inverse, .. } => {
+            let retype = |pair: &[LinkAssignment]| {
+                let retype = link("LINK.RETYPE", pair[0].list.id, pair[0].list.kind, pair[0].id2);
+                with(with(retype, "new_type_number", Some(pair[1].list.kind)), "is_inverse", Some(true))
+            };
+            inverse.assignments.windows(2).map(retype).collect()
+        }
+        OutboxPayload::BlockPart(part) if !part.is_retry => {
+            part.writes.iter().flat_map(|(_, write)| of_operation(write.to_operation())).collect()
+        }
+        OutboxPayload::Relayed(write) => of_operation(write.operation),
+        OutboxPayload::BlockPart(_) | OutboxPayload::PurgeDelete(_) => Vec::new(),
+    }
+}
+
+fn of_assignment(LinkAssignment { list, id2, value, .. }: LinkAssignment) -> Value {
+    let edit = value.map_or(LinkEdit::Delete, |(time, data)| LinkEdit::Add { time: Some(time), data });
+    with(of_link_edit(list.id, list.kind, id2, edit), "is_inverse", Some(true))
+}
+
+fn of_operation(operation: Operation) -> Vec<Value> {
+    vec![match operation {
+        Operation::Add { kind, data } => with_data(json!({ "command": "OBJ.ADD", "type": kind }), &data),
+        Operation::Object { id, if_version, edit } => {
+            with(of_object_edit(id, edit), "if_version", if_version.map(|version| version.to_string()))
+        }
+        Operation::Link { id1, kind, id2, edit } => of_link_edit(id1, kind.id, id2, edit),
+        Operation::Purge(PurgeTarget { id, kind: None }) => object("OBJ.PURGE", id),
+        Operation::Purge(PurgeTarget { id, kind: Some(kind) }) => {
+            json!({ "command": "LINK.CLEAR", "id1": id.to_string(), "type_number": kind })
+        }
+        Operation::Define { name, inverse } => {
+            json!({ "command": "LINK.DEFINE", "type": name, "inverse": inverse })
+        }
+        Operation::DefineLost { name, inverse, number } => {
+            json!({ "command": "LINK.DEFINE", "type": name, "inverse": inverse, "type_number": number })
+        }
+        Operation::Block(block) => {
+            return block.0.iter().map(BlockWrite::to_operation).flat_map(of_operation).collect();
+        }
+        Operation::Fenced { write, .. } => return of_operation(write.to_operation()),
+        Operation::AdminCommand { .. }
+        | Operation::Reconfigure { .. }
+        | Operation::NewId
+        | Operation::Place(_) => {
+            return Vec::new();
+        }
+    }]
+}
+
+fn of_object_edit(id: Id, edit: ObjectEdit) -> Value {
+    match edit {
+        ObjectEdit::Put { kind, data, keep_type } => {
+            let put = with(object("OBJ.PUT", id), "type", Some(kind));
+            with_data(with(put, "keep_type", keep_type.then_some(true)), &data)
+        }
+        ObjectEdit::Update(data) => with_data(object("OBJ.UPDATE", id), &data),
+        ObjectEdit::Merge(patch) => with_data(object("OBJ.MERGE", id), &patch),
+        ObjectEdit::Delete => object("OBJ.DEL", id),
+    }
+}
+
+fn of_link_edit(id1: Id, kind: TypeId, id2: Id, edit: LinkEdit) -> Value {
+    let is_conditional = matches!(edit, LinkEdit::AddIf { .. });
+    match edit {
+        LinkEdit::Add { time, data } | LinkEdit::AddIf { time, data, .. } => {
+            let add = with(link("LINK.ADD", id1, kind, id2), "time", time.map(|time| time.to_string()));
+            with_data(with(add, "if_link", is_conditional.then_some(true)), &data)
+        }
+        LinkEdit::Delete => link("LINK.DEL", id1, kind, id2),
+        LinkEdit::Retype(new) => with(link("LINK.RETYPE", id1, kind, id2), "new_type_number", Some(new.id)),
+    }
+}
+
+fn object(command: &str, id: Id) -> Value {
+    json!({ "command": command, "id": id.to_string() })
+}
+
+fn link(command: &str, id1: Id, kind: TypeId, id2: Id) -> Value {
+    json!({ "command": command, "id1": id1.to_string(), "type_number": kind, "id2": id2.to_string() })
+}
+
+fn with_data(write: Value, data: &[u8]) -> Value {
+    match str::from_utf8(data) {
+        Ok(text) => with(write, "data", Some(text)),
+        Err(_) => with(write, "data_base64", Some(BASE64_STANDARD.encode(data))),
+    }
+}
+
+fn with(mut object: Value, field: &str, value: Option<impl Into<Value>>) -> Value {
+    if let Some(value) = value {
+        object[field] = value.into();
+    }
+    object
+}

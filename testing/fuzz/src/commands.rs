@@ -57,6 +57,7 @@ pub const OTHER_COMMANDS: &[&str] = &[
     "HELLO n",
     "HELLO 3",
     "CLIENT TICKETS",
+    "CLIENT ABSENCES",
     "AUTH data",
     "AUTH name data",
     "AUTH name",

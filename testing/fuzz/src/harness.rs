@@ -220,6 +220,7 @@ impl Harness {
             ..
         } = self;
         let now = thread_state.now;
+        dispatcher.mux.exchange(now.steady, || now);
         for (number, partition) in partitions.iter_mut().enumerate() {
             partition.handle(dispatcher.mux.inputs(number).drain(..), now);
             partition.publish();

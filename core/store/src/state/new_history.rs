@@ -139,6 +139,5 @@ impl StateMachine {
 
 /// The number after which a new history's inverse writes are numbered.
 fn outbox_start(first_version: Version, highest_cursor: u64) -> u64 {
-    fail::fail_point!("history-reuses-outbox-numbers", |_| 1);
     first_version.max(highest_cursor + CURSOR_MARGIN)
 }

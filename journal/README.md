@@ -43,6 +43,7 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Hearing the cursors before restarted voters go on](cursor-inquiries.md): one question for each leader, in place of a probe for each pair of shards.
 - [Telling a torn write from a lost one](synced-position.md): recording how far the write-ahead log was synced, without a second fsync.
 - [Repairing a bad block in a RocksDB table that many shards share](damaged-tables.md): patching the table, and why shards do not get files of their own.
+- [A damaged copy's log is never run](damaged-logs.md): why a recovery lists what it would have to guess, outlives lost keys, and skips doubtful deliveries.
 - [`FRESH` reads go through the log](fresh-reads.md): why they commit a barrier, and use neither a lease nor a read-index.
 - [A token's floor is judged by its exact entries](witnesses-of-floors.md): noticing a lost write that a token no longer names, and when a read must wait for that.
 - [An absent object gets its shard's version, on request](versions-of-absences.md): why there are no tombstones, and why the clients keep absences apart.
@@ -174,36 +175,22 @@ Each of these entries is about one bug: how it showed, its cause, the fix, its t
 - [Further guarantees](../testing/promises/PROMISES.md#further-guarantees): G1, G2, G4, G10, G11, G14, G15, G17, G22, G25, G26, G31, G32, G34, G35, G36, G37, G39
 - [Tools and clients](../testing/promises/PROMISES.md#tools-and-clients): T8, T17, T18
 
-### Open, or fixed in part (56)
+### Open, or fixed in part (42)
 
 They are grouped by why they are open. Where an entry's first bug is fixed, the group is that of the case which it leaves.
 
-#### Shown to be impossible (9)
+#### Shown to be impossible (8)
 
 - [Disks from before a change of voters elected a second primary](bugs/former-voters-elect.md)
 - [Two processes could be the same voter, and a voter that was resumed from a snapshot voted at once](bugs/two-processes-one-voter.md)
 - [Limits that broke a promise and had no script](bugs/limits-without-a-script.md)
 - [A loss passed for a fork if its witness had been down](bugs/loss-passes-for-fork.md)
-- [A purge that a salvage brings back deletes a later link whose old row is back too](bugs/returned-purge-deletes-old-row.md)
 - [A lost position in the feed passed if a new change got its version](bugs/lost-position-reused.md)
 - [Three kinds of fork stopped the present voters](bugs/forks-stop-present-voters.md)
 - [A replaced history stops a recovered shard whose voter has restarted](bugs/replaced-history-stops-restarted-shard.md)
 
-#### Tried, and not fixed (20)
+#### Tried, and not fixed (7)
 
-- [The replay of a salvaged log applied a write that had never been committed](bugs/replay-applies-replaced-entry.md)
-- [The replay discarded a recovered shard's rows if its log had lost its header](bugs/replay-trusts-log-without-header.md)
-- [A recovery decides the end of its log by a stale row](bugs/recovery-trusts-uncovered-row.md)
-- [A recovery makes a write that was refused for its cost](bugs/recovery-makes-costly-write.md)
-- [A recovery loses a conditional write that followed a refused write to a lost item](bugs/recovery-loses-condition-behind-refused-write.md)
-- [A copy that has lost rows of its outbox numbers the end of its log wrongly](bugs/lost-outbox-rows-shift-numbers.md)
-- [A recovery that loses a key or a placement lets a retry be made again](bugs/recovery-loses-once-keys.md)
-- [A recovery from an unverified copy makes a write that had been refused](bugs/unverified-copy-makes-refused-write.md)
-- [A recovery leaves out acknowledged writes that it cannot decide](bugs/recovery-drops-undecided-writes.md)
-- [A copy that has lost a cursor takes the next delivery for one behind a gap](bugs/lost-cursor-drops-next-delivery.md)
-- [A recovery restores a deleted object from a stale feed](bugs/stale-feed-restores-deleted-object.md)
-- [A stale cursor in an unverified copy makes a healthy shard repeat a row](bugs/stale-cursor-in-unverified-copy.md)
-- [In an unverified copy, a delivery stops at a move out of a missing list](bugs/unverified-copy-stops-at-move.md)
 - [A late recovery order reaches a node that has not heard of the other recovery](bugs/late-order-reaches-uninformed-node.md)
 - [A move between very distant regions still fails some blocks](bugs/move-fails-very-distant-blocks.md)
 - [A stopping leader's handover fails blocks between distant regions](bugs/stopping-leader-fails-distant-blocks.md)
@@ -252,6 +239,23 @@ These have ended, since [no node serves in those formats](retired-formats.md).
 #### Seen once, and not reproduced (1)
 
 - [With slow disks, reads were shed for longer than promise 4 allows](bugs/long-shedding-on-slow-disks.md)
+
+### Ended or explained by [the rule for damaged copies](damaged-logs.md) (14)
+
+- [The replay of a salvaged log applied a write that had never been committed](bugs/replay-applies-replaced-entry.md)
+- [The replay discarded a recovered shard's rows if its log had lost its header](bugs/replay-trusts-log-without-header.md)
+- [A recovery decides the end of its log by a stale row](bugs/recovery-trusts-uncovered-row.md)
+- [A recovery makes a write that was refused for its cost](bugs/recovery-makes-costly-write.md)
+- [A recovery loses a conditional write that followed a refused write to a lost item](bugs/recovery-loses-condition-behind-refused-write.md)
+- [A copy that has lost rows of its outbox numbers the end of its log wrongly](bugs/lost-outbox-rows-shift-numbers.md)
+- [A recovery that loses a key or a placement lets a retry be made again](bugs/recovery-loses-once-keys.md)
+- [A recovery from an unverified copy makes a write that had been refused](bugs/unverified-copy-makes-refused-write.md)
+- [A recovery leaves out acknowledged writes that it cannot decide](bugs/recovery-drops-undecided-writes.md)
+- [A copy that has lost a cursor takes the next delivery for one behind a gap](bugs/lost-cursor-drops-next-delivery.md)
+- [A recovery restores a deleted object from a stale feed](bugs/stale-feed-restores-deleted-object.md)
+- [A stale cursor in an unverified copy makes a healthy shard repeat a row](bugs/stale-cursor-in-unverified-copy.md)
+- [In an unverified copy, a delivery stops at a move out of a missing list](bugs/unverified-copy-stops-at-move.md)
+- [A purge that a salvage brings back deletes a later link whose old row is back too](bugs/returned-purge-deletes-old-row.md)
 
 ### Fixed (311)
 

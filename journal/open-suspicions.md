@@ -4,7 +4,7 @@ The authors and reviewers of the fixes found these by reading the code, or saw t
 
 ## Lost data and wrong answers
 
-- After one real recovery, [the inverse of a removed link stayed](bugs/recovery-forgets-lost-ranges.md), which was not traced. `liana check` finds such a link.
+- A recovery from an intact copy that is behind [neither outlives the lost writes' `ONCE` keys nor skips their deliveries](damaged-logs.md#what-is-left). A retry could then repeat a block's part on a healthy shard.
 
 ## Refusals and delays
 

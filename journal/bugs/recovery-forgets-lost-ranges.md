@@ -16,7 +16,7 @@ The replicas agreed, and `liana check` passed after `--repair`. With 12 places, 
 
 - An acknowledged `OBJ.PUT … IFVERSION 0` of a new id is lost if a shard's last block is, since every higher id then counts as lost. The plan lists "ids from N up".
 - A block that is left out takes every later `OBJ.ADD` of that shard's log with it. The plan warns that writes to any id are in doubt.
-- One inverse of a removed link stayed. It was not traced, but its plan listed lost writes between shards, and `liana check` finds such a link.
+- One inverse of a removed link stayed. [A blank row in the outbox can cause that](../damaged-logs.md#the-inverse-that-stayed). Its plan listed lost writes between shards, and `liana check` finds such a link.
 - [Some writes were left out although they could be decided](recovery-doubts-known-objects.md), which is fixed.
 
 The fix stays. The old build kept those writes by guessing that no condition had failed on a lost row, and when it guesses wrong it stores refused data without listing it.

@@ -1,5 +1,7 @@
 # A recovery decides the end of its log by a stale row
 
+**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its status and its tests, is that of d155d02d.
+
 Open. The test is `state::tests::lost_rows::a_refused_write_is_not_made_although_a_lost_table_uncovers_the_version_that_it_names`. It was found by reading, in the review of [the lost ranges](recovery-forgets-lost-ranges.md).
 
 - **Symptom.** A lost table held an object's second version, and an intact one holds its first. The end of the log has an `IFVERSION` that names the first, and was refused. The recovery makes it. A merge would likewise be made into the older data.

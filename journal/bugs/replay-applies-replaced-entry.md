@@ -1,5 +1,7 @@
 # The replay of a salvaged log applied a write that had never been committed
 
+**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its status and its tests, is that of d155d02d.
+
 **Status: partly fixed.** The case below is a known issue. No release had it.
 
 **How it showed.** In a review of [the replay's guards](replay-discards-salvaged-rows.md). A new primary's first entry had replaced its predecessor's last write, and a salvage brought that write back. The replay applied it in the middle of the history,

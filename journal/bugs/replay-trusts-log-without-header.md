@@ -1,5 +1,7 @@
 # The replay discarded a recovered shard's rows if its log had lost its header
 
+**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its status and its tests, is that of d155d02d.
+
 **Status: fixed**, but for the case below. No release had it.
 
 **How it showed.** In a review of [the replay's guards](replay-discards-salvaged-rows.md). A shard had been recovered once, and a salvage then lost its log's header and brought back entry 1 of the earlier history. The replay dropped every row from before the first recovery.

@@ -1,5 +1,7 @@
 # A stale cursor in an unverified copy makes a healthy shard repeat a row
 
+**Ended by the rule that [a damaged copy's log is never run](../damaged-logs.md).** The account below, with its status and its tests, is that of d155d02d.
+
 **Status: open, after one attempt.** The test is `state::tests::outbox_padding::no_row_that_follows_a_delivery_to_a_stale_cursor_is_applied_twice`.
 
 **How it shows.** A lost table uncovers an older row of a cursor, and leaves no unreadable range. The log ends with a repeated delivery and a block. After the recovery, a healthy shard makes that block's part a second time.

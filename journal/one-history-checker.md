@@ -44,3 +44,6 @@ We expected the checks of backups to carry over unchanged. The first run of `too
 A block that retyped a link was committed before the backup's cut, and its part had not been delivered. The backup made that part on its own copy. In the cluster, another block replaced the link first.
 So the backup had all of one block and none of the other, as promised, but its state is no prefix of the feed. The audit's clients never sent a retype or an update, so they could not show this.
 The checks now accept exactly that: a state which a retype or an update in a block that was under way can have made from a state of that time.
+
+The check that 99% of changes reach a waiting consumer in a second, which the audit lacked, then failed in `tools-node`. It assumed that consumers catch up in the first 5 s, but with the benchmark's graph they read full pages for 10 s.
+In the drills that load that graph, it now counts from when the last page of the set-up was read.

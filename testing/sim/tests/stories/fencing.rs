@@ -313,7 +313,7 @@ fn a_primary_that_is_resumed_from_a_snapshot_and_then_restarted_keeps_no_entry_i
 
 /// [`FAR`]'s leader has had no news of the machine since the snapshot, so it cannot tell this from a pause.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn a_voter_that_is_resumed_from_a_snapshot_is_noticed_by_a_peer_that_was_cut_off() -> Checked {
     let snapshot = hang(&mut start_cluster(three_regions())?.0, NEAR.leader)?;
     let (mut cluster, id) = start_cluster(three_regions())?;

@@ -25,7 +25,7 @@ fn no_block_fails_while_busy_shards_move_between_distant_regions() -> Checked {
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn no_block_fails_while_shards_move_between_regions_that_are_half_a_second_apart() -> Checked {
     let mut cluster = regions_apart(500.0)?;
     cluster.clients.allow_failures();
@@ -34,7 +34,7 @@ fn no_block_fails_while_shards_move_between_regions_that_are_half_a_second_apart
 
 /// The blocks go through a region whose leader stays, and the stopping leader is never killed.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn no_block_fails_while_a_distant_leader_stops() -> Checked {
     let mut cluster = regions_apart(350.0)?;
     cluster.clients.allow_failures();

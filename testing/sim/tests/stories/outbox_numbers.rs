@@ -731,7 +731,7 @@ fn five_voters_that_fail_over_and_move_finish_their_probes_and_show_no_loss() ->
 
 /// The cursor returns only after the clock has passed its history's id, and the shard's voter has restarted meanwhile.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn a_replaced_history_does_not_stop_a_restarted_shard_once_the_clock_has_passed_its_id() -> Checked {
     let mut story = replace_history_that_was_ahead(Format::FLEET)?;
     story.cluster.run_for(200 * SECOND)?;

@@ -523,7 +523,7 @@ fn a_consumer_of_the_feed_that_has_followed_a_fork_is_told_so() -> Checked {
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn a_fork_whose_clocks_are_from_before_the_move_does_not_stop_the_present_voters() -> Checked {
     let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
     let back_to_the_copy = -(cluster.world.now() as i64);
@@ -990,7 +990,7 @@ fn a_new_follower_refuses_a_lost_shard_although_only_leaders_that_do_not_know_it
 }
 
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn a_write_that_the_first_leaders_acknowledge_while_they_are_restored_and_cut_off_is_kept() -> Checked {
     let (mut cluster, old_disks, id) = grown_from(Survive::Nothing)?;
     fork_first_region(&mut cluster, old_disks, id, 0)?;

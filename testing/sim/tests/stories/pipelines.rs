@@ -315,7 +315,7 @@ fn a_pipeline_of_writes_that_is_deeper_than_its_connections_bounds_is_answered_i
 
 /// The retry first learns of its delegate, and is then relayed to it. The next block must wait for all of that.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn a_block_behind_the_retry_of_a_delegated_block_is_not_refused() -> Checked {
     let (mut cluster, _) = start_cluster(far_apart())?;
     let [home, near, far] = ids_in_each_region(&cluster);
@@ -335,7 +335,7 @@ fn a_block_behind_the_retry_of_a_delegated_block_is_not_refused() -> Checked {
 
 /// One turn takes a second longer, as in a shard's move. The turns after it would be as fast as ever.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn writes_that_could_finish_are_not_shed_because_one_earlier_turn_was_slow() -> Checked {
     let (mut cluster, _) = start_cluster(three_regions())?;
     cluster.clients.allow_failures();

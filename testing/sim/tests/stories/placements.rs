@@ -125,7 +125,7 @@ fn a_delegated_block_that_was_never_made_is_made_once_and_at_home_after_its_key_
 
 /// The longest of those retries is relayed three times.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn the_retry_of_a_block_that_its_delegate_has_placed_is_not_refused_between_distant_regions() -> Checked {
     retry_delegated_blocks(280.0)
 }

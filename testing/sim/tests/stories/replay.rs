@@ -71,7 +71,7 @@ fn damage_seeds_that_once_failed_pass() -> Checked {
 
 /// No story has yet met the moment. If this seed's run shifts, the bug needs another, and is not thereby fixed.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn a_new_connection_does_not_make_a_primary_lose_the_election_that_begins_its_era() {
     let result = simulate(171_020_518, false).map(drop);
     assert!(result.is_ok(), "the defect: {result:?}");
@@ -79,7 +79,7 @@ fn a_new_connection_does_not_make_a_primary_lose_the_election_that_begins_its_er
 
 /// This has no story yet. If this seed's run shifts, the bug needs another, and is not thereby fixed.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn a_follower_that_has_just_started_does_not_hold_reads_after_its_first_stream_has_caught_up() {
     let result = simulate(174_002_916, false).map(drop);
     assert!(result.is_ok(), "the defect: {result:?}");
@@ -87,7 +87,7 @@ fn a_follower_that_has_just_started_does_not_hold_reads_after_its_first_stream_h
 
 /// These have no stories yet. If their runs shift, the bugs are not thereby fixed.
 #[test]
-#[ignore = "a known issue, which testing/defects/stories shows"]
+#[ignore = "a known issue"]
 fn seeds_whose_refusals_have_not_been_traced_pass() {
     for seed in [174_047_616, 174_050_253, 174_067_904] {
         let result = simulate(seed, false).map(drop);

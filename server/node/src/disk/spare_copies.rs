@@ -14,38 +14,49 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use liana_health::{Condition, Report};
 use liana_http::survey::{NodeClient, REPORT_PATH, ask_each};
 use liana_model::cluster::Topology;
 use liana_model::{NodeId, ShardId};
+use liana_security::Keyring;
 use tokio::runtime::Handle;
-
-use crate::context::NodeContext;
 
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A process runs one leader, so these hold for every store that the process reads.
-static LEADER: OnceLock<(NodeContext, Handle)> = OnceLock::new();
+static LEADER: OnceLock<Leader> = OnceLock::new();
 /// How often the leader has asked, and how many of those times its published report accounts for.
 static ASKED: AtomicU64 = AtomicU64::new(0);
 static REPORTED: AtomicU64 = AtomicU64::new(0);
 
+/// What it takes to ask the other voters.
+struct Leader {
+    me: NodeId,
+    keys: Option<Arc<Keyring>>,
+    latest_config: Box<dyn Fn() -> Arc<Topology> + Send + Sync>,
+    runtime: Handle,
+}
+
 /// Must be called within the main thread's runtime, before the store is opened.
-pub fn ask_peers_of(context: &NodeContext) {
-    _ = LEADER.set((context.clone(), Handle::current()));
+pub fn ask_peers_of(
+    me: NodeId,
+    keys: Option<Arc<Keyring>>,
+    latest_config: impl Fn() -> Arc<Topology> + Send + Sync + 'static,
+) {
+    _ = LEADER.set(Leader { me, keys, latest_config: Box::new(latest_config), runtime: Handle::current() });
 }
 
 /// Fails unless the leader may give up what it cannot read of this file.
 pub fn check(path: &Path) -> io::Result<()> {
     ASKED.fetch_add(1, SeqCst);
-    let Some((context, runtime)) = LEADER.get() else { return Ok(()) };
-    let config = context.lifecycle.config();
-    let reports = runtime.block_on(fetch_reports(&config, context));
-    match shard_at_risk(&config, context.me, &reports) {
+    let Some(leader) = LEADER.get() else { return Ok(()) };
+    let config = (leader.latest_config)();
+    let reports = leader.runtime.block_on(fetch_reports(&config, leader));
+    match shard_at_risk(&config, leader.me, &reports) {
         None => Ok(()),
         Some(shard) => Err(io::Error::other(format!(
             "{} cannot be read, and shard {shard} has too few other voters that are intact. If the file's sectors are bad \
@@ -75,10 +86,10 @@ fn electorates(config: &Topology, me: NodeId) -> impl Iterator<Item = (ShardId, 
     .filter(|(_, voters)| !voters.is_empty())
 }
 
-async fn fetch_reports(config: &Topology, context: &NodeContext) -> BTreeMap<NodeId, Report> {
-    let mut peers: BTreeSet<_> = electorates(config, context.me).flat_map(|(_, voters)| voters).collect();
-    peers.remove(&context.me);
-    let client = &NodeClient::for_node(context.keys.clone());
+async fn fetch_reports(config: &Topology, leader: &Leader) -> BTreeMap<NodeId, Report> {
+    let mut peers: BTreeSet<_> = electorates(config, leader.me).flat_map(|(_, voters)| voters).collect();
+    peers.remove(&leader.me);
+    let client = &NodeClient::for_node(leader.keys.clone());
     let ask = async |&peer: &NodeId| {
         let node = config.node(peer);
         let reports: Vec<Report> = client.get_within(REPORT_TIMEOUT, &node.http, REPORT_PATH).await.ok()?;

@@ -90,7 +90,8 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -
     if start == StartMode::Trusted {
         tracing::warn!("this disk is trusted to be up to date; leave out --trust-disk at the next start");
     }
-    spare_copies::ask_peers_of(context);
+    let lifecycle = context.lifecycle.clone();
+    spare_copies::ask_peers_of(context.me, context.keys.clone(), move || lifecycle.config());
     let mut above_incarnation = 0;
     while !context.is_stopping() {
         context.metrics.disk_failed.set((start == StartMode::ReadOnly).into());

@@ -11,6 +11,8 @@ use std::path::Path;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use rustix::process::{Resource, getrlimit};
+
 use crate::metrics::resident_bytes;
 
 const MIB: usize = 1 << 20;
@@ -38,14 +40,22 @@ pub async fn return_freed_near_margin(setting: usize) {
     }
 }
 
-/// Returns the bytes that the process may use: the machine's memory, or the limit of a control group if that is
-/// lower.
+/// Returns the bytes that the process may use: the lowest of the machine's memory, the limits of its control groups, and
+/// its own limits on address space and data.
 pub fn available() -> usize {
-    let mut system = sysinfo::System::new();
-    system.refresh_memory();
     let groups = read_to_string("/proc/self/cgroup").unwrap_or_default();
-    let limit = control_group_limit(&groups, Path::new("/sys/fs/cgroup"));
-    limit.unwrap_or(usize::MAX).min(system.total_memory() as usize)
+    let own_limits = [Resource::As, Resource::Data].into_iter().filter_map(|it| getrlimit(it).current);
+    // These count all that is mapped, of which the threads' stacks and the allocator's spare room take up to half.
+    let limits = own_limits.map(|bytes| bytes as usize / 2);
+    limits.chain(control_group_limit(&groups, Path::new("/sys/fs/cgroup"))).fold(machine_memory(), Ord::min)
+}
+
+/// Asks the kernel, because a hardened service may not see `/proc/meminfo`.
+#[allow(unsafe_code)]
+fn machine_memory() -> usize {
+    // SAFETY: the call has no preconditions.
+    let pages = unsafe { libc::sysconf(libc::_SC_PHYS_PAGES) };
+    usize::try_from(pages).expect("the kernel knows its memory") * rustix::param::page_size()
 }
 
 /// Returns the default for `--client-memory`, given `--memory`. The lower bound leaves room for one connection at its
@@ -65,18 +75,19 @@ pub fn choose_page_size(is_follower: bool, setting: usize) {
     tracing::debug!(huge_pages = is_wanted, "chose the size of pages");
 }
 
-/// Returns the lowest memory limit among the process's control groups and their ancestors. `sysinfo` looks only at
-/// the root group, and so misses a limit that systemd or an operator has set on a service.
+/// Returns the lowest memory limit among the process's control groups and their ancestors. `memory.high` counts too,
+/// because the kernel stalls a process that is above it.
 fn control_group_limit(groups: &str, root: &Path) -> Option<usize> {
     let limit_of = |line: &str| {
-        let (controller, group) = line.split_once(':')?.1.split_once(":/")?;
-        let file = match controller {
-            "" => "memory.max",
-            "memory" => "memory.limit_in_bytes",
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let files: &[&str] = match controllers {
+            "" => &["memory.max", "memory.high"],
+            _ if controllers.split(',').any(|it| it == "memory") => &["memory.limit_in_bytes"],
             _ => return None,
         };
-        let read = |group: &Path| read_to_string(root.join(controller).join(group).join(file)).ok();
-        Path::new(group).ancestors().filter_map(|group| read(group)?.trim().parse().ok()).min()
+        let folders = Path::new(group).ancestors().map(|group| root.join(controllers).join(group));
+        let paths = folders.flat_map(|folder| files.iter().map(move |file| folder.join(file)));
+        paths.filter_map(|path| read_to_string(path).ok()?.trim().parse().ok()).min()
     };
     groups.lines().filter_map(limit_of).min()
 }
@@ -160,6 +171,10 @@ mod tests {
         set("memory/old/memory.limit_in_bytes", "7000\n");
         assert_eq!(control_group_limit("0::/services/liana\n", root.path()), Some(5000));
         assert_eq!(control_group_limit("4:memory:/old\n3:cpu:/old\n0::/\n", root.path()), Some(7000));
+        set("services/slowed/memory.high", "3000\n");
+        set("cpu,memory/memory.limit_in_bytes", "2000\n");
+        assert_eq!(control_group_limit("0::/services/slowed\n", root.path()), Some(3000));
+        assert_eq!(control_group_limit("2:cpu,memory:/outside/the/container\n", root.path()), Some(2000));
         assert_eq!(control_group_limit("0::/\n", root.path()), None);
     }
 }

@@ -9,6 +9,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use liana_model::NodeId;
 use liana_model::cluster::{Role, Topology};
 use liana_model::format::{Format, Formats};
+use liana_model::volume::is_system_entry;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::erased_through;
@@ -33,8 +34,6 @@ const BOOTSTRAP_PENDING: &str = "bootstrap-pending";
 /// A marker that keeps a leader from starting again once another process has taken its place.
 const REPLACED: &str = "replaced";
 const WRITE_PROBE: &str = "probe.tmp";
-/// A new ext4 volume has this folder, and still counts as empty.
-const LOST_AND_FOUND: &str = "lost+found";
 
 /// A data folder that this process has locked. Dropping the value releases the lock.
 pub struct DataFolder {
@@ -140,7 +139,7 @@ impl DataFolder {
     }
 
     fn is_empty(&self) -> std::io::Result<bool> {
-        Ok(self.names()?.iter().all(|name| name == LOST_AND_FOUND))
+        Ok(self.names()?.iter().all(|name| is_system_entry(name)))
     }
 
     fn names(&self) -> std::io::Result<Vec<String>> {
@@ -216,7 +215,14 @@ impl DataFolder {
         file.sync_all()?;
         self.directory.sync_all()?;
         // The folder itself may be new.
-        File::open(self.path.join(".."))?.sync_all()
+        match File::open(self.path.join("..")) {
+            // A parent that may be entered but not listed can be synced only with its whole file system.
+            #[cfg(target_os = "linux")]
+            Err(error) if error.kind() == ErrorKind::PermissionDenied => {
+                Ok(rustix::fs::syncfs(&self.directory)?)
+            }
+            parent => parent?.sync_all(),
+        }
     }
 }
 
@@ -259,7 +265,6 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
             REPLACED,
             UNAPPLIED_WRITES,
             WRITE_PROBE,
-            LOST_AND_FOUND,
         ];
         let ours = files
             .iter()
@@ -268,9 +273,13 @@ fn check_has_no_foreign_files(path: &Path) -> Result<()> {
             .chain(&token_keys::FILES)
             .any(|ours| *ours == name)
             || name == space::RESERVE
+            || is_system_entry(&name)
             || name.starts_with(DAMAGED_PREFIX)
             || ScratchFolder::is_name(&name);
-        ensure!(ours, "{shown} is not a Liana data folder, and is not empty; choose another --data");
+        ensure!(
+            ours,
+            "{shown} is not a Liana data folder, and is not empty, since it holds {name}; choose another --data"
+        );
     }
     Ok(())
 }

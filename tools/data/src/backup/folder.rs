@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use liana_client::Id;
+use liana_model::volume::is_system_entry;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
@@ -69,11 +70,17 @@ impl BackupFolder {
     fn unfinished_files(&self) -> Result<Vec<PathBuf>> {
         let shown = self.0.display();
         ensure!(!self.0.join(CHECKSUMS).exists(), "{shown} already holds a backup; choose another folder");
-        let files = fs::read_dir(&self.0)?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        let files = self.files()?;
         if let Some(file) = files.iter().find(|file| !is_from_interrupted_backup(file)) {
             bail!("{} is not part of a backup; choose an empty folder", file.display());
         }
         Ok(files)
+    }
+
+    fn files(&self) -> Result<Vec<PathBuf>> {
+        let entries = fs::read_dir(&self.0)?.collect::<Result<Vec<_>, _>>()?;
+        let ours = entries.iter().filter(|entry| !is_system_entry(&entry.file_name().to_string_lossy()));
+        Ok(ours.map(fs::DirEntry::path).collect())
     }
 
     pub fn rows_path(&self, shard: Shard) -> PathBuf {
@@ -81,7 +88,7 @@ impl BackupFolder {
     }
 
     pub fn bytes(&self) -> u64 {
-        let files = fs::read_dir(&self.0).into_iter().flatten().flatten();
+        let files = self.files().into_iter().flatten();
         files.filter_map(|file| file.metadata().ok()).map(|file| file.len()).sum()
     }
 

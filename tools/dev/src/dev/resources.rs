@@ -29,7 +29,8 @@ impl ResourceArgs {
     /// Returns a function that gives the `liana serve` flags for a role, when this machine runs that many nodes.
     pub fn flags(&self, nodes: usize) -> impl Fn(Role) -> [String; 2] {
         // A quarter of the memory for caches leaves room for the stores, and for a benchmark.
-        let share = ByteSize(machine_memory() / 4 / nodes as u64).clamp(ByteSize::mib(8), ByteSize::gib(1));
+        let share = ByteSize((liana_node::available_memory() / 4 / nodes) as u64)
+            .clamp(ByteSize::mib(8), ByteSize::gib(1));
         // A node is most efficient with one thread, so it gets more only if there are plenty of cores.
         let threads = self.threads.map_or((cores() / 2 / nodes).clamp(1, 4), usize::from);
         move |role| {
@@ -44,10 +45,4 @@ impl ResourceArgs {
 
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-fn machine_memory() -> u64 {
-    let mut system = sysinfo::System::new();
-    system.refresh_memory();
-    system.cgroup_limits().map_or(system.total_memory(), |limits| limits.total_memory)
 }

@@ -11,7 +11,7 @@ SLOW_TESTS += all_of_its_many_local_replicas_lag none_of_its_many_shards_has_a_p
 SLOW_TESTS += a_correct_server_passes_every_workload record::connection::tests::
 
 # These tests mount file systems, and fail without root. Outside CI, another user's run leaves them out, and says so.
-ROOT_TESTS := a_real_file_system_that_fills_up deletes_make_room_on_a_disk a_compaction_that_has_run_out_of_space
+ROOT_TESTS := across_machines a_real_file_system_that_fills_up deletes_make_room_on_a_disk a_compaction_that_has_run_out_of_space
 LEFT_OUT := $(if $(or $(CI),$(filter 0,$(shell id -u))),,$(ROOT_TESTS))
 
 export PATH := $(PATH):$(HOME)/.cargo/bin

@@ -58,6 +58,8 @@ The entries use the terms of [the glossary](../docs/reference/glossary.md). As i
 - [Writing a received snapshot directly to table files](ingesting-snapshots.md): twice the rate, and why each ingested table leaves a gap in the write-ahead log on purpose.
 - [Adding, removing and replacing nodes while the cluster serves](reconfiguration.md): joint consensus with restarted voters, and what a move costs the renders.
 - [A drain moves primaries, and not homes](drains-keep-homes.md): a refusal that we had proved unavoidable, from a premise of our own.
+- [Where a node listens, and what it tells clients](names-and-addresses.md): a machine's view of its own name is not the network's.
+- [A log that nobody reads](stalled-log.md): a bounded queue, and the three other writes that could freeze a node.
 - [Where a leader records the config](config-records.md): a change that no shipped deployment could finish.
 - [Growing from one process to five regions](growth.md): `ONCE` keys that outlive their homes, a former sole voter, and failure domains.
 - [Upgrading with no outage](upgrades.md): one format number, why each log entry carries it, and how the encodings are frozen.

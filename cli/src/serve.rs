@@ -1,12 +1,13 @@
 //! `liana serve`: turns the flags into a node's options, and starts the node.
 
-use std::io::IsTerminal;
+use std::backtrace::{Backtrace, BacktraceStatus};
+use std::io::{IsTerminal, Write};
 use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use liana_node::{ClientLimits, FeedRetention, Options, SlowLogThresholds, StandalonePorts};
+use liana_node::{ClientLimits, FeedRetention, Options, SlowLogThresholds, StandalonePorts, log};
 use liana_security::KeyFolder;
 use tracing_subscriber::EnvFilter;
 
@@ -39,10 +40,14 @@ pub struct Args {
     /// the same after a restart]
     #[arg(long, value_name = "PORT", conflicts_with = "cluster")]
     peer_port: Option<u16>,
-    /// Listen on this address, such as 0.0.0.0, instead of 127.0.0.1 or the node's host in the cluster file. Beyond
-    /// loopback, this needs --keys or --insecure
+    /// Listen on this address instead of 127.0.0.1 or the node's host in the cluster file. `::` means every interface, with
+    /// IPv4 and IPv6. Beyond loopback, this needs --keys or --insecure
     #[arg(long, value_name = "IP")]
     bind: Option<IpAddr>,
+    /// The host that a standalone server names to clients on other machines, if they reach it through NAT or a published
+    /// port [default: the address at which the client's connection arrived]
+    #[arg(long, value_name = "HOST", value_parser = parse_host, conflicts_with = "cluster", env = "LIANA_ANNOUNCE")]
+    announce: Option<String>,
     /// Memory for the caches and the store's buffers, in KiB, MiB or GiB [default: half of what the process may use]
     #[arg(long, value_name = "SIZE", value_parser = parse_size)]
     memory: Option<ByteSize>,
@@ -153,9 +158,7 @@ enum LogFormat {
 fn start_log(format: LogFormat) {
     let filter = EnvFilter::try_from_env("LIANA_LOG").unwrap_or_else(|_| "info".into());
     let log =
-        tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(std::io::stderr);
-    // A node outlives the terminal that started it. Reporting that the log cannot be written would end in a panic.
-    let log = log.log_internal_errors(false);
+        tracing_subscriber::fmt().with_env_filter(filter).with_target(false).with_writer(|| log::Writer);
     match format {
         LogFormat::Text => log.with_ansi(std::io::stderr().is_terminal()).init(),
         LogFormat::Json => log.json().flatten_event(true).init(),
@@ -165,6 +168,12 @@ fn start_log(format: LogFormat) {
 /// The standard library takes the process's CPU affinity and its container's CPU quota into account.
 fn usable_cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn parse_host(text: &str) -> Result<String, &'static str> {
+    let is_name = !text.is_empty() && text.chars().all(|c| c.is_ascii_alphanumeric() || "-._".contains(c));
+    let is_host = is_name || text.parse::<IpAddr>().is_ok();
+    is_host.then(|| text.into()).ok_or("it must be a host name or an IP address, without a port")
 }
 
 fn parse_size(text: &str) -> Result<ByteSize, &'static str> {
@@ -181,15 +190,38 @@ fn parse_rate(text: &str) -> Result<ByteSize, &'static str> {
         .ok_or("it must be a size such as 8MiB, from 1KiB to 1TiB")
 }
 
-pub fn run(args: Args) -> anyhow::Result<()> {
-    start_log(args.log_format);
-    // A panic on any thread ends the process. A node with a dead thread would still look alive to the other nodes,
-    // whereas they fail over from a node that has exited.
-    let default_hook = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        default_hook(panic);
+/// Writes the process's last words through the log, so that a stalled log cannot keep a failed node from ending.
+fn log_last(text: &str) {
+    _ = log::Writer.write_all(format!("{text}\n").as_bytes());
+    log::flush();
+}
+
+/// A panic on any thread ends the process. A node with a dead thread would still look alive to the other nodes, whereas
+/// they fail over from a node that has exited.
+fn abort_on_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        let mut text = format!("thread '{}' {panic}", std::thread::current().name().unwrap_or("unnamed"));
+        let backtrace = Backtrace::capture();
+        if backtrace.status() == BacktraceStatus::Captured {
+            text += &format!("\n{backtrace}");
+        }
+        log_last(&text);
         std::process::abort();
     }));
+}
+
+pub fn run(args: Args) -> anyhow::Result<()> {
+    start_log(args.log_format);
+    abort_on_panic();
+    if let Err(error) = serve(args) {
+        log_last(&format!("error: {error:#}"));
+        std::process::exit(1);
+    }
+    log::flush();
+    Ok(())
+}
+
+fn serve(args: Args) -> anyhow::Result<()> {
     let memory =
         args.memory.map_or(Ok(liana_node::available_memory() / 2), |size| size.as_u64().try_into())?;
     let options = Options {
@@ -204,6 +236,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         feed: FeedRetention { age: u64::from(args.feed_age) * 1000, bytes: args.feed_size.as_u64() },
         snapshot_rate: args.snapshot_rate.as_u64() as usize,
         bind: args.bind,
+        announce: args.announce,
         trust_disk: args.trust_disk,
         migrate: args.migrate,
         keys: args.keys.map(KeyFolder),

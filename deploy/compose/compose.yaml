@@ -14,7 +14,7 @@ x-node: &node
   depends_on:
     init: {condition: service_completed_successfully}
   entrypoint: [liana, serve, --cluster, /etc/liana/cluster.toml, --keys, /etc/liana/cluster.keys, --data, /data,
-    --bind, 0.0.0.0, --memory, "${LIANA_MEMORY:-256MiB}", --threads, "${LIANA_THREADS:-1}"]
+    --bind, "::", --memory, "${LIANA_MEMORY:-256MiB}", --threads, "${LIANA_THREADS:-1}"]
 
 x-operator: &operator
   <<: *liana

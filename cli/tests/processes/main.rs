@@ -33,6 +33,7 @@ mod large_answers;
 mod large_entries;
 mod limits;
 mod lost_majority;
+mod machines;
 mod neighbours;
 mod outdated_configs;
 mod peer_connections;

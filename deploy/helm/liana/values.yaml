@@ -41,6 +41,9 @@ leader:
     size: 1Gi
     # The default is the class of `storage`.
     className: ""
+  # Most runtimes' default profile forbids io_uring, which a store larger than memory needs for its best speed.
+  # To allow it, install such a profile on the machines: {type: Localhost, localhostProfile: FILE}
+  seccompProfile: {type: RuntimeDefault}
   # Keep two leaders off one machine. Turn this off only to try the chart on a single machine.
   oneForEachMachine: true
   # More flags for `liana serve`.

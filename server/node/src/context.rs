@@ -44,6 +44,8 @@ pub struct Options {
     pub feed: FeedRetention,
     /// The address to listen on, in place of the hosts that the cluster file names.
     pub bind: Option<IpAddr>,
+    /// The host that clients on other machines are told in place of loopback. The default is the address that each has reached.
+    pub announce: Option<String>,
     /// Whether the leader's replicas vote at once, without first catching up.
     pub trust_disk: bool,
     /// Whether a data folder of a retired format may be migrated.
@@ -81,6 +83,8 @@ pub struct NodeContext {
     pub me: NodeId,
     /// Whether the process runs both tiers, and bootstraps itself in an empty folder.
     pub is_standalone: bool,
+    /// A leader's listeners for other nodes beyond the first, if its host has several addresses.
+    pub further_peer_listeners: Arc<[std::net::TcpListener]>,
     pub options: Options,
     /// The tier's certificate and the users. With them, every connection needs TLS and every client a password.
     pub keys: Option<Arc<Keyring>>,
@@ -115,6 +119,7 @@ impl NodeContext {
             snapshot_rate: 0,
             feed: FeedRetention::default(),
             bind: None,
+            announce: None,
             trust_disk: false,
             migrate: false,
             insecure: false,
@@ -125,6 +130,7 @@ impl NodeContext {
         NodeContext {
             me,
             is_standalone: false,
+            further_peer_listeners: Arc::default(),
             options,
             keys: None,
             connection_limits: ConnectionLimits { clients: 0, http: 0, peers: 8 },

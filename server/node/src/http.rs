@@ -1,7 +1,6 @@
 //! The node's HTTP server. Every node serves its metrics, probes and reports, and a follower also serves the graph
 //! and the console.
 
-use std::net::TcpListener;
 use std::sync::Arc;
 
 use axum::extract::State;
@@ -15,6 +14,7 @@ use liana_model::cluster::Role;
 
 use crate::context::NodeContext;
 use crate::follower::LocalAcceptor;
+use crate::net::Listeners;
 use crate::reporter::Reporter;
 use crate::{admin, clock};
 
@@ -26,7 +26,7 @@ type Node = State<Arc<Reporter>>;
 
 /// Serves until the listener fails. `acceptor` opens connections to the process's follower, if the process has one.
 pub async fn serve(
-    listener: TcpListener,
+    listeners: Listeners,
     context: &NodeContext,
     acceptor: Option<Arc<LocalAcceptor>>,
 ) -> std::io::Result<()> {
@@ -34,7 +34,8 @@ pub async fn serve(
     let endpoint = Endpoint {
         address,
         other_hosts: context.options.http_hosts.clone(),
-        accepts_any_host: context.keys.is_some() && !listener.local_addr()?.ip().is_loopback(),
+        accepts_any_host: context.keys.is_some()
+            && listeners.addresses.iter().any(|it| !it.ip().is_loopback()),
     };
     let connect = acceptor.map(|acceptor| {
         let connect: FollowerConnector = Box::new(move |address, accepted_at| {
@@ -53,16 +54,18 @@ pub async fn serve(
     let guarded = liana_http::router(endpoint, node_routes, connect, context.keys.clone());
     // The probes and the metrics reveal no item, so they need no protection from other web pages.
     let lifecycle = context.lifecycle.clone();
+    let serving = move |node| serving(node, lifecycle.is_leaving());
+    // HAProxy's checks use OPTIONS, unless they are told otherwise.
     let probes = Router::new()
         .route("/metrics", get(metrics))
-        .route("/health", get(health))
-        .route("/serving", get(move |node| serving(node, lifecycle.is_leaving())))
-        .route("/ready", get(ready));
+        .route("/health", get(health).options(health))
+        .route("/serving", get(serving.clone()).options(serving))
+        .route("/ready", get(ready).options(ready));
     let router = probes.with_state(reporter).merge(guarded);
     let metrics = context.metrics.clone();
     let on_failure = move |from| metrics.security.note_failed_login("http", Some(from));
     let router = liana_http::require_login(router, context.keys.clone(), on_failure);
-    crate::net::serve_http(listener, router, context).await
+    crate::net::serve_http(listeners.sockets, router, context).await
 }
 
 async fn metrics(node: Node) -> impl IntoResponse {

@@ -18,6 +18,7 @@
 //! metrics                   Prometheus metrics, and each tier's latest report
 //! memory, descriptors       how the memory and the file limit are divided
 //! clock, pacing, slow_steps time
+//! log                       the queue before standard error
 //! ```
 
 mod admin;
@@ -29,6 +30,7 @@ mod follower;
 mod http;
 mod leader;
 mod lifecycle;
+pub mod log;
 mod memory;
 mod metrics;
 mod mutex;

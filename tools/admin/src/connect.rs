@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use liana_client::{Client, Config};
-use liana_model::cluster::ClusterSpec;
+use liana_model::cluster::{ClusterSpec, is_loopback};
 use liana_security::Credentials;
 use redis::{ConnectionAddr, IntoConnectionInfo};
 
@@ -88,7 +88,16 @@ impl ConnectArgs {
 
     /// The nodes that the config names, to be reached over HTTP.
     pub(crate) fn nodes_of(&self, cluster: &ClusterSpec) -> Result<Nodes> {
-        Nodes::of_cluster(cluster, self.first_follower()?.1)
+        let (follower, credentials) = self.first_follower()?;
+        let mut cluster = cluster.clone();
+        // A standalone server's config names loopback, even if the server listens on every interface.
+        if let ([leader, partner], Some((host, _))) = (&cluster.nodes[..], follower.rsplit_once(':'))
+            && leader.shares_process_with(partner)
+            && !is_loopback(host)
+        {
+            cluster.nodes = vec![leader.seen_at(host), partner.seen_at(host)];
+        }
+        Nodes::of_cluster(&cluster, credentials)
     }
 
     fn first_follower(&self) -> Result<(String, Credentials)> {

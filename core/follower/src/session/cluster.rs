@@ -17,9 +17,10 @@
 //! The cluster port also refuses a block of writes. Some clients split a block by slot without saying so, and each piece
 //! looks like a whole block here, so one could be saved while another is refused.
 
+use std::borrow::Cow;
 use std::fmt::Write;
 
-use liana_model::cluster::{Topology, host_and_port};
+use liana_model::cluster::{NodeSpec, Topology, host_and_port};
 use liana_model::owners::SlotOwners;
 use liana_model::slot::{SLOTS, slot_of};
 use liana_model::{NodeId, Now};
@@ -27,6 +28,7 @@ use liana_protocol::resp::{
     COMMANDS, ClusterRequest, Code, CommandInfo, CommandRequest, Error, ReadRequest, Reply,
 };
 
+use super::config::SessionConfig;
 use super::state::Session;
 use crate::shared::NodeView;
 use crate::timeouts::REDIRECT_EVERY;
@@ -46,25 +48,24 @@ impl Session {
         let owner = view.working_owners().of(slot).filter(|&owner| owner != view.me())?;
         // The clock counts whole milliseconds, so one more guarantees a whole second.
         self.may_redirect_at = now.steady + REDIRECT_EVERY + 1;
-        let (host, port) = cluster_address(view.topology(), owner);
+        let (host, port) = cluster_address(view.topology().node(owner));
         Some(Code::Moved.because(format!("{slot} {host}:{port}")))
     }
 
     pub(super) fn answer_cluster(&mut self, request: ClusterRequest, view: &NodeView) {
-        // A cluster has passwords exactly when it has TLS.
-        let has_tls = self.config.users.is_some();
+        let config = self.config.clone();
         let reply = &mut self.reply();
         let topology = &**view.topology();
         match request {
             ClusterRequest::Slots => slots(reply, view.working_owners(), |follower| {
-                (cluster_address(topology, follower), node_id(topology, follower))
+                (cluster_address(&config.announced(view, follower)), node_id(topology, follower))
             }),
             ClusterRequest::SlotsOfRegion(region) => slots(reply, view.owners(region), |follower| {
-                let node = topology.node(follower);
-                (host_and_port(node.client.as_deref().expect("followers have one")), node.name.clone())
+                let node = config.announced(view, follower);
+                (split(node.client.as_ref()), node.name.clone())
             }),
-            ClusterRequest::Shards => shards(reply, view, has_tls),
-            ClusterRequest::Nodes => _ = reply.bulk(nodes(view)),
+            ClusterRequest::Shards => shards(reply, view, &config),
+            ClusterRequest::Nodes => _ = reply.bulk(nodes(view, &config)),
             ClusterRequest::Info => _ = reply.bulk(info(view)),
             ClusterRequest::MyId => _ = reply.bulk(node_id(topology, view.me())),
             ClusterRequest::KeySlot(slot) => _ = reply.integer(slot.into()),
@@ -77,6 +78,17 @@ pub(super) fn no_block_of_writes(view: &NodeView) -> Error {
     Code::ExecAbort.because(format!(
         "the block was discarded, because a cluster client may have split it by slot; send blocks of writes with a plain client to the ordinary port, {address}"
     ))
+}
+
+impl SessionConfig {
+    /// The node, with the addresses at which this session's client can reach it.
+    pub(super) fn announced<'a>(&self, view: &'a NodeView, id: NodeId) -> Cow<'a, NodeSpec> {
+        let (node, me) = (view.topology().node(id), view.topology().node(view.me()));
+        match &self.announced_host {
+            Some(host) if id == view.me() || node.shares_process_with(me) => Cow::Owned(node.seen_at(host)),
+            _ => Cow::Borrowed(node),
+        }
+    }
 }
 
 pub(super) fn answer_command(reply: &mut Reply, request: CommandRequest) {
@@ -107,7 +119,7 @@ fn command_info(reply: &mut Reply, command: &CommandInfo) {
 }
 
 /// `describe` gives a follower's host, port and id.
-fn slots<'a>(reply: &mut Reply, owners: &SlotOwners, describe: impl Fn(NodeId) -> ((&'a str, u16), String)) {
+fn slots(reply: &mut Reply, owners: &SlotOwners, describe: impl Fn(NodeId) -> ((String, u16), String)) {
     reply.array(owners.ranges().len());
     for (slots, follower) in owners.ranges() {
         let ((host, port), id) = describe(*follower);
@@ -117,7 +129,9 @@ fn slots<'a>(reply: &mut Reply, owners: &SlotOwners, describe: impl Fn(NodeId) -
 }
 
 /// What Redis calls a shard is a master with its replicas, so here it is one follower.
-fn shards(reply: &mut Reply, view: &NodeView, has_tls: bool) {
+fn shards(reply: &mut Reply, view: &NodeView, config: &SessionConfig) {
+    // A cluster has passwords exactly when it has TLS.
+    let has_tls = config.users.is_some();
     let followers = view.working_owners().by_follower();
     reply.array(followers.len());
     for (follower, ranges) in followers {
@@ -125,20 +139,20 @@ fn shards(reply: &mut Reply, view: &NodeView, has_tls: bool) {
         for slots in ranges {
             reply.integer((*slots.start()).into()).integer((*slots.end()).into());
         }
-        let (host, port) = cluster_address(view.topology(), follower);
+        let (host, port) = cluster_address(&config.announced(view, follower));
         reply.bulk("nodes").array(1).map(7).bulk("id").bulk(node_id(view.topology(), follower));
         reply.bulk(if has_tls { "tls-port" } else { "port" }).integer(port.into());
-        reply.bulk("ip").bulk(host).bulk("endpoint").bulk(host).bulk("role").bulk("master");
+        reply.bulk("ip").bulk(&host).bulk("endpoint").bulk(host).bulk("role").bulk("master");
         reply.bulk("replication-offset").integer(0).bulk("health").bulk("online");
     }
 }
 
-fn nodes(view: &NodeView) -> String {
+fn nodes(view: &NodeView, config: &SessionConfig) -> String {
     let mut text = String::new();
     let epoch = view.topology().epoch();
     for (follower, ranges) in view.working_owners().by_follower() {
         let id = node_id(view.topology(), follower);
-        let (host, port) = cluster_address(view.topology(), follower);
+        let (host, port) = cluster_address(&config.announced(view, follower));
         let flags = if follower == view.me() { "myself,master" } else { "master" };
         _ = write!(text, "{id} {host}:{port}@0 {flags} - 0 0 {epoch} connected");
         for (first, last) in ranges.into_iter().map(|slots| slots.into_inner()) {
@@ -161,9 +175,13 @@ fn info(view: &NodeView) -> String {
 
 /// A follower without a cluster port is named by its client port, which serves the same commands but never
 /// redirects.
-fn cluster_address(topology: &Topology, follower: NodeId) -> (&str, u16) {
-    let node = topology.node(follower);
-    host_and_port(node.cluster_client.as_ref().or(node.client.as_ref()).expect("followers have one"))
+fn cluster_address(node: &NodeSpec) -> (String, u16) {
+    split(node.cluster_client.as_ref().or(node.client.as_ref()))
+}
+
+fn split(address: Option<&String>) -> (String, u16) {
+    let (host, port) = host_and_port(address.expect("followers have one"));
+    (host.into(), port)
 }
 
 /// Forty hexadecimal digits, as in Redis.

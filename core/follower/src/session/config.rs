@@ -18,6 +18,9 @@ pub struct SessionConfig {
     pub sees_all_writes: bool,
     /// The client connected to the cluster port, so it understands `MOVED`.
     pub is_cluster_port: bool,
+    /// The host by which the client reaches this process, unless that is loopback. It replaces loopback in the process's
+    /// own addresses.
+    pub announced_host: Option<String>,
     /// The follower's slow log and list of clients.
     pub diagnostics: Diagnostics,
 }

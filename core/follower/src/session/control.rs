@@ -33,12 +33,23 @@ impl Session {
             Control::SlowLog(request) => self.answer_slow_log(request, view.topology()),
             Control::Info => _ = reply.bulk(info(view)),
             Control::LinkTypes => link_types(reply, view),
-            Control::Topology => topology(reply, view),
+            Control::Topology => self.answer_topology(view),
             Control::Cluster(request) => self.answer_cluster(request, view),
             Control::ClusterConfig => _ = reply.bulk(view.topology().encode()),
             Control::Locate(id) => locate(reply, id, view),
             Control::MergeTokens(token) => _ = reply.bulk(view.sign(*token)),
             Control::Replicas(shard) => replicas(reply, shard, view),
+        }
+    }
+
+    fn answer_topology(&mut self, view: &NodeView) {
+        let (config, topology) = (self.config.clone(), view.topology());
+        let reply = &mut self.reply();
+        reply.array(topology.present_nodes().count());
+        for (id, _) in (0..).zip(topology.nodes()).filter(|&(id, _)| !topology.is_removed(id)) {
+            let node = config.announced(view, id);
+            reply.array(5).bulk(&node.name).bulk(node.role.as_str()).bulk(&node.region);
+            reply.bulk_or_nil(node.client.as_deref()).bulk(&node.http);
         }
     }
 
@@ -93,14 +104,6 @@ fn link_types(reply: &mut Reply, view: &NodeView) {
     reply.array(view.catalog().count());
     for (_, name, inverse) in view.catalog().names() {
         reply.array(2).bulk(name).bulk_or_nil(inverse);
-    }
-}
-
-fn topology(reply: &mut Reply, view: &NodeView) {
-    reply.array(view.topology().present_nodes().count());
-    for node in view.topology().present_nodes() {
-        reply.array(5).bulk(&node.name).bulk(node.role.as_str()).bulk(&node.region);
-        reply.bulk_or_nil(node.client.as_deref()).bulk(&node.http);
     }
 }
 

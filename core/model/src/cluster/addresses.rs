@@ -43,6 +43,21 @@ impl NodeSpec {
         (port.checked_add(CLUSTER_PORT_OFFSET)?..=u16::MAX).map(|port| format!("{host}:{port}")).find(is_free)
     }
 
+    /// The node as another machine must address it, which knows this machine as `host` and cannot use its loopback.
+    pub fn seen_at(&self, host: &str) -> NodeSpec {
+        let translate = |address: &String| match host_and_port(address) {
+            (own, _) if !is_loopback(own) => address.clone(),
+            (_, port) if host.contains(':') => format!("[{}]:{port}", host.trim_matches(['[', ']'])),
+            (_, port) => format!("{host}:{port}"),
+        };
+        NodeSpec {
+            client: self.client.as_ref().map(translate),
+            cluster_client: self.cluster_client.as_ref().map(translate),
+            http: translate(&self.http),
+            ..self.clone()
+        }
+    }
+
     /// Every address that the node has.
     pub fn addresses(&self) -> impl Iterator<Item = &String> {
         [&self.peer, &self.peer_listen, &self.client, &self.cluster_client]

@@ -34,7 +34,7 @@ spec:
         runAsGroup: 7379
         fsGroup: 7379
         fsGroupChangePolicy: OnRootMismatch
-        seccompProfile: {type: RuntimeDefault}
+        seccompProfile: {{ default (dict "type" "RuntimeDefault") $settings.seccompProfile | toJson }}
       {{- with $.Values.image.pullSecrets }}
       imagePullSecrets: {{- toYaml . | nindent 8 }}
       {{- end }}
@@ -69,7 +69,7 @@ spec:
             - --cluster=/etc/liana/cluster.toml
             - --node={{ $node.name }}
             - --data=/data
-            - --bind=0.0.0.0
+            - "--bind=::"
             - --threads={{ $settings.threads }}
             - --log-format=json
             - {{ ternary "--insecure" "--keys=/etc/liana/cluster.keys" $.Values.insecure }}

@@ -59,7 +59,8 @@ pub fn run(
     let (node, inboxes) = LeaderNode::open(context, rocks, &assignment, settings, &poll)?;
     let evidence = EvidenceFile::open(folder.path()).map_err(|error| DiskError::Failed(error.to_string()))?;
     node.leaders.iter().try_for_each(|leader| leader.lock().restore_evidence(evidence.evidence()))?;
-    let mesh = Mesh::new(context, poll.registry(), Some(listener.try_clone()?))?;
+    let listeners = [listener].into_iter().chain(context.further_peer_listeners.iter());
+    let mesh = Mesh::new(context, poll.registry(), listeners)?;
     let key_files = TokenKeyFiles::load(folder.path(), &node.token_keys)
         .map_err(|error| DiskError::Failed(error.to_string()))?;
     let saved = node.leaders[0].lock().saved_incarnations()?;

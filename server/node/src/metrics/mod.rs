@@ -92,6 +92,7 @@ impl TierMetrics {
 impl Metrics {
     pub fn new(roles: &[Role]) -> Metrics {
         let registry = Registry::new();
+        register(&registry, Ok(crate::log::DROPPED_LINES.clone()));
         let counter = |name: &str, help: &str| register(&registry, IntCounter::new(name, help));
         let gauge = |name: &str, help: &str| register(&registry, IntGauge::new(name, help));
         let reads =

@@ -5,6 +5,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::Poll;
 use std::time::Duration;
 
 use axum::Router;
@@ -63,12 +64,12 @@ struct Server {
 /// Serves `router` for ever. At the limit on connections, a new one takes the place of one that has not logged in.
 /// Some always have not, so that a probe always gets in.
 pub async fn serve_http(
-    listener: std::net::TcpListener,
+    listeners: Vec<std::net::TcpListener>,
     router: Router,
     context: &NodeContext,
 ) -> io::Result<()> {
     let limits = context.options.limits;
-    let listener = TcpListener::from_std(listener)?;
+    let mut listeners = listeners.into_iter().map(TcpListener::from_std).collect::<io::Result<Vec<_>>>()?;
     let connections =
         context.connection_limits.http.clamp(2, (limits.memory / MEMORY_PER_CONNECTION).max(MIN_CONNECTIONS));
     let permits = Arc::new(Semaphore::new(connections));
@@ -85,7 +86,7 @@ pub async fn serve_http(
         turns: Semaphore::new(REQUESTS_PER_ROUND),
     });
     loop {
-        let Ok((stream, address)) = listener.accept().await else {
+        let Ok((stream, address)) = accept(&mut listeners).await else {
             // The process has most likely run out of file descriptors. Some will be freed soon.
             sleep(ACCEPT_RETRY_DELAY).await;
             continue;
@@ -101,6 +102,19 @@ pub async fn serve_http(
             drop(permit);
         });
     }
+}
+
+/// The listeners take turns to go first, so that a flood at one address shuts out no other.
+async fn accept(listeners: &mut [TcpListener]) -> io::Result<(TcpStream, SocketAddr)> {
+    listeners.rotate_left(1);
+    std::future::poll_fn(|context| {
+        listeners
+            .iter()
+            .map(|listener| listener.poll_accept(context))
+            .find(Poll::is_ready)
+            .unwrap_or(Poll::Pending)
+    })
+    .await
 }
 
 impl Server {

@@ -13,7 +13,7 @@ pub mod timeouts;
 mod tls;
 mod unauthenticated;
 
-pub use addresses::{Ports, listen};
+pub use addresses::{Listeners, Ports, listen};
 pub use https::serve_http;
 pub use mesh::Mesh;
 pub use socket::{READ_BUFFER_BYTES, Socket, close_if_unreachable};

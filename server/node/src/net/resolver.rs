@@ -1,7 +1,9 @@
 //! Resolves host names away from the event loop. Each lookup has its own thread, so a name whose server does not answer
 //! holds up no other. A name has one lookup at a time, so the cluster config bounds the threads.
+//!
+//! Only some of a name's addresses may be within reach, so they are dialled in turn, beginning with the last that worked.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -12,26 +14,32 @@ use crate::mutex::lock;
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Resolver {
-    look_up: fn(&str) -> Option<SocketAddr>,
+    look_up: fn(&str) -> Vec<SocketAddr>,
     names: Arc<Mutex<HashMap<String, Name>>>,
 }
 
 #[derive(Default)]
 struct Name {
     /// The result of the last lookup that succeeded.
-    address: Option<SocketAddr>,
+    addresses: Vec<SocketAddr>,
+    /// Counts the dials, apart from those that have worked.
+    turn: usize,
     has_lookup: bool,
+}
+
+/// The addresses of `host:port` in a fixed order, with IPv4 first. There are none if the lookup fails.
+pub fn look_up(address: &str) -> Vec<SocketAddr> {
+    BTreeSet::from_iter(address.to_socket_addrs().into_iter().flatten()).into_iter().collect()
 }
 
 impl Default for Resolver {
     fn default() -> Resolver {
-        let look_up = |name: &str| name.to_socket_addrs().ok()?.min_by_key(SocketAddr::is_ipv6);
         Resolver { look_up, names: Arc::default() }
     }
 }
 
 impl Resolver {
-    /// Returns the result of an earlier lookup, if there was one, and starts a new lookup for a later call.
+    /// Returns the next address to dial, if an earlier lookup has found any, and starts a new lookup for a later call.
     pub fn resolve(&self, address: &str) -> Option<SocketAddr> {
         if let Ok(literal) = address.parse() {
             return Some(literal);
@@ -39,15 +47,25 @@ impl Resolver {
         let mut names = lock(&self.names);
         let name = names.entry(address.into()).or_default();
         name.has_lookup = name.has_lookup || self.start_lookup(address.into());
-        name.address
+        let index = name.turn.checked_rem(name.addresses.len())?;
+        name.turn += 1;
+        Some(name.addresses[index])
+    }
+
+    /// Makes the next call of [`Resolver::resolve`] repeat the last one's answer.
+    pub fn note_success(&self, address: &str) {
+        if let Some(name) = lock(&self.names).get_mut(address) {
+            name.turn = name.turn.saturating_sub(1);
+        }
     }
 
     /// Returns false if no thread could be started.
     fn start_lookup(&self, name: String) -> bool {
         let (look_up, names) = (self.look_up, self.names.clone());
         let run = move || {
-            if let Some(address) = look_up(&name) {
-                lock(&names).entry(name.clone()).or_default().address = Some(address);
+            let addresses = look_up(&name);
+            if !addresses.is_empty() {
+                lock(&names).entry(name.clone()).or_default().addresses = addresses;
             }
             std::thread::sleep(LOOKUP_INTERVAL);
             lock(&names).entry(name).or_default().has_lookup = false;
@@ -63,6 +81,17 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_names_addresses_take_turns_and_one_that_has_worked_goes_first() {
+        let look_up = |_: &str| ["127.0.0.1:1", "[::1]:1"].map(|it| it.parse().unwrap()).into();
+        let resolver = Resolver { look_up, ..Resolver::default() };
+        let next = || resolver.resolve("both:1").map(|address| address.is_ipv6());
+        assert_eq!(std::iter::repeat_with(next).flatten().next(), Some(false));
+        assert_eq!(next(), Some(true));
+        resolver.note_success("both:1");
+        assert_eq!([next(), next()], [Some(true), Some(false)]);
+    }
+
+    #[test]
     fn a_name_that_never_resolves_takes_one_lookup_and_holds_up_no_other() {
         static HUNG_LOOKUPS: AtomicUsize = AtomicUsize::new(0);
         let look_up = |name: &str| {
@@ -70,7 +99,7 @@ mod tests {
                 HUNG_LOOKUPS.fetch_add(1, Relaxed);
                 std::thread::sleep(Duration::MAX);
             }
-            Some(([127, 0, 0, 1], 1).into())
+            vec![([127, 0, 0, 1], 1).into()]
         };
         let resolver = Resolver { look_up, ..Resolver::default() };
         let is_resolved = (0..6000).any(|_| {

@@ -56,8 +56,7 @@ pub(super) fn serve_config(
         tiers.push(open_tier(&topology, follower, &options)?);
     }
     drop(followers);
-    let http = listen(&node.http, options.bind)?;
-    process::check_exposure(&http, &options)?;
+    let http = listen(&node.http, &options)?;
     options.memory /= tiers.len();
     process::run(topology, tiers, http, options, origin, reload)
 }
@@ -72,11 +71,8 @@ fn open_tier(topology: &Topology, id: NodeId, options: &Options) -> Result<Tier>
     let node = topology.node(id);
     let keys = open_keyring(options, &node.name)?;
     let address = node.client.as_ref().or(node.peer_listen.as_ref()).or(node.peer.as_ref());
-    let main = listen(address.expect("a valid node has a client or a peer address"), options.bind)?;
-    let cluster = node.cluster_client.as_ref().map(|address| listen(address, options.bind)).transpose()?;
-    for listener in [&main].into_iter().chain(&cluster) {
-        process::check_exposure(listener, options)?;
-    }
+    let main = listen(address.expect("a valid node has a client or a peer address"), options)?;
+    let cluster = node.cluster_client.as_ref().map(|address| listen(address, options)).transpose()?;
     Ok(Tier { node: id, ports: Ports { main, cluster }, keys })
 }
 

@@ -1,11 +1,11 @@
 //! The main thread, which starts the process's tiers, serves HTTP, and stops the tiers on a signal or a failure.
 
-use std::net::TcpListener;
+use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use liana_model::NodeId;
 use liana_model::cluster::{NodeSpec, Role, Topology};
 use liana_security::Keyring;
@@ -19,9 +19,9 @@ use crate::disk::{ConfigRecord, DataFolder};
 use crate::follower::LocalAcceptor;
 use crate::lifecycle::{Lifecycle, StopSignals, exit_soon_after_signal};
 use crate::metrics::Metrics;
-use crate::net::Ports;
+use crate::net::{Listeners, Ports};
 use crate::reload::ReloadSignal;
-use crate::{follower, http, leader, memory};
+use crate::{follower, http, leader, log, memory};
 
 const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -49,21 +49,11 @@ pub enum Origin {
     ClusterFile(Option<ConfigRecord>),
 }
 
-/// Refuses a listener beyond loopback, unless the node has TLS keys or the operator has accepted the risk.
-pub fn check_exposure(listener: &TcpListener, options: &Options) -> Result<()> {
-    let address = listener.local_addr()?;
-    ensure!(
-        options.keys.is_some() || options.insecure || address.ip().is_loopback(),
-        "anyone who can reach {address} could read and change everything; give --keys, or else --insecure"
-    );
-    Ok(())
-}
-
 /// Runs the tiers until the process stops. The data folder and the HTTP address belong to the first tier.
 pub fn run(
     topology: Topology,
     tiers: Vec<Tier>,
-    http: TcpListener,
+    http: Listeners,
     mut options: Options,
     origin: Origin,
     reload: ReloadSignal,
@@ -75,7 +65,7 @@ pub fn run(
     options.threads = options.threads.min(descriptors::max_threads());
     let connection_limits =
         ConnectionLimits::for_this_process(&roles, options.threads, options.limits.clients)?;
-    descriptors::reserve_file_table(&http, connection_limits);
+    descriptors::reserve_file_table(&http.sockets[0], connection_limits);
 
     let me = tiers[0].node;
     let (standalone, record) = match origin {
@@ -96,6 +86,7 @@ pub fn run(
         topology: topology.clone(),
         me,
         is_standalone,
+        further_peer_listeners: Arc::default(),
         options,
         keys: tiers[0].keys.clone(),
         connection_limits,
@@ -122,11 +113,13 @@ fn named_node<'a>(topology: &'a Topology, tiers: &[Tier]) -> &'a NodeSpec {
 }
 
 /// Writes the log's first line, which says what is running and where it listens.
-fn log_start(topology: &Topology, tiers: &[Tier], http: &TcpListener, options: &Options) {
+fn log_start(topology: &Topology, tiers: &[Tier], http: &Listeners, options: &Options) {
     let node = named_node(topology, tiers);
     let ports =
         |role| tiers.iter().find(|tier| topology.node(tier.node).role == role).map(|tier| &tier.ports);
-    let address = |listener: Option<&TcpListener>| listener?.local_addr().ok().map(display);
+    let address = |listeners: Option<&Listeners>| {
+        Some(display(Vec::from_iter(listeners?.addresses.iter().map(ToString::to_string)).join(",")))
+    };
     tracing::info!(
         version = %env!("CARGO_PKG_VERSION"),
         node = %node.name,
@@ -148,7 +141,7 @@ async fn supervise(
     context: &NodeContext,
     tiers: Vec<Tier>,
     folder: &Arc<DataFolder>,
-    http: TcpListener,
+    http: Listeners,
     standalone: Option<StandaloneAddresses>,
 ) -> Result<()> {
     let signals = StopSignals::listen()?;
@@ -188,7 +181,11 @@ async fn run_tier(
         admin::bootstrap_if_new(&context, &folder, may_be_dialled).await?;
     }
     let tier = tokio::task::spawn_blocking(move || match role {
-        Role::Leader => leader::run(&context, &folder, &ports.main),
+        Role::Leader => {
+            let mut listeners = ports.main.sockets;
+            let context = NodeContext { further_peer_listeners: listeners.split_off(1).into(), ..context };
+            leader::run(&context, &folder, &listeners[0])
+        }
         Role::Follower => follower::run(&context, ports, &acceptor),
     });
     tier.await?
@@ -220,7 +217,11 @@ async fn announce_when_ready(context: NodeContext, standalone: Option<Standalone
     match standalone {
         Some(StandaloneAddresses { clients, http, .. }) => {
             let scheme = if context.keys.is_some() { "https" } else { "http" };
-            println!("ready: clients on {clients}, console at {scheme}://{http}/")
+            // Standard output may be as stalled as the log.
+            std::thread::spawn(move || {
+                log::flush();
+                writeln!(std::io::stdout(), "ready: clients on {clients}, console at {scheme}://{http}/")
+            });
         }
         None => tracing::info!("ready"),
     }

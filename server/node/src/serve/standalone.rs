@@ -4,7 +4,7 @@
 //! nodes can join it while it runs. Until one does, the flags decide where it listens. After that the others rely on
 //! its addresses, so the cluster config decides.
 
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, TcpListener};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::RangeInclusive;
 
 use anyhow::Result;
@@ -17,7 +17,7 @@ use super::cluster_node::{open_keyring, saved_config, serve_config};
 use super::process::{self, Origin, StandaloneAddresses, Tier};
 use crate::context::Options;
 use crate::disk::DataFolder;
-use crate::net::{Ports, listen};
+use crate::net::{Listeners, Ports, listen};
 use crate::reload::ReloadSignal;
 
 const REGION: &str = "local";
@@ -79,20 +79,17 @@ fn serve_alone(
     let http = listen_on(ports.http, &options)?;
     let cluster = listen_on_stable_port(ports.cluster, xxh3_64(id.as_bytes()) as u16, &options)?;
     // This port must not depend on the data folder, so that former peers find a server that has lost its disk.
-    let peer = listen_on_stable_port(ports.peer, client.local_addr()?.port(), &options)?;
-    for listener in [&client, &http, &cluster, &peer] {
-        process::check_exposure(listener, &options)?;
-    }
+    let peer = listen_on_stable_port(ports.peer, client.addresses[0].port(), &options)?;
 
     let addresses = StandaloneAddresses {
-        clients: address_of(&client)?,
-        http: address_of(&http)?,
+        clients: address_of(&client),
+        http: address_of(&http),
         may_be_dialled: ports.peer.unwrap_or(ports.client) != 0,
     };
     let node = |role, address| NodeSpec::new(node_name(role), role, REGION, address, addresses.http.clone());
-    let leader = node(Role::Leader, address_of(&peer)?);
+    let leader = node(Role::Leader, address_of(&peer));
     let mut follower = node(Role::Follower, addresses.clients.clone());
-    follower.cluster_client = Some(address_of(&cluster)?);
+    follower.cluster_client = Some(address_of(&cluster));
     let nodes = vec![leader, follower];
     let topology = Topology::new(match saved {
         Some(saved) => ClusterSpec { nodes, ..saved.spec().clone() },
@@ -126,14 +123,14 @@ fn node_name(role: Role) -> String {
     format!("{REGION}-{}-1", role.as_str())
 }
 
-fn listen_on(port: u16, options: &Options) -> Result<TcpListener> {
-    listen(&format!("127.0.0.1:{port}"), options.bind)
+fn listen_on(port: u16, options: &Options) -> Result<Listeners> {
+    listen(&format!("127.0.0.1:{port}"), options)
 }
 
 /// Redis Cluster clients and firewalls remember a port, so it should be the same after a restart. A port next to the
 /// client port may be meant for another program, so by default the `seed` picks one of the dynamic ports. If that port is
 /// taken, any free port will do.
-fn listen_on_stable_port(port: Option<u16>, seed: u16, options: &Options) -> Result<TcpListener> {
+fn listen_on_stable_port(port: Option<u16>, seed: u16, options: &Options) -> Result<Listeners> {
     if let Some(port) = port {
         return listen_on(port, options);
     }
@@ -141,14 +138,14 @@ fn listen_on_stable_port(port: Option<u16>, seed: u16, options: &Options) -> Res
     listen_on(default_port, options).or_else(|_| listen_on(0, options))
 }
 
-/// Returns the address that the server advertises for a listener. Nobody can connect to a wildcard address such as
-/// 0.0.0.0, so loopback is advertised in its place.
-fn address_of(listener: &TcpListener) -> Result<String> {
-    let mut address = listener.local_addr()?;
+/// Returns a port's address in the config. Nobody can connect to a wildcard address such as 0.0.0.0, so loopback takes its
+/// place. A client on another machine is told the address that it has reached instead.
+fn address_of(listeners: &Listeners) -> String {
+    let mut address = listeners.addresses[0];
     match address.ip() {
         IpAddr::V4(Ipv4Addr::UNSPECIFIED) => address.set_ip(Ipv4Addr::LOCALHOST.into()),
         IpAddr::V6(Ipv6Addr::UNSPECIFIED) => address.set_ip(Ipv6Addr::LOCALHOST.into()),
         _ => {}
     }
-    Ok(address.to_string())
+    address.to_string()
 }

@@ -83,7 +83,9 @@ impl Ring {
                     matches!(Errno::from_io_error(&error), Some(Errno::INTR | Errno::AGAIN | Errno::BUSY));
                 if !is_transient {
                     // The kernel may still write to the memory, so unwinding would not be safe.
-                    eprintln!("error: io_uring has failed: {error}");
+                    // The panic hook reports the error, because a node's hook does not wait for a stalled log.
+                    let message = format!("io_uring has failed: {error}");
+                    _ = std::panic::catch_unwind(|| panic!("{message}"));
                     std::process::abort();
                 }
             }

@@ -4,12 +4,18 @@ mod keys;
 mod text;
 
 use std::io::{self, Write};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use liana_health::Status;
 use liana_security::Credentials;
 
 use liana_http::survey::{self, NodeClient};
+
+/// A cluster counts as starting while none of its nodes has run for this many seconds.
+const STARTING_SECONDS: u64 = 10;
+/// Long enough for a follower that has just become ready to report that.
+const SECOND_LOOK_AFTER: Duration = Duration::from_millis(300);
 
 /// The arguments of `liana status`.
 #[derive(clap::Args)]
@@ -48,5 +54,13 @@ pub fn run(args: Args) -> Result<()> {
 async fn fetch(args: &Args) -> Result<Status> {
     let credentials = Credentials::from_environment()?;
     let members = survey::discover(&args.connect, credentials).await?;
-    Ok(survey::status(members, &NodeClient::new(credentials.clone())).await)
+    let nodes = NodeClient::new(credentials.clone());
+    let status = survey::status(members.clone(), &nodes).await;
+    let is_starting = status.nodes.iter().all(|it| it.uptime_seconds.is_some_and(|up| up < STARTING_SECONDS));
+    if status.problems.is_empty() || !is_starting {
+        return Ok(status);
+    }
+    // Reports lag by a tick, so a server that has just taken its first write would otherwise be called unhealthy.
+    tokio::time::sleep(SECOND_LOOK_AFTER).await;
+    Ok(survey::status(members, &nodes).await)
 }

@@ -8,7 +8,7 @@ use liana_protocol::peer::ConnectionEvent;
 use liana_protocol::peer::timing::{REDIAL_AFTER, SILENCE_TIMEOUT};
 use liana_security::KeyWatch;
 use mio::Token;
-use mio::net::{TcpListener, TcpStream};
+use mio::net::TcpStream;
 
 use super::connection::Connection;
 use super::{LISTENER_TOKEN, Mesh};
@@ -31,7 +31,8 @@ impl Mesh {
         let room =
             self.max_connections.saturating_sub(self.by_peer.len()).clamp(MIN_UNIDENTIFIED, MAX_UNIDENTIFIED);
         for _ in 0..room.div_ceil(ITERATIONS_TO_FILL).min(MAX_ACCEPTS) {
-            let Some(Ok((stream, address))) = self.listener.as_ref().map(TcpListener::accept) else {
+            let Some((stream, address)) = self.listeners.iter().find_map(|listener| listener.accept().ok())
+            else {
                 self.is_accepting = false;
                 return;
             };

@@ -26,7 +26,7 @@ impl Link {
         let node = |role| topology.present_in(0, role).next().unwrap();
         let (me, leader_id) = (node(Role::Follower), node(Role::Leader));
         let poll = Poll::new().unwrap();
-        let mut mesh = Mesh::new(&NodeContext::for_test(topology, me), poll.registry(), None).unwrap();
+        let mut mesh = Mesh::new(&NodeContext::for_test(topology, me), poll.registry(), &[]).unwrap();
         // A socket pair delivers what is written at once.
         let (near, leader) = UnixStream::pair().unwrap();
         near.set_nonblocking(true).unwrap();

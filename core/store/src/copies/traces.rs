@@ -16,7 +16,7 @@ use liana_model::history::{FailoverLog, ShardPosition};
 use super::QuarantinedCopy;
 use crate::engine::{CopyPrefix, Engine, Read, ReadableRows, Result, Space, WriteBatch, decode};
 use crate::raft::{LogEntry, log};
-use crate::state::{EntryPayload, StateMachine};
+use crate::state::{EntryPayload, Purges, StateMachine};
 
 /// What a quarantined copy shows besides its position.
 pub struct Traces {
@@ -28,6 +28,8 @@ pub struct Traces {
     pub last_change: Option<CommittedChange>,
     /// Where the feed ended at the copy's position. It is the feed's start if that cannot be read.
     pub feed_end: FeedId,
+    /// The version of the last write that the copy has applied. A purge is acknowledged before the feed shows it.
+    pub last_applied_write: Version,
     /// The terms that led to that position. It is empty if it cannot be read.
     pub failover_log: FailoverLog,
     /// Some of the copy's rows cannot be read, or may be stale.
@@ -86,9 +88,19 @@ impl Traces {
             }
             let is_complete = has_position || (is_log_whole && last_write.is_some());
             let (feed_end, failover_log) = StateMachine::read_feed_end_and_terms(rows, prefix)?;
+            let last_purge = Purges::read(rows, prefix)?.unfinished.into_keys().next_back();
+            let last_applied_write = feed_end.version.max(last_purge.unwrap_or(0));
             let is_damaged = copy.unverified
                 || Space::ALL.into_iter().any(|space| !rows.skipped_in(space, &prefix.all()).is_empty());
-            Ok(Traces { last_write, is_complete, last_change, feed_end, failover_log, is_damaged })
+            Ok(Traces {
+                last_write,
+                is_complete,
+                last_change,
+                feed_end,
+                last_applied_write,
+                failover_log,
+                is_damaged,
+            })
         })
     }
 }

@@ -107,5 +107,5 @@ fn last_write(end: ShardPosition, traces: &Traces) -> ShardPosition {
     if traces.is_damaged || traces.last_write.is_some() {
         return end;
     }
-    traces.failover_log.rewind(end, traces.feed_end.version)
+    traces.failover_log.rewind(end, traces.last_applied_write)
 }

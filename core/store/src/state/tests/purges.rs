@@ -163,3 +163,19 @@ fn a_finished_purge_that_damage_has_brought_back_spares_every_later_link_whose_r
     assert_eq!(kept, Vec::from_iter((0..200).filter(|&id2| id2 != 5)));
     assert_eq!(Head::decode(&shard.head(list)).list.count, 199);
 }
+
+#[test]
+fn a_purge_that_has_deleted_nothing_yet_is_a_copys_last_write() {
+    let mut shard = Shard::new(0);
+    let id = shard.some_id();
+    shard.add_link(id, LIKES, 1, 1);
+    shard.purge(id);
+    shard.restart();
+    let (&purge, _) = shard.state.purges.unfinished.first_key_value().unwrap();
+    let copy =
+        crate::copies::QuarantinedCopy { number: 0, position: shard.state.position(), unverified: false };
+
+    let traces = crate::copies::Traces::read(&*shard.engine, shard.state.prefix, &copy).unwrap();
+    assert!(traces.feed_end.version < purge);
+    assert_eq!(traces.last_applied_write, purge);
+}

@@ -8,4 +8,4 @@
 
 **Test.** `a_cluster_port_refuses_a_block_of_writes_and_names_the_ordinary_port`. With go-redis 9.7.0, both sign-ups now get that error, and nothing is saved.
 
-**Cost.** An application that uses a cluster client needs a plain one too, for its blocks. A follower whose cluster file gives it no `cluster_client` names its ordinary port to cluster clients, and so lacks this guard.
+**Cost.** An application that uses a cluster client needs a plain one too, for its blocks. A follower whose cluster file gives it no `cluster_client` used to be named by its ordinary port, which lacks this guard. `CLUSTER SLOTS`, `SHARDS` and `NODES` now fail instead.

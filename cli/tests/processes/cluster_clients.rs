@@ -137,3 +137,23 @@ fn a_cluster_port_refuses_a_block_of_writes_and_names_the_ordinary_port() {
     block(&mut plain, "OBJ.PUT 1 user bo").unwrap();
     assert_eq!(db.data("1 FRESH").unwrap(), "bo");
 }
+
+#[test]
+fn a_cluster_client_is_never_sent_to_an_ordinary_port() {
+    let env = TestEnv::new();
+    let leaders = [10, 20, 30].map(|offset| format!("--leader a=127.0.0.1:{}", env.port + offset)).join(" ");
+    let instructions = env.run(&format!("init --insecure --follower a={} {leaders}", env.address()));
+    let file = std::fs::read_to_string(env.path("cluster.toml")).unwrap();
+    std::fs::write(env.path("cluster.toml"), file.replace("cluster_client =", "#")).unwrap();
+    let commands = instructions.lines().filter_map(|line| line.strip_prefix("liana ")?.split('#').next());
+    let mut nodes: Vec<_> = commands.map(|command| env.spawn(command)).collect();
+    assert!(nodes.pop().unwrap().wait().success());
+
+    let mut db = Client::connect(&env.address());
+    db.write_with_retries("OBJ.PUT 1 user ada");
+    for command in ["CLUSTER SLOTS", "CLUSTER SHARDS", "CLUSTER NODES"] {
+        let refusal = db.try_call::<Value>(command).unwrap_err();
+        assert!(refusal.to_string().contains("a-follower-1 no `cluster_client`"), "{refusal}");
+    }
+    db.call::<Value>("CLUSTER SLOTS a");
+}

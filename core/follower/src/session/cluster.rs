@@ -46,9 +46,9 @@ impl Session {
         }
         let slot = slot_of(id);
         let owner = view.working_owners().of(slot).filter(|&owner| owner != view.me())?;
+        let (host, port) = host_and_port(view.topology().node(owner).cluster_client.as_ref()?);
         // The clock counts whole milliseconds, so one more guarantees a whole second.
         self.may_redirect_at = now.steady + REDIRECT_EVERY + 1;
-        let (host, port) = cluster_address(view.topology().node(owner));
         Some(Code::Moved.because(format!("{slot} {host}:{port}")))
     }
 
@@ -56,6 +56,12 @@ impl Session {
         let config = self.config.clone();
         let reply = &mut self.reply();
         let topology = &**view.topology();
+        if matches!(request, ClusterRequest::Slots | ClusterRequest::Shards | ClusterRequest::Nodes)
+            && let Some(error) = missing_cluster_port(view)
+        {
+            reply.error(&error);
+            return;
+        }
         match request {
             ClusterRequest::Slots => slots(reply, view.working_owners(), |follower| {
                 (cluster_address(&config.announced(view, follower)), node_id(topology, follower))
@@ -173,10 +179,17 @@ fn info(view: &NodeView) -> String {
     )
 }
 
-/// A follower without a cluster port is named by its client port, which serves the same commands but never
-/// redirects.
+/// A cluster client must not be sent to an ordinary port instead, which would save the pieces of a split block.
+fn missing_cluster_port(view: &NodeView) -> Option<Error> {
+    let mut followers = view.working_owners().ranges().iter().map(|(_, id)| view.topology().node(*id));
+    let name = &followers.find(|node| node.cluster_client.is_none())?.name;
+    Some(Code::Err.because(format!(
+        "Redis Cluster clients cannot be used, because the cluster config gives {name} no `cluster_client` address"
+    )))
+}
+
 fn cluster_address(node: &NodeSpec) -> (String, u16) {
-    split(node.cluster_client.as_ref().or(node.client.as_ref()))
+    split(node.cluster_client.as_ref())
 }
 
 fn split(address: Option<&String>) -> (String, u16) {

@@ -89,9 +89,10 @@ step-clients:
 step-history:
 	python3 -B testing/promises/run.py target/release/liana short --seed 1 --port 24000
 
+# A reproduction's new mount namespace would keep a trial's file system mounted through its reboot, so those are hidden.
 step-disks:
 	target/release/liana-disk-trials damage --trials 20 --jobs 6 --port 22000
-	$(if $(LEFT_OUT),,target/release/liana-disk-trials power --trials 6 --jobs 3 --port 22000)
+	$(if $(LEFT_OUT),,unshare --mount target/release/liana-disk-trials power --trials 6 --jobs 3 --port 22000)
 
 step-known-issues:
 	$(if $(LEFT_OUT),,@scripts/test/known-issues.sh)

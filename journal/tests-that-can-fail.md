@@ -31,3 +31,6 @@ The first such run found four stories that no longer caught their defects.
 
 Compiling and simulating do not depend on real time, so they share the cores. Tests of real processes have timeouts, so each suite gets four cores of its own, or they take turns.
 The short history check judges no time limit but that of staleness and healing, because a busy machine may be late, and some refusals are known issues.
+
+We took separate cores and ports for enough. But two power trials failed with `EIO` beside reproductions, each of which begins by copying the mount namespace.
+The copy kept the trial's file system mounted and shut down, so its "reboot" mounted the same dead one. Beside a loop of such copies, six of six trials failed, and none did once the trials had a mount namespace of their own.

@@ -83,8 +83,6 @@ pub struct NodeContext {
     pub me: NodeId,
     /// Whether the process runs both tiers, and bootstraps itself in an empty folder.
     pub is_standalone: bool,
-    /// A leader's listeners for other nodes beyond the first, if its host has several addresses.
-    pub further_peer_listeners: Arc<[std::net::TcpListener]>,
     pub options: Options,
     /// The tier's certificate and the users. With them, every connection needs TLS and every client a password.
     pub keys: Option<Arc<Keyring>>,
@@ -130,7 +128,6 @@ impl NodeContext {
         NodeContext {
             me,
             is_standalone: false,
-            further_peer_listeners: Arc::default(),
             options,
             keys: None,
             connection_limits: ConnectionLimits { clients: 0, http: 0, peers: 8 },

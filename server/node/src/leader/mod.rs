@@ -85,7 +85,7 @@ use crate::disk::{DataFolder, spare_copies};
 const DISK_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs the leader until the node stops, and reopens its store whenever the disk fails or recovers.
-pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -> Result<()> {
+pub fn run(context: &NodeContext, folder: &DataFolder, listeners: &[TcpListener]) -> Result<()> {
     let mut start = if context.options.trust_disk { StartMode::Trusted } else { StartMode::Recovering };
     if start == StartMode::Trusted {
         tracing::warn!("this disk is trusted to be up to date; leave out --trust-disk at the next start");
@@ -95,7 +95,7 @@ pub fn run(context: &NodeContext, folder: &DataFolder, listener: &TcpListener) -
     let mut above_incarnation = 0;
     while !context.is_stopping() {
         context.metrics.disk_failed.set((start == StartMode::ReadOnly).into());
-        let outcome = startup::run(context, folder, listener, start, above_incarnation);
+        let outcome = startup::run(context, folder, listeners, start, above_incarnation);
         context.metrics.tier(Role::Leader).ready.set(0);
         context.metrics.reports.note_store_closed();
         start = match outcome {

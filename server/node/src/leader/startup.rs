@@ -27,7 +27,7 @@ use crate::net::Mesh;
 pub fn run(
     context: &NodeContext,
     folder: &DataFolder,
-    listener: &TcpListener,
+    listeners: &[TcpListener],
     start: StartMode,
     above_incarnation: u64,
 ) -> Result<(), Failure> {
@@ -59,7 +59,6 @@ pub fn run(
     let (node, inboxes) = LeaderNode::open(context, rocks, &assignment, settings, &poll)?;
     let evidence = EvidenceFile::open(folder.path()).map_err(|error| DiskError::Failed(error.to_string()))?;
     node.leaders.iter().try_for_each(|leader| leader.lock().restore_evidence(evidence.evidence()))?;
-    let listeners = [listener].into_iter().chain(context.further_peer_listeners.iter());
     let mesh = Mesh::new(context, poll.registry(), listeners)?;
     let key_files = TokenKeyFiles::load(folder.path(), &node.token_keys)
         .map_err(|error| DiskError::Failed(error.to_string()))?;

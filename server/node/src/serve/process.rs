@@ -86,7 +86,6 @@ pub fn run(
         topology: topology.clone(),
         me,
         is_standalone,
-        further_peer_listeners: Arc::default(),
         options,
         keys: tiers[0].keys.clone(),
         connection_limits,
@@ -181,11 +180,7 @@ async fn run_tier(
         admin::bootstrap_if_new(&context, &folder, may_be_dialled).await?;
     }
     let tier = tokio::task::spawn_blocking(move || match role {
-        Role::Leader => {
-            let mut listeners = ports.main.sockets;
-            let context = NodeContext { further_peer_listeners: listeners.split_off(1).into(), ..context };
-            leader::run(&context, &folder, &listeners[0])
-        }
+        Role::Leader => leader::run(&context, &folder, &ports.main.sockets),
         Role::Follower => follower::run(&context, ports, &acceptor),
     });
     tier.await?

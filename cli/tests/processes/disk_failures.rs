@@ -35,7 +35,7 @@ fn a_standalone_server_refuses_writes_until_the_disk_is_repaired(fault: &str) {
     break_disk(&env.path("data"), fault);
     await_refusals(&mut writes, &mut db);
     writes.verify(&mut db).expect("reads go on");
-    assert!(server.output().contains("takes no writes until"));
+    eventually("the node logs it", || server.output().contains("takes no writes until"));
 
     repair_disk(&env.path("data"), fault);
     writes.write_objects(&mut db, 50);

@@ -68,7 +68,7 @@ fn after_a_fallback_a_connection_is_refused_only_the_items_of_which_it_saw_a_new
     );
     assert_eq!([seen, written].map(|id| Http::connect(&dev).get(id)), ["before", "during"]);
     eventually("the fallback is counted", || scrape(&dev.node(FOLLOWER).http, "liana_fallbacks_total") > 0);
-    assert!(dev.log(FOLLOWER).contains("fell back on an older one"));
+    eventually("the node logs it", || dev.log(FOLLOWER).contains("fell back on an older one"));
 
     dev.fault("heal");
     eventually("the follower is current again", || {

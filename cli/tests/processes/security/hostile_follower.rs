@@ -84,7 +84,7 @@ fn an_admins_commands_need_an_admins_password_as_well_as_the_followers_key() {
         assert!(matches!(outcome, Outcome::Done(_)), "{outcome:?}");
     }
     assert_eq!(cluster.metric(LEADER_HTTP_PORT, FORBIDDEN), 25);
-    assert!(cluster.nodes[0].output().contains("refused a follower's message"));
+    eventually("the node logs it", || cluster.nodes[0].output().contains("refused a follower's message"));
     let password = cluster.passwords[2].as_bytes();
     let mut stored = env.contents("a-leader-1").into_values();
     assert!(!stored.any(|file| file.windows(password.len()).any(|bytes| bytes == password)));
@@ -202,7 +202,7 @@ fn revoking_a_stolen_key_ends_the_thiefs_connection_and_a_new_key_lets_the_follo
     let mut replayer = connect(&cluster, &renewed);
     replayer.send(&Message::Certificate(renewed.prove(&other_connection).unwrap().into())).unwrap();
     assert!(!replayer.is_served());
-    assert!(cluster.nodes[0].output().contains("whose key it does not hold"));
+    eventually("the node logs it", || cluster.nodes[0].output().contains("whose key it does not hold"));
 
     cluster.nodes[1] = serve(&env, "a-follower-1", "--keys cluster.keys");
     cluster.client(&cluster.passwords[1]).write_with_retries("OBJ.PUT 1 post again");
